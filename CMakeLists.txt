@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(Stripeline VERSION 0.1.0 LANGUAGES C CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR "Stripeline needs clang 19 or later (g++ 12 miscompiles coroutines); found "
+    "${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}. Run `cmake --preset release`.")
+endif()
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+add_subdirectory(proto)
+# A library may depend only on those before it.
+foreach(layer base coding topology placement pricing striping planning scheduling protocol config
+    net client store metalog meta node gateway dispatch maintenance sim archiver cli)
+  add_subdirectory(src/${layer})
+endforeach()
+
+stripeline_programs(benchmarks "*_benchmark.cc")
+stripeline_programs(fuzz "*_fuzzer.cc" -fsanitize=fuzzer)
+stripeline_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation ${STRIPELINE_LIBRARIES})
+
+set(LAB_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/lab)
+configure_file(cmake/stripeline-lab.in bin/stripeline-lab @ONLY)

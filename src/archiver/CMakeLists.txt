@@ -1,0 +1,1 @@
+stripeline_library(archiver DEPS dispatch maintenance sim)

@@ -1,0 +1,1 @@
+stripeline_library(base DEPS absl::status absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree absl::time absl::random_random absl::span absl::cleanup OpenSSL::Crypto)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+
+namespace stripeline {
+
+// Dense indexes, assigned by `meta` and never reused.
+using NodeId = uint32_t;
+using RackId = uint32_t;
+
+inline constexpr size_t kIdSizeBytes = 16;
+
+// The representation shared by all 128-bit IDs. Byte order is big-endian, so IDs and their
+// encodings sort alike.
+struct RawId {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  static RawId Generate();
+  static absl::StatusOr<RawId> FromBytes(std::string_view bytes);
+  static absl::StatusOr<RawId> FromHex(std::string_view hex);
+  std::string ToBytes() const;
+  std::string ToHex() const;
+
+  auto operator<=>(const RawId&) const = default;
+};
+
+// A random 128-bit ID that is never reused. `Tag` keeps the kinds of ID apart.
+template <typename Tag>
+class Id {
+ public:
+  Id() = default;
+  // For tests and simulations, which need reproducible IDs.
+  constexpr Id(uint64_t high, uint64_t low) : raw_{.high = high, .low = low} {}
+
+  static Id Generate() { return Id(RawId::Generate()); }
+
+  // Returns InvalidArgument unless `bytes` has 16 bytes.
+  static absl::StatusOr<Id> FromBytes(std::string_view bytes) {
+    ASSIGN_OR_RETURN(const RawId raw, RawId::FromBytes(bytes));
+    return Id(raw);
+  }
+
+  // Returns InvalidArgument unless `hex` has 32 hexadecimal digits.
+  static absl::StatusOr<Id> FromHex(std::string_view hex) {
+    ASSIGN_OR_RETURN(const RawId raw, RawId::FromHex(hex));
+    return Id(raw);
+  }
+
+  std::string ToBytes() const { return raw_.ToBytes(); }
+  std::string ToHex() const { return raw_.ToHex(); }
+  uint64_t high() const { return raw_.high; }
+  uint64_t low() const { return raw_.low; }
+  bool is_null() const { return raw_ == RawId{}; }
+
+  auto operator<=>(const Id&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Id& id) {
+    return Hash::combine(std::move(hash), id.raw_.high, id.raw_.low);
+  }
+
+ private:
+  explicit Id(RawId raw) : raw_(raw) {}
+
+  RawId raw_;
+};
+
+using BlockId = Id<struct BlockIdTag>;
+using CopyId = Id<struct CopyIdTag>;
+using StripeId = Id<struct StripeIdTag>;
+using WriteId = Id<struct WriteIdTag>;
+using JobId = Id<struct JobIdTag>;
+
+// Returns `bytes` as lower-case hexadecimal digits, for logging IDs that are held as bytes.
+std::string EncodeHex(std::string_view bytes);
+
+}  // namespace stripeline

@@ -1,0 +1,87 @@
+#include "cli/command.h"
+
+#include <iostream>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "net/async.h"
+
+namespace stripeline {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+std::vector<void (*)(CLI::App&)>& GetCommandDefinitions() {
+  static std::vector<void (*)(CLI::App&)> definitions;
+  return definitions;
+}
+
+void PrintError(std::string_view cause) { std::cerr << "stripeline: " << cause << '\n'; }
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(void (*define)(CLI::App& root)) noexcept {
+  GetCommandDefinitions().push_back(define);
+}
+
+int RunCommandLine(int argument_count, char** arguments) {
+  CLI::App root("Stripeline: a block store that archives cold replicas into RS(10,4) stripes",
+                "stripeline");
+  root.set_version_flag("--version", STRIPELINE_VERSION);
+  root.require_subcommand(1);
+  for (const auto define : GetCommandDefinitions()) define(root);
+  try {
+    root.parse(argument_count, arguments);
+  } catch (const CLI::Success& success) {
+    return root.exit(success);
+  } catch (const CLI::RuntimeError& error) {
+    PrintError(error.what());
+    return EXIT_FAILURE;
+  } catch (const CLI::ParseError& error) {
+    PrintError(std::string(error.what()) + " (see --help)");
+    return kUsageExitStatus;
+  }
+  return EXIT_SUCCESS;
+}
+
+void SetAction(CLI::App& command, std::function<absl::Status()> action) {
+  command.callback([action = std::move(action)] {
+    const absl::Status status = action();
+    if (!status.ok()) throw CLI::RuntimeError(std::string(status.message()), EXIT_FAILURE);
+  });
+}
+
+void SetConfigAction(CLI::App& command, std::function<absl::Status(ClusterConfig)> action) {
+  auto path = std::make_shared<std::string>();
+  command.add_option("--config", *path, "The cluster's stripeline.toml")
+      ->envname("STRIPELINE_CONFIG")
+      ->type_name("FILE");
+  SetAction(command, [path, action = std::move(action)]() -> absl::Status {
+    if (path->empty()) {
+      return absl::InvalidArgumentError("no cluster: pass --config FILE or set STRIPELINE_CONFIG");
+    }
+    ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(*path));
+    return action(std::move(config));
+  });
+}
+
+void SetClientAction(CLI::App& command, std::function<Task<absl::Status>(ClientContext&)> action) {
+  auto is_json = std::make_shared<bool>(false);
+  command.add_flag("--json", *is_json, "Print JSON");
+  SetConfigAction(command, [is_json, action = std::move(action)](ClusterConfig config) {
+    const absl::StatusOr<TlsContext> tls = LoadMutualTls(config, kAdminIdentity);
+    if (!tls.ok()) return tls.status();
+    EventLoop loop;
+    ClientContext context{
+        .config = std::move(config), .executor = loop.executor(), .tls = *tls, .is_json = *is_json};
+    return loop.Run(action(context));
+  });
+}
+
+void PrintJson(const nlohmann::json& value) {
+  std::cout << value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n'
+            << std::flush;
+}
+
+}  // namespace stripeline

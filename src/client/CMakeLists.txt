@@ -1,0 +1,1 @@
+stripeline_library(client DEPS net protocol)

@@ -1,0 +1,1 @@
+stripeline_library(coding DEPS base PkgConfig::isal)

@@ -1,0 +1,1 @@
+stripeline_library(config DEPS base PkgConfig::toml)

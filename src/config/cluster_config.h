@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "config/toml_reader.h"
+
+namespace stripeline {
+
+inline constexpr int kMetaVoterCount = 5;
+
+enum class Role : uint8_t { kNode, kMeta, kGateway, kArchiver };
+
+// Returns "node", "meta", "gateway" or "archiver".
+std::string GetRoleName(Role role);
+
+struct RackConfig {
+  std::string name;
+  double uplink_bytes_per_s = 0;
+  std::optional<double> link_share;  // Overrides ClusterConfig::link_share for this rack's links.
+};
+
+// One server process. Fields after `data_directory` apply to one role only.
+struct ProcessConfig {
+  Role role = Role::kNode;
+  std::string name;
+  Address address;
+  std::filesystem::path data_directory;  // Absolute.
+
+  std::string rack;                        // node
+  double link_bytes_per_s = 0;             // node
+  std::optional<uint64_t> capacity_bytes;  // node; the file system's size if absent
+  double placement_weight = 1;             // node
+
+  bool is_voter = true;  // meta
+};
+
+// A validated topology file, or the stripeline.toml that `stripeline init` makes from it.
+struct ClusterConfig {
+  std::filesystem::path directory;  // Absolute; holds the file, certs/ and credentials.toml.
+
+  // [cluster]
+  std::string placement = "three-rack";
+  int copysets_per_node = 4;
+  std::optional<uint64_t> placement_seed;
+  uint64_t max_block_size = 64 * kMiB;
+
+  // [archive]
+  double link_share = 0.3;
+  double repair_share = 0.2;
+  int max_pieces_per_rack = 4;
+  std::string stripe_policy = "locality";
+  bool pacing = true;  // False breaks the cap; it exists to show that the lab detects that.
+
+  std::vector<RackConfig> racks;
+  std::vector<ProcessConfig> nodes;
+  std::vector<ProcessConfig> metas;
+  std::vector<ProcessConfig> gateways;
+  std::vector<ProcessConfig> archivers;
+
+  // Returns one of the tables that a role parses by itself: "node", "meta", "gateway", "archiver",
+  // "nightly" or "maintenance". It is empty if absent. Call Finish on it after reading.
+  TomlTable GetSection(std::string_view name) const;
+
+  // Return null if there is no such name.
+  const RackConfig* FindRack(std::string_view name) const;
+  const ProcessConfig* FindProcess(std::string_view name) const;
+  std::vector<const ProcessConfig*> ListProcesses() const;
+
+  std::filesystem::path GetCaCertificatePath() const { return directory / "certs/ca.crt"; }
+  // `name` is a process name or kAdminIdentity. Certificates are valid for the process's host.
+  std::filesystem::path GetCertificatePath(const std::string& name) const {
+    return directory / "certs" / (name + ".crt");
+  }
+  std::filesystem::path GetPrivateKeyPath(const std::string& name) const {
+    return directory / "certs" / (name + ".key");
+  }
+  std::filesystem::path GetCredentialsPath() const { return directory / "credentials.toml"; }
+
+  std::optional<TomlTable> root;  // The parsed file, for GetSection.
+};
+
+// The certificate name that command-line clients use.
+inline constexpr const char* kAdminIdentity = "admin";
+
+// Errors name the file, line and cause.
+absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
+absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
+                                                 const std::filesystem::path& path);
+
+// Secrets that only gateways and archivers need, kept apart from the configuration.
+struct Credentials {
+  std::string access_key;
+  std::string secret_key;
+  std::string status_page_password;
+};
+
+absl::StatusOr<Credentials> LoadCredentials(const ClusterConfig& config);
+
+}  // namespace stripeline

@@ -1,0 +1,1 @@
+stripeline_library(gateway DEPS client pugixml::pugixml)

@@ -1,0 +1,1 @@
+stripeline_library(meta DEPS metalog client)

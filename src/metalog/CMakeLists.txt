@@ -1,0 +1,1 @@
+stripeline_library(metalog DEPS net protocol PkgConfig::rocksdb PkgConfig::grpc)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <prometheus/registry.h>
+
+#include <functional>
+#include <string>
+
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "net/task.h"
+#include "net/tls.h"
+
+namespace stripeline {
+
+// What a server role gets from its process. It lives until the process exits.
+//
+// Roles are crash-only: on SIGTERM or SIGINT the process exits without running destructors, so
+// stopping takes the same recovery path as a crash and no role has shutdown code.
+struct RoleContext {
+  ClusterConfig config;
+  ProcessConfig process;
+  Executor executor;
+  TlsContext tls;
+  // Served at /metrics on the metrics port.
+  prometheus::Registry metrics;
+  // Answers /health, on `executor`. The role replaces it once it can serve.
+  std::function<absl::Status()> check_health = [] { return absl::UnavailableError("starting"); };
+  // Runs on `executor` before each scrape, so that a role can refresh its gauges.
+  std::function<void()> update_metrics = [] {};
+};
+
+// A role's entry point. It returns only on a fatal error.
+using RoleFunction = Task<absl::Status> (*)(RoleContext&);
+
+// Locks the data directory of the process `name`, serves its metrics and runs `function`. Never
+// returns after the role has started: exits with 0 on a signal, or with 1 and a one-line cause.
+absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
+                     RoleFunction function);
+
+}  // namespace stripeline

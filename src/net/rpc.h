@@ -1,0 +1,127 @@
+#pragma once
+
+// Unary RPC over mutual TLS. Calls share a connection and may finish in any order. A request's
+// protobuf type selects the method. Bulk bytes travel beside the message as a raw payload.
+//
+// A call costs a 16-byte header in each direction; frames queued in one turn of the event loop
+// share a TLS record. Statuses keep their code, message and payloads.
+
+#include <google/protobuf/message.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "net/task.h"
+#include "net/tls.h"
+
+namespace stripeline {
+
+inline constexpr uint64_t kMaxRpcMessageBytes = 16 * kMiB;
+inline constexpr uint64_t kMaxRpcPayloadBytes = 16 * kMiB;
+
+// Shared so that one buffer can be sent to several servers.
+using SharedBytes = std::shared_ptr<const std::string>;
+
+struct CallOptions {
+  Duration timeout = 5s;
+  // Calls in different lanes use different connections, so bulk calls do not delay small ones.
+  int lane = 0;
+  SharedBytes payload;
+  // If set, receives the response's payload.
+  std::string* response_payload = nullptr;
+};
+
+// Connects on first use and again after a failure. Used from one event loop.
+class RpcClient {
+ public:
+  // `is_low_priority` marks packets as SocketOptions does.
+  RpcClient(Executor executor, TlsContext tls, bool is_low_priority = false);
+  RpcClient(const RpcClient&) = delete;
+  RpcClient& operator=(const RpcClient&) = delete;
+  // Fails pending calls.
+  ~RpcClient();
+
+  // Returns the handler's result, Unavailable if the connection failed, or DeadlineExceeded. After
+  // the last two the server may still run the request. Never retries.
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Call(Address address, Request request, CallOptions options = {}) {
+    Response response;
+    CO_RETURN_IF_ERROR(co_await Invoke(std::move(address), request, response, std::move(options)));
+    co_return response;
+  }
+
+  // The untyped form of Call. `request` and `response` must outlive it.
+  Task<absl::Status> Invoke(Address address, const google::protobuf::Message& request,
+                            google::protobuf::Message& response, CallOptions options);
+
+  // Starts connecting, so that a later call does not wait for the handshake.
+  void Preconnect(const Address& address, int lane = 0);
+
+  // Resets every connection to `address`, failing its pending calls.
+  void Disconnect(const Address& address);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// The payloads of a call, on the server.
+struct ServerCall {
+  std::string request_payload;
+  std::string response_payload;
+};
+
+// Runs handlers concurrently on one event loop, bounding each connection's requests in progress by
+// count and bytes. A handler runs to completion even if its client disconnects.
+class RpcServer {
+ public:
+  RpcServer(Executor executor, TlsContext tls, bool is_low_priority = false);
+  RpcServer(const RpcServer&) = delete;
+  RpcServer& operator=(const RpcServer&) = delete;
+  // Closes the listeners and connections.
+  ~RpcServer();
+
+  // Registers `Task<absl::StatusOr<Response>> handler(Request)` or `handler(Request, ServerCall&)`.
+  // The handler object lives as long as its calls.
+  template <typename Request, typename Handler>
+  void Register(Handler handler) {
+    RegisterMethod(
+        *Request::descriptor(),
+        [handler = std::move(handler)](std::string bytes,
+                                       ServerCall& call) -> Task<absl::StatusOr<std::string>> {
+          Request request;
+          if (!request.ParseFromString(bytes)) co_return MakeParseError(*Request::descriptor());
+          if constexpr (std::invocable<Handler, Request, ServerCall&>) {
+            co_return Serialize(co_await handler(std::move(request), call));
+          } else {
+            co_return Serialize(co_await handler(std::move(request)));
+          }
+        });
+  }
+
+  // Starts serving on `address` and returns the bound port. May be called for several addresses.
+  absl::StatusOr<uint16_t> Listen(const Address& address);
+
+ private:
+  using Method = std::function<Task<absl::StatusOr<std::string>>(std::string, ServerCall&)>;
+  struct State;
+
+  template <typename Response>
+  static absl::StatusOr<std::string> Serialize(const absl::StatusOr<Response>& response) {
+    if (!response.ok()) return response.status();
+    return response->SerializeAsString();
+  }
+
+  static absl::Status MakeParseError(const google::protobuf::Descriptor& type);
+  void RegisterMethod(const google::protobuf::Descriptor& request_type, Method method);
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <functional>
+#include <string_view>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/status.h"
+#include "net/task.h"
+
+namespace stripeline {
+
+using Socket = asio::ip::tcp::socket;
+using Acceptor = asio::ip::tcp::acceptor;
+
+struct SocketOptions {
+  // TCP_USER_TIMEOUT: the kernel drops the connection when data stays unacknowledged this long.
+  Duration user_timeout = 5s;
+  // Marks packets with the lower-effort DSCP (CS1), for archival and repair.
+  bool is_low_priority = false;
+};
+
+// Returns Unavailable with `operation` and the error's text, or OK if `error` is clear.
+absl::Status ToStatus(const boost::system::error_code& error, std::string_view operation);
+
+// Sets `options`, TCP_NODELAY, keep-alive and the cubic congestion control on an open socket.
+absl::Status ConfigureSocket(int descriptor, const SocketOptions& options);
+
+// Binds to `address`; port 0 picks a free port. Accepted sockets inherit `options`.
+absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,
+                                const SocketOptions& options = {});
+
+// Spawns `serve` for each connection, until `acceptor` is closed.
+Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
+                             std::function<Task<void>(Socket)> serve);
+
+Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options = {});
+
+// Closes `socket` with a reset, so that the kernel discards unsent data and retransmits nothing.
+void ResetSocket(Socket& socket);
+
+// Calls `on_timeout` unless it is destroyed first. Bounds an I/O operation by closing its socket.
+class TimeoutGuard {
+ public:
+  TimeoutGuard(const Executor& executor, Duration timeout, std::function<void()> on_timeout);
+  TimeoutGuard(const TimeoutGuard&) = delete;
+  TimeoutGuard& operator=(const TimeoutGuard&) = delete;
+  ~TimeoutGuard();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace stripeline

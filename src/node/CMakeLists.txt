@@ -1,0 +1,1 @@
+stripeline_library(node DEPS client store)

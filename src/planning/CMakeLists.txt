@@ -1,0 +1,1 @@
+stripeline_library(planning DEPS coding placement striping)

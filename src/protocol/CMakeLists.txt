@@ -1,0 +1,1 @@
+stripeline_library(protocol DEPS scheduling proto)

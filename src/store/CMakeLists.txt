@@ -1,0 +1,1 @@
+stripeline_library(store DEPS coding net)
