@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/async.h"
+#include "protocol/key_value.h"
+
+namespace stripeline {
+
+class RoleContext;
+class RpcServer;
+
+// Upper bound on the key and value bytes that one transaction writes.
+inline constexpr std::size_t kMaxTransactionBytes = std::size_t{4} << 20;
+
+// Present (with an empty value) after `stripeline metadata force-recover` or `restore`, when
+// acknowledged writes may be missing. While it is present the state machine must not tombstone or
+// delete any copy; a passing fsck deletes the key. Other keys must not start with '\0'.
+inline constexpr std::string_view kDeletesFrozenKey{"\0deletes_frozen", 15};
+
+// Reads and writes one transaction. Returning an error discards its writes. It must not block, and
+// may be destroyed without having run.
+using TransactionFunction = std::function<absl::Status(KeyValueTransaction&)>;
+
+// An immutable view of the store. Thread-safe, so long scans can run on a blocking pool.
+using ReadSnapshot = std::shared_ptr<const KeyValueReader>;
+
+// The member that accepts transactions, as last seen by this replica.
+struct WriterInfo {
+  std::string name;   // Name of the `[[metas]]` entry.
+  uint64_t term = 0;  // Differs for each tenure of a writer; soft state is valid for one term.
+  bool is_local = false;
+};
+
+// One replica of the metadata store: a RocksDB database that follows a log in etcd.
+//
+// Call from the role's event loop only. The store must outlive every pending call and snapshot.
+class ReplicatedStore {
+ public:
+  virtual ~ReplicatedStore() = default;
+
+  // Joins the cluster, supervises the etcd member and follows the log. Returns only on a fatal
+  // error (the role must then exit) or when the event loop cancels it.
+  virtual Task<absl::Status> Run() = 0;
+
+  // Runs `function` at most once, on the event loop, serialized with every other transaction and
+  // observing all earlier ones. Concurrent transactions share a log entry. Returns the function's
+  // status only after everything it read or wrote is synced on three voters, so errors and
+  // read-only results are linearizable too. The function must not return these codes, which
+  // describe the store:
+  //   Unavailable       not applied: this replica is not the writer (see GetWriter), or its queue
+  //                     is full. Retry, on the writer.
+  //   DeadlineExceeded  unknown outcome: the writes may take effect, now or later.
+  // A transaction that writes more than kMaxTransactionBytes fails with InvalidArgument.
+  virtual Task<absl::Status> Execute(TransactionFunction function) = 0;
+
+  // Returns a snapshot that contains every transaction acknowledged before the call and only
+  // durable ones. Works on any replica; concurrent calls share one read of the log head. Returns
+  // Unavailable within about two seconds if the replica has no quorum or is catching up.
+  virtual Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() = 0;
+
+  // Returns this replica's latest durable state without any communication. It may be arbitrarily
+  // stale or empty: use it for hints and metrics only.
+  virtual ReadSnapshot GetLocalSnapshot() = 0;
+
+  // Returns nullopt while no writer is known.
+  virtual std::optional<WriterInfo> GetWriter() const = 0;
+
+  // True while this replica has joined the cluster, has caught up and knows a writer.
+  virtual bool IsReady() const = 0;
+};
+
+// Opens the replica of the `[[metas]]` entry that `context` names and registers the replica-to-
+// replica methods on `server`, which must listen on that entry's port.
+absl::StatusOr<std::unique_ptr<ReplicatedStore>> OpenReplicatedStore(RoleContext& context,
+                                                                     RpcServer& server);
+
+}  // namespace stripeline
