@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/meta.pb.h"
+
+namespace stripeline {
+
+// Where and how `meta` runs a method.
+enum class MetaMethodKind : std::uint8_t {
+  kQuery,        // Linearizable read on any replica.
+  kTransaction,  // Runs on the writer. Repeating it is harmless.
+  kRecorded,     // A transaction whose response is stored and returned to every retry.
+  kSoftState,    // Answered from the writer's memory.
+};
+
+// X(name, response, kind): proto::<name>Request is answered with proto::<response>.
+// clang-format off
+#define STRIPELINE_META_STATE_METHODS(X)                      \
+  X(CreateBucket,      ObjectChangeResponse,     kRecorded)    \
+  X(DeleteBucket,      ObjectChangeResponse,     kRecorded)    \
+  X(ListBuckets,       ListBucketsResponse,      kQuery)       \
+  X(OpenWrite,         MetaAck,                  kTransaction) \
+  X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \
+  X(AbortWrite,        AbortWriteResponse,       kTransaction) \
+  X(UpdateObject,      ObjectChangeResponse,     kRecorded)    \
+  X(DeleteObjects,     ObjectChangeResponse,     kRecorded)    \
+  X(LookupObject,      LookupObjectResponse,     kQuery)       \
+  X(LookupBlocks,      LookupBlocksResponse,     kQuery)       \
+  X(LookupStripes,     LookupStripesResponse,    kQuery)       \
+  X(ListObjects,       ListObjectsResponse,      kQuery)       \
+  X(CreateUpload,      ObjectChangeResponse,     kRecorded)    \
+  X(CompleteUpload,    ObjectChangeResponse,     kRecorded)    \
+  X(AbortUpload,       ObjectChangeResponse,     kRecorded)    \
+  X(ListParts,         ListPartsResponse,        kQuery)       \
+  X(ListUploads,       ListUploadsResponse,      kQuery)       \
+  X(ReportReads,       MetaAck,                  kRecorded)    \
+  X(ReportBadCopies,   MetaAck,                  kTransaction) \
+  X(RegisterNode,      RegisterNodeResponse,     kRecorded)    \
+  X(ListNodeCopies,    ListCopiesResponse,       kQuery)       \
+  X(ReconcileNode,     MetaAck,                  kTransaction) \
+  X(SetNodeMode,       MetaAck,                  kRecorded)    \
+  X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \
+  X(ReleaseLease,      MetaAck,                  kTransaction) \
+  X(GetLease,          LeaseRecord,              kQuery)       \
+  X(PutJob,            JobRecord,                kRecorded)    \
+  X(DeleteJob,         MetaAck,                  kRecorded)    \
+  X(ListJobs,          ListJobsResponse,         kQuery)       \
+  X(SetShareOverrides, MetaAck,                  kRecorded)    \
+  X(SelectColdBlocks,  SelectColdBlocksResponse, kQuery)       \
+  X(OpenAttempts,      AttemptResults,           kTransaction) \
+  X(CommitStripes,     AttemptResults,           kTransaction) \
+  X(AbortAttempts,     AttemptResults,           kTransaction) \
+  X(ListSpareStripes,  ListStripeIdsResponse,    kQuery)       \
+  X(ReclaimSpares,     ReclaimSparesResponse,    kTransaction) \
+  X(ListTombstones,    ListCopiesResponse,       kQuery)       \
+  X(PurgeCopies,       MetaAck,                  kTransaction) \
+  X(SetDeleteFreeze,   MetaAck,                  kRecorded)    \
+  X(ListDamagedBlocks, ListBlocksResponse,       kQuery)       \
+  X(CommitRepair,      AttemptResult,            kTransaction) \
+  X(ListSparseStripes, ListStripesResponse,      kQuery)       \
+  X(SetCompacting,     MetaAck,                  kRecorded)    \
+  X(RetireStripe,      MetaAck,                  kTransaction) \
+  X(CollectGarbage,    CollectGarbageResponse,   kTransaction) \
+  X(ListBlocks,        ListBlocksResponse,       kQuery)       \
+  X(ListStripes,       ListStripesResponse,      kQuery)       \
+  X(DumpObjects,       DumpObjectsResponse,      kQuery)
+
+#define STRIPELINE_META_SOFT_STATE_METHODS(X)                 \
+  X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \
+  X(GetClusterView,    ClusterView,              kSoftState)
+// clang-format on
+
+// Pairs a request type with its `Response` type and its `kKind`.
+template <typename Request>
+struct MetaMethod;
+
+#define STRIPELINE_DEFINE_META_METHOD(name, response, kind)       \
+  template <>                                                     \
+  struct MetaMethod<proto::name##Request> {                       \
+    using Response = proto::response;                             \
+    static constexpr MetaMethodKind kKind = MetaMethodKind::kind; \
+  };
+STRIPELINE_META_STATE_METHODS(STRIPELINE_DEFINE_META_METHOD)
+STRIPELINE_META_SOFT_STATE_METHODS(STRIPELINE_DEFINE_META_METHOD)
+#undef STRIPELINE_DEFINE_META_METHOD
+
+template <typename Request>
+using MetaResponseOf = typename MetaMethod<Request>::Response;
+
+}  // namespace stripeline
