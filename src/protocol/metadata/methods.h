@@ -9,6 +9,7 @@ namespace stripeline {
 // Where and how `meta` runs a method.
 enum class MetaMethodKind : std::uint8_t {
   kQuery,        // Linearizable read on any replica.
+  kScan,         // A query that may read thousands of records.
   kTransaction,  // Runs on the writer. Repeating it is harmless.
   kRecorded,     // A transaction whose response is stored and returned to every retry.
   kSoftState,    // Answered from the writer's memory.
@@ -28,43 +29,43 @@ enum class MetaMethodKind : std::uint8_t {
   X(LookupObject,      LookupObjectResponse,     kQuery)       \
   X(LookupBlocks,      LookupBlocksResponse,     kQuery)       \
   X(LookupStripes,     LookupStripesResponse,    kQuery)       \
-  X(ListObjects,       ListObjectsResponse,      kQuery)       \
+  X(ListObjects,       ListObjectsResponse,      kScan)        \
   X(CreateUpload,      ObjectChangeResponse,     kRecorded)    \
   X(CompleteUpload,    ObjectChangeResponse,     kRecorded)    \
   X(AbortUpload,       ObjectChangeResponse,     kRecorded)    \
-  X(ListParts,         ListPartsResponse,        kQuery)       \
-  X(ListUploads,       ListUploadsResponse,      kQuery)       \
+  X(ListParts,         ListPartsResponse,        kScan)        \
+  X(ListUploads,       ListUploadsResponse,      kScan)        \
   X(ReportReads,       MetaAck,                  kRecorded)    \
   X(ReportBadCopies,   MetaAck,                  kTransaction) \
   X(RegisterNode,      RegisterNodeResponse,     kRecorded)    \
-  X(ListNodeCopies,    ListCopiesResponse,       kQuery)       \
+  X(ListNodeCopies,    ListCopiesResponse,       kScan)        \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(SetNodeMode,       MetaAck,                  kRecorded)    \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \
   X(ReleaseLease,      MetaAck,                  kTransaction) \
   X(GetLease,          LeaseRecord,              kQuery)       \
-  X(PutJob,            JobRecord,                kRecorded)    \
+  X(PutJob,            StoredJob,                kRecorded)    \
   X(DeleteJob,         MetaAck,                  kRecorded)    \
-  X(ListJobs,          ListJobsResponse,         kQuery)       \
+  X(ListJobs,          ListJobsResponse,         kScan)        \
   X(SetShareOverrides, MetaAck,                  kRecorded)    \
-  X(SelectColdBlocks,  SelectColdBlocksResponse, kQuery)       \
+  X(SelectColdBlocks,  SelectColdBlocksResponse, kScan)        \
   X(OpenAttempts,      AttemptResults,           kTransaction) \
   X(CommitStripes,     AttemptResults,           kTransaction) \
   X(AbortAttempts,     AttemptResults,           kTransaction) \
-  X(ListSpareStripes,  ListStripeIdsResponse,    kQuery)       \
+  X(ListSpareStripes,  ListStripeIdsResponse,    kScan)        \
   X(ReclaimSpares,     ReclaimSparesResponse,    kTransaction) \
-  X(ListTombstones,    ListCopiesResponse,       kQuery)       \
+  X(ListTombstones,    ListCopiesResponse,       kScan)        \
   X(PurgeCopies,       MetaAck,                  kTransaction) \
   X(SetDeleteFreeze,   MetaAck,                  kRecorded)    \
-  X(ListDamagedBlocks, ListBlocksResponse,       kQuery)       \
+  X(ListDamagedBlocks, ListBlocksResponse,       kScan)        \
   X(CommitRepair,      AttemptResult,            kTransaction) \
-  X(ListSparseStripes, ListStripesResponse,      kQuery)       \
+  X(ListSparseStripes, ListStripesResponse,      kScan)        \
   X(SetCompacting,     MetaAck,                  kRecorded)    \
   X(RetireStripe,      MetaAck,                  kTransaction) \
   X(CollectGarbage,    CollectGarbageResponse,   kTransaction) \
-  X(ListBlocks,        ListBlocksResponse,       kQuery)       \
-  X(ListStripes,       ListStripesResponse,      kQuery)       \
-  X(DumpObjects,       DumpObjectsResponse,      kQuery)
+  X(ListBlocks,        ListBlocksResponse,       kScan)        \
+  X(ListStripes,       ListStripesResponse,      kScan)        \
+  X(DumpObjects,       DumpObjectsResponse,      kScan)
 
 #define STRIPELINE_META_SOFT_STATE_METHODS(X)                 \
   X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \

@@ -1,0 +1,208 @@
+#include "client/meta_client.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "net/async.h"
+#include "net/rpc.h"
+
+namespace stripeline {
+namespace {
+
+// How long a member may take before the request also goes to another one.
+constexpr Duration kQueryHedgeDelay = 50ms;
+constexpr Duration kWriterHedgeDelay = 300ms;
+constexpr Duration kScanHedgeDelay = 1s;
+
+constexpr Duration kRpcTimeout = 5s;
+constexpr Duration kProbeInterval = 500ms;
+// The delay after a refusal grows by one step with each RPC of a call.
+constexpr Duration kBackoffStep = 10ms;
+constexpr Duration kMaxBackoff = 150ms;
+
+bool NeedsWriter(MetaMethodKind kind) {
+  return kind != MetaMethodKind::kQuery && kind != MetaMethodKind::kScan;
+}
+
+Duration GetHedgeDelay(MetaMethodKind kind) {
+  if (NeedsWriter(kind)) return kWriterHedgeDelay;
+  return kind == MetaMethodKind::kScan ? kScanHedgeDelay : kQueryHedgeDelay;
+}
+
+bool IsRetryable(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+}  // namespace
+
+// Chooses members. Shared with the RPCs that are still running after their call has returned.
+class MetaClient::Router : public std::enable_shared_from_this<Router> {
+ public:
+  // One call, which may have an RPC pending on several members.
+  struct PendingCall {
+    proto::MetaRequest request;
+    MetaMethodKind kind = MetaMethodKind::kQuery;
+    std::vector<size_t> busy_members;
+    std::optional<absl::StatusOr<std::string>> result;
+    absl::Status last_error = absl::UnavailableError("no member has answered");
+    Condition rpc_finished;
+  };
+
+  Router(const Executor& executor, TlsContext tls, const ClusterConfig& config)
+      : executor_(executor), rpc_(executor, std::move(tls)), next_member_(RawId::Generate().low) {
+    for (const ProcessConfig& meta : config.metas) {
+      members_.push_back({.name = meta.name, .address = meta.address});
+    }
+  }
+
+  Task<absl::StatusOr<std::string>> Run(std::shared_ptr<PendingCall> call, Duration timeout) {
+    const TimePoint deadline = Clock::now() + timeout;
+    for (int rpc_count = 0; Clock::now() < deadline; ++rpc_count) {
+      const std::optional<size_t> member = ChooseMember(*call);
+      if (member) {
+        call->busy_members.push_back(*member);
+        Spawn(executor_, Send(shared_from_this(), call, *member));
+      }
+      const bool has_finished = co_await call->rpc_finished.WaitUntil(
+          std::min(deadline, Clock::now() + GetHedgeDelay(call->kind)));
+      if (!call->result && has_finished && rpc_count > 0) {
+        co_await call->rpc_finished.WaitFor(std::min(kMaxBackoff, rpc_count * kBackoffStep));
+      }
+      if (call->result) co_return *std::move(call->result);
+      if (!has_finished && member) members_[*member].is_suspect = true;
+    }
+    co_return absl::DeadlineExceededError(
+        absl::StrFormat("%s: no answer from the metadata service within %d ms: %s",
+                        call->request.method(), ToMilliseconds(timeout), call->last_error.message()));
+  }
+
+ private:
+  struct Member {
+    std::string name;
+    Address address;
+    bool is_suspect = false;  // Failed or was slow, and has not answered since.
+    bool is_being_probed = false;
+    TimePoint last_answer_time;
+    TimePoint last_probe_time;
+  };
+
+  // Returns the writer if the call needs it, else the next member in rotation. Prefers members
+  // that are not suspect, and returns nullopt if the call is pending on all.
+  std::optional<size_t> ChooseMember(const PendingCall& call) {
+    const auto is_idle = [&](size_t index) {
+      return std::ranges::find(call.busy_members, index) == call.busy_members.end();
+    };
+    if (NeedsWriter(call.kind) && writer_ && is_idle(*writer_)) return writer_;
+    std::optional<size_t> fallback;
+    for (size_t step = 0; step < members_.size(); ++step) {
+      const size_t index = next_member_++ % members_.size();
+      if (!is_idle(index)) continue;
+      if (!members_[index].is_suspect) return index;
+      StartProbe(index);
+      if (!fallback) fallback = index;
+    }
+    if (fallback) next_member_ = *fallback + 1;
+    return fallback;
+  }
+
+  Task<absl::StatusOr<proto::MetaResponse>> Exchange(size_t index,
+                                                     const proto::MetaRequest& request) {
+    Member& member = members_[index];
+    proto::MetaResponse response;
+    const absl::Status status =
+        co_await rpc_.Invoke(member.address, request, response, {.timeout = kRpcTimeout});
+    member.is_suspect = IsRetryable(status);
+    if (!member.is_suspect) {
+      member.last_answer_time = Clock::now();
+    } else if (absl::IsDeadlineExceeded(status) &&
+               Clock::now() - member.last_answer_time >= kRpcTimeout) {
+      // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
+      member.last_answer_time = Clock::now();
+      rpc_.Disconnect(member.address);
+    }
+    if (!status.ok()) co_return status;
+    co_return response;
+  }
+
+  static Task<void> Send(std::shared_ptr<Router> self, std::shared_ptr<PendingCall> call,
+                         size_t index) {
+    absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, call->request);
+    std::erase(call->busy_members, index);
+    if (!call->result) self->RecordResponse(*call, index, std::move(response));
+    call->rpc_finished.NotifyAll();
+  }
+
+  void RecordResponse(PendingCall& call, size_t index,
+                      absl::StatusOr<proto::MetaResponse> response) {
+    if (IsRetryable(response.status())) {
+      call.last_error = AddContext(response.status(), members_[index].name);
+      if (NeedsWriter(call.kind) && writer_ == index) writer_.reset();
+    } else if (!response.ok()) {
+      call.result.emplace(response.status());
+    } else if (response->redirect()) {
+      const auto writer = std::ranges::find(members_, response->writer_name(), &Member::name);
+      if (writer != members_.end()) {
+        writer_ = writer - members_.begin();
+      } else {
+        call.last_error = absl::UnavailableError(members_[index].name + " knows no writer");
+        if (writer_ == index) writer_.reset();
+      }
+    } else {
+      if (NeedsWriter(call.kind)) writer_ = index;
+      call.result.emplace(std::move(*response->mutable_body()));
+    }
+  }
+
+  // Tests a suspect member in the background, so that no caller waits for it.
+  void StartProbe(size_t index) {
+    Member& member = members_[index];
+    if (member.is_being_probed || Clock::now() - member.last_probe_time < kProbeInterval) return;
+    member.is_being_probed = true;
+    Spawn(executor_, [self = shared_from_this(), index]() -> Task<void> {
+      proto::MetaRequest probe;
+      probe.set_method(proto::GetLeaseRequest::descriptor()->name());
+      (co_await self->Exchange(index, probe)).IgnoreError();
+      self->members_[index].is_being_probed = false;
+      self->members_[index].last_probe_time = Clock::now();
+    });
+  }
+
+  Executor executor_;
+  RpcClient rpc_;
+  std::vector<Member> members_;
+  std::optional<size_t> writer_;
+  size_t next_member_;
+};
+
+MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
+    : router_(std::make_shared<Router>(executor, std::move(tls), config)) {}
+
+Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
+                                      google::protobuf::Message& response, MetaMethodKind kind,
+                                      Duration timeout) {
+  auto call = std::make_shared<Router::PendingCall>();
+  call->kind = kind;
+  call->request.set_method(request.GetDescriptor()->name());
+  call->request.set_body(request.SerializeAsString());
+  if (call->request.ByteSizeLong() > kMaxRpcMessageBytes) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("%s: request_bytes=%d exceeds %d", call->request.method(),
+                        call->request.ByteSizeLong(), kMaxRpcMessageBytes));
+  }
+  if (NeedsWriter(kind)) {
+    call->request.set_request_id(RawId::Generate().ToBytes());
+    call->request.set_issued_at_unix_ms(GetUnixMilliseconds());
+  }
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await router_->Run(call, timeout));
+  if (!response.ParseFromString(body)) {
+    co_return absl::InternalError(
+        absl::StrCat(call->request.method(), ": malformed ", response.GetTypeName()));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <memory>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "net/task.h"
+#include "net/tls.h"
+#include "protocol/metadata/methods.h"
+
+namespace stripeline {
+
+// Long enough to span a failover of the metadata writer.
+inline constexpr Duration kDefaultMetaTimeout = 15s;
+
+// Calls the metadata service (proto/meta.proto):
+//
+//   CO_ASSIGN_OR_RETURN(proto::LookupObjectResponse found, co_await meta.Call(request));
+//
+// Transactions go to the writer and queries are spread over all members. A member that is slow to
+// answer is bypassed by sending the same request to another, and gets no more queries until it
+// answers again. Retries are safe: a call takes effect at most once.
+//
+// Used from one event loop. It must outlive its pending calls.
+class MetaClient {
+ public:
+  MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config);
+
+  // Returns the response, or the error with which `meta` refused the request. Retries until
+  // `timeout` and then returns DeadlineExceeded, after which a transaction may still take effect.
+  template <typename Request>
+  Task<absl::StatusOr<MetaResponseOf<Request>>> Call(Request request,
+                                                     Duration timeout = kDefaultMetaTimeout) {
+    MetaResponseOf<Request> response;
+    CO_RETURN_IF_ERROR(co_await Invoke(request, response, MetaMethod<Request>::kKind, timeout));
+    co_return response;
+  }
+
+  // Calls a paged method and passes each page to `visit`, which returns void or an absl::Status.
+  template <typename Request, typename Visitor>
+  Task<absl::Status> VisitPages(Request request, Visitor visit) {
+    do {
+      CO_ASSIGN_OR_RETURN(auto page, co_await Call(request));
+      request.set_page_token(page.next_page_token());
+      if constexpr (std::is_void_v<decltype(visit(page))>) {
+        visit(page);
+      } else {
+        CO_RETURN_IF_ERROR(visit(page));
+      }
+    } while (!request.page_token().empty());
+    co_return absl::OkStatus();
+  }
+
+ private:
+  class Router;
+
+  Task<absl::Status> Invoke(const google::protobuf::Message& request,
+                            google::protobuf::Message& response, MetaMethodKind kind,
+                            Duration timeout);
+
+  std::shared_ptr<Router> router_;
+};
+
+}  // namespace stripeline
