@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "planning/plan.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+enum class FlowKind : uint8_t {
+  kFeed,      // Input `index` to hop `hop`.
+  kPartial,   // All rows of the chain from hop `hop` to the next.
+  kDelivery,  // Output `index` from the last hop, `hop`, to its node.
+  kMove,      // The whole of input `index` to its kept node. `chain` and `hop` are zero.
+};
+
+// One stream of payload between two different nodes.
+//
+// A partial carries, for each row, the chain's range up to the end of the longest input folded so
+// far; the rest is zero and is not sent.
+struct Flow {
+  FlowKind kind = FlowKind::kFeed;
+  uint8_t chain = 0;
+  uint8_t hop = 0;
+  uint8_t index = 0;
+  NodeId source = kNoNode;
+  NodeId destination = kNoNode;
+  uint64_t bytes = 0;
+};
+
+// Returns the flows of a valid plan: for each chain and hop its feeds, then its partial or
+// deliveries; then the moves. Omits transfers of zero bytes and deliveries of a hop to itself.
+std::vector<Flow> ListFlows(const Plan& plan);
+
+struct LinkBytes {
+  LinkId link = kNoLink;
+  uint64_t bytes = 0;
+};
+
+// Returns the payload bytes of a valid plan on each link that it uses, in LinkId order. A disk
+// counts the reads of folds, feeds and moves, the writes, and the verification of kept replicas.
+std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology);
+
+// Returns the payload bytes that a valid plan sends between racks.
+uint64_t ComputeCrossRackBytes(const Plan& plan, const Topology& topology);
+
+}  // namespace stripeline

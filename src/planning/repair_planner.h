@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/status.h"
+#include "planning/plan.h"
+#include "planning/planner.h"
+
+namespace stripeline {
+
+// Outside a batch, take PlanningContext::prices from ComputeIdlePrices().
+
+struct StripePiece {
+  uint64_t length = 0;
+  NodeId node = kNoNode;  // kNoNode if the piece is lost or corrupt.
+};
+using StripePieces = std::array<StripePiece, kStripeBlockCount + kStripeParityCount>;
+
+// Returns a node outside `excluded` for piece `piece_index` that keeps the stripe's placement valid
+// among the other pieces of `pieces`, or ResourceExhausted with the cause.
+absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece_index,
+                                       std::span<const NodeId> excluded,
+                                       const PlanningContext& context, uint64_t seed);
+
+// Returns a kDecode plan that rebuilds the pieces `targets` (one to four) from the ten cheapest
+// pieces on live nodes, and stores them outside `excluded` with a valid placement.
+//
+// Returns InvalidArgument for a bad or repeated target, Unavailable if fewer than ten other pieces
+// are on live nodes, or ResourceExhausted if no node can store a target.
+absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const uint8_t> targets,
+                                     std::span<const NodeId> excluded,
+                                     const PlanningContext& context, uint64_t seed);
+
+// Returns a kCopy plan that copies a replica or piece from its cheapest live holder to
+// `destinations`, which come from ReplicaPlacer::ChooseReplacement() or ChoosePieceNode().
+//
+// Returns Unavailable if no holder is alive, or InvalidArgument if a destination is a holder.
+absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destinations,
+                              const PlanningContext& context);
+
+}  // namespace stripeline

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "placement/placement.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+inline constexpr size_t kStripeBlockCount = 10;
+inline constexpr size_t kStripeParityCount = 4;
+inline constexpr int kMaxPiecesPerRack = 4;
+
+// What stripe policies and planners know of a block: 20 bytes. The caller keeps its own IDs in a
+// parallel array.
+struct Block {
+  uint32_t length = 0;
+  // Customer bytes per second read from this block; zero if unknown.
+  float read_rate = 0;
+  // Distinct nodes with a usable replica. kNoNode marks an unused entry, at any position.
+  ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
+};
+
+// A position in the caller's array of blocks.
+using BlockIndex = uint32_t;
+
+// The members of one stripe, in piece order, with their part of the batch assignment.
+struct StripeGroup {
+  std::array<BlockIndex, kStripeBlockCount> blocks{};
+  // The rack whose outgoing uplink the assignment loads longest with this stripe. Giving each
+  // rack's uplink its own stripes makes the uplinks finish together.
+  RackId source_rack = kNoRack;
+  // A second core rack that can send the parities instead at the same cost, or kNoRack.
+  RackId alternate_rack = kNoRack;
+};
+
+enum class SkipReason : uint8_t {
+  kRemainder,      // Fewer than ten blocks were left.
+  kNoSpaceFreed,   // The stripe's parities would be as large as its spare replicas.
+  kNoLiveReplica,  // Every holder is dead.
+};
+
+const char* GetSkipReasonName(SkipReason reason);
+
+struct SkippedBlock {
+  BlockIndex block = 0;
+  SkipReason reason = SkipReason::kRemainder;
+};
+
+}  // namespace stripeline

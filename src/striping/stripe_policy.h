@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "striping/block.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+enum class StripePolicy : uint8_t {
+  kLocality,    // Two core racks, else one; similar sizes; uplinks finish together.
+  kSequential,  // Ten consecutive blocks of the array, which is in write order.
+  kRandom,      // Ten blocks drawn at random.
+  kList,        // The operator's stripes.
+};
+
+// Convert from and to "locality", "sequential", "random" and "list".
+absl::StatusOr<StripePolicy> ParseStripePolicy(std::string_view name);
+const char* GetStripePolicyName(StripePolicy policy);
+
+struct StripingOptions {
+  StripePolicy policy = StripePolicy::kLocality;
+  uint64_t seed = 0;
+  int max_pieces_per_rack = kMaxPiecesPerRack;
+  // kList: the members of each stripe.
+  std::span<const std::array<BlockIndex, kStripeBlockCount>> listed_stripes;
+  // kLocality: 1 or 2, and whether link rates influence the grouping.
+  int max_core_racks = 2;
+  bool link_aware = true;
+};
+
+// Every block is in exactly one stripe or is skipped, except that kList omits unlisted blocks.
+struct Striping {
+  std::vector<StripeGroup> stripes;
+  std::vector<SkippedBlock> skipped;
+};
+
+// Groups `blocks` into stripes. `link_rates` holds the bytes per second that archival can use,
+// indexed by LinkId. Only kLocality sets the racks of a StripeGroup. Deterministic.
+//
+// Returns InvalidArgument if a listed stripe names an unknown block or a block twice.
+absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const double> link_rates,
+                                      std::span<const Block> blocks,
+                                      const StripingOptions& options);
+
+}  // namespace stripeline

@@ -1,0 +1,162 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace stripeline {
+
+inline constexpr NodeId kNoNode = std::numeric_limits<NodeId>::max();
+inline constexpr RackId kNoRack = std::numeric_limits<RackId>::max();
+inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+inline constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
+inline constexpr double kDefaultLinkShare = 0.3;
+
+// A link is one direction of a node link or rack uplink, or a node's disk. "Out" is the direction
+// away from the node or rack.
+enum class LinkKind : uint8_t { kNodeOut, kNodeIn, kDisk, kUplinkOut, kUplinkIn };
+inline constexpr uint32_t kLinkKindCount = 5;
+
+// An index below Topology::link_id_limit(), computed from the owner's ID, so it stays the same when
+// nodes and racks are added. Not every index names a link: iterate over Topology::links().
+using LinkId = uint32_t;
+inline constexpr LinkId kNoLink = std::numeric_limits<LinkId>::max();
+
+constexpr LinkId MakeLinkId(uint32_t owner, LinkKind kind) {
+  return (owner * kLinkKindCount) + static_cast<uint32_t>(kind);
+}
+constexpr LinkId GetNodeOutLink(NodeId node) { return MakeLinkId(node, LinkKind::kNodeOut); }
+constexpr LinkId GetNodeInLink(NodeId node) { return MakeLinkId(node, LinkKind::kNodeIn); }
+constexpr LinkId GetDiskLink(NodeId node) { return MakeLinkId(node, LinkKind::kDisk); }
+constexpr LinkId GetUplinkOut(RackId rack) { return MakeLinkId(rack, LinkKind::kUplinkOut); }
+constexpr LinkId GetUplinkIn(RackId rack) { return MakeLinkId(rack, LinkKind::kUplinkIn); }
+constexpr LinkKind GetLinkKind(LinkId link) { return static_cast<LinkKind>(link % kLinkKindCount); }
+// Returns the RackId of an uplink, otherwise the NodeId.
+constexpr uint32_t GetLinkOwner(LinkId link) { return link / kLinkKindCount; }
+constexpr bool IsUplink(LinkId link) { return GetLinkKind(link) >= LinkKind::kUplinkOut; }
+
+// Returns the other direction of the same link, which carries its acknowledgements. A disk is its
+// own reverse.
+LinkId GetReverseLink(LinkId link);
+
+// All rates are in bytes per second, for each direction.
+struct RackSpec {
+  std::string name;
+  double uplink_rate = 0;
+  double link_share = kDefaultLinkShare;  // Of the uplink and of the links of the rack's nodes.
+};
+
+struct NodeSpec {
+  std::string name;
+  RackId rack = kNoRack;
+  double link_rate = 0;
+  double disk_rate = kUnlimitedRate;
+  double placement_weight = 1.0;  // Relative probability of receiving a new replica.
+};
+
+// What changes while a node runs.
+struct NodeState {
+  bool alive = true;
+  bool draining = false;  // Serves what it holds, but receives and keeps nothing.
+  uint64_t capacity_bytes = kUnlimitedBytes;
+  uint64_t free_bytes = kUnlimitedBytes;
+};
+
+// The racks, nodes and links of a cluster. A copyable value; not thread-safe.
+class Topology {
+ public:
+  // IDs are assigned in call order from zero. Return InvalidArgument for an empty or duplicate
+  // name, an unknown rack, a rate that is not above zero or a share outside (0, 1].
+  absl::StatusOr<RackId> AddRack(RackSpec spec);
+  absl::StatusOr<NodeId> AddNode(NodeSpec spec);
+
+  void SetNodeState(NodeId node, const NodeState& state) { node_states_[node] = state; }
+
+  // Set the archival share of one link, of a rack's uplink and nodes, or of every link. Return
+  // InvalidArgument for a share outside (0, 1].
+  absl::Status SetLinkShare(LinkId link, double share);
+  absl::Status SetRackShare(RackId rack, double share);
+  absl::Status SetClusterShare(double share);
+
+  size_t rack_count() const { return racks_.size(); }
+  size_t node_count() const { return nodes_.size(); }
+  const RackSpec& rack(RackId rack) const { return racks_[rack]; }
+  const NodeSpec& node(NodeId node) const { return nodes_[node]; }
+  const NodeState& node_state(NodeId node) const { return node_states_[node]; }
+  RackId rack_of(NodeId node) const { return node_racks_[node]; }
+  const std::vector<NodeId>& nodes_in_rack(RackId rack) const { return rack_nodes_[rack]; }
+
+  // Returns whether `node` is alive, not draining and has `bytes` of free space.
+  bool CanStore(NodeId node, uint64_t bytes) const {
+    const NodeState& state = node_states_[node];
+    return state.alive && !state.draining && state.free_bytes >= bytes;
+  }
+
+  // Every link, and the size of an array indexed by LinkId.
+  const std::vector<LinkId>& links() const { return links_; }
+  size_t link_id_limit() const { return link_rates_.size(); }
+
+  // The rate is zero for an index that names no link, and kUnlimitedRate for an undeclared disk.
+  double link_rate(LinkId link) const { return link_rates_[link]; }
+  double link_share(LinkId link) const { return link_shares_[link]; }
+  double link_cap(LinkId link) const { return link_rates_[link] * link_shares_[link]; }
+
+  // Returns link_cap() of every link, indexed by LinkId.
+  std::vector<double> GetLinkCaps() const;
+
+  // Returns a name such as "r17.uplink.out", "r3n1.link.in" or "r3n1.disk".
+  std::string GetLinkName(LinkId link) const;
+
+  std::optional<RackId> FindRack(std::string_view name) const;
+  std::optional<NodeId> FindNode(std::string_view name) const;
+  std::optional<LinkId> FindLink(std::string_view name) const;
+
+  // Calls `visit(LinkId)` for each network link from `source` to `destination`: none if they are
+  // equal, two inside a rack, otherwise four.
+  template <typename Visitor>
+  void VisitPath(NodeId source, NodeId destination, Visitor&& visit) const {
+    if (source == destination) return;
+    visit(GetNodeOutLink(source));
+    if (rack_of(source) != rack_of(destination)) {
+      visit(GetUplinkOut(rack_of(source)));
+      visit(GetUplinkIn(rack_of(destination)));
+    }
+    visit(GetNodeInLink(destination));
+  }
+
+ private:
+  void AddLink(LinkId link, double rate, double share);
+
+  std::vector<RackSpec> racks_;
+  std::vector<NodeSpec> nodes_;
+  std::vector<NodeState> node_states_;
+  std::vector<RackId> node_racks_;  // A compact copy of NodeSpec::rack for the planner's loops.
+  std::vector<std::vector<NodeId>> rack_nodes_;
+  std::unordered_map<std::string, RackId> rack_ids_;
+  std::unordered_map<std::string, NodeId> node_ids_;
+  std::vector<LinkId> links_;
+  std::vector<double> link_rates_;
+  std::vector<double> link_shares_;
+};
+
+// Identical racks, as in a scenario file.
+struct RackGroup {
+  int count = 0;
+  int nodes_per_rack = 0;
+  double node_rate = 0;
+  double uplink_rate = 0;
+  double link_share = kDefaultLinkShare;
+};
+
+// Returns a topology with racks r0, r1, ... in the order of `groups` and nodes r0n0, r0n1, ...
+absl::StatusOr<Topology> BuildTopology(const std::vector<RackGroup>& groups);
+
+}  // namespace stripeline
