@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "planning/batch.h"
+#include "scheduling/batch_types.h"
+#include "scheduling/link_ledger.h"
+
+namespace stripeline {
+
+struct EngineOptions {
+  BatchOptions batch;  // Strategy, stripe policy, seed and max_pieces_per_rack.
+  LedgerOptions ledger;
+  // Bounds the attempts between admission and commit, and with them memory and reserved space.
+  size_t max_attempts_in_flight = 20'000;
+};
+
+// Schedules one batch: groups its blocks, plans each stripe, admits it when its links have room,
+// and grants rates within every link's budget. The archiver and the model drive the same engine:
+//
+//   report events, call Poll(), carry out its decisions; repeat after the next events or at
+//   GetNextPollTime(), until is_finished().
+//
+// Does no I/O and reads no clock. Not thread-safe. Events for an attempt that has ended are ignored.
+class BatchEngine {
+ public:
+  // Groups and prices `blocks`, which are in write order; a BlockIndex refers to that array. Takes
+  // time linear in the block count, so call it off the event loop. Returns the errors of
+  // PrepareBatch().
+  static absl::StatusOr<std::unique_ptr<BatchEngine>> Create(Topology topology,
+                                                             std::vector<Block> blocks,
+                                                             const EngineOptions& options);
+  ~BatchEngine();
+
+  // Returns the attempts to start and the rates to change. Cheap when nothing has changed.
+  Decisions Poll(TimePoint now);
+  // Returns when to poll if no event comes first.
+  TimePoint GetNextPollTime() const;
+  // True once every block is archived or skipped and no attempt is in flight.
+  bool is_finished() const;
+
+  // Frees the capacity of one flow, or of all. Call only once the sender can no longer transmit:
+  // its task has returned, its cancellation is acknowledged, or its lease and sockets have expired.
+  void ReleaseFlow(AttemptId attempt, size_t flow_index);
+  void ReleaseFlows(AttemptId attempt);
+  // Every sender has applied the attempt's latest RateChange with is_decrease.
+  void ConfirmRateDecrease(AttemptId attempt);
+
+  // End an attempt. Both imply ReleaseFlows(). A failed stripe is planned again after a backoff, a
+  // bounded number of times; report changed blocks first.
+  void CommitAttempt(AttemptId attempt);
+  void FailAttempt(AttemptId attempt, const AttemptFailure& failure, TimePoint now);
+
+  // Replaces a block's holders or read rate. To avoid a bad replica, set its holder to kNoNode.
+  void UpdateBlock(BlockIndex index, const Block& block);
+  // Takes a deleted or overwritten block out of the batch. Its stripe's other blocks are grouped
+  // again. An attempt in flight is left to fail or commit.
+  void RemoveBlock(BlockIndex index);
+
+  // Takes over new racks and nodes, node states, link rates and shares. `topology` extends the
+  // earlier one. If a budget falls below what is granted, the next Poll() decreases rates.
+  void UpdateTopology(const Topology& topology);
+  // The same for one node. `free_bytes` is as the node reports it; the engine subtracts reservations.
+  void SetNodeState(NodeId node, const NodeState& state);
+  // Sets the bytes per second of other traffic on one link. Pass a value averaged over seconds.
+  void SetCustomerLoad(LinkId link, double rate);
+  // While paused nothing is admitted; attempts in flight go on.
+  void SetPaused(bool is_paused);
+
+  BatchProgress GetProgress() const;
+  LinkUsage GetLinkUsage(LinkId link) const;
+  // Returns up to `count` links by the time that the whole batch needs on them, longest first.
+  std::vector<LinkId> GetBottleneckLinks(size_t count) const;
+  // Returns SkipSummary::reason if the block stays replicated.
+  std::optional<std::string> GetSkipReason(BlockIndex index) const;
+
+  const Topology& topology() const;
+  std::span<const Block> blocks() const;
+  // For GetControlRate().
+  const LinkLedger& ledger() const;
+
+ private:
+  class Impl;
+  explicit BatchEngine(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "planning/plan.h"
+#include "planning/plan_flows.h"
+#include "striping/block.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// Names one attempt of a BatchEngine. Never reused.
+using AttemptId = uint64_t;
+
+// An attempt that holds its grants and is to be started now.
+struct Admission {
+  AttemptId attempt = 0;
+  StripeGroup stripe;              // Plan::inputs[i] is the i-th block of the group.
+  Plan plan;                       // Has passed ValidatePlan().
+  std::vector<Flow> flows;         // ListFlows(plan).
+  std::vector<double> flow_rates;  // Forward wire bytes per second, one per flow.
+};
+
+struct FlowRate {
+  uint32_t flow_index = 0;
+  double rate = 0;
+};
+
+// New rates for some flows of a running attempt. Apply the changes of one attempt in order.
+struct RateChange {
+  AttemptId attempt = 0;
+  std::vector<FlowRate> rates;
+  // The old rates stay charged, and the attempt gets no further change, until
+  // BatchEngine::ConfirmRateDecrease(). If a sender does not confirm, fail the attempt.
+  bool is_decrease = false;
+};
+
+struct Decisions {
+  std::vector<Admission> admissions;
+  std::vector<RateChange> rate_changes;
+};
+
+struct AttemptFailure {
+  std::string cause;  // Reported if the stripe is given up.
+  // The node to blame, if known. Plans avoid it for a time that grows with its failures.
+  NodeId culprit = kNoNode;
+  // False for a failure that says nothing about the stripe, such as a lost lease or a pause.
+  bool counts_toward_limit = true;
+};
+
+// The blocks that stay replicated for one reason.
+struct SkipSummary {
+  std::string reason;  // A stable name, such as "remainder".
+  std::string detail;  // The cause of the latest one.
+  uint64_t block_count = 0;
+  uint64_t bytes = 0;
+};
+
+struct BatchProgress {
+  uint64_t selected_blocks = 0;
+  uint64_t selected_bytes = 0;
+  uint64_t archived_blocks = 0;
+  uint64_t archived_bytes = 0;
+  uint64_t remaining_bytes = 0;  // Neither archived nor skipped.
+  uint64_t committed_stripes = 0;
+  uint64_t failed_attempts = 0;
+  uint64_t stripes_in_flight = 0;
+  uint64_t max_stripes_in_flight = 0;
+  std::map<PlanShape, uint64_t> plan_shapes;  // Of the committed stripes.
+  std::vector<SkipSummary> skipped;
+  std::optional<Duration> remaining_time;  // Of the bottleneck link, at its budget.
+};
+
+// Rates are in wire bytes per second.
+struct LinkUsage {
+  LinkId link = kNoLink;
+  double cap = 0;
+  double budget = 0;
+  double granted_rate = 0;  // With acknowledgements and per-flow reserves.
+  double customer_rate = 0;
+  double completed_bytes = 0;  // Payload of the committed stripes.
+  double remaining_bytes = 0;  // Payload that the rest of the batch is expected to add.
+};
+
+}  // namespace stripeline
