@@ -1,0 +1,54 @@
+#include "client/node_client.h"
+
+#include "coding/checksum.h"
+#include "proto/node.pb.h"
+
+namespace stripeline {
+
+Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node, PieceRange range,
+                                                 CallOptions options) {
+  proto::ReadPieceRequest request;
+  request.set_copy_id(range.copy_id.ToBytes());
+  request.set_offset(range.offset);
+  request.set_length(range.length);
+  std::string chunks;
+  options.response_payload = &chunks;
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.Call<proto::ReadPieceResponse>(
+                                               std::move(node), request, std::move(options)));
+  const uint64_t chunks_offset = AlignDownToChunk(range.offset);
+  const uint64_t prefix_bytes = range.offset - chunks_offset;
+  if (chunks.size() < prefix_bytes + range.length) {
+    co_return absl::DataLossError(absl::StrFormat(
+        "ReadPieceRange: the piece ends before the range: copy_id=%s offset=%d length=%d",
+        range.copy_id.ToHex(), range.offset, range.length));
+  }
+  CO_RETURN_IF_ERROR(
+      VerifyChunkChecksums(range.block_id, chunks_offset, chunks, response.chunk_checksums()));
+  chunks.resize(prefix_bytes + range.length);
+  chunks.erase(0, prefix_bytes);
+  co_return chunks;
+}
+
+Task<absl::Status> WriteWholePiece(RpcClient& client, Address node, CopyId copy_id,
+                                   BlockId block_id, std::string_view contents,
+                                   CallOptions options) {
+  proto::WritePieceRequest request;
+  request.set_copy_id(copy_id.ToBytes());
+  request.set_block_id(block_id.ToBytes());
+  request.set_length(contents.size());
+  request.set_crc32c(ComputeCrc32c(contents));
+  for (uint64_t offset = 0; offset == 0 || offset < contents.size(); offset += kMaxPiecePartBytes) {
+    const std::string_view part = contents.substr(offset, kMaxPiecePartBytes);
+    request.set_offset(offset);
+    request.set_chunk_checksums(ComputeChunkChecksums(block_id, offset, part));
+    options.payload = std::make_shared<const std::string>(part);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await client.Call<proto::WritePieceResponse>(node, request, options));
+    if (response.durable()) co_return absl::OkStatus();
+  }
+  co_return absl::AbortedError(
+      absl::StrFormat("WriteWholePiece: the node dropped earlier parts: node=%s copy_id=%s",
+                      node.ToString(), copy_id.ToHex()));
+}
+
+}  // namespace stripeline
