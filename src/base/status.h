@@ -48,5 +48,6 @@ inline std::string_view ToStd(absl::string_view text) { return {text.data(), tex
 #define CO_RETURN_IF_ERROR(...) STRIPELINE_RETURN_IF_ERROR(co_return, __VA_ARGS__)
 #define ASSIGN_OR_RETURN(target, ...) \
   STRIPELINE_ASSIGN_OR_RETURN(return, STRIPELINE_CONCAT(result_, __COUNTER__), target, __VA_ARGS__)
-#define CO_ASSIGN_OR_RETURN(target, ...) \
-  STRIPELINE_ASSIGN_OR_RETURN(co_return, STRIPELINE_CONCAT(result_, __COUNTER__), target, __VA_ARGS__)
+#define CO_ASSIGN_OR_RETURN(target, ...)                                                  \
+  STRIPELINE_ASSIGN_OR_RETURN(co_return, STRIPELINE_CONCAT(result_, __COUNTER__), target, \
+                              __VA_ARGS__)

@@ -24,7 +24,7 @@ enum class FileAccess : uint8_t { kPublic, kOwnerOnly };
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
                                  FileAccess access = FileAccess::kPublic);
 
-// Creates `path` and its parents.
+// Creates `path` and its parents, and syncs each new directory entry.
 absl::Status CreateDirectories(const std::filesystem::path& path);
 
 // Makes the entries of `directory` durable.

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <cstdint>
+#include <filesystem>
 #include <string>
 
 #include "base/status.h"
+#include "base/units.h"
 
 namespace stripeline {
+
+inline constexpr uint64_t kMaxPemFileBytes = kMiB;
 
 // A certificate and its ECDSA P-256 key, in PEM.
 struct KeyPair {
@@ -12,10 +17,16 @@ struct KeyPair {
   std::string private_key;
 };
 
+absl::StatusOr<KeyPair> LoadKeyPair(const std::filesystem::path& certificate_path,
+                                    const std::filesystem::path& private_key_path);
+
 absl::StatusOr<KeyPair> CreateCertificateAuthority();
 
 // Returns a client and server certificate with the common name `name`, valid for `host`.
 absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::string& name,
                                          const std::string& host);
+
+// Returns whether the PEM `certificate` names `host`.
+bool IsCertificateValidFor(const std::string& certificate, const std::string& host);
 
 }  // namespace stripeline

@@ -17,6 +17,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
 
@@ -91,22 +92,25 @@ class RpcServer {
   // The handler object lives as long as its calls.
   template <typename Request, typename Handler>
   void Register(Handler handler) {
-    RegisterMethod(
-        *Request::descriptor(),
-        [handler = std::move(handler)](std::string bytes,
-                                       ServerCall& call) -> Task<absl::StatusOr<std::string>> {
-          Request request;
-          if (!request.ParseFromString(bytes)) co_return MakeParseError(*Request::descriptor());
-          if constexpr (std::invocable<Handler, Request, ServerCall&>) {
-            co_return Serialize(co_await handler(std::move(request), call));
-          } else {
-            co_return Serialize(co_await handler(std::move(request)));
-          }
-        });
+    RegisterMethod(*Request::descriptor(),
+                   [handler = std::move(handler)](
+                       std::string bytes, ServerCall& call) -> Task<absl::StatusOr<std::string>> {
+                     Request request;
+                     if (!request.ParseFromString(bytes))
+                       co_return MakeParseError(*Request::descriptor());
+                     if constexpr (std::invocable<Handler, Request, ServerCall&>) {
+                       co_return Serialize(co_await handler(std::move(request), call));
+                     } else {
+                       co_return Serialize(co_await handler(std::move(request)));
+                     }
+                   });
   }
 
   // Starts serving on `address` and returns the bound port. May be called for several addresses.
   absl::StatusOr<uint16_t> Listen(const Address& address);
+
+  // Serves a connection that the caller accepted, until it closes.
+  Task<void> ServeConnection(Socket socket);
 
  private:
   using Method = std::function<Task<absl::StatusOr<std::string>>(std::string, ServerCall&)>;

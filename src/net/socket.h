@@ -24,7 +24,7 @@ struct SocketOptions {
 // Returns Unavailable with `operation` and the error's text, or OK if `error` is clear.
 absl::Status ToStatus(const boost::system::error_code& error, std::string_view operation);
 
-// Sets `options`, TCP_NODELAY, keep-alive and the cubic congestion control on an open socket.
+// Sets `options`, TCP_NODELAY, keep-alive and the congestion control on an open socket.
 absl::Status ConfigureSocket(int descriptor, const SocketOptions& options);
 
 // Binds to `address`; port 0 picks a free port. Accepted sockets inherit `options`.

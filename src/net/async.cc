@@ -1,0 +1,185 @@
+#include "net/async.h"
+
+#include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace stripeline {
+namespace {
+
+// An escaped exception is a bug: rethrowing it here terminates the process with its message.
+void TerminateOnException(const std::exception_ptr& exception) noexcept {
+  if (exception) std::rethrow_exception(exception);
+}
+
+}  // namespace
+
+void Spawn(const Executor& executor, Task<void> task) {
+  // co_spawn alone would start the task inside this call.
+  asio::post(executor, [executor, task = std::move(task)]() mutable {
+    asio::co_spawn(executor, std::move(task), TerminateOnException);
+  });
+}
+
+Task<void> Sleep(Duration duration) { return SleepUntil(Clock::now() + duration); }
+
+Task<void> SleepUntil(TimePoint deadline) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, deadline);
+  co_await timer.async_wait(asio::use_awaitable);
+}
+
+struct Condition::Waiter : Hook {
+  Waiter(const Executor& executor, TimePoint deadline) : timer(executor, deadline) {}
+
+  asio::steady_timer timer;
+  bool is_notified = false;
+};
+
+void Condition::NotifyOne() {
+  if (waiters_.empty()) return;
+  auto& waiter = static_cast<Waiter&>(waiters_.front());
+  waiter.unlink();
+  waiter.is_notified = true;
+  waiter.timer.cancel();
+}
+
+void Condition::NotifyAll() {
+  while (!waiters_.empty()) NotifyOne();
+}
+
+Task<void> Condition::Wait() { co_await WaitUntil(TimePoint::max()); }
+
+Task<bool> Condition::WaitUntil(TimePoint deadline) {
+  Waiter waiter(co_await asio::this_coro::executor, deadline);
+  waiters_.push_back(waiter);
+  boost::system::error_code ignored;
+  co_await waiter.timer.async_wait(asio::redirect_error(asio::use_awaitable, ignored));
+  co_return waiter.is_notified;
+}
+
+Task<void> Event::Wait() {
+  if (!is_set_) co_await condition_.WaitUntil(TimePoint::max());
+}
+
+Task<bool> Event::WaitUntil(TimePoint deadline) {
+  if (is_set_) co_return true;
+  co_return co_await condition_.WaitUntil(deadline);
+}
+
+struct Semaphore::State {
+  struct Request : boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    uint64_t units = 0;
+    Event granted;
+  };
+
+  uint64_t capacity = 0;
+  uint64_t available = 0;
+  boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests;
+};
+
+Semaphore::Permit::Permit(std::shared_ptr<State> state, uint64_t units)
+    : state_(std::move(state)), units_(units) {}
+
+Semaphore::Permit& Semaphore::Permit::operator=(Permit&& other) noexcept {
+  Release();
+  state_ = std::move(other.state_);
+  units_ = other.units_;
+  return *this;
+}
+
+void Semaphore::Permit::Release() {
+  const std::shared_ptr<State> state = std::exchange(state_, nullptr);
+  if (!state) return;
+  state->available += units_;
+  while (!state->requests.empty() && state->requests.front().units <= state->available) {
+    State::Request& request = state->requests.front();
+    request.unlink();
+    state->available -= request.units;
+    request.granted.Set();
+  }
+}
+
+Semaphore::Semaphore(uint64_t capacity) : state_(std::make_shared<State>()) {
+  state_->capacity = capacity;
+  state_->available = capacity;
+}
+
+Task<Semaphore::Permit> Semaphore::Acquire(uint64_t units) {
+  if (std::optional<Permit> permit = TryAcquire(units)) co_return *std::move(permit);
+  std::shared_ptr<State> state = state_;
+  State::Request request;
+  request.units = std::min(units, state->capacity);
+  state->requests.push_back(request);
+  co_await request.granted.Wait();
+  co_return Permit(std::move(state), request.units);
+}
+
+std::optional<Semaphore::Permit> Semaphore::TryAcquire(uint64_t units) {
+  units = std::min(units, state_->capacity);
+  if (!state_->requests.empty() || units > state_->available) return std::nullopt;
+  state_->available -= units;
+  return Permit(state_, units);
+}
+
+Task<void> WhenAll(std::vector<Task<void>> tasks) {
+  if (tasks.empty()) co_return;
+  const Executor executor = co_await asio::this_coro::executor;
+  size_t remaining_count = tasks.size();
+  Event finished;
+  for (Task<void>& task : tasks) {
+    asio::co_spawn(executor, std::move(task), [&](const std::exception_ptr& exception) {
+      TerminateOnException(exception);
+      if (--remaining_count == 0) finished.Set();
+    });
+  }
+  co_await finished.Wait();
+}
+
+struct BlockingPool::Threads : asio::thread_pool {
+  using asio::thread_pool::thread_pool;
+};
+
+BlockingPool::BlockingPool(int thread_count) : threads_(std::make_unique<Threads>(thread_count)) {}
+
+BlockingPool::~BlockingPool() { threads_->join(); }
+
+Task<void> BlockingPool::Execute(std::function<void()> function) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto submit = [&](auto resume) {
+    asio::post(*threads_, [&function, executor, resume = std::move(resume)]() mutable {
+      function();
+      asio::post(executor, std::move(resume));
+    });
+  };
+  co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(submit, asio::use_awaitable);
+}
+
+struct EventLoop::Context {
+  asio::io_context io{1};
+  // Keeps the loop running while its only work is on a BlockingPool.
+  asio::executor_work_guard<asio::io_context::executor_type> work{io.get_executor()};
+};
+
+EventLoop::EventLoop() : context_(std::make_unique<Context>()) {}
+
+EventLoop::~EventLoop() = default;
+
+Executor EventLoop::executor() const { return context_->io.get_executor(); }
+
+void EventLoop::Run(Task<void> task) {
+  context_->io.restart();
+  asio::co_spawn(executor(), std::move(task), [this](const std::exception_ptr& exception) {
+    TerminateOnException(exception);
+    context_->io.stop();
+  });
+  context_->io.run();
+}
+
+}  // namespace stripeline

@@ -1,0 +1,46 @@
+#include "net/process_lock.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "config/files.h"
+
+namespace stripeline {
+namespace {
+
+// A POSIX record lock, unlike flock, reveals its holder and is not inherited by child processes.
+constexpr struct flock kExclusiveLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+
+std::filesystem::path GetLockPath(const ProcessConfig& process) {
+  return process.data_directory / "process.lock";
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process) {
+  RETURN_IF_ERROR(CreateDirectories(process.data_directory));
+  if (chmod(process.data_directory.c_str(), 0700) != 0) {
+    return MakeErrnoStatus("cannot chmod " + process.data_directory.string());
+  }
+  const std::filesystem::path path = GetLockPath(process);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return MakeErrnoStatus("cannot open " + path.string());
+  if (fcntl(file.get(), F_SETLK, &kExclusiveLock) != 0) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "data_directory=", process.data_directory.string(), " is in use by another process"));
+  }
+  return file;
+}
+
+std::optional<pid_t> FindRunningProcess(const ProcessConfig& process) {
+  const FileDescriptor file(open(GetLockPath(process).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = kExclusiveLock;
+  // A holder in another PID namespace is reported with the ID 0.
+  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
+      lock.l_pid <= 0) {
+    return std::nullopt;
+  }
+  return lock.l_pid;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "config/cluster_config.h"
+
+namespace stripeline {
+
+// Creates the process's data directory, readable by its owner only, and locks it until the
+// descriptor is closed or the process ends. Returns FailedPrecondition if another process has it.
+absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process);
+
+// Returns the ID of the process on this machine that holds the lock, if any.
+std::optional<pid_t> FindRunningProcess(const ProcessConfig& process);
+
+}  // namespace stripeline

@@ -1,0 +1,91 @@
+#include "net/role.h"
+
+#include <prometheus/text_serializer.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <iostream>
+
+#include "net/async.h"
+#include "net/http_server.h"
+#include "net/process_lock.h"
+
+namespace stripeline {
+namespace {
+
+void ConfigureLogging(const std::string& name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+}
+
+absl::Status RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeErrnoStatus("getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  return setrlimit(RLIMIT_NOFILE, &limit) == 0 ? absl::OkStatus() : MakeErrnoStatus("setrlimit");
+}
+
+Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request) {
+  if (request.target == "/metrics") {
+    context->update_metrics();
+    co_return PageResponse{
+        .content_type = "text/plain; version=0.0.4",
+        .body = prometheus::TextSerializer().Serialize(context->metrics.Collect())};
+  }
+  if (request.target == "/health") {
+    const absl::Status health = context->check_health();
+    co_return health.ok()
+        ? PageResponse{.body = "ok\n"}
+        : PageResponse{.status_code = 503, .body = absl::StrCat(health.message(), "\n")};
+  }
+  co_return PageResponse{.status_code = 404, .body = "expected /metrics or /health\n"};
+}
+
+// Exits inside the event loop, while the role's other tasks are still intact.
+Task<void> RunUntilFailure(RoleContext& context, RoleFunction function) {
+  const absl::Status status = co_await function(context);
+  std::cerr << "stripeline: " << context.process.name << ": " << status.message() << '\n';
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
+                     RoleFunction function) {
+  const ProcessConfig* found = config.FindProcess(name);
+  if (found == nullptr || found->role != role) {
+    return absl::NotFoundError(
+        absl::StrCat("the configuration has no ", GetRoleName(role), " named \"", name, "\""));
+  }
+  ProcessConfig process = *found;
+  ConfigureLogging(name);
+  RETURN_IF_ERROR(RaiseOpenFileLimit());
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  ASSIGN_OR_RETURN(TlsContext tls, LoadMutualTls(config, name));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+
+  EventLoop loop;
+  RoleContext context{.config = std::move(config),
+                      .process = std::move(process),
+                      .executor = loop.executor(),
+                      .tls = std::move(tls),
+                      .metrics = prometheus::Registry()};
+  RETURN_IF_ERROR(ServePages(loop.executor(),
+                             context.process.address.WithPortOffset(kMetricsPortOffset), nullptr,
+                             std::bind_front(ServeMonitoringPage, &context)));
+  asio::signal_set signals(loop.executor(), SIGTERM, SIGINT);
+  signals.async_wait([](const boost::system::error_code&, int number) {
+    spdlog::info("stopping on signal {}", number);
+    std::_Exit(EXIT_SUCCESS);
+  });
+  loop.Run(RunUntilFailure(context, function));
+  return absl::InternalError("the event loop stopped");
+}
+
+}  // namespace stripeline

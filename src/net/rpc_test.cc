@@ -1,0 +1,141 @@
+#include "net/rpc.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/empty.pb.h>
+#include <google/protobuf/wrappers.pb.h>
+#include <gtest/gtest.h>
+
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/frame_channel.h"
+
+namespace stripeline {
+namespace {
+
+using google::protobuf::BytesValue;
+using google::protobuf::Empty;
+using google::protobuf::StringValue;
+using testing::HasSubstr;
+
+BytesValue MakeBytes(std::string bytes) {
+  BytesValue value;
+  value.set_value(std::move(bytes));
+  return value;
+}
+
+class RpcTest : public testing::Test {
+ protected:
+  void SetUp() override { StartServer(); }
+
+  // BytesValue is echoed with its payload, Empty waits for `release_` and StringValue fails.
+  void StartServer() {
+    server_ = std::make_unique<RpcServer>(loop_.executor(), tls_);
+    server_->Register<BytesValue>(
+        [](BytesValue request, ServerCall& call) -> Task<absl::StatusOr<BytesValue>> {
+          call.response_payload = std::move(call.request_payload);
+          co_return request;
+        });
+    server_->Register<Empty>([this](Empty request) -> Task<absl::StatusOr<Empty>> {
+      co_await release_.Wait();
+      co_return request;
+    });
+    server_->Register<StringValue>([](StringValue) -> Task<absl::StatusOr<Empty>> {
+      absl::Status status = absl::NotFoundError("no such piece");
+      status.SetPayload("hint", absl::Cord("meta3"));
+      co_return status;
+    });
+    address_.port = server_->Listen(address_).value();
+  }
+
+  Task<absl::StatusOr<BytesValue>> CallEcho(std::string bytes, CallOptions options = {}) {
+    options.timeout = 60s;
+    return client_.Call<BytesValue>(address_, MakeBytes(std::move(bytes)), std::move(options));
+  }
+
+  Task<std::shared_ptr<FrameChannel>> OpenRawChannel() {
+    auto channel = std::make_shared<FrameChannel>(loop_.executor(), tls_);
+    Socket socket = (co_await Connect(address_, 60s)).value();
+    EXPECT_TRUE((co_await channel->Open(std::move(socket), asio::ssl::stream_base::client)).ok());
+    co_return channel;
+  }
+
+  EventLoop loop_;
+  TlsContext tls_ = CreateEphemeralTls();
+  Address address_{.host = "127.0.0.1"};
+  Event release_;
+  std::unique_ptr<RpcServer> server_;
+  RpcClient client_{loop_.executor(), tls_};
+};
+
+TEST_F(RpcTest, ConcurrentCallsKeepTheirOwnMessagesAndPayloads) {
+  const std::vector<size_t> sizes = {0, 1, 16367, 16368, 16384, 100'000, kMaxRpcPayloadBytes, 5};
+  std::vector<std::string> payloads(sizes.size());
+  std::vector<Task<absl::StatusOr<BytesValue>>> calls;
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    calls.push_back(CallEcho(std::string(index * 5000, 'm'),
+                             {.payload = std::make_shared<std::string>(sizes[index], 'a' + index),
+                              .response_payload = &payloads[index]}));
+  }
+  const auto responses = loop_.Run(WhenAll(std::move(calls)));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    ASSERT_TRUE(responses[index].ok()) << responses[index].status();
+    EXPECT_EQ(responses[index]->value(), std::string(index * 5000, 'm'));
+    EXPECT_TRUE(payloads[index] == std::string(sizes[index], 'a' + index));
+  }
+}
+
+TEST_F(RpcTest, ErrorKeepsCodeMessageAndPayload) {
+  const absl::Status status = loop_.Run(client_.Call<Empty>(address_, StringValue())).status();
+  EXPECT_TRUE(absl::IsNotFound(status));
+  EXPECT_EQ(status.message(), "no such piece");
+  EXPECT_EQ(status.GetPayload("hint"), absl::Cord("meta3"));
+}
+
+TEST_F(RpcTest, StalledCallTimesOutAndDoesNotBlockOthers) {
+  const auto stalled = loop_.Run(client_.Call<Empty>(address_, Empty(), {.timeout = 100ms}));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(stalled.status()));
+  EXPECT_EQ(loop_.Run(CallEcho("first"))->value(), "first");
+  release_.Set();
+  EXPECT_EQ(loop_.Run(CallEcho("second"))->value(), "second");
+}
+
+TEST_F(RpcTest, ClientReconnectsAfterServerRestart) {
+  ASSERT_TRUE(loop_.Run(CallEcho("before")).ok());
+  server_.reset();
+  EXPECT_TRUE(absl::IsUnavailable(loop_.Run(CallEcho("down")).status()));
+  StartServer();
+  EXPECT_EQ(loop_.Run(CallEcho("after"))->value(), "after");
+}
+
+TEST_F(RpcTest, PeerFromAnotherCertificateAuthorityIsRefused) {
+  RpcClient foreign_client(loop_.executor(), CreateEphemeralTls());
+  const auto response = loop_.Run(foreign_client.Call<BytesValue>(address_, MakeBytes("x")));
+  EXPECT_THAT(response.status().ToString(), HasSubstr("certificate verify failed"));
+}
+
+TEST_F(RpcTest, ClientWithoutCertificateIsRefused) {
+  tls_ = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  RpcClient anonymous_client(loop_.executor(), tls_);
+  const auto response = loop_.Run(anonymous_client.Call<BytesValue>(address_, MakeBytes("x")));
+  EXPECT_TRUE(absl::IsUnavailable(response.status())) << response.status();
+}
+
+TEST_F(RpcTest, OversizedRequestIsRefusedBeforeSending) {
+  const auto response = loop_.Run(CallEcho(std::string(kMaxRpcMessageBytes, 'x')));
+  EXPECT_THAT(response.status().ToString(), HasSubstr("too large"));
+}
+
+TEST_F(RpcTest, MalformedFramesGetErrorsAndServerKeepsServing) {
+  const auto channel = loop_.Run(OpenRawChannel());
+  channel->Send({.call_id = 1, .code = 12345});
+  EXPECT_THAT(loop_.Run(channel->Receive())->message, HasSubstr("unknown method_id"));
+  channel->Send({.call_id = 2, .code = GetMethodId(*BytesValue::descriptor()), .message = "\xff"});
+  EXPECT_THAT(loop_.Run(channel->Receive())->message, HasSubstr("malformed BytesValue"));
+  channel->Send({.call_id = 3, .message = std::string(kMaxRpcMessageBytes + 1, 'x')});
+  EXPECT_FALSE(loop_.Run(channel->Receive()).ok());
+  EXPECT_EQ(loop_.Run(CallEcho("alive"))->value(), "alive");
+}
+
+}  // namespace
+}  // namespace stripeline

@@ -1,0 +1,129 @@
+#include "net/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "net/async.h"
+
+namespace stripeline {
+namespace {
+
+using boost::system::error_code;
+using Resolver = asio::ip::tcp::resolver;
+
+// With TCP_USER_TIMEOUT, one unanswered probe ends an idle connection to a lost peer.
+constexpr int kKeepAliveIdleSeconds = 30;
+constexpr int kKeepAliveIntervalSeconds = 5;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+}  // namespace
+
+absl::Status ToStatus(const error_code& error, std::string_view operation) {
+  if (!error) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat(ToAbsl(operation), ": ", error.message()));
+}
+
+absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
+  const auto set_option = [&](int level, int name, int value) {
+    return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
+  };
+  // Reno is the only algorithm that every process may select. A model-based one such as BBR would
+  // spread a response over its estimate of the rate, and add its own pacing to ours.
+  constexpr std::string_view kCongestionControl = "reno";
+  if (set_option(IPPROTO_TCP, TCP_NODELAY, 1) && set_option(SOL_SOCKET, SO_KEEPALIVE, 1) &&
+      set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds) &&
+      set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds) &&
+      set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
+                 static_cast<int>(ToMilliseconds(options.user_timeout))) &&
+      set_option(IPPROTO_IP, IP_TOS, options.is_low_priority ? IPTOS_CLASS_CS1 : 0) &&
+      setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+                 kCongestionControl.size()) == 0) {
+    return absl::OkStatus();
+  }
+  return MakeErrnoStatus("setsockopt");
+}
+
+absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,
+                                const SocketOptions& options) {
+  try {
+    const auto endpoint =
+        Resolver(executor).resolve(address.host, std::to_string(address.port)).begin()->endpoint();
+    Acceptor acceptor(executor, endpoint.protocol());
+    acceptor.set_option(Acceptor::reuse_address(true));
+    RETURN_IF_ERROR(ConfigureSocket(acceptor.native_handle(), options));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
+  } catch (const boost::system::system_error& error) {
+    return ToStatus(error.code(), "cannot listen on " + address.ToString());
+  }
+}
+
+Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
+                             std::function<Task<void>(Socket)> serve) {
+  while (acceptor->is_open()) {
+    error_code error;
+    Socket socket =
+        co_await acceptor->async_accept(asio::redirect_error(asio::use_awaitable, error));
+    if (!error) {
+      Spawn(acceptor->get_executor(), serve(std::move(socket)));
+    } else if (error != asio::error::operation_aborted) {
+      spdlog::warn("accept failed: {}", error.message());
+      co_await Sleep(kAcceptRetryDelay);
+    }
+  }
+}
+
+Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const std::string operation = "cannot connect to " + address.ToString();
+  error_code error;
+  auto token = asio::redirect_error(asio::use_awaitable, error);
+  // The resolver works on a thread of its own, which a numeric address does not need.
+  asio::ip::tcp::endpoint endpoint(asio::ip::make_address(address.host, error), address.port);
+  if (error) {
+    Resolver resolver(executor);
+    const auto endpoints =
+        co_await resolver.async_resolve(address.host, std::to_string(address.port), token);
+    CO_RETURN_IF_ERROR(ToStatus(error, operation));
+    endpoint = endpoints.begin()->endpoint();
+  }
+  Socket socket(executor);
+  CO_RETURN_IF_ERROR(ToStatus(socket.open(endpoint.protocol(), error), operation));
+  CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle(), options));
+  const TimeoutGuard guard(executor, timeout, [&socket] { ResetSocket(socket); });
+  co_await socket.async_connect(endpoint, token);
+  CO_RETURN_IF_ERROR(ToStatus(socket.is_open() ? error : asio::error::timed_out, operation));
+  co_return socket;
+}
+
+void ResetSocket(Socket& socket) {
+  // Both calls fail only on a socket that is already closed.
+  error_code ignored;
+  std::ignore = socket.set_option(Socket::linger(true, 0), ignored);
+  std::ignore = socket.close(ignored);
+}
+
+struct TimeoutGuard::State {
+  asio::steady_timer timer;
+  std::function<void()> on_timeout;
+};
+
+TimeoutGuard::TimeoutGuard(const Executor& executor, Duration timeout,
+                           std::function<void()> on_timeout)
+    : state_(
+          std::make_shared<State>(asio::steady_timer(executor, timeout), std::move(on_timeout))) {
+  state_->timer.async_wait([weak_state = std::weak_ptr(state_)](const error_code& error) {
+    if (const auto state = weak_state.lock(); state && !error) state->on_timeout();
+  });
+}
+
+TimeoutGuard::~TimeoutGuard() = default;
+
+}  // namespace stripeline

@@ -1,0 +1,70 @@
+#include "net/tls.h"
+
+#include <boost/asio/ssl/context.hpp>
+
+#include "config/files.h"
+#include "net/certificates.h"
+
+namespace stripeline {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+absl::StatusOr<TlsContext> CreateContext(const KeyPair& identity) {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  try {
+    context->use_certificate_chain(boost::asio::buffer(identity.certificate));
+    context->use_private_key(boost::asio::buffer(identity.private_key), ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return absl::InvalidArgumentError(error.what());
+  }
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  return context;
+}
+
+absl::StatusOr<TlsContext> CreateMutualContext(const KeyPair& identity,
+                                               const std::string& ca_certificate) {
+  ASSIGN_OR_RETURN(TlsContext context, CreateContext(identity));
+  boost::system::error_code error;
+  if (context->add_certificate_authority(boost::asio::buffer(ca_certificate), error)) {
+    return absl::InvalidArgumentError("invalid CA certificate: " + error.message());
+  }
+  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX* handle = context->native_handle();
+  SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set1_groups_list(handle, "X25519");
+  SSL_CTX_set1_sigalgs_list(handle, "ECDSA+SHA256");
+  SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  return context;
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std::string& identity) {
+  ASSIGN_OR_RETURN(const std::string ca_certificate,
+                   ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
+  ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(config.GetCertificatePath(identity),
+                                                       config.GetPrivateKeyPath(identity)));
+  absl::StatusOr<TlsContext> context = CreateMutualContext(key_pair, ca_certificate);
+  RETURN_IF_ERROR(AddContext(context.status(), config.GetCertificatePath(identity).string()));
+  return context;
+}
+
+absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificate_path,
+                                         const std::filesystem::path& private_key_path) {
+  ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(certificate_path, private_key_path));
+  absl::StatusOr<TlsContext> context = CreateContext(key_pair);
+  RETURN_IF_ERROR(AddContext(context.status(), certificate_path.string()));
+  return context;
+}
+
+TlsContext CreateEphemeralTls() {
+  const KeyPair authority = CreateCertificateAuthority().value();
+  const KeyPair identity = IssueCertificate(authority, "ephemeral", "127.0.0.1").value();
+  return CreateMutualContext(identity, authority.certificate).value();
+}
+
+}  // namespace stripeline
