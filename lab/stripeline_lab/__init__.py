@@ -1,0 +1,1 @@
+"""Runs Stripeline on shaped links and checks its promises from the outside."""

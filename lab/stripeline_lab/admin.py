@@ -1,0 +1,73 @@
+"""The operator's side of a cluster: cluster.json and the `stripeline` command line."""
+
+import json
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from .errors import LabError
+from .linux import run_command
+from .s3 import S3Access
+
+_COMMAND_TIMEOUT_S = 60
+
+
+class StripePiece(NamedTuple):
+    node: str
+    file_name: str
+
+
+class Stripe(NamedTuple):
+    """A committed stripe, as the product lists it. The checker verifies it against the disks."""
+
+    stripe_id: str
+    pieces: tuple[StripePiece, ...]  # In index order: ten data pieces, then four parities.
+
+
+class ClusterAdmin:
+    """Runs client commands against the cluster that a cluster.json describes."""
+
+    def __init__(self, binary: Path, cluster_file: Path) -> None:
+        self._binary = binary
+        self.description = read_cluster_file(cluster_file)
+
+    def get_s3_access(self, endpoints: list[str]) -> S3Access:
+        """Returns access through `endpoints` or, if there are none, cluster.json's endpoint."""
+        return S3Access(tuple(endpoints or [self.description["endpoint"]]),
+                        self.description["access_key"], self.description["secret_key"])
+
+    def build_command(self, *arguments: str) -> list[str]:
+        return [str(self._binary), *arguments, "--config", self.description["config"]]
+
+    def run_json_command(self, *arguments: str) -> Any:
+        return json.loads(run_command(
+            ["timeout", str(_COMMAND_TIMEOUT_S), *self.build_command(*arguments, "--json")]))
+
+    def list_stripes(self) -> list[Stripe]:
+        return [
+            Stripe(stripe["id"], tuple(
+                StripePiece(piece["node"] or "", Path(piece["file"] or "").name)
+                for piece in sorted(stripe["pieces"], key=lambda piece: piece["index"])))
+            for stripe in self.run_json_command("stripe", "list")["stripes"]]
+
+    def find_leader(self, role: str, timeout_s: float = 30) -> str:
+        """Returns the name of the leading "meta" or "archiver", waiting through an election."""
+        deadline = time.monotonic() + timeout_s
+        cause = "no leader is listed"
+        while time.monotonic() < deadline:
+            try:
+                for process in self.run_json_command("status")[f"{role}s"]:
+                    if process["leader"]:
+                        return str(process["name"])
+            except LabError as error:
+                cause = str(error)
+            time.sleep(0.2)
+        raise LabError(f"no {role} leader after {timeout_s=}: {cause}")
+
+
+def read_cluster_file(path: Path) -> dict[str, Any]:
+    try:
+        description: dict[str, Any] = json.loads(path.read_text())
+    except (OSError, ValueError) as error:
+        raise LabError(f"{path}: {error}") from None
+    return description

@@ -1,0 +1,70 @@
+"""Checks that each key behaved as one register, and that no read returned foreign bytes."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from ..history import ABSENT, WRONG_BYTES, Operation
+from . import Violation
+
+
+class _Call(NamedTuple):
+    start_time: float
+    end_time: float  # Infinite for a write that failed: it may take effect later, or never.
+    is_write: bool
+    tag: int
+
+
+def group_by_key(history: Iterable[Operation]) -> dict[str, list[Operation]]:
+    operations = defaultdict(list)
+    for operation in history:
+        operations[operation.key].append(operation)
+    return operations
+
+
+def check_history(history: Sequence[Operation], initial_tags: Mapping[str, int]) -> list[Violation]:
+    violations = [
+        Violation("wrong-bytes", f"a read matches no version: key={operation.key} "
+                                 f"length={operation.size} start_time={operation.start_time:.3f}")
+        for operation in history if operation.tag == WRONG_BYTES]
+    for key, operations in group_by_key(history).items():
+        calls = sorted(
+            _Call(operation.start_time, math.inf if operation.error else operation.end_time,
+                  operation.kind != "get", operation.tag)
+            for operation in operations
+            if operation.kind != "get" or not (operation.error or operation.tag == WRONG_BYTES))
+        if call := _find_unexplained_call(tuple(calls), initial_tags.get(key, ABSENT)):
+            violations.append(Violation(
+                "linearizability", f"no order of the writes explains a read: key={key} "
+                f"tag={call.tag} start_time={call.start_time:.3f} end_time={call.end_time:.3f}"))
+    return violations
+
+
+def _find_unexplained_call(calls: tuple[_Call, ...], initial_tag: int) -> _Call | None:
+    """Searches over orders of the writes. Returns None if one is valid, else the furthest call.
+
+    A read that may return the current value now is linearized at once, which loses no solution.
+    """
+    stack = [(calls, initial_tag)]
+    visited = set(stack)
+    furthest_call = None
+    while stack:
+        pending, tag = stack.pop()
+        deadline = min((call.end_time for call in pending if call.is_write or call.tag != tag),
+                       default=math.inf)
+        if deadline == math.inf:
+            return None
+        pending = tuple(call for call in pending
+                        if call.is_write or call.tag != tag or call.start_time > deadline)
+        if furthest_call is None or deadline > furthest_call.end_time:
+            furthest_call = next(call for call in pending if call.end_time == deadline)
+        for index, call in enumerate(pending):
+            if call.start_time > deadline:
+                break
+            if call.is_write:
+                state = (pending[:index] + pending[index + 1:], call.tag)
+                if state not in visited:
+                    visited.add(state)
+                    stack.append(state)
+    return furthest_call

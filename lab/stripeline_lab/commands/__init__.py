@@ -1,0 +1,1 @@
+"""The subcommands. Each module defines `define_commands`."""

@@ -1,0 +1,54 @@
+"""Options that several subcommands share."""
+
+import argparse
+import math
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from ..scenario import Scenario, load_scenario
+
+if TYPE_CHECKING:
+    Subparsers = argparse._SubParsersAction[argparse.ArgumentParser]
+else:
+    Subparsers = argparse._SubParsersAction
+
+STRATEGIES = ("auto", "central", "chain-naive", "archpipe", "ear", "central-priced")
+
+
+def add_command(subparsers: Subparsers, name: str,
+                handler: Callable[[argparse.Namespace], int]) -> argparse.ArgumentParser:
+    """Adds a subcommand whose help text is its handler's docstring."""
+    parser = subparsers.add_parser(name, help=handler.__doc__, description=handler.__doc__,
+                                   allow_abbrev=False)
+    parser.set_defaults(handler=handler)
+    return parser
+
+
+def parse_positive_number(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"expected a number above 0, got {text!r}")
+    return float(text)
+
+
+def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("scenario", type=Path, help="scenario file")
+    parser.add_argument("--seed", type=int, help="replaces the scenario's seed")
+    parser.add_argument("--scale", type=parse_positive_number, default=1.0,
+                        help="multiplies data sizes, link rates and customer load")
+    parser.add_argument("--set", dest="overrides", action="append", default=[],
+                        metavar="KEY=VALUE",
+                        help="replaces a scenario value, as in data.cold_size=1GiB, "
+                             "racks.0.count=8 or 'faults=[]'; repeatable")
+
+
+def get_scenario(arguments: argparse.Namespace) -> Scenario:
+    seed_overrides = [] if arguments.seed is None else [f"seed={arguments.seed}"]
+    return load_scenario(arguments.scenario, arguments.overrides + seed_overrides, arguments.scale)
+
+
+def add_binary_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--binary", type=lambda text: Path(text).absolute(),
+                        default=Path(sys.argv[0]).resolve().with_name("stripeline"),
+                        help="the stripeline executable (default: beside this program)")

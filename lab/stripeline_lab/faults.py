@@ -1,0 +1,198 @@
+"""Injects a scenario's faults while archival runs."""
+
+import contextlib
+import logging
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .admin import ClusterAdmin
+from .dataset import create_random
+from .disks import Disks
+from .errors import LabError
+from .network import Network
+from .piece_file import get_piece_directory
+from .processes import ClusterProcesses
+from .scenario import Fault, Scenario
+from .topology import Host
+from .workers import Worker
+
+_LOGGER = logging.getLogger(__name__)
+_DISK_FORMAT_TIMEOUT_S = 30
+
+
+class PlannedFault(NamedTuple):
+    fault: Fault
+    targets: tuple[str, ...]  # Empty if the targets depend on the state at `at_s`.
+
+
+@dataclass
+class FiredFault:
+    kind: str
+    targets: tuple[str, ...]
+    start_time: float
+    end_time: float | None = None  # None for a fault that is not undone.
+
+
+def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]:
+    """Draws the "any" targets from the seed. No node is drawn twice."""
+    generator = create_random(scenario.seed, "faults")
+    candidates = {role: [host.name for host in hosts if host.role == role]
+                  for role in ("node", "meta", "archiver")}
+    candidates["rack"] = [rack.name for rack in scenario.racks]
+    planned_faults = []
+    for fault in scenario.faults:
+        if fault.count > len(candidates[fault.role]):
+            raise LabError(f"fault at_s={fault.at_s}: count={fault.count} exceeds the "
+                           f"{len(candidates[fault.role])} available {fault.role} targets")
+        targets = [] if fault.selector in ("busiest", "leader") else [fault.selector]
+        if fault.selector == "any":
+            targets = generator.sample(candidates[fault.role], fault.count)
+            candidates["node"] = [name for name in candidates["node"] if name not in targets]
+        planned_faults.append(PlannedFault(fault, tuple(targets)))
+    return planned_faults
+
+
+def _expand_racks(targets: Sequence[str], hosts: Sequence[Host]) -> list[str]:
+    return [host.name for host in hosts
+            if host.name in targets or (host.rack and host.rack.name in targets)]
+
+
+def list_possible_hosts(planned_faults: Sequence[PlannedFault], kind: str,
+                        hosts: Sequence[Host]) -> set[str]:
+    """Returns each host that a fault of `kind` may hit."""
+    names: set[str] = set()
+    for fault, targets in planned_faults:
+        if fault.kind == kind:
+            names.update(_expand_racks(targets, hosts)
+                         or [host.name for host in hosts if host.role == fault.role])
+    return names
+
+
+class Testbed(NamedTuple):
+    """The parts of a running lab that faults act on."""
+
+    hosts: Sequence[Host]
+    admin: ClusterAdmin
+    network: Network
+    disks: Disks
+    processes: ClusterProcesses
+    traffic_worker: Worker
+    file_event_worker: Worker
+
+
+class FaultInjector:
+    """Runs each fault on its own thread, so that faults can overlap."""
+
+    def __init__(self, testbed: Testbed, planned_faults: Sequence[PlannedFault], seed: int) -> None:
+        self.fired_faults: list[FiredFault] = []
+        self.corrupted_files: set[str] = set()
+        self._testbed = testbed
+        self._planned_faults = planned_faults
+        self._seed = seed
+        self._lock = threading.Lock()  # Held while a fault is applied or undone.
+        self._job_ended = threading.Event()
+        self._executor = ThreadPoolExecutor(max(len(planned_faults), 1))
+        self._results: list[Future[None]] = []
+
+    def take_snapshots(self) -> None:
+        for name in list_possible_hosts(self._planned_faults, "rollback", self._testbed.hosts):
+            with self._testbed.processes.freeze_host(name):
+                self._testbed.disks.take_snapshot(name)
+
+    def start_schedule(self, start_time: float) -> None:
+        self._results = [self._executor.submit(self._run_fault, index, start_time)
+                         for index in range(len(self._planned_faults))]
+
+    def finish_schedule(self) -> None:
+        """Drops the faults that have not fired and waits until the others are undone."""
+        self._job_ended.set()
+        self._executor.shutdown()
+        for result in self._results:
+            result.result()
+
+    def _run_fault(self, index: int, start_time: float) -> None:
+        fault, targets = self._planned_faults[index]
+        if self._job_ended.wait(start_time + fault.at_s - time.time()):
+            return
+        if fault.selector == "leader":
+            targets = (self._testbed.admin.find_leader(fault.role),)
+        with self._lock:
+            fired = FiredFault(fault.kind, targets or self._find_busiest_nodes(fault.count),
+                               time.time())
+            _LOGGER.info("fault %s: %s", fault.kind, " ".join(fired.targets))
+            self.fired_faults.append(fired)
+            undo = contextlib.ExitStack()
+            self._apply_fault(fault, fired.targets, f"fault{index}", undo)
+            if fault.duration_s is None:
+                undo.pop_all()
+                return
+        time.sleep(max(fired.start_time + fault.duration_s - time.time(), 0))
+        with self._lock:
+            undo.close()
+            fired.end_time = time.time()
+
+    def _find_busiest_nodes(self, count: int) -> tuple[str, ...]:
+        recent_bytes = self._testbed.traffic_worker.call("recent")
+        stopped_hosts = self._testbed.processes.list_stopped_hosts()
+        nodes = [host.name for host in self._testbed.hosts
+                 if host.rack and host.name not in stopped_hosts]
+        return tuple(sorted(nodes, key=lambda name: -recent_bytes[name])[:count])
+
+    def _apply_fault(self, fault: Fault, targets: Sequence[str], label: str,
+                     undo: contextlib.ExitStack) -> None:
+        network = self._testbed.network
+        if fault.kind == "partition":
+            for target in targets:
+                network.add_partition(f"{label}_{target}", target, fault.one_way)
+                undo.callback(network.remove_partition, f"{label}_{target}")
+        elif fault.kind == "slow-link":
+            for target in targets:
+                network.set_rate_factor(target, fault.factor)
+                undo.callback(network.set_rate_factor, target, 1.0)
+        else:
+            for name in _expand_racks(targets, self._testbed.hosts):
+                self._apply_host_fault(fault.kind, name, undo)
+
+    def _apply_host_fault(self, kind: str, name: str, undo: contextlib.ExitStack) -> None:
+        disks, processes = self._testbed.disks, self._testbed.processes
+        if kind == "pause":
+            processes.pause_host(name)
+            undo.callback(processes.resume_host, name)
+        elif kind == "corrupt":
+            generator = create_random(self._seed, f"corrupt/{name}")
+            self.corrupted_files.update(disks.corrupt_pieces(name, generator))
+        elif kind == "disk-full":
+            with processes.freeze_host(name):
+                disks.fill_disk(name)
+            undo.callback(disks.restore_size, name)
+        else:
+            processes.kill_host(name)
+            undo.callback(self._restart_host, name)
+            if kind != "kill":
+                with self._suspend_file_events(name):
+                    (disks.wipe_disk if kind == "wipe" else disks.restore_snapshot)(name)
+
+    def _restart_host(self, name: str) -> None:
+        self._testbed.processes.start_host(name)
+        if self._is_node(name):
+            # A wiped node has no directory to watch until it has formatted its disk.
+            deadline = time.monotonic() + _DISK_FORMAT_TIMEOUT_S
+            directory = get_piece_directory(self._testbed.disks.data_directories[name])
+            while not directory.is_dir() and time.monotonic() < deadline:
+                time.sleep(0.01)
+            self._testbed.file_event_worker.call(("attach", name))
+
+    @contextlib.contextmanager
+    def _suspend_file_events(self, name: str) -> Iterator[None]:
+        if self._is_node(name):
+            self._testbed.file_event_worker.call(("detach", name))
+        yield
+        if self._is_node(name):
+            self._testbed.file_event_worker.call(("attach", name))
+
+    def _is_node(self, name: str) -> bool:
+        return any(host.name == name and host.role == "node" for host in self._testbed.hosts)

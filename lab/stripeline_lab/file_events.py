@@ -1,0 +1,112 @@
+"""Records, in one global order, each piece file that appears on or leaves a node's disk."""
+
+import os
+import select
+import struct
+import time
+from collections.abc import Mapping
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import NamedTuple
+
+from .errors import LabError
+from .inventory import describe_file
+from .linux import call_libc, raise_priority
+from .piece_file import get_piece_directory, is_piece_file, list_piece_files
+
+# Kinds of events. INITIAL files existed before recording; LOST ones were removed by a fault.
+INITIAL, CREATED, DELETED, LOST = "initial", "created", "deleted", "lost"
+
+_IN_MOVED_FROM, _IN_MOVED_TO, _IN_CREATE, _IN_DELETE = 0x40, 0x80, 0x100, 0x200
+_IN_Q_OVERFLOW = 0x4000
+_APPEARED_MASK = _IN_MOVED_TO | _IN_CREATE
+_REMOVED_MASK = _IN_MOVED_FROM | _IN_DELETE
+_EVENT_HEADER = struct.Struct("iIII")
+_READ_BYTES = 1 << 20
+
+
+class FileEvent(NamedTuple):
+    time: float  # When the event was read, which is just after it happened.
+    kind: str
+    node: str
+    name: str
+    tag: int
+
+
+class FileEventRecorder:
+    """One inotify instance watches all nodes, so the kernel fixes the order of events."""
+
+    def __init__(self, data_directories: Mapping[str, Path]) -> None:
+        self.events: list[FileEvent] = []
+        self.descriptor = call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
+        self._data_directories = data_directories
+        self._watches: dict[int, tuple[str, Path]] = {}
+        self._tags: dict[str, dict[str, int]] = {node: {} for node in data_directories}
+        for node in data_directories:
+            self.attach_node(node, INITIAL)
+
+    def attach_node(self, node: str, kind: str = CREATED) -> None:
+        """Starts watching a node and records how its disk differs from the last known state."""
+        directory = get_piece_directory(self._data_directories[node])
+        if directory.is_dir():
+            watch = call_libc("inotify_add_watch", self.descriptor, bytes(directory),
+                              _APPEARED_MASK | _REMOVED_MASK)
+            self._watches[watch] = (node, directory)
+        paths = list_piece_files(self._data_directories[node])
+        for name in self._tags[node].keys() - {path.name for path in paths}:
+            self._record_removal(node, name, LOST)
+        for path in paths:
+            self._record_file(node, path, kind)
+
+    def detach_node(self, node: str) -> None:
+        """Stops watching a node whose disk the lab is about to replace."""
+        self.drain_events()
+        for watch in [watch for watch, (owner, _) in self._watches.items() if owner == node]:
+            call_libc("inotify_rm_watch", self.descriptor, watch)
+            del self._watches[watch]
+
+    def drain_events(self) -> None:
+        while select.select([self.descriptor], [], [], 0)[0]:
+            buffer = os.read(self.descriptor, _READ_BYTES)
+            offset = 0
+            while offset < len(buffer):
+                watch, mask, _, name_length = _EVENT_HEADER.unpack_from(buffer, offset)
+                offset += _EVENT_HEADER.size + name_length
+                name = buffer[offset - name_length:offset].rstrip(b"\0").decode()
+                self._handle_event(watch, mask, name)
+
+    def _handle_event(self, watch: int, mask: int, name: str) -> None:
+        if mask & _IN_Q_OVERFLOW:
+            raise LabError("file events were lost: raise fs.inotify.max_queued_events")
+        if watch not in self._watches or not is_piece_file(name):
+            return
+        node, directory = self._watches[watch]
+        if mask & _APPEARED_MASK:
+            self._record_file(node, directory / name, CREATED)
+        elif mask & _REMOVED_MASK:
+            self._record_removal(node, name, DELETED)
+
+    def _record_file(self, node: str, path: Path, kind: str) -> None:
+        if path.name not in self._tags[node] and (file := describe_file(node, path, False)):
+            self._tags[node][path.name] = file.tag
+            self.events.append(FileEvent(time.time(), kind, node, path.name, file.tag))
+
+    def _record_removal(self, node: str, name: str, kind: str) -> None:
+        if name in self._tags[node]:
+            self.events.append(FileEvent(time.time(), kind, node, name, self._tags[node].pop(name)))
+
+
+def serve_file_events(data_directories: Mapping[str, Path], connection: Connection) -> None:
+    """Worker body for ("attach", node), ("detach", node), ("list", None) and ("ping", None)."""
+    raise_priority()
+    recorder = FileEventRecorder(data_directories)
+    while True:
+        select.select([recorder.descriptor, connection.fileno()], [], [])
+        recorder.drain_events()
+        if connection.poll():
+            command, node = connection.recv()
+            if command == "attach":
+                recorder.attach_node(node)
+            elif command == "detach":
+                recorder.detach_node(node)
+            connection.send(recorder.events if command == "list" else None)

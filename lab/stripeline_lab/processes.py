@@ -1,0 +1,124 @@
+"""The cluster's processes, each in the network namespace of its host."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from .admin import ClusterAdmin
+from .errors import LabError
+from .linux import NetworkNamespace
+from .topology import Host
+
+_READY_TIMEOUT_S = 180
+_SIGNAL_POLL_S = 0.002
+
+
+class ClusterProcesses:
+    """Starts and signals hosts. A signal reaches every process of the host, etcd included."""
+
+    def __init__(self, admin: ClusterAdmin, hosts: Sequence[Host],
+                 namespaces: Mapping[str, NetworkNamespace], log_directory: Path) -> None:
+        self._admin = admin
+        self._hosts = {host.name: host for host in hosts}
+        self._namespaces = namespaces
+        self._log_directory = log_directory
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+        log_directory.mkdir(exist_ok=True)
+
+    def start_cluster(self) -> None:
+        for name in self._hosts:
+            self._get_log_path(name).unlink(missing_ok=True)
+            self.start_host(name)
+        deadline = time.monotonic() + _READY_TIMEOUT_S
+        while (cause := self._get_unready_cause()) is not None:
+            if crashes := self.list_crashes():
+                raise LabError(f"the cluster did not start: {crashes[0]}")
+            if time.monotonic() > deadline:
+                raise LabError(f"the cluster is not ready after {_READY_TIMEOUT_S} s: {cause}")
+            time.sleep(0.2)
+
+    def start_host(self, name: str) -> None:
+        if name in self._running:
+            return
+        command = self._admin.build_command(self._hosts[name].role, "--name", name)
+        with self._namespaces[name].enter(), self._get_log_path(name).open("ab") as log:
+            self._running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log,
+                                                   stderr=log)
+
+    def kill_host(self, name: str) -> None:
+        if process := self._running.pop(name, None):
+            self._signal_until(name, signal.SIGKILL, lambda state: state == "Z")
+            process.wait()
+
+    def pause_host(self, name: str) -> None:
+        self._signal_until(name, signal.SIGSTOP, lambda state: state in "TZ")
+
+    def resume_host(self, name: str) -> None:
+        self._signal_until(name, signal.SIGCONT, lambda state: state != "T")
+
+    @contextlib.contextmanager
+    def freeze_host(self, name: str) -> Iterator[None]:
+        self.pause_host(name)
+        try:
+            yield
+        finally:
+            self.resume_host(name)
+
+    def list_stopped_hosts(self) -> set[str]:
+        return self._hosts.keys() - self._running.keys()
+
+    def list_crashes(self) -> list[str]:
+        """Describes each role that exited without being killed by the lab."""
+        return [f"{name} exited with status {process.returncode}: "
+                + " ".join(self._get_log_path(name).read_text(errors="replace").splitlines()[-1:])
+                for name, process in list(self._running.items()) if process.poll() is not None]
+
+    def measure_resources(self) -> dict[str, Any]:
+        """Returns, by role, the CPU time and the largest peak RSS of the running processes."""
+        usage: dict[str, Any] = {}
+        for name, process in self._running.items():
+            if process.poll() is None:
+                totals = usage.setdefault(self._hosts[name].role, {"cpu_s": 0, "max_rss_bytes": 0})
+                ticks = sum(map(int, _read_stat_fields(Path(f"/proc/{process.pid}"))[11:13]))
+                totals["cpu_s"] = round(totals["cpu_s"] + ticks / os.sysconf("SC_CLK_TCK"), 2)
+                status = Path(f"/proc/{process.pid}/status").read_text()
+                peak_bytes = int(status.partition("VmHWM:")[2].split()[0]) * 1024
+                totals["max_rss_bytes"] = max(totals["max_rss_bytes"], peak_bytes)
+        return usage
+
+    def _get_log_path(self, name: str) -> Path:
+        return self._log_directory / f"{name}.log"
+
+    def _get_unready_cause(self) -> str | None:
+        try:
+            status = self._admin.run_json_command("status")
+        except LabError as error:
+            return str(error)
+        return None if status["ready"] else str(status)[:600]
+
+    def _signal_until(self, name: str, signal_number: int,
+                      is_reached: Callable[[str], bool]) -> None:
+        """Signals a host's processes until every one of their threads has the expected state."""
+        namespace_inode = os.stat(self._namespaces[name].path).st_ino
+        is_pending = True
+        while is_pending:
+            is_pending = False
+            for directory in Path("/proc").glob("[0-9]*"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                    if (int(directory.name) != os.getpid()
+                            and (directory / "ns/net").stat().st_ino == namespace_inode
+                            and not all(is_reached(_read_stat_fields(thread)[0])
+                                        for thread in (directory / "task").iterdir())):
+                        is_pending = True
+                        os.kill(int(directory.name), signal_number)
+            time.sleep(_SIGNAL_POLL_S)
+
+
+def _read_stat_fields(directory: Path) -> list[str]:
+    """Returns the fields of a /proc stat file from the state on."""
+    return (directory / "stat").read_text().rpartition(")")[2].split()

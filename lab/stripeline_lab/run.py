@@ -1,0 +1,205 @@
+"""One lab run, inside its sandbox: build, load, measure, check and report."""
+
+import contextlib
+import functools
+import logging
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+
+from .admin import ClusterAdmin
+from .bulk_transfer import load_dataset
+from .checks.final_state import FinalState, FinalStateChecker
+from .dataset import create_dataset
+from .disks import Disks, choose_storage
+from .faults import FaultInjector, Testbed, list_possible_hosts, plan_faults
+from .file_events import serve_file_events
+from .history import Operation
+from .inventory import InventoryScanner
+from .job import JobRunner, StripeCollector
+from .linux import raise_priority, run_command
+from .network import Network, get_tap_point
+from .processes import ClusterProcesses
+from .records import write_records
+from .report import Job, Observations, build_report, get_node_racks, list_link_caps
+from .scenario import Scenario
+from .topology import NODE_PORT, ROLE_PORTS, format_topology, list_hosts
+from .traffic import Traffic, serve_traffic
+from .verification import create_final_state_checker, read_final_values
+from .workers import Worker
+from .workload import ARCHIVAL_PHASE, Phase, Workload, serve_workload
+
+_LOGGER = logging.getLogger(__name__)
+_WARM_UP_S = 3.0
+_MIN_READS_PER_PHASE = 10_000
+_MIN_CPUS_TO_RESERVE_ONE = 4
+_SETTLE_POLL_S = 2.0
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    binary: Path
+    work_directory: Path  # Removed after the run.
+    output_directory: Path
+    strategy: str
+    storage: str
+    queue_discipline: str
+    is_quick: bool
+    config_overrides: Sequence[str]
+    share_schedule: Sequence[tuple[float, float]]
+    job_timeout_s: float
+    settle_timeout_s: float
+
+
+class LabRun:
+    """Starts the cluster on construction. The sandbox's exit stops and removes everything."""
+
+    def __init__(self, scenario: Scenario, options: RunOptions) -> None:
+        self._scenario = scenario
+        self._options = options
+        self._dataset = create_dataset(scenario)
+        self._hosts = list_hosts(scenario)
+        self._planned_faults = plan_faults(scenario, self._hosts)
+        self._storage = choose_storage(options.storage, scenario)
+        self._client_cpus, cluster_cpus = _split_cpus()
+        os.sched_setaffinity(0, cluster_cpus)
+
+        _LOGGER.info("building the network: %d hosts, storage=%s", len(self._hosts), self._storage)
+        self._network = Network(scenario.racks, self._hosts, options.queue_discipline)
+        self._disks = Disks(options.work_directory / "disks", self._storage, self._hosts,
+                            list_possible_hosts(self._planned_faults, "disk-full", self._hosts))
+        self._node_directories = {node: self._disks.data_directories[node]
+                                  for node in get_node_racks(scenario)}
+        _LOGGER.info("starting the cluster")
+        self._admin = self._initialize_cluster()
+        self._access = self._admin.get_s3_access([
+            f"http://{host.address}:{ROLE_PORTS['gateway']}"
+            for host in self._hosts if host.role == "gateway"])
+        self._stripe_collector = StripeCollector(self._admin)
+        self._processes = ClusterProcesses(self._admin, self._hosts, self._network.namespaces,
+                                           options.output_directory / "logs")
+        self._processes.start_cluster()
+
+    def run_scenario(self) -> dict[str, Any]:
+        _LOGGER.info("loading %d objects", len(self._dataset.list_values()))
+        load_dataset(self._access, self._dataset)
+        self._disks.apply_used_fractions()
+        self._network.add_shapers()
+        testbed = self._start_recorders()
+        injector = FaultInjector(testbed, self._planned_faults, self._scenario.seed)
+        job, history = self._run_phases(injector)
+
+        _LOGGER.info("checking the disks")
+        history += read_final_values(self._access, self._dataset, history, all_keys=False)
+        final_state = self._wait_until_quiet(create_final_state_checker(
+            self._dataset, history, get_node_racks(self._scenario),
+            self._scenario.archive.max_pieces_per_rack, injector.corrupted_files,
+            self._processes.list_stopped_hosts()))
+        traffic: Traffic = testbed.traffic_worker.call("finish")
+        file_events = testbed.file_event_worker.call(("list", None))
+        resources = self._processes.measure_resources()
+        if not self._options.is_quick:
+            _LOGGER.info("reading every object back")
+            self._network.remove_shapers()
+            history += read_final_values(self._access, self._dataset, history, all_keys=True)
+
+        output_directory = self._options.output_directory
+        write_records(output_directory / "history.jsonl", history)
+        write_records(output_directory / "file_events.jsonl", file_events)
+        traffic.write_series(output_directory / "traffic.npz", job.start_time,
+                             list_link_caps(self._scenario, traffic))
+        return self._describe_settings() | build_report(Observations(
+            self._scenario, self._dataset, job, history, traffic, file_events,
+            self._stripe_collector.stripes_seen, final_state, injector.fired_faults,
+            injector.corrupted_files, self._processes.list_crashes())) | {"resources": resources}
+
+    def _describe_settings(self) -> dict[str, Any]:
+        options = self._options
+        return {"scenario": self._scenario.name, "seed": self._scenario.seed,
+                "strategy": options.strategy, "storage": self._storage,
+                "queues": options.queue_discipline, "quick": options.is_quick,
+                "config_overrides": options.config_overrides,
+                "share_schedule": options.share_schedule}
+
+    def _initialize_cluster(self) -> ClusterAdmin:
+        options = self._options
+        topology_path = options.output_directory / "topology.toml"
+        topology_path.write_text(format_topology(self._scenario, self._disks.data_directories,
+                                                 options.config_overrides))
+        cluster_directory = options.work_directory / "cluster"
+        run_command([str(options.binary), "init", "--topology", str(topology_path),
+                     "--dir", str(cluster_directory)])
+        return ClusterAdmin(options.binary, cluster_directory / "cluster.json")
+
+    def _start_recorders(self) -> Testbed:
+        tap_points = {link: get_tap_point(link) for link in self._network.links}
+        traffic_worker = Worker("traffic recorder",
+                                functools.partial(serve_traffic, tap_points, [NODE_PORT]))
+        file_event_worker = Worker("file event recorder",
+                                   functools.partial(serve_file_events, self._node_directories))
+        # Both answer only once they record.
+        traffic_worker.call("recent")
+        file_event_worker.call(("ping", None))
+        return Testbed(self._hosts, self._admin, self._network, self._disks, self._processes,
+                       traffic_worker, file_event_worker)
+
+    def _serve_clients(self, connection: Connection) -> None:
+        os.sched_setaffinity(0, self._client_cpus)
+        raise_priority()
+        serve_workload(Workload(self._scenario, self._dataset, self._access), connection)
+
+    def _run_phases(self, injector: FaultInjector) -> tuple[Job, list[Operation]]:
+        options = self._options
+        clients = Worker("client", self._serve_clients)
+        injector.take_snapshots()
+        if self._scenario.reads:
+            clients.call(Phase("warm-up", _WARM_UP_S))
+        self._run_reference_phase(clients, "before")
+
+        _LOGGER.info("archiving: strategy=%s", options.strategy)
+        clients.call(Phase(ARCHIVAL_PHASE))
+        runner = JobRunner(self._admin, options.strategy, self._scenario.archive.stripe_policy,
+                           options.output_directory)
+        injector.start_schedule(runner.start_time)
+        # Only deletes lead to compaction, which retires stripes before the final listing.
+        with (self._stripe_collector.poll_in_background() if self._scenario.writes
+              else contextlib.nullcontext()):
+            job = runner.wait_for_job(options.job_timeout_s, options.share_schedule)
+            _LOGGER.info("the job ended after %.1f s %s", job.end_time - job.start_time,
+                         job.failure)
+            clients.call(Phase("between"))
+            injector.finish_schedule()
+            self._run_reference_phase(clients, "after")
+        return job, clients.call(None)
+
+    def _run_reference_phase(self, clients: Worker, name: str) -> None:
+        """Measures reads without archival, for long enough to include every burst."""
+        reads = self._scenario.reads
+        if reads and not self._options.is_quick:
+            _LOGGER.info("measuring reads %s archival", name)
+            duration_s = max((burst.at_s + burst.duration_s for burst in reads.bursts), default=0)
+            clients.call(Phase(name, duration_s, _MIN_READS_PER_PHASE))
+
+    def _wait_until_quiet(self, checker: FinalStateChecker) -> FinalState:
+        """Gives repair and garbage collection time to finish; what remains is a violation."""
+        scanner = InventoryScanner(self._node_directories)
+        deadline = time.monotonic() + self._options.settle_timeout_s
+        while True:
+            state = checker.check_disks(self._stripe_collector.list_stripes(), scanner.scan_disks())
+            if not state.violations or time.monotonic() > deadline:
+                return state
+            _LOGGER.info("not quiet yet: %d findings, the first is %s: %.200s",
+                         len(state.violations), *state.violations[0])
+            time.sleep(_SETTLE_POLL_S)
+
+
+def _split_cpus() -> tuple[set[int], set[int]]:
+    """Returns the CPUs of the clients and of everything else."""
+    cpus = os.sched_getaffinity(0)
+    if len(cpus) < _MIN_CPUS_TO_RESERVE_ONE:
+        return cpus, cpus
+    return {max(cpus)}, cpus - {max(cpus)}

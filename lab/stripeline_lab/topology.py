@@ -1,0 +1,137 @@
+"""The hosts and links of a lab cluster, and the topology file that describes them."""
+
+import json
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from .dataset import create_random
+from .errors import LabError
+from .scenario import Rack, Scenario
+from .toml_table import apply_override
+from .units import BYTES_PER_MEGABIT, MIB
+
+NODE_PORT = 7000
+ROLE_PORTS = {"node": NODE_PORT, "meta": 7100, "archiver": 7200, "gateway": 9000}
+CORE_SUBNET = "10.0.0"
+_CORE_HOST_COUNTS = {"meta": 5, "archiver": 2, "gateway": 4}
+_MAX_RACK_COUNT = 256
+_MAX_NODES_PER_RACK = 253
+_DEFAULT_MAX_BLOCK_SIZE = 64 * MIB
+
+
+class Host(NamedTuple):
+    """One machine, which runs one role."""
+
+    name: str
+    role: str
+    address: str
+    rack: Rack | None  # None for a host on the core.
+
+
+class Link(NamedTuple):
+    """One direction of a node link or a rack uplink."""
+
+    owner: str  # A node or rack name.
+    is_uplink: bool
+    direction: str  # "out" of the owner or "in" to it.
+    bytes_per_s: float  # As declared in the topology file.
+    link_share: float | None  # The rack's override of the cluster's share.
+
+    @property
+    def name(self) -> str:
+        return f"{self.owner}.{'uplink' if self.is_uplink else 'link'}.{self.direction}"
+
+
+def get_rack_subnet(rack_index: int) -> str:
+    return f"10.1.{rack_index}"
+
+
+def list_hosts(scenario: Scenario) -> list[Host]:
+    largest_rack = max(len(rack.node_names) for rack in scenario.racks)
+    if len(scenario.racks) > _MAX_RACK_COUNT or largest_rack > _MAX_NODES_PER_RACK:
+        raise LabError(f"the lab supports {_MAX_RACK_COUNT} racks of {_MAX_NODES_PER_RACK} nodes: "
+                       f"rack_count={len(scenario.racks)} nodes_per_rack={largest_rack}")
+    hosts: list[Host] = []
+    for role, count in _CORE_HOST_COUNTS.items():
+        for index in range(count):
+            hosts.append(Host(f"{role}{index}", role, f"{CORE_SUBNET}.{len(hosts) + 1}", None))
+    for rack_index, rack in enumerate(scenario.racks):
+        hosts += [Host(name, "node", f"{get_rack_subnet(rack_index)}.{index + 1}", rack)
+                  for index, name in enumerate(rack.node_names)]
+    return hosts
+
+
+def list_links(racks: Sequence[Rack]) -> list[Link]:
+    links = []
+    for rack in racks:
+        for direction in ("out", "in"):
+            links.append(Link(rack.name, True, direction, rack.uplink_bytes_per_s, rack.link_share))
+            links += [Link(name, False, direction, rack.node_bytes_per_s, rack.link_share)
+                      for name in rack.node_names]
+    return links
+
+
+def compute_placement_weights(scenario: Scenario) -> dict[str, float]:
+    """Returns each node's relative chance to receive a replica: Zipf by node times by rack."""
+    generator = create_random(scenario.seed, "skew")
+    racks = generator.sample(scenario.racks, len(scenario.racks))
+    if scenario.data.rack_skew_order != "random":
+        racks.sort(key=lambda rack: rack.uplink_bytes_per_s,
+                   reverse=scenario.data.rack_skew_order == "fast-first")
+    weights = {name: math.pow(rank + 1, -scenario.data.rack_skew)
+               for rank, rack in enumerate(racks) for name in rack.node_names}
+    for rank, name in enumerate(generator.sample(sorted(weights), len(weights))):
+        weights[name] *= math.pow(rank + 1, -scenario.data.node_skew)
+    return weights
+
+
+def format_topology(scenario: Scenario, data_directories: dict[str, Path],
+                    overrides: Sequence[str]) -> str:
+    """Returns the input of `stripeline init`, with `overrides` such as "archive.pacing=false"."""
+    largest_block = max(size_class.maximum for size_class in scenario.data.block_sizes)
+    document: dict[str, Any] = {
+        "cluster": {
+            "placement": scenario.data.placement,
+            "copysets_per_node": scenario.data.copysets_per_node,
+            "placement_seed": scenario.seed,
+            "max_block_size": str(max(largest_block, _DEFAULT_MAX_BLOCK_SIZE)),
+        },
+        "archive": {
+            "link_share": scenario.archive.link_share,
+            "stripe_policy": scenario.archive.stripe_policy,
+            "max_pieces_per_rack": scenario.archive.max_pieces_per_rack,
+        },
+        "racks": [{"name": rack.name, "uplink": _format_rate(rack.uplink_bytes_per_s),
+                   "link_share": rack.link_share} for rack in scenario.racks],
+    }
+    weights = compute_placement_weights(scenario)
+    for host in list_hosts(scenario):
+        entry = {"name": host.name, "host": host.address, "port": ROLE_PORTS[host.role],
+                 "data_directory": str(data_directories[host.name])}
+        if host.rack:
+            entry |= {"rack": host.rack.name, "link": _format_rate(host.rack.node_bytes_per_s),
+                      "placement_weight": weights[host.name]}
+        document.setdefault(f"{host.role}s", []).append(entry)
+    for assignment in overrides:
+        apply_override(document, assignment)
+    return _format_toml(document)
+
+
+def _format_rate(bytes_per_s: float) -> str:
+    return f"{bytes_per_s / BYTES_PER_MEGABIT:f}Mbit/s"
+
+
+def _format_toml(document: dict[str, Any]) -> str:
+    """Formats tables and arrays of tables of scalars. A key whose value is None is left out."""
+    lines = []
+    for name, content in document.items():
+        if not isinstance(content, (dict, list)):
+            raise LabError(f"override of {name!r}: expected SECTION.KEY=VALUE")
+        is_array = isinstance(content, list)
+        for table in content if is_array else [content]:
+            lines.append(f"\n[[{name}]]" if is_array else f"\n[{name}]")
+            lines += [f"{key} = {json.dumps(value)}" for key, value in table.items()
+                      if value is not None]
+    return "\n".join(lines) + "\n"
