@@ -10,8 +10,13 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "planning/batch.h"
+#include "scheduling/attempt_table.h"
 #include "scheduling/batch_types.h"
+#include "scheduling/candidate_pool.h"
 #include "scheduling/link_ledger.h"
+#include "scheduling/link_pricer.h"
+#include "scheduling/node_tracker.h"
+#include "scheduling/stripe_queue.h"
 
 namespace stripeline {
 
@@ -28,7 +33,8 @@ struct EngineOptions {
 //   report events, call Poll(), carry out its decisions; repeat after the next events or at
 //   GetNextPollTime(), until is_finished().
 //
-// Does no I/O and reads no clock. Not thread-safe. Events for an attempt that has ended are ignored.
+// Does no I/O and reads no clock. Not thread-safe. Events for an attempt that has ended are
+// ignored.
 class BatchEngine {
  public:
   // Groups and prices `blocks`, which are in write order; a BlockIndex refers to that array. Takes
@@ -37,14 +43,15 @@ class BatchEngine {
   static absl::StatusOr<std::unique_ptr<BatchEngine>> Create(Topology topology,
                                                              std::vector<Block> blocks,
                                                              const EngineOptions& options);
-  ~BatchEngine();
+  BatchEngine(const BatchEngine&) = delete;
+  BatchEngine& operator=(const BatchEngine&) = delete;
 
   // Returns the attempts to start and the rates to change. Cheap when nothing has changed.
   Decisions Poll(TimePoint now);
   // Returns when to poll if no event comes first.
-  TimePoint GetNextPollTime() const;
+  TimePoint GetNextPollTime() const { return next_poll_time_; }
   // True once every block is archived or skipped and no attempt is in flight.
-  bool is_finished() const;
+  bool is_finished() const { return queue_.is_finished(); }
 
   // Frees the capacity of one flow, or of all. Call only once the sender can no longer transmit:
   // its task has returned, its cancellation is acknowledged, or its lease and sockets have expired.
@@ -67,12 +74,13 @@ class BatchEngine {
   // Takes over new racks and nodes, node states, link rates and shares. `topology` extends the
   // earlier one. If a budget falls below what is granted, the next Poll() decreases rates.
   void UpdateTopology(const Topology& topology);
-  // The same for one node. `free_bytes` is as the node reports it; the engine subtracts reservations.
+  // The same for one node. `free_bytes` is as the node reports it; the engine subtracts
+  // reservations.
   void SetNodeState(NodeId node, const NodeState& state);
   // Sets the bytes per second of other traffic on one link. Pass a value averaged over seconds.
   void SetCustomerLoad(LinkId link, double rate);
   // While paused nothing is admitted; attempts in flight go on.
-  void SetPaused(bool is_paused);
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
 
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
@@ -81,16 +89,42 @@ class BatchEngine {
   // Returns SkipSummary::reason if the block stays replicated.
   std::optional<std::string> GetSkipReason(BlockIndex index) const;
 
-  const Topology& topology() const;
-  std::span<const Block> blocks() const;
+  // Node states are as the planner sees them. See NodeTracker.
+  const Topology& topology() const { return topology_; }
+  std::span<const Block> blocks() const { return queue_.blocks(); }
   // For GetControlRate().
-  const LinkLedger& ledger() const;
+  const LinkLedger& ledger() const { return ledger_; }
 
  private:
-  class Impl;
-  explicit BatchEngine(std::unique_ptr<Impl> impl);
+  BatchEngine(Topology topology, std::vector<Block> blocks, Batch batch,
+              const EngineOptions& options);
 
-  std::unique_ptr<Impl> impl_;
+  BatchContext GetContext();
+  void RefreshPrices(TimePoint now);
+  void SolveRemainingBatch();
+  void DecreaseRatesIfOverloaded(TimePoint now);
+  void AdmitStripes(TimePoint now);
+
+  EngineOptions options_;
+  Topology topology_;
+  NodeTracker nodes_;
+  LinkLedger ledger_;
+  StripeQueue queue_;
+  LinkPricer pricer_;
+  CandidatePool pool_;
+  AttemptTable attempts_;
+
+  BatchProgress progress_;               // Only the counts of attempts and stripes.
+  std::vector<double> completed_bytes_;  // By LinkId.
+  std::vector<double> solved_rates_;     // The payload rates behind the batch's prices.
+  bool is_paused_ = false;
+  bool have_budgets_changed_ = false;
+  bool may_be_overloaded_ = false;
+  TimePoint next_poll_time_;
+  TimePoint next_increase_time_;
+  TimePoint next_refresh_time_;
+  TimePoint next_budget_check_time_;
+  TimePoint next_solve_time_;
 };
 
 }  // namespace stripeline

@@ -20,10 +20,11 @@ using AttemptId = uint64_t;
 // An attempt that holds its grants and is to be started now.
 struct Admission {
   AttemptId attempt = 0;
-  StripeGroup stripe;              // Plan::inputs[i] is the i-th block of the group.
-  Plan plan;                       // Has passed ValidatePlan().
-  std::vector<Flow> flows;         // ListFlows(plan).
-  std::vector<double> flow_rates;  // Forward wire bytes per second, one per flow.
+  StripeGroup stripe;                         // Plan::inputs[i] is the i-th block of the group.
+  Plan plan;                                  // Has passed ValidatePlan().
+  std::vector<Flow> flows;                    // ListFlows(plan).
+  std::vector<double> flow_rates;             // Forward wire bytes per second, one per flow.
+  std::vector<uint32_t> flow_frame_segments;  // FlowCost::frame_segments, one per flow.
 };
 
 struct FlowRate {
@@ -74,6 +75,7 @@ struct BatchProgress {
   std::map<PlanShape, uint64_t> plan_shapes;  // Of the committed stripes.
   std::vector<SkipSummary> skipped;
   std::optional<Duration> remaining_time;  // Of the bottleneck link, at its budget.
+  std::string stall_cause;                 // Set while stripes wait although nothing is in flight.
 };
 
 // Rates are in wire bytes per second.
@@ -83,8 +85,8 @@ struct LinkUsage {
   double budget = 0;
   double granted_rate = 0;  // With acknowledgements and per-flow reserves.
   double customer_rate = 0;
-  double completed_bytes = 0;  // Payload of the committed stripes.
-  double remaining_bytes = 0;  // Payload that the rest of the batch is expected to add.
+  double completed_bytes = 0;  // Of the committed stripes.
+  double remaining_bytes = 0;  // What the rest of the batch is expected to add.
 };
 
 }  // namespace stripeline

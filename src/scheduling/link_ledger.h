@@ -1,32 +1,43 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/clock.h"
 #include "planning/plan_flows.h"
+#include "scheduling/link_set.h"
+#include "scheduling/wire_cost.h"
 #include "topology/topology.h"
 
 namespace stripeline {
 
-// The rate granted to one flow, in wire bytes per second in its forward direction.
+// The rate granted to one flow, in wire bytes per second in its forward direction. If `source`
+// equals `destination`, the entry stands for that node's disk.
 struct FlowGrant {
   NodeId source = kNoNode;
   NodeId destination = kNoNode;
-  double wire_bytes = 0;  // The flow's payload plus framing, TLS and packet headers.
+  FlowCost cost;
   double rate = 0;
+  double charged_rate = 0;  // Above `rate` until a decrease is confirmed.
   bool is_released = false;
 };
 
 // What one plan holds in a LinkLedger.
 struct Grant {
-  std::vector<FlowGrant> flows;  // In the order of ListFlows().
+  std::vector<FlowGrant> flows;  // In the order of ListFlows(), then any disks.
   // The fraction of the plan that is transferred per second. Each flow's rate is at least
   // speed x wire_bytes.
   double speed = 0;
+};
+
+// What a plan needs on one link: `wire_bytes` x speed + `allowance_bytes`.
+struct LinkDemand {
+  LinkId link = kNoLink;
+  float wire_bytes = 0;  // With the acknowledgements of flows in the other direction.
+  float allowance_bytes = 0;
 };
 
 struct LedgerOptions {
@@ -39,10 +50,12 @@ struct LedgerOptions {
 // Accounts for the rates granted on every link of one traffic class. On each direction of each
 // link it keeps
 //
-//   granted rates + acknowledgements of the reverse flows + per-flow burst and window reserve
-//     <= budget = min(cap - control reserve, headroom - customer load)
+//   granted rates + acknowledgements of the reverse flows
+//     + the largest sum of per-flow allowances during the last second
+//     <= budget = min(cap - control rate, headroom - customer load) - pacing slack
 //
-// except between a decrease of the budget and the Shrink() calls that answer it.
+// except between a decrease of the budget and the decreases of rates that answer it. With the
+// guarantee in wire_cost.h, no 1 s window then exceeds the cap.
 //
 // Not thread-safe. `topology` must outlive the ledger.
 class LinkLedger {
@@ -53,6 +66,8 @@ class LinkLedger {
   void RefreshBudgets();
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
+  // Frees the allowances of flows that ended more than a second ago. Call about once a second.
+  void AdvanceTime(TimePoint now);
 
   // Grants `flows` the highest common speed that fits. Returns nothing if that is below
   // `min_speed_fraction` of their speed on idle links, or if a link has no budget.
@@ -62,10 +77,78 @@ class LinkLedger {
   void ReleaseFlow(Grant& grant, size_t flow_index);
   void Release(Grant& grant);
 
-  double GetBudget(LinkId link) const;
-  double GetCharge(LinkId link) const;
-  // The wire bytes per second set aside on `link` for control messages.
+  // Returns a grant of speed zero, which holds nothing.
+  Grant CreateGrant(std::span<const Flow> flows, std::span<const LinkBytes> disks = {}) const;
+  // Returns the links of the flows that are not released, each once, uplinks first.
+  std::vector<LinkDemand> ComputeDemand(const Grant& grant);
+  // Returns the highest speed at which `demand` fits now, or zero if that is below `min_speed`.
+  double GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const;
+  // Returns the highest speed of `demand` on idle links, or zero if its allowances do not fit.
+  double GetIdleSpeed(std::span<const LinkDemand> demand) const;
+  // Returns a speed, at most `max_speed`, to which a grant of a speed above zero can be raised.
+  double GetReachableSpeed(const Grant& grant, double max_speed);
+
+  // Raises each rate to at least `speed` x wire_bytes. `speed` comes from one of the calls above.
+  void RaiseSpeed(Grant& grant, double speed);
+  // Raises one flow's rate by at most `free_fraction` of what is free on its path.
+  void RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction);
+  // Frees the difference between each flow's charged rate and its lowered rate.
+  void ConfirmDecrease(Grant& grant);
+
+  double GetCap(LinkId link) const;
+  double GetBudget(LinkId link) const { return links_[link].budget; }
+  double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }
+  double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
+  double GetAllowance(LinkId link) const { return links_[link].allowance; }
+  double GetCustomerLoad(LinkId link) const { return customer_rates_[link]; }
+  // The wire bytes that control messages may put on `link` in any 1 s window.
   double GetControlRate(LinkId link) const;
+  // Whether rates on `link` must be lowered. Tolerates a small excess over the customer headroom,
+  // but none over the cap.
+  bool IsOverloaded(LinkId link) const;
+
+  // The links whose charge or budget has changed. The caller clears the set.
+  LinkSet& changed_links() { return changed_links_; }
+
+  // Calls `visit(link, bytes per forward wire byte, allowance_bytes)` for each link that `flow`
+  // loads, in both directions.
+  template <typename Visitor>
+  void VisitCharges(const FlowGrant& flow, Visitor&& visit) const {
+    if (flow.source == flow.destination) {
+      visit(GetDiskLink(flow.source), 1.0, 0.0);
+      return;
+    }
+    const double forward = GetForwardAllowance(flow.cost, 0);
+    const double reverse = GetReverseAllowance(flow.cost, 0);
+    topology_->VisitPath(flow.source, flow.destination,
+                         [&](LinkId link) { visit(link, 1.0, forward); });
+    topology_->VisitPath(flow.destination, flow.source,
+                         [&](LinkId link) { visit(link, flow.cost.reverse_ratio, reverse); });
+  }
+
+ private:
+  struct LinkState {
+    double budget = 0;
+    double rate = 0;
+    double allowance = 0;
+    double peak_allowance = 0;    // Since the start of the previous period.
+    double period_allowance = 0;  // The peak since the start of this period.
+    uint32_t demand_index = 0;    // Scratch space of AddDemand().
+  };
+
+  double GetCapBudget(LinkId link) const;
+  void RefreshBudget(LinkId link);
+  void SetChargedRate(FlowGrant& flow, double rate);
+  void AddDemand(LinkId link, double wire_bytes, double allowance_bytes);
+
+  const Topology* topology_;
+  LedgerOptions options_;
+  std::vector<LinkState> links_;
+  std::vector<double> customer_rates_;
+  std::vector<LinkDemand> demand_;  // Scratch space.
+  LinkSet changed_links_;
+  LinkSet links_with_old_peak_;
+  TimePoint period_start_;
 };
 
 }  // namespace stripeline

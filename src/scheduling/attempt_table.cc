@@ -1,0 +1,240 @@
+#include "scheduling/attempt_table.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "scheduling/tuning.h"
+
+namespace stripeline {
+namespace {
+
+constexpr double kDurationSmoothing = 0.05;
+// An attempt's speed grows by at most this factor before the others get their turn.
+constexpr double kMaxIncreaseStep = 1.3;
+constexpr double kMinSpeed = 1e-9;
+
+}  // namespace
+
+void AttemptTable::Start(std::unique_ptr<Candidate> candidate, double speed, TimePoint now) {
+  context_.ledger->RaiseSpeed(candidate->grant, speed);
+  RaiseUncontendedFlows(candidate->grant);
+  context_.nodes->ReserveSpace(candidate->plan);
+  typical_duration_s_ += kDurationSmoothing * ((1 / speed) - typical_duration_s_);
+  const AttemptId id = next_id_++;
+  Attempt& attempt = attempts_[id];
+  attempt.unreleased_count = candidate->grant.flows.size();
+  attempt.candidate = std::move(candidate);
+  attempt.progress_time = now;
+  if (attempt.unreleased_count > 0) ++transferring_count_;
+  MarkChanged(id, attempt);
+}
+
+void AttemptTable::ReleaseFlow(AttemptId id, size_t flow_index) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  Attempt& attempt = entry->second;
+  ReleaseFlow(attempt, flow_index);
+  // The disks are busy until the last flow has ended.
+  const Candidate& candidate = *attempt.candidate;
+  const size_t disk_count = candidate.grant.flows.size() - candidate.flows.size();
+  if (attempt.unreleased_count == disk_count) ReleaseFlows(id);
+}
+
+void AttemptTable::ReleaseFlows(AttemptId id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  Attempt& attempt = entry->second;
+  for (size_t index = 0; attempt.unreleased_count > 0; ++index) ReleaseFlow(attempt, index);
+  SetBacklogFraction(attempt, 0);
+}
+
+void AttemptTable::ConfirmDecrease(AttemptId id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  entry->second.is_decrease_pending = false;
+  context_.ledger->ConfirmDecrease(entry->second.candidate->grant);
+}
+
+std::unique_ptr<Candidate> AttemptTable::Finish(AttemptId id) {
+  ReleaseFlows(id);
+  auto entry = attempts_.extract(id);
+  if (entry.empty()) return nullptr;
+  context_.nodes->ReleaseSpace(entry.mapped().candidate->plan);
+  return std::move(entry.mapped().candidate);
+}
+
+void AttemptTable::DecreaseRates(TimePoint now) {
+  const LinkLedger& ledger = *context_.ledger;
+  // Sums the rates on the overloaded links as they will be once all decreases are confirmed.
+  absl::flat_hash_map<LinkId, double> link_rates;
+  for (const auto& [id, attempt] : attempts_) {
+    for (const FlowGrant& flow : attempt.candidate->grant.flows) {
+      ledger.VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+        if (flow.rate > 0 && ledger.IsOverloaded(link)) link_rates[link] += ratio * flow.rate;
+      });
+    }
+  }
+  for (auto& [id, attempt] : attempts_) {
+    if (attempt.is_decrease_pending) continue;
+    UpdateProgress(attempt, now);
+    Grant& grant = attempt.candidate->grant;
+    for (FlowGrant& flow : grant.flows) {
+      double factor = 1;
+      ledger.VisitCharges(flow, [&](LinkId link, double /*ratio*/, double /*allowance*/) {
+        const auto entry = link_rates.find(link);
+        if (entry == link_rates.end()) return;
+        factor =
+            std::min(factor, (ledger.GetBudget(link) - ledger.GetAllowance(link)) / entry->second);
+      });
+      if (flow.rate == 0 || factor >= 1) continue;
+      flow.rate *= std::max(factor, 0.0);
+      grant.speed = std::min(grant.speed, flow.rate / flow.cost.wire_bytes);
+      attempt.is_decrease_pending = true;
+    }
+    if (!attempt.is_decrease_pending) continue;
+    // The other flows cannot run ahead, so they return what they would not use.
+    for (FlowGrant& flow : grant.flows) {
+      flow.rate = std::min(flow.rate, grant.speed * flow.cost.wire_bytes);
+    }
+    MarkChanged(id, attempt);
+  }
+}
+
+void AttemptTable::IncreaseRates(TimePoint now) {
+  struct Entry {
+    double remaining_s;
+    AttemptId id;
+    Attempt* attempt;
+  };
+  const auto make_entry = [](AttemptId id, Attempt& attempt) {
+    const double speed = std::max(attempt.candidate->grant.speed, kMinSpeed);
+    return Entry{.remaining_s = attempt.remaining_fraction / speed, .id = id, .attempt = &attempt};
+  };
+  std::vector<Entry> heap;
+  for (auto& [id, attempt] : attempts_) {
+    if (attempt.unreleased_count == 0 || attempt.is_decrease_pending) continue;
+    UpdateProgress(attempt, now);
+    heap.push_back(make_entry(id, attempt));
+  }
+  std::ranges::make_heap(heap, {}, &Entry::remaining_s);
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, {}, &Entry::remaining_s);
+    const Entry entry = heap.back();
+    heap.pop_back();
+    // A message for an attempt that is about to end would gain nothing.
+    const bool is_ending =
+        entry.remaining_s < TUNE("ENDING", 0.05) && entry.attempt->candidate->grant.speed > 0;
+    if (is_ending || !IncreaseSpeed(*entry.attempt)) continue;
+    MarkChanged(entry.id, *entry.attempt);
+    heap.push_back(make_entry(entry.id, *entry.attempt));
+    std::ranges::push_heap(heap, {}, &Entry::remaining_s);
+  }
+}
+
+void AttemptTable::UpdateBacklog(TimePoint now) {
+  for (auto& [id, attempt] : attempts_) {
+    if (attempt.unreleased_count == 0) continue;
+    UpdateProgress(attempt, now);
+    SetBacklogFraction(attempt, attempt.remaining_fraction);
+  }
+}
+
+Decisions AttemptTable::TakeDecisions() {
+  Decisions decisions;
+  for (const AttemptId id : changed_attempts_) {
+    Attempt& attempt = attempts_.at(id);
+    attempt.is_changed = false;
+    if (attempt.announced_rates.empty()) {
+      decisions.admissions.push_back(MakeAdmission(id, attempt));
+      continue;
+    }
+    RateChange change = {.attempt = id, .is_decrease = attempt.is_decrease_pending};
+    for (uint32_t index = 0; index < attempt.announced_rates.size(); ++index) {
+      const FlowGrant& flow = attempt.candidate->grant.flows[index];
+      if (flow.is_released || flow.rate == attempt.announced_rates[index]) continue;
+      attempt.announced_rates[index] = flow.rate;
+      change.rates.push_back({.flow_index = index, .rate = flow.rate});
+    }
+    if (change.rates.empty()) {
+      ConfirmDecrease(id);
+    } else {
+      decisions.rate_changes.push_back(std::move(change));
+    }
+  }
+  changed_attempts_.clear();
+  return decisions;
+}
+
+void AttemptTable::UpdateProgress(Attempt& attempt, TimePoint now) {
+  const double sent_fraction =
+      attempt.candidate->grant.speed * ToSeconds(now - attempt.progress_time);
+  attempt.remaining_fraction = std::max(0.0, attempt.remaining_fraction - sent_fraction);
+  attempt.progress_time = now;
+}
+
+void AttemptTable::SetBacklogFraction(Attempt& attempt, double fraction) const {
+  if (fraction == attempt.backlog_fraction) return;
+  context_.pricer->AddBacklog(attempt.candidate->demand, fraction - attempt.backlog_fraction);
+  attempt.backlog_fraction = fraction;
+}
+
+void AttemptTable::ReleaseFlow(Attempt& attempt, size_t flow_index) {
+  Grant& grant = attempt.candidate->grant;
+  if (grant.flows.at(flow_index).is_released) return;
+  context_.ledger->ReleaseFlow(grant, flow_index);
+  if (--attempt.unreleased_count == 0) --transferring_count_;
+}
+
+bool AttemptTable::IncreaseSpeed(Attempt& attempt) const {
+  LinkLedger& ledger = *context_.ledger;
+  Grant& grant = attempt.candidate->grant;
+  double speed = 0;
+  if (grant.speed > 0) {
+    speed = ledger.GetReachableSpeed(grant, kMaxIncreaseStep * grant.speed);
+  } else {
+    const std::vector<LinkDemand> demand = ledger.ComputeDemand(grant);
+    speed = ledger.GetAvailableSpeed(demand, ledger.GetIdleSpeed(demand) / 4);
+  }
+  // A further increase in the same poll needs no further message.
+  if (speed <= grant.speed * (attempt.is_changed ? 1.01 : TUNE("MININC", 1.08))) return false;
+  ledger.RaiseSpeed(grant, speed);
+  return true;
+}
+
+// A flow on links with little backlog gets several times the rate that it needs. That fills the
+// chain sooner, and later increases need messages only for the contended flows.
+void AttemptTable::RaiseUncontendedFlows(Grant& grant) const {
+  const double max_backlog_s = TUNE("SLACK", 0.4) * context_.pricer->longest_backlog_s();
+  for (FlowGrant& flow : grant.flows) {
+    bool is_uncontended = flow.source != flow.destination;
+    context_.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      is_uncontended &= context_.pricer->GetBacklogSeconds(link) < max_backlog_s;
+    });
+    if (is_uncontended)
+      context_.ledger->RaiseFlowRate(flow, TUNE("GEN", 6) * flow.rate, TUNE("GENF", 0.1));
+  }
+}
+
+void AttemptTable::MarkChanged(AttemptId id, Attempt& attempt) {
+  if (!std::exchange(attempt.is_changed, true)) changed_attempts_.push_back(id);
+}
+
+Admission AttemptTable::MakeAdmission(AttemptId id, Attempt& attempt) const {
+  const Candidate& candidate = *attempt.candidate;
+  Admission admission = {.attempt = id,
+                         .stripe = context_.queue->group(candidate.stripe),
+                         .plan = candidate.plan,
+                         .flows = candidate.flows};
+  admission.flow_rates.reserve(candidate.flows.size());
+  admission.flow_frame_segments.reserve(candidate.flows.size());
+  for (const FlowGrant& flow : std::span(candidate.grant.flows).first(candidate.flows.size())) {
+    admission.flow_rates.push_back(flow.rate);
+    admission.flow_frame_segments.push_back(flow.cost.frame_segments);
+  }
+  attempt.announced_rates = admission.flow_rates;
+  return admission;
+}
+
+}  // namespace stripeline

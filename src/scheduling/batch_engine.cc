@@ -1,0 +1,238 @@
+#include "scheduling/batch_engine.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "planning/plan_validator.h"
+#include "scheduling/tuning.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kMaxPollInterval = 250ms;
+constexpr Duration kMinRefreshInterval = 50ms;
+constexpr Duration kMaxRefreshInterval = 10s;
+constexpr Duration kBudgetCheckInterval = 1s;
+
+// The batch is solved again when an uplink's budget has changed by this factor.
+constexpr double kSolveRateFactor = 1.5;
+constexpr Duration kMinSolveInterval = 30s;
+constexpr size_t kSolveSampleSize = 20'000;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topology,
+                                                                 std::vector<Block> blocks,
+                                                                 const EngineOptions& options) {
+  const std::vector<double> rates = GetPayloadRates(topology, LinkLedger(topology, options.ledger));
+  ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, rates, blocks, options.batch));
+  return std::unique_ptr<BatchEngine>(
+      new BatchEngine(std::move(topology), std::move(blocks), std::move(batch), options));
+}
+
+BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch batch,
+                         const EngineOptions& options)
+    : options_(options),
+      topology_(std::move(topology)),
+      nodes_(topology_),
+      ledger_(topology_, options.ledger),
+      queue_(topology_, std::move(blocks), batch, options.batch),
+      pricer_(topology_, ledger_, queue_),
+      pool_(GetContext()),
+      attempts_(GetContext()),
+      completed_bytes_(topology_.link_id_limit()),
+      solved_rates_(GetPayloadRates(topology_, ledger_)) {
+  options_.batch.striping.listed_stripes = {};
+  pricer_.SetSolution(std::move(batch.solution), batch.stripes.size());
+  queue_.SkipRemainder();
+}
+
+Decisions BatchEngine::Poll(TimePoint now) {
+  ledger_.AdvanceTime(now);
+  nodes_.ExpireExclusions(now);
+  queue_.RequeueDueRetries(now);
+  RefreshPrices(now);
+  DecreaseRatesIfOverloaded(now);
+
+  const Duration increase_interval = std::min(
+      kMaxPollInterval * 40, FromSeconds(attempts_.typical_duration_s() / TUNE("TICKS", 16)));
+  next_poll_time_ = now + std::min(kMaxPollInterval, increase_interval);
+  const bool was_idle = attempts_.transferring_count() == 0;
+  if (!is_paused_) AdmitStripes(now);
+  // Between two increases, freed capacity accumulates for stripes that wait.
+  if (now >= next_increase_time_ || pool_.size() == 0 || was_idle) {
+    attempts_.IncreaseRates(now);
+    next_increase_time_ = now + increase_interval;
+  }
+  queue_.SkipRemainder();
+  progress_.max_stripes_in_flight =
+      std::max<uint64_t>(progress_.max_stripes_in_flight, attempts_.size());
+  return attempts_.TakeDecisions();
+}
+
+void BatchEngine::ReleaseFlow(AttemptId attempt, size_t flow_index) {
+  attempts_.ReleaseFlow(attempt, flow_index);
+}
+
+void BatchEngine::ReleaseFlows(AttemptId attempt) { attempts_.ReleaseFlows(attempt); }
+
+void BatchEngine::ConfirmRateDecrease(AttemptId attempt) { attempts_.ConfirmDecrease(attempt); }
+
+void BatchEngine::CommitAttempt(AttemptId attempt) {
+  const std::unique_ptr<Candidate> candidate = attempts_.Finish(attempt);
+  if (candidate == nullptr) return;
+  queue_.Commit(candidate->stripe);
+  queue_.SkipRemainder();
+  ++progress_.committed_stripes;
+  ++progress_.plan_shapes[GetPlanShape(candidate->plan)];
+  for (const LinkDemand& entry : candidate->demand)
+    completed_bytes_[entry.link] += entry.wire_bytes;
+}
+
+void BatchEngine::FailAttempt(AttemptId attempt, const AttemptFailure& failure, TimePoint now) {
+  const std::unique_ptr<Candidate> candidate = attempts_.Finish(attempt);
+  if (candidate == nullptr) return;
+  ++progress_.failed_attempts;
+  if (failure.culprit != kNoNode) nodes_.ExcludeNode(failure.culprit, now);
+  queue_.RetryLater(candidate->stripe, failure.cause, failure.counts_toward_limit, now);
+}
+
+void BatchEngine::UpdateBlock(BlockIndex index, const Block& block) {
+  queue_.UpdateBlock(index, block);
+  pool_.DropStripe(queue_.stripe_of(index));
+}
+
+void BatchEngine::RemoveBlock(BlockIndex index) {
+  pool_.DropStripe(queue_.stripe_of(index));
+  queue_.RemoveBlock(index);
+}
+
+void BatchEngine::UpdateTopology(const Topology& topology) {
+  STRIPELINE_CHECK(topology.node_count() >= topology_.node_count() &&
+                   topology.rack_count() >= topology_.rack_count());
+  const bool has_new_links = topology.links().size() > topology_.links().size();
+  topology_ = topology;
+  nodes_.ReadReportedStates();
+  ledger_.RefreshBudgets();
+  completed_bytes_.resize(topology_.link_id_limit());
+  if (has_new_links) SolveRemainingBatch();
+  have_budgets_changed_ = true;
+  may_be_overloaded_ = true;
+}
+
+void BatchEngine::SetNodeState(NodeId node, const NodeState& state) {
+  nodes_.SetReportedState(node, state);
+}
+
+void BatchEngine::SetCustomerLoad(LinkId link, double rate) {
+  const double old_budget = ledger_.GetBudget(link);
+  ledger_.SetCustomerLoad(link, rate);
+  have_budgets_changed_ |= ledger_.GetBudget(link) != old_budget;
+  may_be_overloaded_ |= ledger_.IsOverloaded(link);
+}
+
+BatchProgress BatchEngine::GetProgress() const {
+  BatchProgress progress = progress_;
+  queue_.FillProgress(progress);
+  progress.stripes_in_flight = attempts_.size();
+  progress.remaining_time = FromSeconds(is_finished() ? 0 : pricer_.longest_backlog_s());
+  if (attempts_.size() == 0 && !is_finished() && !is_paused_) {
+    progress.stall_cause =
+        pool_.size() > 0 ? pool_.DescribeInsufficientBudget() : queue_.last_failure_cause();
+  }
+  return progress;
+}
+
+LinkUsage BatchEngine::GetLinkUsage(LinkId link) const {
+  return {.link = link,
+          .cap = ledger_.GetCap(link),
+          .budget = ledger_.GetBudget(link),
+          .granted_rate = ledger_.GetCharge(link),
+          .customer_rate = ledger_.GetCustomerLoad(link),
+          .completed_bytes = completed_bytes_[link],
+          .remaining_bytes = pricer_.GetBacklogBytes(link)};
+}
+
+std::vector<LinkId> BatchEngine::GetBottleneckLinks(size_t count) const {
+  const auto get_seconds = [this](LinkId link) {
+    return (completed_bytes_[link] + pricer_.GetBacklogBytes(link)) / ledger_.GetBudget(link);
+  };
+  std::vector<LinkId> links = topology_.links();
+  std::erase_if(links, [&](LinkId link) { return get_seconds(link) <= 0; });
+  count = std::min(count, links.size());
+  std::ranges::partial_sort(links, links.begin() + static_cast<ptrdiff_t>(count), std::greater(),
+                            get_seconds);
+  links.resize(count);
+  return links;
+}
+
+std::optional<std::string> BatchEngine::GetSkipReason(BlockIndex index) const {
+  return queue_.GetSkipReason(index);
+}
+
+BatchContext BatchEngine::GetContext() {
+  return {.topology = &topology_,
+          .options = &options_.batch,
+          .ledger = &ledger_,
+          .queue = &queue_,
+          .pricer = &pricer_,
+          .nodes = &nodes_};
+}
+
+void BatchEngine::RefreshPrices(TimePoint now) {
+  if (have_budgets_changed_ && now >= next_budget_check_time_) {
+    have_budgets_changed_ = false;
+    next_budget_check_time_ = now + kBudgetCheckInterval;
+    pool_.RefreshTargetSpeeds();
+    const std::vector<double> rates = GetPayloadRates(topology_, ledger_);
+    const bool has_drifted = std::ranges::any_of(topology_.links(), [&](LinkId link) {
+      return IsUplink(link) && (rates[link] > kSolveRateFactor * solved_rates_[link] ||
+                                solved_rates_[link] > kSolveRateFactor * rates[link]);
+    });
+    if (has_drifted && now >= next_solve_time_) {
+      next_solve_time_ = now + kMinSolveInterval;
+      SolveRemainingBatch();
+    }
+  }
+  if (now < next_refresh_time_) return;
+  attempts_.UpdateBacklog(now);
+  pricer_.Refresh();
+  next_refresh_time_ =
+      now + std::clamp(FromSeconds(pricer_.longest_backlog_s() / TUNE("REFRESH", 300)),
+                       kMinRefreshInterval, kMaxRefreshInterval);
+}
+
+void BatchEngine::SolveRemainingBatch() {
+  solved_rates_ = GetPayloadRates(topology_, ledger_);
+  const std::vector<StripeGroup> sample = queue_.SampleOpenStripes(kSolveSampleSize);
+  pricer_.SetSolution(SolveBatch(topology_, solved_rates_, queue_.blocks(), sample, options_.batch),
+                      sample.size());
+}
+
+void BatchEngine::DecreaseRatesIfOverloaded(TimePoint now) {
+  if (!may_be_overloaded_) return;
+  may_be_overloaded_ = std::ranges::any_of(
+      topology_.links(), [this](LinkId link) { return ledger_.IsOverloaded(link); });
+  if (may_be_overloaded_) attempts_.DecreaseRates(now);
+}
+
+void BatchEngine::AdmitStripes(TimePoint now) {
+  queue_.RegroupBlocks(solved_rates_,
+                       queue_.queued_count() + pool_.size() <= attempts_.transferring_count());
+  if (pool_.Refill(now, attempts_.size() > 0)) next_poll_time_ = now;
+  if (attempts_.size() >= options_.max_attempts_in_flight) return;
+  pool_.AdmitCandidates(now, [&](std::unique_ptr<Candidate> candidate, double speed) {
+    const absl::Status validity =
+        ValidatePlan(candidate->plan, topology_, options_.batch.striping.max_pieces_per_rack);
+    if (validity.ok()) {
+      attempts_.Start(std::move(candidate), speed, now);
+    } else {
+      pricer_.AddBacklog(candidate->demand, -1);
+      queue_.RetryLater(candidate->stripe, validity.ToString(), true, now);
+    }
+    return attempts_.size() < options_.max_attempts_in_flight;
+  });
+}
+
+}  // namespace stripeline

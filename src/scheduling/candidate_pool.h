@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "planning/batch.h"
+#include "planning/plan.h"
+#include "scheduling/link_ledger.h"
+#include "scheduling/link_pricer.h"
+#include "scheduling/node_tracker.h"
+#include "scheduling/stripe_queue.h"
+
+namespace stripeline {
+
+// A stripe with a plan and what the plan needs on each link.
+struct Candidate {
+  StripeIndex stripe = kNoStripe;
+  Plan plan;
+  std::vector<Flow> flows;
+  Grant grant;
+  std::vector<LinkDemand> demand;
+  double target_speed = 0;  // The speed at which it takes a fair part of its busiest link.
+};
+
+// The parts of a BatchEngine that its components share. All outlive the components.
+struct BatchContext {
+  const Topology* topology = nullptr;
+  const BatchOptions* options = nullptr;
+  LinkLedger* ledger = nullptr;
+  StripeQueue* queue = nullptr;
+  LinkPricer* pricer = nullptr;
+  NodeTracker* nodes = nullptr;
+};
+
+// Holds a bounded number of planned stripes for each source rack, and chooses which to admit.
+//
+// Each candidate waits in the list of its dominant link, the one it occupies longest. Links with
+// free capacity are served in the order of their backlog, so a blocked stripe delays no other. If
+// no waiting plan fits, a stripe is planned again at congested prices. Planner calls that are left
+// over move waiting stripes off links that have fallen behind.
+class CandidatePool {
+ public:
+  // Receives a candidate whose demand fits at `speed`; its demand stays in the pricer's backlog.
+  // Returns whether to go on.
+  using AdmitFunction = absl::FunctionRef<bool(std::unique_ptr<Candidate>, double speed)>;
+
+  explicit CandidatePool(const BatchContext& context);
+
+  // Plans a bounded number of queued stripes. Returns true if the pool is still not full.
+  bool Refill(TimePoint now, bool has_attempts_in_flight);
+  void AdmitCandidates(TimePoint now, AdmitFunction admit);
+  // Returns `stripe` to the queue if it is a candidate.
+  void DropStripe(StripeIndex stripe);
+  // Call after budgets have changed.
+  void RefreshTargetSpeeds();
+
+  size_t size() const { return dominant_links_.size(); }
+  // Names a link whose budget is too low for a candidate even when idle; empty if there is none.
+  std::string DescribeInsufficientBudget() const;
+
+ private:
+  struct WaitList {
+    std::deque<std::unique_ptr<Candidate>> candidates;
+    double min_rate = 0;  // What the latest candidate needs on the link.
+    // After a search that found nothing, the list is skipped until its link has more free capacity
+    // or the poll count has reached `resume_poll`.
+    double free_rate_at_failure = 0;
+    uint64_t resume_poll = 0;
+    uint64_t backoff_polls = 0;
+  };
+
+  absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe,
+                                                           std::span<const double> prices);
+  double ComputeTargetSpeed(std::span<const LinkDemand> demand) const;
+  double GetAdmissionSpeed(const Candidate& candidate) const;
+  void Insert(std::unique_ptr<Candidate> candidate);
+  std::unique_ptr<Candidate> Extract(WaitList& list, size_t index);
+  std::vector<LinkId> ListLinksToServe();
+  std::unique_ptr<Candidate> FindFittingCandidate(LinkId link);
+  std::unique_ptr<Candidate> ReplanToFit(WaitList& list);
+  void EarnPlannerCalls(TimePoint now);
+  void RebalanceCandidates();
+
+  BatchContext context_;
+  bool has_limited_disks_ = false;
+  absl::flat_hash_map<LinkId, std::unique_ptr<WaitList>> wait_lists_;
+  std::vector<std::pair<LinkId, WaitList*>> list_order_;
+  absl::flat_hash_map<StripeIndex, LinkId> dominant_links_;
+  std::vector<size_t> rack_candidate_counts_;
+  size_t refill_cursor_ = 0;
+  size_t rebalance_cursor_ = 0;
+  uint64_t poll_count_ = 0;
+  uint64_t plan_count_ = 0;
+  double planner_call_balance_ = 0;
+  double planner_call_limit_ = 0;
+  TimePoint last_poll_time_;
+};
+
+}  // namespace stripeline

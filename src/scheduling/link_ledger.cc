@@ -1,0 +1,232 @@
+#include "scheduling/link_ledger.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stripeline {
+namespace {
+
+// Control traffic grows with the stripes per second, not with bytes, so its rate is nearly fixed.
+constexpr double kControlBaseRate = 40'000;
+constexpr double kControlCapFraction = 0.001;
+constexpr double kMaxControlCapFraction = 0.1;
+
+// Customers can slow archival to this fraction of its cap, but not stop it.
+constexpr double kMinBudgetFraction = 0.05;
+constexpr double kHeadroomTolerance = 1.1;
+
+// Covers the rounding of LinkDemand to float.
+constexpr double kRoundingMargin = 1e-5;
+// The speed of a plan that uses no link.
+constexpr double kMaxSpeed = 1e6;
+
+constexpr Duration kCapWindow = 1s;
+// The part of each flow's allowance that is proportional to its rate is taken from the budget.
+constexpr double kSlackFactor = 1 + ToSeconds(kPacingSlack) / ToSeconds(kCapWindow);
+
+}  // namespace
+
+LinkLedger::LinkLedger(const Topology& topology, const LedgerOptions& options)
+    : topology_(&topology), options_(options) {
+  RefreshBudgets();
+}
+
+void LinkLedger::RefreshBudgets() {
+  const size_t limit = topology_->link_id_limit();
+  links_.resize(limit);
+  customer_rates_.resize(limit);
+  changed_links_.Resize(limit);
+  links_with_old_peak_.Resize(limit);
+  for (const LinkId link : topology_->links()) RefreshBudget(link);
+}
+
+void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
+  customer_rates_[link] = rate;
+  RefreshBudget(link);
+}
+
+void LinkLedger::AdvanceTime(TimePoint now) {
+  if (now < period_start_ + kCapWindow) return;
+  period_start_ = now;
+  links_with_old_peak_.RemoveIf([this](LinkId link) {
+    LinkState& state = links_[link];
+    state.peak_allowance = state.period_allowance;
+    state.period_allowance = state.allowance;
+    return state.peak_allowance == state.allowance;
+  });
+}
+
+std::optional<Grant> LinkLedger::Acquire(std::span<const Flow> flows, double min_speed_fraction) {
+  Grant grant = CreateGrant(flows);
+  const std::vector<LinkDemand> demand = ComputeDemand(grant);
+  const double speed = GetAvailableSpeed(demand, min_speed_fraction * GetIdleSpeed(demand));
+  if (speed <= 0) return std::nullopt;
+  RaiseSpeed(grant, speed);
+  return grant;
+}
+
+void LinkLedger::ReleaseFlow(Grant& grant, size_t flow_index) {
+  FlowGrant& flow = grant.flows.at(flow_index);
+  SetChargedRate(flow, 0);
+  flow.rate = 0;
+  flow.is_released = true;
+}
+
+void LinkLedger::Release(Grant& grant) {
+  for (size_t index = 0; index < grant.flows.size(); ++index) ReleaseFlow(grant, index);
+}
+
+Grant LinkLedger::CreateGrant(std::span<const Flow> flows, std::span<const LinkBytes> disks) const {
+  Grant grant;
+  grant.flows.reserve(flows.size() + disks.size());
+  for (const Flow& flow : flows) {
+    double lowest_cap = kUnlimitedRate;
+    topology_->VisitPath(flow.source, flow.destination,
+                         [&](LinkId link) { lowest_cap = std::min(lowest_cap, GetCap(link)); });
+    grant.flows.push_back({.source = flow.source,
+                           .destination = flow.destination,
+                           .cost = GetFlowCost(flow.bytes, ChooseFrameSegments(lowest_cap))});
+  }
+  for (const LinkBytes& disk : disks) {
+    const NodeId node = GetLinkOwner(disk.link);
+    grant.flows.push_back({.source = node,
+                           .destination = node,
+                           .cost = {.wire_bytes = static_cast<double>(disk.bytes)}});
+  }
+  return grant;
+}
+
+std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
+  demand_.clear();
+  for (const FlowGrant& flow : grant.flows) {
+    if (flow.is_released) continue;
+    VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+      AddDemand(link, ratio * flow.cost.wire_bytes, allowance);
+    });
+  }
+  std::ranges::partition(demand_, [](const LinkDemand& entry) { return IsUplink(entry.link); });
+  return demand_;
+}
+
+double LinkLedger::GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const {
+  double speed = kMaxSpeed;
+  for (const LinkDemand& entry : demand) {
+    const LinkState& state = links_[entry.link];
+    const double free_rate =
+        state.budget - state.rate -
+        std::max(state.peak_allowance, state.allowance + entry.allowance_bytes);
+    if (free_rate >= speed * entry.wire_bytes) continue;
+    speed = free_rate / entry.wire_bytes;
+    if (speed < min_speed || speed <= 0) return 0;
+  }
+  return speed;
+}
+
+double LinkLedger::GetIdleSpeed(std::span<const LinkDemand> demand) const {
+  double speed = kMaxSpeed;
+  for (const LinkDemand& entry : demand) {
+    speed = std::min(speed, (GetBudget(entry.link) - entry.allowance_bytes) / entry.wire_bytes);
+  }
+  return std::max(speed, 0.0);
+}
+
+double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
+  demand_.clear();
+  for (const FlowGrant& flow : grant.flows) {
+    const double extra_rate = (max_speed * flow.cost.wire_bytes) - flow.rate;
+    if (flow.is_released || extra_rate <= 0) continue;
+    VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+      AddDemand(link, ratio * extra_rate, 0);
+    });
+  }
+  // The extra rate on a link is convex in the speed and zero at the current one, so a fraction of
+  // the increase needs at most that fraction of the extra rate.
+  const double fraction = std::min(1.0, GetAvailableSpeed(demand_, 0));
+  return grant.speed + (fraction * (max_speed - grant.speed));
+}
+
+void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
+  grant.speed = speed;
+  for (FlowGrant& flow : grant.flows) {
+    const double rate = speed * flow.cost.wire_bytes;
+    if (flow.is_released || rate <= flow.rate) continue;
+    flow.rate = rate;
+    SetChargedRate(flow, rate);
+  }
+}
+
+void LinkLedger::RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction) {
+  double extra_rate = max_rate - flow.rate;
+  VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+    extra_rate = std::min(extra_rate, free_fraction * GetFreeRate(link) / ratio);
+  });
+  if (flow.rate <= 0 || extra_rate <= 0) return;
+  flow.rate += extra_rate;
+  SetChargedRate(flow, flow.rate);
+}
+
+void LinkLedger::ConfirmDecrease(Grant& grant) {
+  for (FlowGrant& flow : grant.flows) SetChargedRate(flow, flow.rate);
+}
+
+double LinkLedger::GetCap(LinkId link) const {
+  return options_.share_override > 0 ? topology_->link_rate(link) * options_.share_override
+                                     : topology_->link_cap(link);
+}
+
+double LinkLedger::GetControlRate(LinkId link) const {
+  if (GetLinkKind(link) == LinkKind::kDisk) return 0;
+  const double cap = GetCap(link);
+  return std::min(kMaxControlCapFraction * cap, kControlBaseRate + (kControlCapFraction * cap));
+}
+
+bool LinkLedger::IsOverloaded(LinkId link) const {
+  const LinkState& state = links_[link];
+  const double charge = state.rate + state.allowance;
+  return charge > state.budget &&
+         charge > std::min(kHeadroomTolerance * state.budget, GetCapBudget(link));
+}
+
+double LinkLedger::GetCapBudget(LinkId link) const {
+  return (GetCap(link) - GetControlRate(link)) / kSlackFactor;
+}
+
+void LinkLedger::RefreshBudget(LinkId link) {
+  const double cap_budget = GetCapBudget(link) * (1 - kRoundingMargin);
+  // A share above the headroom fraction is honored on a link without customers.
+  const double headroom =
+      std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
+  const double budget =
+      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
+  if (budget == links_[link].budget) return;
+  links_[link].budget = budget;
+  changed_links_.Insert(link);
+}
+
+void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {
+  const double rate_change = rate - flow.charged_rate;
+  if (rate_change == 0) return;
+  const int flow_count_change = (rate > 0 ? 1 : 0) - (flow.charged_rate > 0 ? 1 : 0);
+  flow.charged_rate = rate;
+  VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+    LinkState& state = links_[link];
+    state.rate = std::max(0.0, state.rate + (ratio * rate_change));
+    state.allowance += flow_count_change * allowance;
+    state.period_allowance = std::max(state.period_allowance, state.allowance);
+    state.peak_allowance = std::max(state.peak_allowance, state.allowance);
+    if (flow_count_change < 0) links_with_old_peak_.Insert(link);
+    changed_links_.Insert(link);
+  });
+}
+
+void LinkLedger::AddDemand(LinkId link, double wire_bytes, double allowance_bytes) {
+  uint32_t& index = links_[link].demand_index;
+  if (index >= demand_.size() || demand_[index].link != link) {
+    index = static_cast<uint32_t>(demand_.size());
+    demand_.push_back({.link = link});
+  }
+  demand_[index].wire_bytes += static_cast<float>(wire_bytes);
+  demand_[index].allowance_bytes += static_cast<float>(allowance_bytes);
+}
+
+}  // namespace stripeline

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "planning/batch.h"
+#include "scheduling/link_ledger.h"
+#include "scheduling/link_set.h"
+#include "scheduling/stripe_queue.h"
+
+namespace stripeline {
+
+// Tracks each link's backlog, the wire bytes that the rest of the batch puts on it, and derives two
+// sets of prices from the batch's:
+//
+//  - Balanced prices rise on links whose backlog takes longer than the batch's, so that the
+//    bottleneck links finish together although the run departs from the batch's solution.
+//  - Congested prices also rise on links that are fully granted, so that a plan made for immediate
+//    admission sends its parities where there is free capacity.
+//
+// The arguments of the constructor must outlive the pricer.
+class LinkPricer {
+ public:
+  LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue);
+
+  // Adopts a solution for `stripe_count` stripes that are typical of the open ones.
+  void SetSolution(BatchSolution solution, size_t stripe_count);
+  // Adds the demand of a planned stripe to the backlog; a negative `weight` removes it.
+  void AddBacklog(std::span<const LinkDemand> demand, double weight);
+  // Recomputes the backlog of the queued stripes and every price. Takes O(links).
+  void Refresh();
+
+  std::span<const double> GetBalancedPrices();
+  std::span<const double> GetCongestedPrices();
+  // Returns the cost of `demand` at the balanced prices.
+  double GetCost(std::span<const LinkDemand> demand) const;
+
+  double GetBacklogBytes(LinkId link) const;
+  double GetBacklogSeconds(LinkId link) const {
+    return GetBacklogBytes(link) / ledger_->GetBudget(link);
+  }
+  // As of the last Refresh().
+  double longest_backlog_s() const { return longest_backlog_s_; }
+  double peak_weight() const { return solution_.peak_weight; }
+
+ private:
+  void UpdateChangedPrices();
+  void UpdatePrices(LinkId link);
+
+  const Topology* topology_;
+  LinkLedger* ledger_;
+  const StripeQueue* queue_;
+  BatchSolution solution_;
+  // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
+  std::vector<double> bytes_per_queued_stripe_;
+  std::vector<double> planned_bytes_;
+  std::vector<double> balanced_prices_;
+  std::vector<double> congested_prices_;
+  double block_bytes_ = 0;  // The mean.
+  double mean_price_ = 0;
+  double reference_backlog_s_ = 0;
+  double longest_backlog_s_ = 0;
+};
+
+// Returns the payload bytes per second that `ledger` can grant, indexed by LinkId.
+std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& ledger);
+
+// Returns how many plans should share a link with this budget. More plans hide the idle time
+// between two of them, but each takes an allowance.
+double GetTargetConcurrency(double budget);
+
+}  // namespace stripeline

@@ -1,0 +1,99 @@
+#include "scheduling/node_tracker.h"
+
+#include <algorithm>
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kMinExclusionTime = 1s;
+constexpr Duration kMaxExclusionTime = 8s;
+// A node that has not failed for this long starts again at kMinExclusionTime.
+constexpr Duration kFailureMemory = 30s;
+
+// Calls `visit(node, bytes)` for each file that `plan` creates.
+template <typename Visitor>
+void VisitNewPieces(const Plan& plan, Visitor visit) {
+  for (const PlanOutput& output : plan.outputs) visit(output.node, output.length);
+  for (size_t input = 0; input < plan.kept.size(); ++input) {
+    if (plan.kept[input].is_move()) visit(plan.kept[input].node, plan.inputs[input].length);
+  }
+}
+
+}  // namespace
+
+void NodeTracker::ReadReportedStates() {
+  nodes_.resize(topology_->node_count());
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    SetReportedState(node, topology_->node_state(node));
+  }
+}
+
+void NodeTracker::SetReportedState(NodeId node, const NodeState& state) {
+  nodes_.at(node).reported = state;
+  PublishState(node);
+}
+
+void NodeTracker::ExcludeNode(NodeId node, TimePoint now) {
+  NodeRecord& record = nodes_.at(node);
+  if (record.is_excluded) return;
+  if (now > record.exclusion_end + kFailureMemory) record.exclusion_time = {};
+  record.exclusion_time =
+      std::clamp(2 * record.exclusion_time, kMinExclusionTime, kMaxExclusionTime);
+  record.exclusion_end = now + record.exclusion_time;
+  record.is_excluded = true;
+  excluded_nodes_.push_back(node);
+  PublishState(node);
+}
+
+void NodeTracker::ExpireExclusions(TimePoint now) {
+  std::erase_if(excluded_nodes_, [&](NodeId node) {
+    if (now < nodes_[node].exclusion_end) return false;
+    nodes_[node].is_excluded = false;
+    PublishState(node);
+    return true;
+  });
+}
+
+bool NodeTracker::CanRunPlan(const Plan& plan) const {
+  bool can_run = true;
+  const auto require_alive = [&](NodeId node) { can_run &= topology_->node_state(node).alive; };
+  VisitNewPieces(plan,
+                 [&](NodeId node, uint64_t bytes) { can_run &= topology_->CanStore(node, bytes); });
+  for (const KeptReplica& kept : plan.kept) {
+    require_alive(kept.node);
+    if (kept.is_move()) require_alive(kept.move_source);
+  }
+  for (const Chain& chain : plan.chains) {
+    for (const Hop& hop : chain.hops) {
+      require_alive(hop.node);
+      for (const Feed& feed : hop.feeds) require_alive(feed.source);
+    }
+  }
+  return can_run;
+}
+
+void NodeTracker::ReserveSpace(const Plan& plan) {
+  VisitNewPieces(plan, [this](NodeId node, uint64_t bytes) {
+    nodes_[node].reserved_bytes += bytes;
+    PublishState(node);
+  });
+}
+
+void NodeTracker::ReleaseSpace(const Plan& plan) {
+  VisitNewPieces(plan, [this](NodeId node, uint64_t bytes) {
+    nodes_[node].reserved_bytes -= bytes;
+    PublishState(node);
+  });
+}
+
+void NodeTracker::PublishState(NodeId node) {
+  const NodeRecord& record = nodes_[node];
+  NodeState state = record.reported;
+  state.alive = state.alive && !record.is_excluded;
+  if (state.free_bytes != kUnlimitedBytes) {
+    state.free_bytes -= std::min(state.free_bytes, record.reserved_bytes);
+  }
+  topology_->SetNodeState(node, state);
+}
+
+}  // namespace stripeline
