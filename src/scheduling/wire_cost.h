@@ -13,6 +13,7 @@
 // rate x 1 s + allowance <= cap x 1 s. A held flow (rate 0) that never ran needs nothing.
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 
@@ -26,7 +27,7 @@ inline constexpr double kPacketHeaderBytes = 66;
 inline constexpr double kSegmentPayloadBytes = 1448;
 inline constexpr double kSegmentWireBytes = kSegmentPayloadBytes + kPacketHeaderBytes;
 
-inline constexpr double kTlsRecordPayloadBytes = 16384;
+inline constexpr uint64_t kMaxTlsRecordBytes = 16384;
 inline constexpr double kTlsRecordOverheadBytes = 22;
 
 // Opening and closing a flow's connection, with mutual TLS.
@@ -59,11 +60,18 @@ inline uint32_t ChooseFrameSegments(double lowest_cap_bytes_per_s) {
   return static_cast<uint32_t>(std::clamp<double>(segments, 1, kMaxFrameSegments));
 }
 
+// A receiver can use a TLS record only once it is complete, so each hop delays a chain by one
+// record. Short flows use short records to keep that delay near 1/32 of their duration.
+inline uint64_t ChooseRecordBytes(uint64_t payload_bytes) {
+  return std::clamp(std::bit_floor(payload_bytes / 32), kMaxTlsRecordBytes / 4, kMaxTlsRecordBytes);
+}
+
 // `payload_bytes` counts all rows of the flow.
 inline FlowCost GetFlowCost(uint64_t payload_bytes, uint32_t frame_segments) {
   const auto payload = static_cast<double>(payload_bytes);
-  const double stream_bytes =
-      payload + std::ceil(payload / kTlsRecordPayloadBytes) * kTlsRecordOverheadBytes;
+  const double record_count =
+      std::ceil(payload / static_cast<double>(ChooseRecordBytes(payload_bytes)));
+  const double stream_bytes = payload + record_count * kTlsRecordOverheadBytes;
   const double segment_count = std::ceil(stream_bytes / kSegmentPayloadBytes);
   const double wire_bytes =
       kForwardHandshakeBytes + stream_bytes + segment_count * kPacketHeaderBytes;

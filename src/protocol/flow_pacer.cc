@@ -1,0 +1,108 @@
+#include "protocol/flow_pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stripeline {
+namespace {
+
+// SYN, with its options, and the acknowledgement of the reply.
+constexpr double kConnectBytes = 2 * kPacketHeaderBytes + 8;
+
+constexpr double kWindowRoundTrips = 2;
+
+// Polling several times per frame lets a flow make up for a delay of up to kPacingSlack.
+constexpr double kPollsPerFrame = 4;
+constexpr Duration kMinPollInterval = 100us;
+constexpr Duration kMaxPollInterval = 2ms;
+
+// Keeps a rounded-down wait from ending just before the balance suffices.
+constexpr Duration kTimerMargin = 1us;
+
+double GetWireBytes(const TransportSample& sample, uint64_t bytes) {
+  const uint64_t packet_count = (bytes + sample.segment_bytes - 1) / sample.segment_bytes;
+  return static_cast<double>(bytes + packet_count * sample.header_bytes);
+}
+
+}  // namespace
+
+void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
+  Refill(now);
+  rate_ = wire_bytes_per_s;
+}
+
+TimePoint FlowPacer::GetConnectTime(TimePoint now) {
+  Refill(now);
+  if (forward_balance_ >= kConnectBytes) return now;
+  return now + FromSeconds((kConnectBytes - forward_balance_) / rate_) + kTimerMargin;
+}
+
+FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pending_bytes,
+                                      TimePoint now) {
+  Refill(now);
+  ChargeKernelTraffic(sample);
+  in_flight_ = GetWireBytes(sample, sample.unacknowledged_bytes);
+
+  const auto frame_bytes = static_cast<uint64_t>(cost_.frame_segments * kSegmentPayloadBytes);
+  // Whole segments where possible, since a short one costs a full header.
+  const uint64_t aligned_frame_bytes = frame_bytes < sample.segment_bytes
+                                           ? frame_bytes
+                                           : frame_bytes - frame_bytes % sample.segment_bytes;
+  const uint64_t bytes = GetWritableBytes(sample, std::min(pending_bytes, aligned_frame_bytes));
+  const double price =
+      GetWireBytes(sample, bytes > 0 ? bytes : std::min(pending_bytes, aligned_frame_bytes));
+  const double wait_s =
+      std::max((price - forward_balance_) / rate_,
+               (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
+  if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
+  return {.write_bytes = bytes, .retry_at = now + GetPollInterval()};
+}
+
+void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
+  const double price = GetWireBytes(sample, bytes);
+  forward_balance_ -= price;
+  forward_charged_ += price;
+  in_flight_ += price;
+}
+
+Duration FlowPacer::GetPollInterval() const {
+  const double frame_s = cost_.frame_segments * kSegmentWireBytes / std::max(rate_, 1.0);
+  return std::clamp(FromSeconds(frame_s / kPollsPerFrame), kMinPollInterval, kMaxPollInterval);
+}
+
+void FlowPacer::Refill(TimePoint now) {
+  const double earned = rate_ * ToSeconds(now - updated_at_);
+  updated_at_ = now;
+  const double max_balance = std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
+  forward_balance_ = std::min(forward_balance_ + earned, max_balance);
+  // The reverse allowance is the room to go into debt, so no surplus is kept.
+  reverse_balance_ = std::min(reverse_balance_ + earned * cost_.reverse_ratio, 0.0);
+}
+
+// Charges what the kernel sent beyond the writes (connection setup, retransmissions, probes and
+// acknowledgements) and everything that the peer sent.
+void FlowPacer::ChargeKernelTraffic(const TransportSample& sample) {
+  const auto sent =
+      static_cast<double>(sample.sent_bytes + sample.sent_packet_count * sample.header_bytes);
+  if (sent > forward_charged_) {
+    forward_balance_ -= sent - forward_charged_;
+    forward_charged_ = sent;
+  }
+  const auto received = static_cast<double>(sample.received_bytes +
+                                            sample.received_packet_count * sample.header_bytes);
+  reverse_balance_ -= received - reverse_charged_;
+  reverse_charged_ = received;
+}
+
+// Returns how many of `pending_bytes` fit the flow's window and the peer's.
+uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const {
+  const double window_bytes = cost_.frame_segments * kSegmentPayloadBytes +
+                              kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip);
+  if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
+  // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
+  const uint64_t peer_room =
+      sample.peer_window_bytes - std::min(sample.peer_window_bytes, sample.unacknowledged_bytes);
+  return pending_bytes <= peer_room ? pending_bytes : peer_room - peer_room % sample.segment_bytes;
+}
+
+}  // namespace stripeline

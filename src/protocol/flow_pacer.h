@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+#include "scheduling/wire_cost.h"
+
+namespace stripeline {
+
+// The kernel's counters for one TCP connection, since it was opened.
+struct TransportSample {
+  uint64_t unacknowledged_bytes = 0;  // Written, whether or not they were sent.
+  uint64_t sent_bytes = 0;            // Retransmissions included.
+  uint64_t sent_packet_count = 0;
+  uint64_t received_bytes = 0;
+  uint64_t received_packet_count = 0;
+  uint64_t peer_window_bytes = 0;
+  uint64_t segment_bytes = 1;
+  uint64_t header_bytes = 0;
+  Duration min_round_trip{};
+};
+
+// Decides when one flow may write, so that the guarantee of scheduling/wire_cost.h holds.
+//
+// Three limits apply. The flow pays for each frame before writing it, from a balance that starts
+// empty and that, together with the unacknowledged bytes, never exceeds the allowance. It pays
+// likewise for the acknowledgements that it causes. And it keeps only one frame plus twice the
+// bandwidth-delay product in flight, so it stops as soon as a queue forms on its path.
+class FlowPacer {
+ public:
+  struct Decision {
+    uint64_t write_bytes = 0;
+    TimePoint retry_at;  // If `write_bytes` is 0: when to ask again.
+  };
+
+  // Starts with a rate of zero.
+  FlowPacer(const FlowCost& cost, TimePoint now) : cost_(cost), updated_at_(now) {}
+
+  void SetRate(double wire_bytes_per_s, TimePoint now);
+  double rate() const { return rate_; }
+  const FlowCost& cost() const { return cost_; }
+
+  // Returns when the packets that open the connection are paid for. The rate must be above zero.
+  TimePoint GetConnectTime(TimePoint now);
+
+  // Returns how many of the `pending_bytes` (at least one) may be written now. The rate must be
+  // above zero. Call RecordWrite with what the socket took.
+  Decision Decide(const TransportSample& sample, uint64_t pending_bytes, TimePoint now);
+  void RecordWrite(const TransportSample& sample, uint64_t bytes);
+
+  // Returns how long to wait between samples while bytes are unacknowledged.
+  Duration GetPollInterval() const;
+
+ private:
+  void Refill(TimePoint now);
+  void ChargeKernelTraffic(const TransportSample& sample);
+  uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
+
+  FlowCost cost_;
+  double rate_ = 0;
+  TimePoint updated_at_;
+  // All in wire bytes.
+  double forward_balance_ = 0;
+  double reverse_balance_ = 0;
+  double forward_charged_ = 0;
+  double reverse_charged_ = 0;
+  double in_flight_ = 0;  // As of the last sample or write, so never below the true value.
+};
+
+}  // namespace stripeline

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace stripeline {
+
+// Names a node's lease. The default value stands for no lease.
+struct GrantLease {
+  uint64_t epoch = 0;
+  uint64_t session = 0;
+
+  auto operator<=>(const GrantLease&) const = default;
+};
+
+// The node's side of the lease on which all of its grants depend. A task sends only while Holds()
+// is true for the lease that it was issued under.
+//
+// A lease is timed from when the node asked for it, so it ends on the node no later than the issuer
+// assumes, whatever the delay of the reply.
+class GrantHolder {
+ public:
+  // Returns the lease to name in a renewal request: none if it has expired.
+  GrantLease GetLease(TimePoint now) const { return now < expiry_ ? lease_ : GrantLease{}; }
+
+  bool Holds(GrantLease lease, TimePoint now) const { return now < expiry_ && lease == lease_; }
+
+  // When the owner must reset the sockets of all tasks, unless a renewal comes first.
+  TimePoint expiry() const { return expiry_; }
+
+  // Applies the reply to a request sent at `asked_at`. Ignores a reply that was overtaken by the
+  // reply to a later request. Afterwards the owner aborts the tasks whose lease it no longer holds.
+  void ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration) {
+    if (asked_at < last_asked_at_) return;
+    last_asked_at_ = asked_at;
+    lease_ = lease;
+    expiry_ = asked_at + duration;
+  }
+
+ private:
+  GrantLease lease_;
+  TimePoint last_asked_at_ = TimePoint::min();
+  TimePoint expiry_ = TimePoint::min();
+};
+
+}  // namespace stripeline
