@@ -26,8 +26,6 @@ struct TomlValue::Session {
 
 namespace {
 
-constexpr uint64_t kMaxTomlFileBytes = 16 * kMiB;
-
 // Returns the node as a `Value` container or wrapper, or null if it is absent or of another type.
 template <typename Value>
 auto CastNode(const void* node) {

@@ -10,8 +10,11 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "base/units.h"
 
 namespace stripeline {
+
+inline constexpr uint64_t kMaxTomlFileBytes = 16 * kMiB;
 
 class TomlTable;
 struct TomlDocument;  // The parsed file; defined in toml_reader.cc.

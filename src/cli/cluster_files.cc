@@ -1,0 +1,149 @@
+#include "cli/cluster_files.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/ids.h"
+#include "cli/role_sections.h"
+#include "config/files.h"
+#include "net/certificates.h"
+#include "net/process_lock.h"
+
+namespace stripeline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kAccessKeyLength = 20;
+
+absl::Status WriteKeyPair(const ClusterConfig& config, const std::string& name,
+                          const KeyPair& key_pair) {
+  // The certificate comes last: its presence means that the pair is complete.
+  RETURN_IF_ERROR(WriteFileAtomically(config.GetPrivateKeyPath(name), key_pair.private_key,
+                                      FileAccess::kOwnerOnly));
+  return WriteFileAtomically(config.GetCertificatePath(name), key_pair.certificate);
+}
+
+absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
+  if (fs::exists(config.GetCaCertificatePath())) {
+    return LoadKeyPair(config.GetCaCertificatePath(), config.GetPrivateKeyPath("ca"));
+  }
+  ASSIGN_OR_RETURN(KeyPair authority, CreateCertificateAuthority());
+  RETURN_IF_ERROR(WriteKeyPair(config, "ca", authority));
+  return authority;
+}
+
+absl::Status WriteCertificates(const ClusterConfig& config) {
+  RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));
+  ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
+  const auto issue_if_needed = [&](const std::string& name, const std::string& host) {
+    const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
+    if (existing.ok() && IsCertificateValidFor(*existing, host)) return absl::OkStatus();
+    const absl::StatusOr<KeyPair> key_pair = IssueCertificate(authority, name, host);
+    return key_pair.ok() ? WriteKeyPair(config, name, *key_pair) : key_pair.status();
+  };
+  for (const ProcessConfig* process : config.ListProcesses()) {
+    RETURN_IF_ERROR(issue_if_needed(process->name, process->address.host));
+  }
+  return issue_if_needed(kAdminIdentity, "localhost");
+}
+
+absl::Status WriteCredentials(const ClusterConfig& config) {
+  if (fs::exists(config.GetCredentialsPath())) return absl::OkStatus();
+  const auto generate_secret = [] { return RawId::Generate().ToHex(); };
+  return WriteFileAtomically(
+      config.GetCredentialsPath(),
+      absl::StrFormat("access_key = \"%s\"\nsecret_key = \"%s\"\nstatus_page_password = \"%s\"\n",
+                      absl::AsciiStrToUpper(generate_secret().substr(0, kAccessKeyLength)),
+                      generate_secret(), generate_secret()),
+      FileAccess::kOwnerOnly);
+}
+
+std::string FormatShellExport(const char* name, const std::string& value) {
+  return absl::StrCat("export ", name, "='", absl::StrReplaceAll(value, {{"'", "'\\''"}}), "'\n");
+}
+
+nlohmann::json DescribeProcess(const ProcessConfig& process) {
+  nlohmann::json description = {{"name", process.name},
+                                {"role", GetRoleName(process.role)},
+                                {"rack", nullptr},
+                                {"pid", nullptr},
+                                {"host", process.address.host},
+                                {"port", process.address.port},
+                                {"data_directory", process.data_directory.string()}};
+  if (process.role == Role::kNode) description["rack"] = process.rack;
+  if (const std::optional<pid_t> pid = FindRunningProcess(process)) description["pid"] = *pid;
+  return description;
+}
+
+}  // namespace
+
+absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text,
+                                                const fs::path& topology_path,
+                                                const fs::path& directory) {
+  // Parse under the topology's own name first, so that errors point at the file the user wrote.
+  ASSIGN_OR_RETURN(const ClusterConfig topology, ParseClusterConfig(topology_text, topology_path));
+  RETURN_IF_ERROR(ValidateRoleSections(topology));
+
+  const fs::path config_path = directory / kConfigFileName;
+  ASSIGN_OR_RETURN(ClusterConfig config, ParseClusterConfig(topology_text, config_path));
+  RETURN_IF_ERROR(WriteCertificates(config));
+  RETURN_IF_ERROR(WriteCredentials(config));
+  RETURN_IF_ERROR(WriteFileAtomically(config_path, topology_text));
+  return config;
+}
+
+absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(config));
+  ASSIGN_OR_RETURN(const std::string endpoint, GetS3Endpoint(config));
+  const std::string config_path = config.directory / kConfigFileName;
+  nlohmann::json summary = {{"endpoint", endpoint},
+                            {"access_key", credentials.access_key},
+                            {"secret_key", credentials.secret_key},
+                            {"config", config_path}};
+  for (const ProcessConfig* process : config.ListProcesses()) {
+    summary["processes"].push_back(DescribeProcess(*process));
+  }
+  RETURN_IF_ERROR(WriteFileAtomically(
+      config.directory / "cluster.json",
+      summary.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n",
+      FileAccess::kOwnerOnly));
+  RETURN_IF_ERROR(WriteFileAtomically(
+      config.directory / "env",
+      absl::StrCat(FormatShellExport("STRIPELINE_CONFIG", config_path),
+                   FormatShellExport("AWS_ENDPOINT_URL", endpoint),
+                   FormatShellExport("AWS_ACCESS_KEY_ID", credentials.access_key),
+                   FormatShellExport("AWS_SECRET_ACCESS_KEY", credentials.secret_key),
+                   FormatShellExport("AWS_DEFAULT_REGION", "us-east-1"),
+                   FormatShellExport("AWS_EC2_METADATA_DISABLED", "true")),
+      FileAccess::kOwnerOnly));
+  return summary;
+}
+
+absl::Status ExportHostFiles(const ClusterConfig& config, const std::string& host,
+                             const fs::path& output_directory) {
+  std::vector<fs::path> paths;
+  for (const ProcessConfig* process : config.ListProcesses()) {
+    if (process->address.host != host) continue;
+    paths.push_back(config.GetCertificatePath(process->name));
+    paths.push_back(config.GetPrivateKeyPath(process->name));
+    if (process->role == Role::kGateway || process->role == Role::kArchiver) {
+      paths.push_back(config.GetCredentialsPath());
+    }
+  }
+  if (paths.empty()) return absl::NotFoundError(absl::StrCat("no process has host=", host));
+  paths.push_back(config.GetCaCertificatePath());
+  paths.push_back(config.directory / kConfigFileName);
+
+  for (const fs::path& path : paths) {
+    const fs::path target = output_directory / path.lexically_relative(config.directory);
+    ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(path, kMaxTomlFileBytes));
+    RETURN_IF_ERROR(CreateDirectories(target.parent_path()));
+    RETURN_IF_ERROR(WriteFileAtomically(target, contents, FileAccess::kOwnerOnly));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace stripeline

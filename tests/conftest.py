@@ -1,0 +1,54 @@
+"""Fixtures that start real clusters and stop them after the test."""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from support.cluster import Cluster
+
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
+ClusterFactory = Callable[..., Cluster]
+
+
+@contextlib.contextmanager
+def manage_clusters(directory: Path) -> Iterator[ClusterFactory]:
+    clusters: list[Cluster] = []
+
+    def create(start: bool = True, **topology: Any) -> Cluster:
+        cluster = Cluster(directory / f"cluster{len(clusters)}", **topology)
+        clusters.append(cluster)
+        if start:
+            cluster.start()
+        return cluster
+
+    try:
+        yield create
+    finally:
+        for cluster in clusters:
+            cluster.stop()
+    assert [line for cluster in clusters for line in cluster.list_crashes()] == []
+
+
+@pytest.fixture
+def create_cluster(tmp_path: Path) -> Iterator[ClusterFactory]:
+    """Returns a function that takes the arguments of create_topology and starts a cluster."""
+    with manage_clusters(tmp_path) as create:
+        yield create
+
+
+@pytest.fixture
+def cluster(create_cluster: ClusterFactory) -> Cluster:
+    """Returns a running cluster of six racks with four nodes each."""
+    return create_cluster()
+
+
+@pytest.fixture(scope="module")
+def create_module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
+    """As create_cluster, for clusters that the tests of one file share."""
+    with manage_clusters(tmp_path_factory.mktemp("module")) as create:
+        yield create

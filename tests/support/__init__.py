@@ -1,0 +1,1 @@
+"""Shared code of the multi-process tests."""
