@@ -146,7 +146,7 @@ class Launcher {
 Task<absl::Status> StartProcesses(const ClusterConfig& config, ProcessList processes,
                                   Duration timeout) {
   // Gateways and archivers start last, so that their first view of the cluster has every node.
-  const auto clients = std::ranges::stable_partition(processes, [](const ProcessConfig* process) {
+  const auto clients = std::ranges::partition(processes, [](const ProcessConfig* process) {
     return process->role == Role::kMeta || process->role == Role::kNode;
   });
   Launcher launcher(config, timeout);

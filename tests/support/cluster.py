@@ -69,7 +69,9 @@ def create_topology(
     ports = iter(range(7000, 32000, 4))
 
     def add_process(role: str, name: str, keys: str = "") -> None:
-        tables.append(f'[[{role}s]]\nname = "{name}"\nhost = "{host}"\nport = {next(ports)}\n{keys}')
+        tables.append(
+            f'[[{role}s]]\nname = "{name}"\nhost = "{host}"\nport = {next(ports)}\n{keys}'
+        )
 
     add_process("gateway", "gateway0")
     for index in range(2):

@@ -13,9 +13,13 @@ def upload_objects(
 ) -> dict[str, bytes]:
     """Uploads one random object of each size to an existing bucket and returns them by key."""
     generator = random.Random(f"{seed}/{bucket}/{prefix}")
-    objects = {f"{prefix}{index:05d}": generator.randbytes(size) for index, size in enumerate(sizes)}
+    objects = {
+        f"{prefix}{index:05d}": generator.randbytes(size) for index, size in enumerate(sizes)
+    }
     with ThreadPoolExecutor(CLIENT_THREAD_COUNT) as pool:
-        list(pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=objects[key]), objects))
+        list(
+            pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=objects[key]), objects)
+        )
     return objects
 
 
@@ -27,5 +31,7 @@ def verify_objects(s3: Any, bucket: str, objects: dict[str, bytes]) -> None:
         return bool(s3.get_object(Bucket=bucket, Key=key)["Body"].read() == objects[key])
 
     with ThreadPoolExecutor(CLIENT_THREAD_COUNT) as pool:
-        wrong_keys = [key for key, intact in zip(objects, pool.map(is_intact, objects)) if not intact]
+        wrong_keys = [
+            key for key, intact in zip(objects, pool.map(is_intact, objects)) if not intact
+        ]
     assert not wrong_keys, f"wrong bytes in bucket={bucket}: {wrong_keys}"
