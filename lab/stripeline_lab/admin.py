@@ -47,7 +47,7 @@ class ClusterAdmin:
         return [
             Stripe(stripe["id"], tuple(
                 StripePiece(piece["node"] or "", Path(piece["file"] or "").name)
-                for piece in sorted(stripe["pieces"], key=lambda piece: piece["index"])))
+                for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))))
             for stripe in self.run_json_command("stripe", "list")["stripes"]]
 
     def find_leader(self, role: str, timeout_s: float = 30) -> str:

@@ -136,7 +136,7 @@ class FaultInjector:
             fired.end_time = time.time()
 
     def _find_busiest_nodes(self, count: int) -> tuple[str, ...]:
-        recent_bytes = self._testbed.traffic_worker.call("recent")
+        recent_bytes: dict[str, int] = self._testbed.traffic_worker.call("recent")
         stopped_hosts = self._testbed.processes.list_stopped_hosts()
         nodes = [host.name for host in self._testbed.hosts
                  if host.rack and host.name not in stopped_hosts]

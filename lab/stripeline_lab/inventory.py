@@ -48,7 +48,7 @@ def _read_file(node_and_path: tuple[str, Path]) -> StoredFile | None:
 
 
 class InventoryScanner:
-    """Reads every piece, finished or not, in full. A later scan reads only new or modified files."""
+    """Reads every piece, finished or not. A later scan reads only new or modified files."""
 
     def __init__(self, data_directories: Mapping[str, Path]) -> None:
         self._data_directories = data_directories

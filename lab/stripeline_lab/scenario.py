@@ -157,14 +157,13 @@ def _parse_racks(root: TomlTable, scale: float) -> tuple[Rack, ...]:
 
 
 def _parse_size_classes(items: list[Any]) -> tuple[SizeClass, ...]:
-    size_classes = []
+    size_classes: list[SizeClass] = []
     for item in items:
-        match item:
-            case [str(text), int(weight) | float(weight)] if weight > 0:
-                lower, _, upper = text.partition("..")
-                size_class = SizeClass(parse_size(lower), parse_size(upper or lower), weight)
-            case _:
-                raise ValueError(f"expected [size, positive weight], got {item!r}")
+        text, weight = item if isinstance(item, list) and len(item) == 2 else (None, None)
+        if not (isinstance(text, str) and type(weight) in (int, float) and weight > 0):
+            raise ValueError(f"expected [size, positive weight], got {item!r}")
+        lower, _, upper = text.partition("..")
+        size_class = SizeClass(parse_size(lower), parse_size(upper or lower), weight)
         if not MIN_SIZE_BYTES <= size_class.minimum <= size_class.maximum:
             raise ValueError(f"expected {MIN_SIZE_BYTES} B <= minimum <= maximum, got {text!r}")
         size_classes.append(size_class)

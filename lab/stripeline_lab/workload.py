@@ -1,6 +1,7 @@
 """The customers: open-loop Zipf reads, new objects, deletes and overwrites."""
 
 import asyncio
+import functools
 import gc
 import itertools
 import math
@@ -77,8 +78,7 @@ class Workload:
         reads, writes = self._scenario.reads, self._scenario.writes
         if reads:
             self._start_arrivals("read", reads.bytes_per_s / compute_mean_size(reads.sizes),
-                                 lambda generator, due: self._issue_read(reads, generator, due),
-                                 reads.bursts)
+                                 functools.partial(self._issue_read, reads), reads.bursts)
         if writes:
             mean_size = compute_mean_size(self._scenario.data.block_sizes)
             self._start_arrivals("put", writes.bytes_per_s / mean_size, self._issue_put)

@@ -61,7 +61,9 @@ class FinalStateChecker:
             zip(new_members, map_in_processes(_compute_parity_digests, new_members)))
         for (stripe, pieces), members in zip(complete_stripes, state.stripe_members):
             self._check_stripe_content(stripe, pieces, members, state)
-        self._check_replicas(unclaimed_files.values(), state)
+        archived_tags = {file.tag for file in files
+                         if (file.node, file.name) not in unclaimed_files}
+        self._check_replicas(unclaimed_files.values(), archived_tags, state)
         return state
 
     def _check_placement(self, stripe: Stripe, state: FinalState) -> None:
@@ -111,9 +113,9 @@ class FinalStateChecker:
             state.add_violation("stored-bytes", f"node={file.node} file={file.name} differs from "
                                 f"key={value.key}: length={file.length} size={value.size}")
 
-    def _check_replicas(self, files: Iterable[StoredFile], state: FinalState) -> None:
+    def _check_replicas(self, files: Iterable[StoredFile], archived_tags: Collection[int],
+                        state: FinalState) -> None:
         """Checks the files outside stripes: three for each current value that is not archived."""
-        archived_tags = {value.tag for members in state.stripe_members for value in members}
         files_by_tag = defaultdict(list)
         for file in files:
             files_by_tag[file.tag].append(file)
