@@ -28,3 +28,5 @@ stripeline_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation ${STRIPEL
 
 set(LAB_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/lab)
 configure_file(cmake/stripeline-lab.in bin/stripeline-lab @ONLY)
+
+include(cmake/install.cmake)

@@ -1,0 +1,56 @@
+# Entry points for Debian 12. Each installs the packages that it needs.
+
+PYTHON := /usr/bin/python3
+# A test starts some forty processes, so each test worker gets four cores.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+PYTEST := $(PYTHON) -m pytest -q -n $(TEST_WORKERS)
+CXX_FILES = $(shell find src tests benchmarks fuzz examples -name '*.cc' -o -name '*.h')
+PYTHON_DIRECTORIES := lab tests tools benchmarks
+
+.NOTPARALLEL:
+.PHONY: build demo test test-release test-sanitize lint format package packages test-packages
+
+build: packages
+	cmake --preset release > /dev/null
+	cmake --build build --target stripeline
+
+demo: build
+	$(PYTHON) -u tools/demo.py build/bin/stripeline
+
+test: test-release test-sanitize
+
+test-release: test-packages
+	cmake --preset release > /dev/null
+	cmake --build build
+	ctest --test-dir build --output-on-failure -j $$(nproc)
+	$(PYTEST)
+
+# The unit tests and the main job, under AddressSanitizer and UndefinedBehaviorSanitizer.
+test-sanitize: test-packages
+	cmake --preset sanitize > /dev/null
+	cmake --build build-sanitize
+	ctest --test-dir build-sanitize --output-on-failure -j $$(nproc)
+	STRIPELINE_BINARY_DIRECTORY=build-sanitize/bin $(PYTEST) tests/integration/test_main_job.py
+
+lint: test-packages
+	clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m black --quiet --check --diff --line-length 100 $(PYTHON_DIRECTORIES)
+	$(PYTHON) -m flake8 $(PYTHON_DIRECTORIES)
+	$(PYTHON) -m mypy
+	$(PYTHON) tools/check_layers.py
+	cmake --preset release > /dev/null
+	cmake --build build --target stripeline_proto
+	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $$(nproc) -n 1 clang-tidy-19 --quiet -p build
+
+format: test-packages
+	clang-format-19 -i $(CXX_FILES)
+	$(PYTHON) -m black --quiet --line-length 100 $(PYTHON_DIRECTORIES)
+
+package: build test-packages
+	cd build && cpack
+
+packages:
+	tools/install_packages.sh packaging/build-packages.txt
+
+test-packages:
+	tools/install_packages.sh packaging/build-packages.txt packaging/test-packages.txt
