@@ -13,7 +13,7 @@ endforeach()
 # The I/O-free libraries, for other storage systems.
 foreach(layer base coding topology placement pricing striping planning scheduling)
   set_target_properties(stripeline_${layer} PROPERTIES EXPORT_NAME ${layer})
-  target_compile_features(stripeline_${layer} PUBLIC cxx_std_20)
+  target_compile_features(stripeline_${layer} INTERFACE cxx_std_20)
   install(TARGETS stripeline_${layer} EXPORT StripelineTargets
     ARCHIVE DESTINATION lib INCLUDES DESTINATION include/stripeline)
   install(DIRECTORY src/${layer} DESTINATION include/stripeline
