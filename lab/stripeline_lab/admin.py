@@ -33,22 +33,33 @@ class ClusterAdmin:
 
     def get_s3_access(self, endpoints: list[str]) -> S3Access:
         """Returns access through `endpoints` or, if there are none, cluster.json's endpoint."""
-        return S3Access(tuple(endpoints or [self.description["endpoint"]]),
-                        self.description["access_key"], self.description["secret_key"])
+        return S3Access(
+            tuple(endpoints or [self.description["endpoint"]]),
+            self.description["access_key"],
+            self.description["secret_key"],
+        )
 
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self._binary), *arguments, "--config", self.description["config"]]
 
     def run_json_command(self, *arguments: str) -> Any:
-        return json.loads(run_command(
-            ["timeout", str(_COMMAND_TIMEOUT_S), *self.build_command(*arguments, "--json")]))
+        return json.loads(
+            run_command(
+                ["timeout", str(_COMMAND_TIMEOUT_S), *self.build_command(*arguments, "--json")]
+            )
+        )
 
     def list_stripes(self) -> list[Stripe]:
         return [
-            Stripe(stripe["id"], tuple(
-                StripePiece(piece["node"] or "", Path(piece["file"] or "").name)
-                for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))))
-            for stripe in self.run_json_command("stripe", "list")["stripes"]]
+            Stripe(
+                stripe["id"],
+                tuple(
+                    StripePiece(piece["node"] or "", Path(piece["file"] or "").name)
+                    for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))
+                ),
+            )
+            for stripe in self.run_json_command("stripe", "list")["stripes"]
+        ]
 
     def find_leader(self, role: str, timeout_s: float = 30) -> str:
         """Returns the name of the leading "meta" or "archiver", waiting through an election."""

@@ -54,8 +54,12 @@ async def _create_buckets(access: S3Access) -> None:
     client.close()
 
 
-def _transfer_all(access: S3Access, transfer: Callable[[S3Client, T], Awaitable[Operation]],
-                  items: Sequence[T], values: Sequence[Value]) -> list[Operation]:
+def _transfer_all(
+    access: S3Access,
+    transfer: Callable[[S3Client, T], Awaitable[Operation]],
+    items: Sequence[T],
+    values: Sequence[Value],
+) -> list[Operation]:
     if not items:
         return []
     mean_size = sum(value.size for value in values) // len(values)
@@ -63,12 +67,17 @@ def _transfer_all(access: S3Access, transfer: Callable[[S3Client, T], Awaitable[
     shard_count = min(max(get_process_count() // 2, 1), len(items))
     shards = [items[index::shard_count] for index in range(shard_count)]
     results = map_in_processes(
-        functools.partial(_transfer_shard, access, transfer, concurrency), shards)
+        functools.partial(_transfer_shard, access, transfer, concurrency), shards
+    )
     return [operation for operations in results for operation in operations]
 
 
-def _transfer_shard(access: S3Access, transfer: Callable[[S3Client, T], Awaitable[Operation]],
-                    concurrency: int, items: Sequence[T]) -> list[Operation]:
+def _transfer_shard(
+    access: S3Access,
+    transfer: Callable[[S3Client, T], Awaitable[Operation]],
+    concurrency: int,
+    items: Sequence[T],
+) -> list[Operation]:
     """Transfers `items` with retries. Each task stops at its first item that keeps failing."""
     operations = []
     remaining_items = iter(items)

@@ -60,14 +60,15 @@ def generate_content(tag: int, length: int, offset: int = 0) -> bytes:
     first_word, skipped_bytes = divmod(offset, TAG_BYTES)
     end_word = math.ceil((offset + length) / TAG_BYTES)
     words = _get_base_words(end_word.bit_length())[first_word:end_word] * np.uint64(tag)
-    return words.view(np.uint8)[skipped_bytes:skipped_bytes + length].tobytes()
+    return words.view(np.uint8)[skipped_bytes : skipped_bytes + length].tobytes()
 
 
 @functools.cache
 def _get_base_words(log2_count: int) -> npt.NDArray[np.uint64]:
     """Returns 2^log2_count words. A shorter table is a prefix of a longer one."""
-    words = np.frombuffer(hashlib.shake_128(b"stripeline-lab").digest(TAG_BYTES << log2_count),
-                          dtype=np.uint64).copy()
+    words = np.frombuffer(
+        hashlib.shake_128(b"stripeline-lab").digest(TAG_BYTES << log2_count), dtype=np.uint64
+    ).copy()
     words[0] = 1
     return words
 
@@ -82,14 +83,17 @@ def compute_mean_size(size_classes: Sequence[SizeClass]) -> float:
     total = 0.0
     for minimum, maximum, weight in size_classes:
         is_range = maximum > minimum
-        total += weight * ((maximum - minimum) / math.log(maximum / minimum) if is_range
-                           else minimum)
+        total += weight * (
+            (maximum - minimum) / math.log(maximum / minimum) if is_range else minimum
+        )
     return total / sum(size_class.weight for size_class in size_classes)
 
 
 def create_dataset(scenario: Scenario) -> Dataset:
-    return Dataset(_create_bucket_values(scenario, COLD_BUCKET, scenario.data.cold_bytes),
-                   _create_bucket_values(scenario, HOT_BUCKET, scenario.data.hot_bytes))
+    return Dataset(
+        _create_bucket_values(scenario, COLD_BUCKET, scenario.data.cold_bytes),
+        _create_bucket_values(scenario, HOT_BUCKET, scenario.data.hot_bytes),
+    )
 
 
 def _create_bucket_values(scenario: Scenario, bucket: str, total_bytes: int) -> list[Value]:

@@ -26,8 +26,10 @@ def choose_storage(requested: str, scenario: Scenario) -> str:
     memory_info = Path("/proc/meminfo").read_text()
     available_bytes = int(memory_info.partition("MemAvailable:")[2].split()[0]) * 1024
     required_bytes = (
-        (scenario.data.cold_bytes + scenario.data.hot_bytes) * _PEAK_BYTES_PER_LOGICAL_BYTE
-        + sum(len(rack.node_names) for rack in scenario.racks) * _MEMORY_BYTES_PER_NODE)
+        scenario.data.cold_bytes + scenario.data.hot_bytes
+    ) * _PEAK_BYTES_PER_LOGICAL_BYTE + sum(
+        len(rack.node_names) for rack in scenario.racks
+    ) * _MEMORY_BYTES_PER_NODE
     return "tmpfs" if required_bytes < available_bytes * _USABLE_MEMORY_FRACTION else "disk"
 
 
@@ -37,11 +39,15 @@ class Disks:
     A node whose free space is controlled has a tmpfs of its own, whatever the storage kind.
     """
 
-    def __init__(self, root: Path, storage: str, hosts: Sequence[Host],
-                 nodes_to_fill: Collection[str]) -> None:
+    def __init__(
+        self, root: Path, storage: str, hosts: Sequence[Host], nodes_to_fill: Collection[str]
+    ) -> None:
         self._root = root
-        self._used_fractions = {host.name: host.rack.disk_used_fraction for host in hosts
-                                if host.rack and host.rack.disk_used_fraction}
+        self._used_fractions = {
+            host.name: host.rack.disk_used_fraction
+            for host in hosts
+            if host.rack and host.rack.disk_used_fraction
+        }
         self._sizes = dict.fromkeys([*nodes_to_fill, *self._used_fractions], _TMPFS_BYTES)
         self.data_directories = {host.name: root / host.name / "data" for host in hosts}
         root.mkdir()
@@ -76,21 +82,33 @@ class Disks:
             else:
                 run_command(["cp", "--sparse=always", "-p", source_path, destination_path])
 
-        shutil.copytree(source, self._root / name / "snapshot", copy_function=copy_file,
-                        dirs_exist_ok=True)
+        shutil.copytree(
+            source, self._root / name / "snapshot", copy_function=copy_file, dirs_exist_ok=True
+        )
 
     def restore_snapshot(self, name: str) -> None:
         self.wipe_disk(name)
-        run_command(["cp", "-a", "--sparse=always", "--no-target-directory",
-                     str(self._root / name / "snapshot"), str(self.data_directories[name])])
+        run_command(
+            [
+                "cp",
+                "-a",
+                "--sparse=always",
+                "--no-target-directory",
+                str(self._root / name / "snapshot"),
+                str(self.data_directories[name]),
+            ]
+        )
 
     def wipe_disk(self, name: str) -> None:
         shutil.rmtree(self.data_directories[name], ignore_errors=True)
 
     def corrupt_pieces(self, name: str, generator: random.Random) -> Iterable[str]:
         """Flips a payload byte in each of a node's pieces and returns their file names."""
-        return [path.name for path in sorted(list_piece_files(self.data_directories[name]))
-                if corrupt_piece_file(path, generator)]
+        return [
+            path.name
+            for path in sorted(list_piece_files(self.data_directories[name]))
+            if corrupt_piece_file(path, generator)
+        ]
 
     def _get_used_bytes(self, name: str) -> int:
         return max(shutil.disk_usage(self._root / name).used, 1)  # A size of 0 means unlimited.

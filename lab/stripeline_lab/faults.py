@@ -40,14 +40,18 @@ class FiredFault:
 def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]:
     """Draws the "any" targets from the seed. No node is drawn twice."""
     generator = create_random(scenario.seed, "faults")
-    candidates = {role: [host.name for host in hosts if host.role == role]
-                  for role in ("node", "meta", "archiver")}
+    candidates = {
+        role: [host.name for host in hosts if host.role == role]
+        for role in ("node", "meta", "archiver")
+    }
     candidates["rack"] = [rack.name for rack in scenario.racks]
     planned_faults = []
     for fault in scenario.faults:
         if fault.count > len(candidates[fault.role]):
-            raise LabError(f"fault at_s={fault.at_s}: count={fault.count} exceeds the "
-                           f"{len(candidates[fault.role])} available {fault.role} targets")
+            raise LabError(
+                f"fault at_s={fault.at_s}: count={fault.count} exceeds the "
+                f"{len(candidates[fault.role])} available {fault.role} targets"
+            )
         targets = [] if fault.selector in ("busiest", "leader") else [fault.selector]
         if fault.selector == "any":
             targets = generator.sample(candidates[fault.role], fault.count)
@@ -57,18 +61,24 @@ def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]
 
 
 def _expand_racks(targets: Sequence[str], hosts: Sequence[Host]) -> list[str]:
-    return [host.name for host in hosts
-            if host.name in targets or (host.rack and host.rack.name in targets)]
+    return [
+        host.name
+        for host in hosts
+        if host.name in targets or (host.rack and host.rack.name in targets)
+    ]
 
 
-def list_possible_hosts(planned_faults: Sequence[PlannedFault], kind: str,
-                        hosts: Sequence[Host]) -> set[str]:
+def list_possible_hosts(
+    planned_faults: Sequence[PlannedFault], kind: str, hosts: Sequence[Host]
+) -> set[str]:
     """Returns each host that a fault of `kind` may hit."""
     names: set[str] = set()
     for fault, targets in planned_faults:
         if fault.kind == kind:
-            names.update(_expand_racks(targets, hosts)
-                         or [host.name for host in hosts if host.role == fault.role])
+            names.update(
+                _expand_racks(targets, hosts)
+                or [host.name for host in hosts if host.role == fault.role]
+            )
     return names
 
 
@@ -104,8 +114,10 @@ class FaultInjector:
                 self._testbed.disks.take_snapshot(name)
 
     def start_schedule(self, start_time: float) -> None:
-        self._results = [self._executor.submit(self._run_fault, index, start_time)
-                         for index in range(len(self._planned_faults))]
+        self._results = [
+            self._executor.submit(self._run_fault, index, start_time)
+            for index in range(len(self._planned_faults))
+        ]
 
     def finish_schedule(self) -> None:
         """Drops the faults that have not fired and waits until the others are undone."""
@@ -121,8 +133,9 @@ class FaultInjector:
         if fault.selector == "leader":
             targets = (self._testbed.admin.find_leader(fault.role),)
         with self._lock:
-            fired = FiredFault(fault.kind, targets or self._find_busiest_nodes(fault.count),
-                               time.time())
+            fired = FiredFault(
+                fault.kind, targets or self._find_busiest_nodes(fault.count), time.time()
+            )
             _LOGGER.info("fault %s: %s", fault.kind, " ".join(fired.targets))
             self.fired_faults.append(fired)
             undo = contextlib.ExitStack()
@@ -138,12 +151,16 @@ class FaultInjector:
     def _find_busiest_nodes(self, count: int) -> tuple[str, ...]:
         recent_bytes: dict[str, int] = self._testbed.traffic_worker.call("recent")
         stopped_hosts = self._testbed.processes.list_stopped_hosts()
-        nodes = [host.name for host in self._testbed.hosts
-                 if host.rack and host.name not in stopped_hosts]
+        nodes = [
+            host.name
+            for host in self._testbed.hosts
+            if host.rack and host.name not in stopped_hosts
+        ]
         return tuple(sorted(nodes, key=lambda name: -recent_bytes[name])[:count])
 
-    def _apply_fault(self, fault: Fault, targets: Sequence[str], label: str,
-                     undo: contextlib.ExitStack) -> None:
+    def _apply_fault(
+        self, fault: Fault, targets: Sequence[str], label: str, undo: contextlib.ExitStack
+    ) -> None:
         network = self._testbed.network
         if fault.kind == "partition":
             for target in targets:

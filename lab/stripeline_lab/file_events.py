@@ -49,8 +49,12 @@ class FileEventRecorder:
         """Starts watching a node and records how its disk differs from the last known state."""
         directory = get_piece_directory(self._data_directories[node])
         if directory.is_dir():
-            watch = call_libc("inotify_add_watch", self.descriptor, bytes(directory),
-                              _APPEARED_MASK | _REMOVED_MASK)
+            watch = call_libc(
+                "inotify_add_watch",
+                self.descriptor,
+                bytes(directory),
+                _APPEARED_MASK | _REMOVED_MASK,
+            )
             self._watches[watch] = (node, directory)
         paths = list_piece_files(self._data_directories[node])
         for name in self._tags[node].keys() - {path.name for path in paths}:
@@ -72,7 +76,7 @@ class FileEventRecorder:
             while offset < len(buffer):
                 watch, mask, _, name_length = _EVENT_HEADER.unpack_from(buffer, offset)
                 offset += _EVENT_HEADER.size + name_length
-                name = buffer[offset - name_length:offset].rstrip(b"\0").decode()
+                name = buffer[offset - name_length : offset].rstrip(b"\0").decode()
                 self._handle_event(watch, mask, name)
 
     def _handle_event(self, watch: int, mask: int, name: str) -> None:

@@ -34,8 +34,9 @@ def index_values_by_key(dataset: Dataset, history: Iterable[Operation]) -> dict[
     return values
 
 
-async def read_range(client: S3Client, versions: Sequence[Value],
-                     byte_range: range | None) -> Operation:
+async def read_range(
+    client: S3Client, versions: Sequence[Value], byte_range: range | None
+) -> Operation:
     """Reads a range of a key, or all of it, and compares each byte with the key's `versions`."""
     key, _, size = versions[0]
     start_time = time.time()
@@ -44,9 +45,15 @@ async def read_range(client: S3Client, versions: Sequence[Value],
     tag, error = ABSENT, ""
     expected_range = byte_range or range(size)
     if response.status in (200, 206):
-        tag = next((value.tag for value in reversed(versions) if response.body
-                    == generate_content(value.tag, len(expected_range), expected_range.start)),
-                   WRONG_BYTES)
+        tag = next(
+            (
+                value.tag
+                for value in reversed(versions)
+                if response.body
+                == generate_content(value.tag, len(expected_range), expected_range.start)
+            ),
+            WRONG_BYTES,
+        )
     elif response.status != 404:
         error = response.describe()
     return Operation("get", key, tag, len(expected_range), start_time, start_time, end_time, error)

@@ -64,5 +64,6 @@ class InventoryScanner:
                     continue
         new_keys = [key for key in keys if key not in self._cache]
         self._cache.update(
-            zip(new_keys, map_in_processes(_read_file, [key[:2] for key in new_keys])))
+            zip(new_keys, map_in_processes(_read_file, [key[:2] for key in new_keys]))
+        )
         return [file for key in keys if (file := self._cache[key])]

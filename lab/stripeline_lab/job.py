@@ -24,20 +24,30 @@ _STRIPE_POLL_INTERVAL_S = 3.0
 class JobRunner:
     """Starts `archive run` on construction. Its output goes to job.json and job.log."""
 
-    def __init__(self, admin: ClusterAdmin, strategy: str, stripe_policy: str,
-                 output_directory: Path) -> None:
+    def __init__(
+        self, admin: ClusterAdmin, strategy: str, stripe_policy: str, output_directory: Path
+    ) -> None:
         self._admin = admin
         self._status_path = output_directory / "job.json"
         self._log_path = output_directory / "job.log"
         command = admin.build_command(
-            "archive", "run", "--older-than", "0s", "--bucket", COLD_BUCKET, "--strategy", strategy,
-            "--stripe-policy", stripe_policy, "--json")
+            "archive",
+            "run",
+            "--older-than",
+            "0s",
+            "--bucket",
+            COLD_BUCKET,
+            "--strategy",
+            strategy,
+            "--stripe-policy",
+            stripe_policy,
+            "--json",
+        )
         with self._status_path.open("w") as output, self._log_path.open("w") as log:
             self.start_time = time.time()
             self._process = subprocess.Popen(command, stdout=output, stderr=log)
 
-    def wait_for_job(self, timeout_s: float,
-                     share_schedule: Sequence[tuple[float, float]]) -> Job:
+    def wait_for_job(self, timeout_s: float, share_schedule: Sequence[tuple[float, float]]) -> Job:
         """Applies each (at_s, share) of the schedule, and cancels the job after `timeout_s`."""
         remaining_changes = sorted(share_schedule)
         changes = []
@@ -50,8 +60,9 @@ class JobRunner:
             elif remaining_changes and elapsed_s >= remaining_changes[0][0]:
                 changes.append(ShareChange(time.time(), remaining_changes.pop(0)[1]))
                 _LOGGER.info("set-share %g", changes[-1].share)
-                run_command(self._admin.build_command("archive", "set-share",
-                                                      str(changes[-1].share)))
+                run_command(
+                    self._admin.build_command("archive", "set-share", str(changes[-1].share))
+                )
             time.sleep(_POLL_INTERVAL_S)
         end_time = time.time()
         if self._process.returncode != 0 and not failure:
@@ -65,7 +76,8 @@ class JobRunner:
         self._process.wait()
         with contextlib.suppress(LabError):  # The timeout is the failure to report.
             self._status_path.write_text(
-                json.dumps(self._admin.run_json_command("archive", "status")))
+                json.dumps(self._admin.run_json_command("archive", "status"))
+            )
             self._admin.run_json_command("archive", "cancel")
 
 

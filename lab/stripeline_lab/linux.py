@@ -25,17 +25,30 @@ def call_libc(name: str, *arguments: object) -> int:
 
 def run_command(arguments: list[str], input_lines: Iterable[str] = ()) -> str:
     """Returns the command's output. Raises LabError with its error output if it fails."""
-    result = subprocess.run(arguments, input="".join(f"{line}\n" for line in input_lines),
-                            capture_output=True, text=True, check=False)
+    result = subprocess.run(
+        arguments,
+        input="".join(f"{line}\n" for line in input_lines),
+        capture_output=True,
+        text=True,
+        check=False,
+    )
     if result.returncode != 0:
-        raise LabError(f"{' '.join(arguments)}: exit_status={result.returncode} "
-                       f"{' '.join(result.stderr.split())[-600:]}")
+        raise LabError(
+            f"{' '.join(arguments)}: exit_status={result.returncode} "
+            f"{' '.join(result.stderr.split())[-600:]}"
+        )
     return result.stdout
 
 
 def mount_tmpfs(directory: Path, size_bytes: int, remount: bool = False) -> None:
-    call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs",
-              ctypes.c_ulong(_MS_REMOUNT if remount else 0), f"size={size_bytes}".encode())
+    call_libc(
+        "mount",
+        b"tmpfs",
+        bytes(directory),
+        b"tmpfs",
+        ctypes.c_ulong(_MS_REMOUNT if remount else 0),
+        f"size={size_bytes}".encode(),
+    )
 
 
 def set_parent_death_signal(signal_number: int) -> None:

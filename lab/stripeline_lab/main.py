@@ -14,7 +14,8 @@ _INTERRUPTED_STATUS = 130
 def main() -> int:
     parser = argparse.ArgumentParser(
         prog="stripeline-lab",
-        description="Runs Stripeline on shaped links and checks its promises from the outside.")
+        description="Runs Stripeline on shaped links and checks its promises from the outside.",
+    )
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
     for module in (run_command, sweep_command, plot_command, cluster_commands):
         module.define_commands(subparsers)

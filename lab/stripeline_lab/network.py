@@ -83,24 +83,32 @@ class Network:
 
     def remove_shapers(self) -> None:
         self._configure_links(
-            self.links, lambda link: [f"qdisc del dev {_get_shaped_device(link)} root"])
+            self.links, lambda link: [f"qdisc del dev {_get_shaped_device(link)} root"]
+        )
 
     def set_rate_factor(self, owner: str, factor: float) -> None:
         """Sets both directions of a node's link or a rack's uplink to `factor` x its rate."""
-        self._configure_links([link for link in self.links if link.owner == owner],
-                              lambda link: [_format_shaper("change", link, factor)])
+        self._configure_links(
+            [link for link in self.links if link.owner == owner],
+            lambda link: [_format_shaper("change", link, factor)],
+        )
 
     def add_partition(self, label: str, owner: str, one_way: bool) -> None:
         """Makes a switch drop what a host or rack sends and, unless `one_way`, what it is sent."""
         from_port = f'prerouting iifname "{owner}"'
         to_port = f'postrouting oifname "{owner}"'
-        outgoing, incoming = (from_port, to_port) if owner in self.namespaces else (to_port,
-                                                                                    from_port)
+        outgoing, incoming = (
+            (from_port, to_port) if owner in self.namespaces else (to_port, from_port)
+        )
         lines = [f"add table bridge {label}"]
-        lines += [f"add chain bridge {label} {hook} {{ type filter hook {hook} priority 0; }}"
-                  for hook in ("prerouting", "postrouting")]
-        lines += [f"add rule bridge {label} {match} drop"
-                  for match in ([outgoing] if one_way else [outgoing, incoming])]
+        lines += [
+            f"add chain bridge {label} {hook} {{ type filter hook {hook} priority 0; }}"
+            for hook in ("prerouting", "postrouting")
+        ]
+        lines += [
+            f"add rule bridge {label} {match} drop"
+            for match in ([outgoing] if one_way else [outgoing, incoming])
+        ]
         run_command(["nft", "-f", "-"], lines)
 
     def remove_partition(self, label: str) -> None:
@@ -111,16 +119,20 @@ class Network:
         router_devices = {"br-core": CORE_SUBNET}
         bridge_entries = []
         for index, rack in enumerate(racks):
-            commands += [f"link add br-{rack.name} up type bridge mcast_snooping 0",
-                         f"link add {rack.name} master br-{rack.name} up "
-                         f"type veth peer name core-{rack.name}"]
+            commands += [
+                f"link add br-{rack.name} up type bridge mcast_snooping 0",
+                f"link add {rack.name} master br-{rack.name} up "
+                f"type veth peer name core-{rack.name}",
+            ]
             router_devices[f"core-{rack.name}"] = get_rack_subnet(index)
             mac_address = _get_mac_address(_get_router_address(get_rack_subnet(index)))
             bridge_entries.append(f"fdb replace {mac_address} dev {rack.name} master static")
         for device, subnet in router_devices.items():
             address = _get_router_address(subnet)
-            commands += [f"link set {device} address {_get_mac_address(address)} up",
-                         f"address add {address}/24 dev {device}"]
+            commands += [
+                f"link set {device} address {_get_mac_address(address)} up",
+                f"address add {address}/24 dev {device}",
+            ]
         run_command(["ip", "-batch", "-"], commands)
         run_command(["bridge", "-batch", "-"], bridge_entries)
 
@@ -132,8 +144,10 @@ class Network:
                 f"link add {host.name} master br-{host.rack.name if host.rack else 'core'} up "
                 f"type veth peer name eth0 address {mac_address} "
                 f"netns {self.namespaces[host.name].path}",
-                _format_neighbour(host.address,
-                                  f"core-{host.rack.name}" if host.rack else "br-core")]
+                _format_neighbour(
+                    host.address, f"core-{host.rack.name}" if host.rack else "br-core"
+                ),
+            ]
             bridge_entries.append(f"fdb replace {mac_address} dev {host.name} master static")
         run_command(["ip", "-batch", "-"], commands)
         run_command(["bridge", "-batch", "-"], bridge_entries)
@@ -145,14 +159,22 @@ class Network:
             _set_kernel_parameter("ipv6/conf/eth0/disable_ipv6", 1)
             # Metrics cached while the links were unshaped would describe another network.
             _set_kernel_parameter("ipv4/tcp_no_metrics_save", 1)
-            run_command(["ip", "-batch", "-"], [
-                "link set lo up", "link set eth0 up", f"address add {host.address}/24 dev eth0",
-                f"route add default via {router}",
-                *(_format_neighbour(address, "eth0") for address in [router, *peers])])
+            run_command(
+                ["ip", "-batch", "-"],
+                [
+                    "link set lo up",
+                    "link set eth0 up",
+                    f"address add {host.address}/24 dev eth0",
+                    f"route add default via {router}",
+                    *(_format_neighbour(address, "eth0") for address in [router, *peers]),
+                ],
+            )
 
-    def _configure_links(self, links: Iterable[Link],
-                         format_commands: Callable[[Link], list[str]]) -> None:
+    def _configure_links(
+        self, links: Iterable[Link], format_commands: Callable[[Link], list[str]]
+    ) -> None:
         """Runs each link's tc commands in the namespace that holds its shaper."""
+
         def configure_node(link: Link) -> None:
             with self.namespaces[link.owner].enter():
                 run_command(["tc", "-batch", "-"], format_commands(link))
@@ -182,8 +204,10 @@ def _get_queue_bytes(link: Link) -> int:
 def _format_shaper(verb: str, link: Link, factor: float) -> str:
     bytes_per_s = link.bytes_per_s * factor
     burst_bytes = max(round(bytes_per_s * _BURST_S), _MIN_BURST_BYTES)
-    return (f"qdisc {verb} dev {_get_shaped_device(link)} root handle 1: tbf "
-            f"rate {round(bytes_per_s * 8)}bit burst {burst_bytes} limit {_get_queue_bytes(link)}")
+    return (
+        f"qdisc {verb} dev {_get_shaped_device(link)} root handle 1: tbf "
+        f"rate {round(bytes_per_s * 8)}bit burst {burst_bytes} limit {_get_queue_bytes(link)}"
+    )
 
 
 def _format_priority_queues(link: Link) -> list[str]:
@@ -191,10 +215,15 @@ def _format_priority_queues(link: Link) -> list[str]:
     device = f"dev {_get_shaped_device(link)}"
     commands = [f"qdisc add {device} parent 1:1 handle 2: htb default 1"]
     for minor in (1, 2):
-        commands += [f"class add {device} parent 2: classid 2:{minor} htb rate 100gbit burst 64m "
-                     f"cburst 64m quantum 65536 prio {minor}",
-                     f"qdisc add {device} parent 2:{minor} bfifo limit {_get_queue_bytes(link)}"]
-    commands += [f"filter add {device} parent 2: protocol ip prio 1 u32 "
-                 f"match ip {field} {NODE_PORT + offset} 0xffff flowid 2:2"
-                 for field in ("sport", "dport") for offset in (1, 2)]
+        commands += [
+            f"class add {device} parent 2: classid 2:{minor} htb rate 100gbit burst 64m "
+            f"cburst 64m quantum 65536 prio {minor}",
+            f"qdisc add {device} parent 2:{minor} bfifo limit {_get_queue_bytes(link)}",
+        ]
+    commands += [
+        f"filter add {device} parent 2: protocol ip prio 1 u32 "
+        f"match ip {field} {NODE_PORT + offset} 0xffff flowid 2:2"
+        for field in ("sport", "dport")
+        for offset in (1, 2)
+    ]
     return commands

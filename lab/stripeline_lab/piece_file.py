@@ -39,7 +39,8 @@ def _read_length(file: BinaryIO) -> int:
     if footer_offset < 0:
         return 0
     length, _, _, version, magic = _FOOTER_END.unpack(
-        os.pread(file.fileno(), _FOOTER_END.size, footer_offset))
+        os.pread(file.fileno(), _FOOTER_END.size, footer_offset)
+    )
     return int(length) if (version, magic) == _FORMAT and length <= footer_offset else 0
 
 

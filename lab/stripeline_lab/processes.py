@@ -21,8 +21,13 @@ _SIGNAL_POLL_S = 0.002
 class ClusterProcesses:
     """Starts and signals hosts. A signal reaches every process of the host, etcd included."""
 
-    def __init__(self, admin: ClusterAdmin, hosts: Sequence[Host],
-                 namespaces: Mapping[str, NetworkNamespace], log_directory: Path) -> None:
+    def __init__(
+        self,
+        admin: ClusterAdmin,
+        hosts: Sequence[Host],
+        namespaces: Mapping[str, NetworkNamespace],
+        log_directory: Path,
+    ) -> None:
         self._admin = admin
         self._hosts = {host.name: host for host in hosts}
         self._namespaces = namespaces
@@ -47,8 +52,9 @@ class ClusterProcesses:
             return
         command = self._admin.build_command(self._hosts[name].role, "--name", name)
         with self._namespaces[name].enter(), self._get_log_path(name).open("ab") as log:
-            self._running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log,
-                                                   stderr=log)
+            self._running[name] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
 
     def kill_host(self, name: str) -> None:
         if process := self._running.pop(name, None):
@@ -74,9 +80,12 @@ class ClusterProcesses:
 
     def list_crashes(self) -> list[str]:
         """Describes each role that exited without being killed by the lab."""
-        return [f"{name} exited with status {process.returncode}: "
-                + " ".join(self._get_log_path(name).read_text(errors="replace").splitlines()[-1:])
-                for name, process in list(self._running.items()) if process.poll() is not None]
+        return [
+            f"{name} exited with status {process.returncode}: "
+            + " ".join(self._get_log_path(name).read_text(errors="replace").splitlines()[-1:])
+            for name, process in list(self._running.items())
+            if process.poll() is not None
+        ]
 
     def measure_resources(self) -> dict[str, Any]:
         """Returns, by role, the CPU time and the largest peak RSS of the running processes."""
@@ -101,8 +110,9 @@ class ClusterProcesses:
             return str(error)
         return None if status["ready"] else str(status)[:600]
 
-    def _signal_until(self, name: str, signal_number: int,
-                      is_reached: Callable[[str], bool]) -> None:
+    def _signal_until(
+        self, name: str, signal_number: int, is_reached: Callable[[str], bool]
+    ) -> None:
         """Signals a host's processes until every one of their threads has the expected state."""
         namespace_inode = os.stat(self._namespaces[name].path).st_ino
         is_pending = True
@@ -110,10 +120,14 @@ class ClusterProcesses:
             is_pending = False
             for directory in Path("/proc").glob("[0-9]*"):
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                    if (int(directory.name) != os.getpid()
-                            and (directory / "ns/net").stat().st_ino == namespace_inode
-                            and not all(is_reached(_read_stat_fields(thread)[0])
-                                        for thread in (directory / "task").iterdir())):
+                    if (
+                        int(directory.name) != os.getpid()
+                        and (directory / "ns/net").stat().st_ino == namespace_inode
+                        and not all(
+                            is_reached(_read_stat_fields(thread)[0])
+                            for thread in (directory / "task").iterdir()
+                        )
+                    ):
                         is_pending = True
                         os.kill(int(directory.name), signal_number)
             time.sleep(_SIGNAL_POLL_S)

@@ -63,8 +63,10 @@ def get_node_racks(scenario: Scenario) -> dict[str, str]:
 
 
 def list_link_caps(scenario: Scenario, traffic: Traffic) -> list[float]:
-    return [(link.link_share or scenario.archive.link_share) * link.bytes_per_s
-            for link in traffic.links]
+    return [
+        (link.link_share or scenario.archive.link_share) * link.bytes_per_s
+        for link in traffic.links
+    ]
 
 
 def build_report(run: Observations) -> dict[str, Any]:
@@ -73,18 +75,26 @@ def build_report(run: Observations) -> dict[str, Any]:
     archived_tags = {tag for tags in stripe_tags for tag in tags[:DATA_COUNT]}
     archived_values = [value for value in run.dataset.cold if value.tag in archived_tags]
     archived_bytes = sum(value.size for value in archived_values)
-    stored_bytes = sum(value.size for members in run.final_state.stripe_members
-                       for value in members)
+    stored_bytes = sum(
+        value.size for members in run.final_state.stripe_members for value in members
+    )
     elapsed_s = _find_reclaim_time(run, archived_values) - job.start_time
     bound_s = _compute_bound(run)
     crossing_bytes = int(traffic.archival_payload_bytes[traffic.list_uplink_indexes("out")].sum())
     cap = check_cap(traffic, scenario.archive.link_share, job.share_changes, job.start_time)
     violations = [
-        *check_clients(run.dataset, run.history), *cap.violations, *run.final_state.violations,
-        *check_survival(run.file_events, stripe_tags,
-                        compute_live_intervals(run.dataset.list_values(), run.history),
-                        get_node_racks(scenario), run.corrupted_files),
-        *(Violation("crash", crash) for crash in run.crashes)]
+        *check_clients(run.dataset, run.history),
+        *cap.violations,
+        *run.final_state.violations,
+        *check_survival(
+            run.file_events,
+            stripe_tags,
+            compute_live_intervals(run.dataset.list_values(), run.history),
+            get_node_racks(scenario),
+            run.corrupted_files,
+        ),
+        *(Violation("crash", crash) for crash in run.crashes),
+    ]
     link_loads = _compute_link_loads(run, elapsed_s)
     report: dict[str, Any] = {
         "cold_bytes": sum(value.size for value in run.dataset.cold),
@@ -136,8 +146,10 @@ def _find_reclaim_time(run: Observations, archived_values: Sequence[Value]) -> f
             reclaim_times.setdefault(event.tag, event.time)
     if run.job.failure:
         return run.job.end_time
-    return max((reclaim_times.get(value.tag, run.job.end_time) for value in archived_values),
-               default=run.job.end_time)
+    return max(
+        (reclaim_times.get(value.tag, run.job.end_time) for value in archived_values),
+        default=run.job.end_time,
+    )
 
 
 def _compute_bound(run: Observations) -> float:
@@ -157,13 +169,18 @@ def _compute_link_loads(run: Observations, elapsed_s: float) -> dict[str, float]
     """Returns the mean use of the cap on the most loaded links, most loaded first."""
     totals = run.traffic.wire_bytes[:, ARCHIVAL].sum(axis=0, dtype=np.int64)
     loads = totals / np.array(list_link_caps(run.scenario, run.traffic)) / elapsed_s
-    return {run.traffic.links[index].name: round(float(loads[index]), 3)
-            for index in np.argsort(-loads)[:_BOTTLENECK_COUNT]}
+    return {
+        run.traffic.links[index].name: round(float(loads[index]), 3)
+        for index in np.argsort(-loads)[:_BOTTLENECK_COUNT]
+    }
 
 
 def _list_reads(run: Observations, phase: str) -> list[Operation]:
-    return [operation for operation in run.history
-            if operation.kind == "get" and operation.phase == phase]
+    return [
+        operation
+        for operation in run.history
+        if operation.kind == "get" and operation.phase == phase
+    ]
 
 
 def _summarize_reads(run: Observations) -> dict[str, Any]:
@@ -176,11 +193,17 @@ def _summarize_reads(run: Observations) -> dict[str, Any]:
         details[phase]["client_lag_p99_ms"] = round(float(np.quantile(lags, 0.99)) * 1000, 2)
         if bursts := run.scenario.reads.bursts:
             start_time = min(operation.scheduled_time for operation in operations)
-            details[phase]["in_bursts"] = summarize_latency([
-                operation for operation in operations
-                if get_burst_factor(bursts, operation.scheduled_time - start_time) != 1])
-    return {"read_p99_ms": {phase: summary["p99_ms"] for phase, summary in details.items()},
-            "reads": details}
+            details[phase]["in_bursts"] = summarize_latency(
+                [
+                    operation
+                    for operation in operations
+                    if get_burst_factor(bursts, operation.scheduled_time - start_time) != 1
+                ]
+            )
+    return {
+        "read_p99_ms": {phase: summary["p99_ms"] for phase, summary in details.items()},
+        "reads": details,
+    }
 
 
 def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
@@ -191,8 +214,13 @@ def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
         "at_s": round(fault.start_time - run.job.start_time, 2),
         "undone_at_s": fault.end_time and round(fault.end_time - run.job.start_time, 2),
         "recovery_s": measure_recovery(run.traffic, fault.start_time),
-        "reads": summarize_latency([operation for operation in _list_reads(run, ARCHIVAL_PHASE)
-                                    if fault.start_time <= operation.scheduled_time < end_time]),
+        "reads": summarize_latency(
+            [
+                operation
+                for operation in _list_reads(run, ARCHIVAL_PHASE)
+                if fault.start_time <= operation.scheduled_time < end_time
+            ]
+        ),
     }
 
 
@@ -204,13 +232,13 @@ def measure_recovery(traffic: Traffic, fault_time: float) -> float | None:
     """
     series = traffic.wire_bytes[:, ARCHIVAL, traffic.list_uplink_indexes("out")].sum(axis=1)
     fault_interval = traffic.get_interval(fault_time)
-    baseline = series[max(fault_interval - _BASELINE_S * INTERVALS_PER_S, 0):fault_interval]
+    baseline = series[max(fault_interval - _BASELINE_S * INTERVALS_PER_S, 0) : fault_interval]
     if not baseline.any():
         return None
     threshold = _RECOVERED_FRACTION * baseline.mean() * INTERVALS_PER_S
     is_low = sum_windows(series)[fault_interval:] < threshold
-    dips = np.flatnonzero(is_low[:_DIP_HORIZON_S * INTERVALS_PER_S])
+    dips = np.flatnonzero(is_low[: _DIP_HORIZON_S * INTERVALS_PER_S])
     if len(dips) == 0:
         return 0.0
-    recoveries = np.flatnonzero(~is_low[dips[-1]:])
+    recoveries = np.flatnonzero(~is_low[dips[-1] :])
     return round(float(dips[-1] + recoveries[0]) * INTERVAL_S, 1) if len(recoveries) else None

@@ -70,18 +70,28 @@ class LabRun:
 
         _LOGGER.info("building the network: %d hosts, storage=%s", len(self._hosts), self._storage)
         self._network = Network(scenario.racks, self._hosts, options.queue_discipline)
-        self._disks = Disks(options.work_directory / "disks", self._storage, self._hosts,
-                            list_possible_hosts(self._planned_faults, "disk-full", self._hosts))
-        self._node_directories = {node: self._disks.data_directories[node]
-                                  for node in get_node_racks(scenario)}
+        self._disks = Disks(
+            options.work_directory / "disks",
+            self._storage,
+            self._hosts,
+            list_possible_hosts(self._planned_faults, "disk-full", self._hosts),
+        )
+        self._node_directories = {
+            node: self._disks.data_directories[node] for node in get_node_racks(scenario)
+        }
         _LOGGER.info("starting the cluster")
         self._admin = self._initialize_cluster()
-        self._access = self._admin.get_s3_access([
-            f"http://{host.address}:{ROLE_PORTS['gateway']}"
-            for host in self._hosts if host.role == "gateway"])
+        self._access = self._admin.get_s3_access(
+            [
+                f"http://{host.address}:{ROLE_PORTS['gateway']}"
+                for host in self._hosts
+                if host.role == "gateway"
+            ]
+        )
         self._stripe_collector = StripeCollector(self._admin)
-        self._processes = ClusterProcesses(self._admin, self._hosts, self._network.namespaces,
-                                           options.output_directory / "logs")
+        self._processes = ClusterProcesses(
+            self._admin, self._hosts, self._network.namespaces, options.output_directory / "logs"
+        )
         self._processes.start_cluster()
 
     def run_scenario(self) -> dict[str, Any]:
@@ -95,10 +105,16 @@ class LabRun:
 
         _LOGGER.info("checking the disks")
         history += read_final_values(self._access, self._dataset, history, all_keys=False)
-        final_state = self._wait_until_quiet(create_final_state_checker(
-            self._dataset, history, get_node_racks(self._scenario),
-            self._scenario.archive.max_pieces_per_rack, injector.corrupted_files,
-            self._processes.list_stopped_hosts()))
+        final_state = self._wait_until_quiet(
+            create_final_state_checker(
+                self._dataset,
+                history,
+                get_node_racks(self._scenario),
+                self._scenario.archive.max_pieces_per_rack,
+                injector.corrupted_files,
+                self._processes.list_stopped_hosts(),
+            )
+        )
         traffic: Traffic = testbed.traffic_worker.call("finish")
         file_events = testbed.file_event_worker.call(("list", None))
         resources = self._processes.measure_resources()
@@ -110,42 +126,83 @@ class LabRun:
         output_directory = self._options.output_directory
         write_records(output_directory / "history.jsonl", history)
         write_records(output_directory / "file_events.jsonl", file_events)
-        traffic.write_series(output_directory / "traffic.npz", job.start_time,
-                             list_link_caps(self._scenario, traffic))
-        return self._describe_settings() | build_report(Observations(
-            self._scenario, self._dataset, job, history, traffic, file_events,
-            self._stripe_collector.stripes_seen, final_state, injector.fired_faults,
-            injector.corrupted_files, self._processes.list_crashes())) | {"resources": resources}
+        traffic.write_series(
+            output_directory / "traffic.npz",
+            job.start_time,
+            list_link_caps(self._scenario, traffic),
+        )
+        return (
+            self._describe_settings()
+            | build_report(
+                Observations(
+                    self._scenario,
+                    self._dataset,
+                    job,
+                    history,
+                    traffic,
+                    file_events,
+                    self._stripe_collector.stripes_seen,
+                    final_state,
+                    injector.fired_faults,
+                    injector.corrupted_files,
+                    self._processes.list_crashes(),
+                )
+            )
+            | {"resources": resources}
+        )
 
     def _describe_settings(self) -> dict[str, Any]:
         options = self._options
-        return {"scenario": self._scenario.name, "seed": self._scenario.seed,
-                "strategy": options.strategy, "storage": self._storage,
-                "queues": options.queue_discipline, "quick": options.is_quick,
-                "config_overrides": options.config_overrides,
-                "share_schedule": options.share_schedule}
+        return {
+            "scenario": self._scenario.name,
+            "seed": self._scenario.seed,
+            "strategy": options.strategy,
+            "storage": self._storage,
+            "queues": options.queue_discipline,
+            "quick": options.is_quick,
+            "config_overrides": options.config_overrides,
+            "share_schedule": options.share_schedule,
+        }
 
     def _initialize_cluster(self) -> ClusterAdmin:
         options = self._options
         topology_path = options.output_directory / "topology.toml"
-        topology_path.write_text(format_topology(self._scenario, self._disks.data_directories,
-                                                 options.config_overrides))
+        topology_path.write_text(
+            format_topology(self._scenario, self._disks.data_directories, options.config_overrides)
+        )
         cluster_directory = options.work_directory / "cluster"
-        run_command([str(options.binary), "init", "--topology", str(topology_path),
-                     "--dir", str(cluster_directory)])
+        run_command(
+            [
+                str(options.binary),
+                "init",
+                "--topology",
+                str(topology_path),
+                "--dir",
+                str(cluster_directory),
+            ]
+        )
         return ClusterAdmin(options.binary, cluster_directory / "cluster.json")
 
     def _start_recorders(self) -> Testbed:
         tap_points = {link: get_tap_point(link) for link in self._network.links}
-        traffic_worker = Worker("traffic recorder",
-                                functools.partial(serve_traffic, tap_points, [NODE_PORT]))
-        file_event_worker = Worker("file event recorder",
-                                   functools.partial(serve_file_events, self._node_directories))
+        traffic_worker = Worker(
+            "traffic recorder", functools.partial(serve_traffic, tap_points, [NODE_PORT])
+        )
+        file_event_worker = Worker(
+            "file event recorder", functools.partial(serve_file_events, self._node_directories)
+        )
         # Both answer only once they record.
         traffic_worker.call("recent")
         file_event_worker.call(("ping", None))
-        return Testbed(self._hosts, self._admin, self._network, self._disks, self._processes,
-                       traffic_worker, file_event_worker)
+        return Testbed(
+            self._hosts,
+            self._admin,
+            self._network,
+            self._disks,
+            self._processes,
+            traffic_worker,
+            file_event_worker,
+        )
 
     def _serve_clients(self, connection: Connection) -> None:
         os.sched_setaffinity(0, self._client_cpus)
@@ -162,15 +219,23 @@ class LabRun:
 
         _LOGGER.info("archiving: strategy=%s", options.strategy)
         clients.call(Phase(ARCHIVAL_PHASE))
-        runner = JobRunner(self._admin, options.strategy, self._scenario.archive.stripe_policy,
-                           options.output_directory)
+        runner = JobRunner(
+            self._admin,
+            options.strategy,
+            self._scenario.archive.stripe_policy,
+            options.output_directory,
+        )
         injector.start_schedule(runner.start_time)
         # Only deletes lead to compaction, which retires stripes before the final listing.
-        with (self._stripe_collector.poll_in_background() if self._scenario.writes
-              else contextlib.nullcontext()):
+        with (
+            self._stripe_collector.poll_in_background()
+            if self._scenario.writes
+            else contextlib.nullcontext()
+        ):
             job = runner.wait_for_job(options.job_timeout_s, options.share_schedule)
-            _LOGGER.info("the job ended after %.1f s %s", job.end_time - job.start_time,
-                         job.failure)
+            _LOGGER.info(
+                "the job ended after %.1f s %s", job.end_time - job.start_time, job.failure
+            )
             clients.call(Phase("between"))
             injector.finish_schedule()
             self._run_reference_phase(clients, "after")
@@ -192,8 +257,11 @@ class LabRun:
             state = checker.check_disks(self._stripe_collector.list_stripes(), scanner.scan_disks())
             if not state.violations or time.monotonic() > deadline:
                 return state
-            _LOGGER.info("not quiet yet: %d findings, the first is %s: %.200s",
-                         len(state.violations), *state.violations[0])
+            _LOGGER.info(
+                "not quiet yet: %d findings, the first is %s: %.200s",
+                len(state.violations),
+                *state.violations[0],
+            )
             time.sleep(_SETTLE_POLL_S)
 
 

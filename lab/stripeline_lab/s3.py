@@ -48,8 +48,9 @@ class S3Client:
         self._idle_connections: dict[str, list[_Connection]] = {host: [] for host in self._hosts}
         self._request_count = 0
 
-    async def send_request(self, method: str, path: str, body: bytes = b"",
-                           byte_range: range | None = None) -> Response:
+    async def send_request(
+        self, method: str, path: str, body: bytes = b"", byte_range: range | None = None
+    ) -> Response:
         """Sends one request for `path`, a "bucket" or "bucket/name" that needs no escaping."""
         self._request_count += 1
         host = self._hosts[self._request_count % len(self._hosts)]
@@ -76,10 +77,13 @@ class S3Client:
         request_hash = hashlib.sha256(canonical_request.encode()).hexdigest()
         signature = hmac.digest(
             _derive_signing_key(self._access.secret_key, scope),
-            f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}".encode(), "sha256").hex()
+            f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}".encode(),
+            "sha256",
+        ).hex()
         return headers.replace("\n", "\r\n") + (
             f"Authorization: AWS4-HMAC-SHA256 Credential={self._access.access_key}/{scope}, "
-            f"SignedHeaders={_SIGNED_HEADERS}, Signature={signature}\r\n")
+            f"SignedHeaders={_SIGNED_HEADERS}, Signature={signature}\r\n"
+        )
 
     async def _acquire_connection(self, host: str) -> _Connection:
         idle_connections = self._idle_connections[host]
@@ -97,8 +101,9 @@ class S3Client:
         try:
             writer.write(request)
             status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).lower().split(b"\r\n")
-            headers = {name: text.strip()
-                       for name, _, text in (line.partition(b":") for line in lines)}
+            headers = {
+                name: text.strip() for name, _, text in (line.partition(b":") for line in lines)
+            }
             body = await reader.readexactly(int(headers.get(b"content-length", 0)))
             is_reusable = headers.get(b"connection") != b"close"
             return Response(int(status_line[9:12]), body)

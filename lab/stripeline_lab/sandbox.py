@@ -33,8 +33,12 @@ def run_in_sandbox(python_arguments: Sequence[str]) -> int:
         "OPENBLAS_NUM_THREADS": "1",
     }
     with subprocess.Popen(
-            command, env=environment, stdin=subprocess.DEVNULL, start_new_session=True,
-            preexec_fn=functools.partial(set_parent_death_signal, signal.SIGKILL)) as process:
+        command,
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        start_new_session=True,
+        preexec_fn=functools.partial(set_parent_death_signal, signal.SIGKILL),
+    ) as process:
         try:
             return process.wait()
         except BaseException:

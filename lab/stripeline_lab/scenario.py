@@ -143,14 +143,16 @@ def _parse_racks(root: TomlTable, scale: float) -> tuple[Rack, ...]:
         for _ in range(table.get_integer("count", 1, 10_000)):
             name = f"r{len(racks)}"
             node_count = table.get_integer("nodes_per_rack", 1, 10_000)
-            racks.append(Rack(
-                name=name,
-                node_names=tuple(f"{name}n{index}" for index in range(node_count)),
-                node_bytes_per_s=table.get_positive_number("node_mbit_s") * rate_unit,
-                uplink_bytes_per_s=table.get_positive_number("uplink_mbit_s") * rate_unit,
-                link_share=table.get_optional_positive_number("link_share", 1),
-                disk_used_fraction=table.get_optional_positive_number("disk_used_fraction", 1),
-            ))
+            racks.append(
+                Rack(
+                    name=name,
+                    node_names=tuple(f"{name}n{index}" for index in range(node_count)),
+                    node_bytes_per_s=table.get_positive_number("node_mbit_s") * rate_unit,
+                    uplink_bytes_per_s=table.get_positive_number("uplink_mbit_s") * rate_unit,
+                    link_share=table.get_optional_positive_number("link_share", 1),
+                    disk_used_fraction=table.get_optional_positive_number("disk_used_fraction", 1),
+                )
+            )
     if not racks:
         root.reject_key("racks", "expected at least one [[racks]] table")
     return tuple(racks)
@@ -204,9 +206,13 @@ def _parse_reads(table: TomlTable, scale: float) -> Reads:
         zipf=table.get_number("zipf", 0),
         cold_fraction=table.get_number("cold_fraction", 0, maximum=1),
         bursts=tuple(
-            Burst(burst.get_number("at_s"), burst.get_positive_number("duration_s"),
-                  burst.get_positive_number("factor"))
-            for burst in table.get_tables("bursts")),
+            Burst(
+                burst.get_number("at_s"),
+                burst.get_positive_number("duration_s"),
+                burst.get_positive_number("factor"),
+            )
+            for burst in table.get_tables("bursts")
+        ),
     )
 
 

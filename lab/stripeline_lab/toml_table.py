@@ -34,15 +34,17 @@ class TomlTable:
             self.reject_key(key, f"expected {types[0].__name__}, got {value!r}")
         return value
 
-    def get_integer(self, key: str, minimum: int, maximum: float = math.inf,
-                    default: int | None = None) -> int:
+    def get_integer(
+        self, key: str, minimum: int, maximum: float = math.inf, default: int | None = None
+    ) -> int:
         value = int(self.get_value(key, (int,), default))
         if not minimum <= value <= maximum:
             self.reject_key(key, f"expected a value in [{minimum}, {maximum}], got {value}")
         return value
 
-    def get_number(self, key: str, default: float | None = None,
-                   maximum: float = math.inf) -> float:
+    def get_number(
+        self, key: str, default: float | None = None, maximum: float = math.inf
+    ) -> float:
         """Returns a finite number in [0, maximum]."""
         value = float(self.get_value(key, (float, int), default))
         if not (0 <= value <= maximum and math.isfinite(value)):
@@ -67,8 +69,9 @@ class TomlTable:
             self.reject_key(key, f"expected one of {', '.join(choices)}, got {value!r}")
         return value
 
-    def get_parsed(self, key: str, value_type: type, parse: Callable[[Any], T],
-                   default: Any = None) -> T:
+    def get_parsed(
+        self, key: str, value_type: type, parse: Callable[[Any], T], default: Any = None
+    ) -> T:
         """Returns `parse(value)`; a ValueError becomes an error that names the key."""
         try:
             return parse(self.get_value(key, (value_type,), default))

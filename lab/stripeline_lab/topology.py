@@ -51,15 +51,19 @@ def get_rack_subnet(rack_index: int) -> str:
 def list_hosts(scenario: Scenario) -> list[Host]:
     largest_rack = max(len(rack.node_names) for rack in scenario.racks)
     if len(scenario.racks) > _MAX_RACK_COUNT or largest_rack > _MAX_NODES_PER_RACK:
-        raise LabError(f"the lab supports {_MAX_RACK_COUNT} racks of {_MAX_NODES_PER_RACK} nodes: "
-                       f"rack_count={len(scenario.racks)} nodes_per_rack={largest_rack}")
+        raise LabError(
+            f"the lab supports {_MAX_RACK_COUNT} racks of {_MAX_NODES_PER_RACK} nodes: "
+            f"rack_count={len(scenario.racks)} nodes_per_rack={largest_rack}"
+        )
     hosts: list[Host] = []
     for role, count in _CORE_HOST_COUNTS.items():
         for index in range(count):
             hosts.append(Host(f"{role}{index}", role, f"{CORE_SUBNET}.{len(hosts) + 1}", None))
     for rack_index, rack in enumerate(scenario.racks):
-        hosts += [Host(name, "node", f"{get_rack_subnet(rack_index)}.{index + 1}", rack)
-                  for index, name in enumerate(rack.node_names)]
+        hosts += [
+            Host(name, "node", f"{get_rack_subnet(rack_index)}.{index + 1}", rack)
+            for index, name in enumerate(rack.node_names)
+        ]
     return hosts
 
 
@@ -68,8 +72,10 @@ def list_links(racks: Sequence[Rack]) -> list[Link]:
     for rack in racks:
         for direction in ("out", "in"):
             links.append(Link(rack.name, True, direction, rack.uplink_bytes_per_s, rack.link_share))
-            links += [Link(name, False, direction, rack.node_bytes_per_s, rack.link_share)
-                      for name in rack.node_names]
+            links += [
+                Link(name, False, direction, rack.node_bytes_per_s, rack.link_share)
+                for name in rack.node_names
+            ]
     return links
 
 
@@ -78,17 +84,23 @@ def compute_placement_weights(scenario: Scenario) -> dict[str, float]:
     generator = create_random(scenario.seed, "skew")
     racks = generator.sample(scenario.racks, len(scenario.racks))
     if scenario.data.rack_skew_order != "random":
-        racks.sort(key=lambda rack: rack.uplink_bytes_per_s,
-                   reverse=scenario.data.rack_skew_order == "fast-first")
-    weights = {name: math.pow(rank + 1, -scenario.data.rack_skew)
-               for rank, rack in enumerate(racks) for name in rack.node_names}
+        racks.sort(
+            key=lambda rack: rack.uplink_bytes_per_s,
+            reverse=scenario.data.rack_skew_order == "fast-first",
+        )
+    weights = {
+        name: math.pow(rank + 1, -scenario.data.rack_skew)
+        for rank, rack in enumerate(racks)
+        for name in rack.node_names
+    }
     for rank, name in enumerate(generator.sample(sorted(weights), len(weights))):
         weights[name] *= math.pow(rank + 1, -scenario.data.node_skew)
     return weights
 
 
-def format_topology(scenario: Scenario, data_directories: dict[str, Path],
-                    overrides: Sequence[str]) -> str:
+def format_topology(
+    scenario: Scenario, data_directories: dict[str, Path], overrides: Sequence[str]
+) -> str:
     """Returns the input of `stripeline init`, with `overrides` such as "archive.pacing=false"."""
     largest_block = max(size_class.maximum for size_class in scenario.data.block_sizes)
     document: dict[str, Any] = {
@@ -103,16 +115,29 @@ def format_topology(scenario: Scenario, data_directories: dict[str, Path],
             "stripe_policy": scenario.archive.stripe_policy,
             "max_pieces_per_rack": scenario.archive.max_pieces_per_rack,
         },
-        "racks": [{"name": rack.name, "uplink": _format_rate(rack.uplink_bytes_per_s),
-                   "link_share": rack.link_share} for rack in scenario.racks],
+        "racks": [
+            {
+                "name": rack.name,
+                "uplink": _format_rate(rack.uplink_bytes_per_s),
+                "link_share": rack.link_share,
+            }
+            for rack in scenario.racks
+        ],
     }
     weights = compute_placement_weights(scenario)
     for host in list_hosts(scenario):
-        entry = {"name": host.name, "host": host.address, "port": ROLE_PORTS[host.role],
-                 "data_directory": str(data_directories[host.name])}
+        entry = {
+            "name": host.name,
+            "host": host.address,
+            "port": ROLE_PORTS[host.role],
+            "data_directory": str(data_directories[host.name]),
+        }
         if host.rack:
-            entry |= {"rack": host.rack.name, "link": _format_rate(host.rack.node_bytes_per_s),
-                      "placement_weight": weights[host.name]}
+            entry |= {
+                "rack": host.rack.name,
+                "link": _format_rate(host.rack.node_bytes_per_s),
+                "placement_weight": weights[host.name],
+            }
         document.setdefault(f"{host.role}s", []).append(entry)
     for assignment in overrides:
         apply_override(document, assignment)
@@ -132,6 +157,7 @@ def _format_toml(document: dict[str, Any]) -> str:
         is_array = isinstance(content, list)
         for table in content if is_array else [content]:
             lines.append(f"\n[[{name}]]" if is_array else f"\n[{name}]")
-            lines += [f"{key} = {json.dumps(value)}" for key, value in table.items()
-                      if value is not None]
+            lines += [
+                f"{key} = {json.dumps(value)}" for key, value in table.items() if value is not None
+            ]
     return "\n".join(lines) + "\n"

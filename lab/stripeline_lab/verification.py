@@ -16,51 +16,80 @@ from .s3 import S3Access
 _MAX_LISTED_VIOLATIONS_PER_CHECK = 20
 
 
-def read_final_values(access: S3Access, dataset: Dataset, history: Sequence[Operation],
-                      all_keys: bool) -> list[Operation]:
+def read_final_values(
+    access: S3Access, dataset: Dataset, history: Sequence[Operation], all_keys: bool
+) -> list[Operation]:
     """Reads all keys, or those that `history` writes, which settles each failed write's outcome."""
     versions = index_values_by_key(dataset, history)
-    keys = versions.keys() if all_keys else {
-        operation.key for operation in history if operation.kind != "get"}
+    keys = (
+        versions.keys()
+        if all_keys
+        else {operation.key for operation in history if operation.kind != "get"}
+    )
     return read_objects(access, [versions[key] for key in keys])
 
 
-def create_final_state_checker(dataset: Dataset, history: Sequence[Operation],
-                               racks: Mapping[str, str], max_pieces_per_rack: int,
-                               corrupted_files: Collection[str] = (),
-                               down_nodes: Collection[str] = ()) -> FinalStateChecker:
+def create_final_state_checker(
+    dataset: Dataset,
+    history: Sequence[Operation],
+    racks: Mapping[str, str],
+    max_pieces_per_rack: int,
+    corrupted_files: Collection[str] = (),
+    down_nodes: Collection[str] = (),
+) -> FinalStateChecker:
     """`history` must end with the result of `read_final_values`."""
-    values = {value.tag: value for versions in index_values_by_key(dataset, history).values()
-              for value in versions}
+    values = {
+        value.tag: value
+        for versions in index_values_by_key(dataset, history).values()
+        for value in versions
+    }
     current_tags = {value.key: value.tag for value in dataset.list_values()}
-    current_tags.update((operation.key, operation.tag) for operation in history
-                        if operation.phase == FINAL_PHASE and not operation.error)
-    return FinalStateChecker(values, values.keys() & current_tags.values(), racks,
-                             max_pieces_per_rack, corrupted_files, down_nodes)
+    current_tags.update(
+        (operation.key, operation.tag)
+        for operation in history
+        if operation.phase == FINAL_PHASE and not operation.error
+    )
+    return FinalStateChecker(
+        values,
+        values.keys() & current_tags.values(),
+        racks,
+        max_pieces_per_rack,
+        corrupted_files,
+        down_nodes,
+    )
 
 
 def check_clients(dataset: Dataset, history: Sequence[Operation]) -> list[Violation]:
     violations = check_history(history, {value.key: value.tag for value in dataset.list_values()})
-    return violations + [Violation("unreadable", f"key={operation.key} {operation.error}")
-                         for operation in history
-                         if operation.phase == FINAL_PHASE and operation.error]
+    return violations + [
+        Violation("unreadable", f"key={operation.key} {operation.error}")
+        for operation in history
+        if operation.phase == FINAL_PHASE and operation.error
+    ]
 
 
 def summarize_latency(operations: Sequence[Operation]) -> dict[str, Any]:
     """Times count from scheduled arrival. A failed request is infinitely slow."""
     latencies_ms = sorted(
         math.inf if operation.error else (operation.end_time - operation.scheduled_time) * 1000
-        for operation in operations)
-    summary: dict[str, Any] = {"count": len(operations),
-                               "errors": sum(bool(operation.error) for operation in operations)}
+        for operation in operations
+    )
+    summary: dict[str, Any] = {
+        "count": len(operations),
+        "errors": sum(bool(operation.error) for operation in operations),
+    }
     for name, fraction in (("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999), ("max_ms", 1)):
-        summary[name] = (round(latencies_ms[math.ceil(fraction * len(latencies_ms)) - 1], 2)
-                         if latencies_ms else None)
+        summary[name] = (
+            round(latencies_ms[math.ceil(fraction * len(latencies_ms)) - 1], 2)
+            if latencies_ms
+            else None
+        )
     return summary
 
 
-def summarize_checks(history: Sequence[Operation],
-                     violations: Sequence[Violation]) -> dict[str, Any]:
+def summarize_checks(
+    history: Sequence[Operation], violations: Sequence[Violation]
+) -> dict[str, Any]:
     """Returns the report's keys on errors and violations."""
     counts: Counter[str] = Counter()
     listed_violations = []

@@ -11,8 +11,15 @@ from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
-from .dataset import (HOT_BUCKET, Dataset, Value, compute_mean_size, create_random, create_value,
-                      draw_size)
+from .dataset import (
+    HOT_BUCKET,
+    Dataset,
+    Value,
+    compute_mean_size,
+    create_random,
+    create_value,
+    draw_size,
+)
 from .history import ABSENT, Operation, index_values_by_key, read_range, write_value
 from .s3 import S3Access, S3Client
 from .scenario import Burst, Reads, Scenario
@@ -31,8 +38,9 @@ class Phase(NamedTuple):
 
 
 def get_burst_factor(bursts: Sequence[Burst], offset_s: float) -> float:
-    return math.prod(burst.factor for burst in bursts
-                     if burst.at_s <= offset_s < burst.at_s + burst.duration_s)
+    return math.prod(
+        burst.factor for burst in bursts if burst.at_s <= offset_s < burst.at_s + burst.duration_s
+    )
 
 
 class _ZipfSampler:
@@ -50,8 +58,13 @@ class _ZipfSampler:
 class Workload:
     """Issues requests at Poisson arrival times, whether or not earlier ones have finished."""
 
-    def __init__(self, scenario: Scenario, dataset: Dataset, access: S3Access,
-                 earlier_history: Sequence[Operation] = ()) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        dataset: Dataset,
+        access: S3Access,
+        earlier_history: Sequence[Operation] = (),
+    ) -> None:
         self._scenario = scenario
         self._dataset = dataset
         self._client = S3Client(access)
@@ -60,8 +73,9 @@ class Workload:
         exponent = scenario.reads.zipf if scenario.reads else 0.0
         order = create_random(scenario.seed, "popularity")
         self._cold_sampler = _ZipfSampler(dataset.cold, exponent, order)
-        self._hot_sampler = (_ZipfSampler(dataset.hot, exponent, order) if dataset.hot
-                             else self._cold_sampler)
+        self._hot_sampler = (
+            _ZipfSampler(dataset.hot, exponent, order) if dataset.hot else self._cold_sampler
+        )
         self._history: list[Operation] = []
         self._requests: set[asyncio.Task[None]] = set()
         self._arrival_tasks: list[asyncio.Task[None]] = []
@@ -77,8 +91,12 @@ class Workload:
         self._phase_read_count = 0
         reads, writes = self._scenario.reads, self._scenario.writes
         if reads:
-            self._start_arrivals("read", reads.bytes_per_s / compute_mean_size(reads.sizes),
-                                 functools.partial(self._issue_read, reads), reads.bursts)
+            self._start_arrivals(
+                "read",
+                reads.bytes_per_s / compute_mean_size(reads.sizes),
+                functools.partial(self._issue_read, reads),
+                reads.bursts,
+            )
         if writes:
             mean_size = compute_mean_size(self._scenario.data.block_sizes)
             self._start_arrivals("put", writes.bytes_per_s / mean_size, self._issue_put)
@@ -101,11 +119,16 @@ class Workload:
         while self._arrival_tasks:
             self._arrival_tasks.pop().cancel()
 
-    def _start_arrivals(self, name: str, rate_per_s: float,
-                        issue: Callable[[random.Random, float], None],
-                        bursts: Sequence[Burst] = ()) -> None:
-        generator = create_random(self._scenario.seed,
-                                  f"{name}/{self._phase_name}/{self._stream_name}")
+    def _start_arrivals(
+        self,
+        name: str,
+        rate_per_s: float,
+        issue: Callable[[random.Random, float], None],
+        bursts: Sequence[Burst] = (),
+    ) -> None:
+        generator = create_random(
+            self._scenario.seed, f"{name}/{self._phase_name}/{self._stream_name}"
+        )
 
         async def generate_arrivals() -> None:
             offset_s = 0.0
@@ -135,8 +158,9 @@ class Workload:
         length = min(draw_size(generator, reads.sizes), value.size)
         offset = generator.randint(0, value.size - length)
         self._phase_read_count += 1
-        request = read_range(self._client, self._versions[value.key],
-                             range(offset, offset + length))
+        request = read_range(
+            self._client, self._versions[value.key], range(offset, offset + length)
+        )
         self._start_request(request, due_time, self._phase_name)
 
     def _issue_probe(self, key: str) -> None:
@@ -151,8 +175,11 @@ class Workload:
         self._start_request(write_value(self._client, versions[-1]), due_time, self._phase_name)
 
     def _issue_put(self, generator: random.Random, due_time: float) -> None:
-        self._issue_version(f"{HOT_BUCKET}/new-{len(self._versions):08}",
-                            draw_size(generator, self._scenario.data.block_sizes), due_time)
+        self._issue_version(
+            f"{HOT_BUCKET}/new-{len(self._versions):08}",
+            draw_size(generator, self._scenario.data.block_sizes),
+            due_time,
+        )
 
     def _issue_overwrite(self, generator: random.Random, due_time: float) -> None:
         # Popular keys, so that overwrites race with reads. The size stays, so ranges stay valid.
@@ -166,6 +193,7 @@ class Workload:
 
 def serve_workload(workload: Workload, connection: Connection) -> None:
     """Worker body: runs each Phase received; None ends the load and gets the history."""
+
     async def serve_requests() -> None:
         while (phase := await asyncio.to_thread(connection.recv)) is not None:
             await workload.run_phase(phase)

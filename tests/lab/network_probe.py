@@ -15,10 +15,15 @@ from stripeline_lab.traffic import ARCHIVAL, serve_traffic
 from stripeline_lab.workers import Worker
 
 PAYLOAD_BYTES = 3_000_000
-RACKS = [Rack(f"r{index}", (f"r{index}n0", f"r{index}n1"), 125e6, 6.25e6, None, None)
-         for index in range(2)]
-HOSTS = [Host(name, "node", f"10.1.{rack_index}.{index + 1}", rack)
-         for rack_index, rack in enumerate(RACKS) for index, name in enumerate(rack.node_names)]
+RACKS = [
+    Rack(f"r{index}", (f"r{index}n0", f"r{index}n1"), 125e6, 6.25e6, None, None)
+    for index in range(2)
+]
+HOSTS = [
+    Host(name, "node", f"10.1.{rack_index}.{index + 1}", rack)
+    for rack_index, rack in enumerate(RACKS)
+    for index, name in enumerate(rack.node_names)
+]
 
 
 def transfer_payload(network: Network) -> None:
@@ -55,8 +60,12 @@ def read_shaper_bytes(device: str) -> int:
 def main() -> None:
     network = Network(RACKS, HOSTS, sys.argv[1])
     network.add_shapers()
-    recorder = Worker("recorder", functools.partial(
-        serve_traffic, {link: get_tap_point(link) for link in network.links}, [NODE_PORT]))
+    recorder = Worker(
+        "recorder",
+        functools.partial(
+            serve_traffic, {link: get_tap_point(link) for link in network.links}, [NODE_PORT]
+        ),
+    )
     recorder.call("recent")
     network.set_rate_factor("r1", 0.5)
     transfer_payload(network)
@@ -64,23 +73,39 @@ def main() -> None:
     traffic = recorder.call("finish")
     with network.namespaces["r0n0"].enter():
         shaper_bytes = {"r0n0.link.out": read_shaper_bytes("eth0")}
-    shaper_bytes |= {name: read_shaper_bytes(device) for name, device in (
-        ("r0.uplink.out", "r0"), ("r1.uplink.in", "core-r1"), ("r1n0.link.in", "r1n0"),
-        ("r1.uplink.out", "r1"))}
+    shaper_bytes |= {
+        name: read_shaper_bytes(device)
+        for name, device in (
+            ("r0.uplink.out", "r0"),
+            ("r1.uplink.in", "core-r1"),
+            ("r1n0.link.in", "r1n0"),
+            ("r1.uplink.out", "r1"),
+        )
+    }
     deliveries = {}
     for owner, one_way in (("r0", False), ("r0", True), ("r0n0", True)):
         network.add_partition("probe", owner, one_way)
         deliveries[f"{owner} {one_way=}"] = [
             is_datagram_delivered(network, HOSTS[source], HOSTS[destination])
-            for source, destination in ((0, 2), (2, 0), (0, 1))]
+            for source, destination in ((0, 2), (2, 0), (0, 1))
+        ]
         network.remove_partition("probe")
-    print(json.dumps({
-        "shaper_bytes": shaper_bytes,
-        "series": {link.name: traffic.wire_bytes[:, ARCHIVAL, index].tolist()
-                   for index, link in enumerate(traffic.links)},
-        "payload_bytes": {link.name: int(count)
-                          for link, count in zip(traffic.links, traffic.archival_payload_bytes)},
-        "deliveries": deliveries}))
+    print(
+        json.dumps(
+            {
+                "shaper_bytes": shaper_bytes,
+                "series": {
+                    link.name: traffic.wire_bytes[:, ARCHIVAL, index].tolist()
+                    for index, link in enumerate(traffic.links)
+                },
+                "payload_bytes": {
+                    link.name: int(count)
+                    for link, count in zip(traffic.links, traffic.archival_payload_bytes)
+                },
+                "deliveries": deliveries,
+            }
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -14,8 +14,11 @@ from stripeline_lab.checks import Violation
 from stripeline_lab.checks.cap import ShareChange, check_cap
 from stripeline_lab.checks.final_state import FinalStateChecker
 from stripeline_lab.checks.reed_solomon import encode_parities
-from stripeline_lab.checks.survival import (check_survival, compute_live_intervals,
-                                            resolve_stripe_tags)
+from stripeline_lab.checks.survival import (
+    check_survival,
+    compute_live_intervals,
+    resolve_stripe_tags,
+)
 from stripeline_lab.dataset import create_value, generate_content
 from stripeline_lab.file_events import FileEventRecorder
 from stripeline_lab.history import ABSENT, Operation
@@ -37,12 +40,17 @@ class ScriptedArchival:
             (directory / "pieces").mkdir(parents=True)
             (directory / "incoming").mkdir()
         self.file_count = 0
-        self.values = [create_value(1, f"cold/{index}", 0, 1000 + 63 * index)
-                       for index in range(10)]
+        self.values = [
+            create_value(1, f"cold/{index}", 0, 1000 + 63 * index) for index in range(10)
+        ]
         self.blocks = [generate_content(value.tag, value.size) for value in self.values]
         self.replicas = [
-            [self.write_piece(f"r{(index + copy) % 7}n{index // 7 + 2 * bool(copy)}", block)
-             for copy in range(3)] for index, block in enumerate(self.blocks)]
+            [
+                self.write_piece(f"r{(index + copy) % 7}n{index // 7 + 2 * bool(copy)}", block)
+                for copy in range(3)
+            ]
+            for index, block in enumerate(self.blocks)
+        ]
         self.stripes: list[Stripe] = []
         self.history: list[Operation] = []
         self.recorder = FileEventRecorder(self.directories)
@@ -54,8 +62,9 @@ class ScriptedArchival:
         self.file_count += 1
         piece = StripePiece(node, f"{self.file_count:032x}")
         path = self.directories[node] / "incoming" / piece.file_name
-        path.write_bytes(payload + bytes(36)
-                         + struct.pack("<QIII8s", len(payload), 0, 0, 1, b"STRPLINE"))
+        path.write_bytes(
+            payload + bytes(36) + struct.pack("<QIII8s", len(payload), 0, 0, 1, b"STRPLINE")
+        )
         path.rename(self.get_path(piece))
         return piece
 
@@ -64,15 +73,21 @@ class ScriptedArchival:
         for piece in pieces:
             self.get_path(piece).unlink()
 
-    def commit_stripe(self, parity_nodes: Iterable[str] = PARITY_NODES,
-                      parities: list[bytes] | None = None) -> None:
-        parity_pieces = map(self.write_piece, parity_nodes,
-                            parities or encode_parities(self.blocks))
+    def commit_stripe(
+        self, parity_nodes: Iterable[str] = PARITY_NODES, parities: list[bytes] | None = None
+    ) -> None:
+        parity_pieces = map(
+            self.write_piece, parity_nodes, parities or encode_parities(self.blocks)
+        )
         self.stripes.append(Stripe("s", (*(copies[0] for copies in self.replicas), *parity_pieces)))
 
     def delete_spares(self) -> None:
-        self.delete_pieces(spare for copies in self.replicas for spare in copies[1:]
-                           if self.get_path(spare).exists())
+        self.delete_pieces(
+            spare
+            for copies in self.replicas
+            for spare in copies[1:]
+            if self.get_path(spare).exists()
+        )
 
     def run_checks(self) -> set[str]:
         self.recorder.drain_events()
@@ -81,10 +96,17 @@ class ScriptedArchival:
         deleted_keys = {operation.key for operation in self.history}
         current_tags = {value.tag for value in self.values if value.key not in deleted_keys}
         state = FinalStateChecker(values, current_tags, RACKS, 4).check_disks(
-            self.stripes, InventoryScanner(self.directories).scan_disks())
-        return get_check_names(state.violations + check_survival(
-            events, resolve_stripe_tags(self.stripes, events),
-            compute_live_intervals(self.values, self.history), RACKS))
+            self.stripes, InventoryScanner(self.directories).scan_disks()
+        )
+        return get_check_names(
+            state.violations
+            + check_survival(
+                events,
+                resolve_stripe_tags(self.stripes, events),
+                compute_live_intervals(self.values, self.history),
+                RACKS,
+            )
+        )
 
 
 def get_check_names(violations: Iterable[Violation]) -> set[str]:
@@ -104,7 +126,8 @@ def test_correct_archival_passes(archival: ScriptedArchival) -> None:
 
 
 def test_early_delete_is_caught_although_the_final_state_is_correct(
-        archival: ScriptedArchival) -> None:
+    archival: ScriptedArchival,
+) -> None:
     archival.delete_pieces([archival.replicas[4][2]])
     archival.commit_stripe()
     archival.delete_spares()
@@ -157,14 +180,18 @@ def test_corrupt_kept_replica_is_caught(archival: ScriptedArchival) -> None:
 
 @pytest.mark.parametrize("unpinned_count, is_fatal", [(2, False), (3, True)])
 def test_unpinned_pieces_of_deleted_objects_endanger_the_others(
-        archival: ScriptedArchival, unpinned_count: int, is_fatal: bool) -> None:
+    archival: ScriptedArchival, unpinned_count: int, is_fatal: bool
+) -> None:
     archival.commit_stripe()
     archival.delete_spares()
-    archival.history = [Operation("delete", value.key, ABSENT, 0, 1, 1, 2)
-                        for value in archival.values[:unpinned_count]]
+    archival.history = [
+        Operation("delete", value.key, ABSENT, 0, 1, 1, 2)
+        for value in archival.values[:unpinned_count]
+    ]
     archival.delete_pieces(copies[0] for copies in archival.replicas[:unpinned_count])
-    assert archival.run_checks() == {"missing-piece"} | ({"two-loss-survival"} if is_fatal
-                                                         else set())
+    assert archival.run_checks() == {"missing-piece"} | (
+        {"two-loss-survival"} if is_fatal else set()
+    )
 
 
 def test_reference_encoder_matches_isa_l() -> None:
@@ -175,8 +202,14 @@ def test_reference_encoder_matches_isa_l() -> None:
     outputs = [ctypes.create_string_buffer(length) for _ in range(4)]
     isal.gf_gen_cauchy1_matrix(matrix, 14, 10)
     isal.ec_init_tables(10, 4, matrix.raw[100:], tables)
-    isal.ec_encode_data(length, 10, 4, tables, (ctypes.c_char_p * 10)(*blocks),
-                        (ctypes.c_void_p * 4)(*map(ctypes.addressof, outputs)))
+    isal.ec_encode_data(
+        length,
+        10,
+        4,
+        tables,
+        (ctypes.c_char_p * 10)(*blocks),
+        (ctypes.c_void_p * 4)(*map(ctypes.addressof, outputs)),
+    )
     assert encode_parities(blocks) == [output.raw for output in outputs]
 
 
@@ -204,7 +237,8 @@ def test_rack_share_overrides_the_cluster_share() -> None:
 
 
 @pytest.mark.parametrize("slowdown_interval, is_violation", [(50, False), (52, True)])
-def test_lowered_share_must_hold_after_two_seconds(slowdown_interval: int,
-                                                   is_violation: bool) -> None:
+def test_lowered_share_must_hold_after_two_seconds(
+    slowdown_interval: int, is_violation: bool
+) -> None:
     traffic = create_traffic([300] * slowdown_interval + [100] * 30)
     assert bool(check_cap(traffic, 0.3, [ShareChange(3.0, 0.1)], 0).violations) == is_violation

@@ -20,18 +20,21 @@ def list_checks(*history: Operation) -> list[str]:
 
 def test_read_concurrent_with_a_write_may_return_either_value() -> None:
     for tag in (OLD, NEW):
-        assert not list_checks(create_operation("put", NEW, 1, 4),
-                               create_operation("get", tag, 2, 3))
+        assert not list_checks(
+            create_operation("put", NEW, 1, 4), create_operation("get", tag, 2, 3)
+        )
 
 
 def test_stale_read_is_caught() -> None:
-    assert list_checks(create_operation("put", NEW, 1, 2),
-                       create_operation("get", OLD, 3, 4)) == ["linearizability"]
+    assert list_checks(create_operation("put", NEW, 1, 2), create_operation("get", OLD, 3, 4)) == [
+        "linearizability"
+    ]
 
 
 def test_read_of_a_deleted_object_is_caught() -> None:
-    assert list_checks(create_operation("delete", ABSENT, 1, 2),
-                       create_operation("get", OLD, 3, 4)) == ["linearizability"]
+    assert list_checks(
+        create_operation("delete", ABSENT, 1, 2), create_operation("get", OLD, 3, 4)
+    ) == ["linearizability"]
 
 
 def test_lost_object_is_caught() -> None:
@@ -43,8 +46,11 @@ def test_wrong_bytes_are_caught() -> None:
 
 
 def test_failed_write_may_apply_late_but_never_reverts() -> None:
-    history = [create_operation("put", NEW, 1, 2, "timeout"), create_operation("get", OLD, 3, 4),
-               create_operation("get", NEW, 5, 6)]
+    history = [
+        create_operation("put", NEW, 1, 2, "timeout"),
+        create_operation("get", OLD, 3, 4),
+        create_operation("get", NEW, 5, 6),
+    ]
     assert not list_checks(*history)
     assert list_checks(*history, create_operation("get", OLD, 7, 8)) == ["linearizability"]
 
@@ -72,7 +78,8 @@ def test_search_agrees_with_trying_every_order() -> None:
             start = generator.uniform(0, 10)
             error = "timeout" if kind != "get" and generator.random() < 0.3 else ""
             history.append(
-                create_operation(kind, tag, start, start + generator.uniform(0, 5), error))
+                create_operation(kind, tag, start, start + generator.uniform(0, 5), error)
+            )
         verdicts.append(any(map(is_valid_order, itertools.permutations(history))))
         assert verdicts[-1] == (not list_checks(*history)), history
     assert 40 < sum(verdicts) < 360

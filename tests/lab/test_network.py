@@ -23,6 +23,8 @@ def test_counts_shapers_and_partitions(discipline: str, capfd: pytest.CaptureFix
     # The slowed uplink passes 312,500 bytes in 100 ms, plus its burst and one packet.
     assert max(result["series"]["r1.uplink.in"]) <= 312_500 + 2 * 16_384
     # Out of the rack, into the rack, inside the rack.
-    assert result["deliveries"] == {"r0 one_way=False": [False, False, True],
-                                    "r0 one_way=True": [False, True, True],
-                                    "r0n0 one_way=True": [False, True, False]}
+    assert result["deliveries"] == {
+        "r0 one_way=False": [False, False, True],
+        "r0 one_way=True": [False, True, True],
+        "r0n0 one_way=True": [False, True, False],
+    }

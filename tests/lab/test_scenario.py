@@ -22,22 +22,25 @@ def test_every_scenario_parses(path: Path) -> None:
     assert load_scenario(path).name == path.stem
 
 
-@pytest.mark.parametrize("override, cause", [
-    ("sede=3", "sede: unknown key"),
-    ("racks.1.uplink=3", "racks.1.uplink: unknown key"),
-    ("racks.0.node_mbit_s=0", "racks.0.node_mbit_s: expected a value above 0"),
-    ("racks.0.count=true", "racks.0.count: expected int"),
-    ("racks.7.count=1", "no such table or index"),
-    ("racks=[]", "expected at least one [[racks]] table"),
-    ("archive.link_share=1.5", "archive.link_share: expected a finite value in [0, 1]"),
-    ("archive.max_pieces_per_rack=5", "expected a value in [1, 4]"),
-    ("data.cold_size=plenty", "data.cold_size: expected a size"),
-    ('data.block_sizes=[["2MiB..1MiB", 1]]', "minimum <= maximum"),
-    ("data.placement=one-rack", "expected one of two-rack"),
-    ("faults.0.target=node:r99n0", "unknown target"),
-    ("faults.0.target=meta:any", "kind=corrupt applies to node, rack only"),
-    ("faults.0.factor=0.5", "faults.0.factor: unknown key"),
-])
+@pytest.mark.parametrize(
+    "override, cause",
+    [
+        ("sede=3", "sede: unknown key"),
+        ("racks.1.uplink=3", "racks.1.uplink: unknown key"),
+        ("racks.0.node_mbit_s=0", "racks.0.node_mbit_s: expected a value above 0"),
+        ("racks.0.count=true", "racks.0.count: expected int"),
+        ("racks.7.count=1", "no such table or index"),
+        ("racks=[]", "expected at least one [[racks]] table"),
+        ("archive.link_share=1.5", "archive.link_share: expected a finite value in [0, 1]"),
+        ("archive.max_pieces_per_rack=5", "expected a value in [1, 4]"),
+        ("data.cold_size=plenty", "data.cold_size: expected a size"),
+        ('data.block_sizes=[["2MiB..1MiB", 1]]', "minimum <= maximum"),
+        ("data.placement=one-rack", "expected one of two-rack"),
+        ("faults.0.target=node:r99n0", "unknown target"),
+        ("faults.0.target=meta:any", "kind=corrupt applies to node, rack only"),
+        ("faults.0.factor=0.5", "faults.0.factor: unknown key"),
+    ],
+)
 def test_bad_scenario_names_the_cause(override: str, cause: str) -> None:
     with pytest.raises(LabError, match=re.escape(cause)):
         load_scenario(FAULTS_PATH, [override])
@@ -59,16 +62,20 @@ def test_scale_shrinks_data_and_rates_together() -> None:
 def test_seed_fixes_data_weights_and_fault_targets() -> None:
     def derive_inputs(seed: int) -> list[object]:
         scenario = load_scenario(FAULTS_PATH, [f"seed={seed}"], scale=0.01)
-        return [create_dataset(scenario), compute_placement_weights(scenario),
-                plan_faults(scenario, list_hosts(scenario))]
+        return [
+            create_dataset(scenario),
+            compute_placement_weights(scenario),
+            plan_faults(scenario, list_hosts(scenario)),
+        ]
 
     assert derive_inputs(1) == derive_inputs(1)
     assert all(left != right for left, right in zip(derive_inputs(1), derive_inputs(2)))
 
 
 def test_slow_first_skew_favours_slow_racks_in_the_topology_file() -> None:
-    scenario = load_scenario(FAULTS_PATH, ["data.node_skew=0", "data.rack_skew=1",
-                                           "data.rack_skew_order=slow-first"])
+    scenario = load_scenario(
+        FAULTS_PATH, ["data.node_skew=0", "data.rack_skew=1", "data.rack_skew_order=slow-first"]
+    )
     directories = {host.name: Path(host.name) for host in list_hosts(scenario)}
     topology = tomllib.loads(format_topology(scenario, directories, ["archive.pacing=false"]))
     heaviest_nodes = sorted(topology["nodes"], key=lambda node: -node["placement_weight"])[:20]
@@ -81,7 +88,7 @@ def test_any_range_equals_the_slice_of_the_value() -> None:
     content = generate_content(tag, 70_001)
     assert (len(content), decode_tag(content)) == (70_001, tag)
     for offset, length in [(0, 1), (3, 5), (7, 9), (4093, 65_908)]:
-        assert generate_content(tag, length, offset) == content[offset:offset + length]
+        assert generate_content(tag, length, offset) == content[offset : offset + length]
 
 
 CAPS = {"slow1": 1.0, "slow2": 1.0, "fast": 100.0}
@@ -89,10 +96,12 @@ CAPS = {"slow1": 1.0, "slow2": 1.0, "fast": 100.0}
 
 def test_locality_bound_is_set_by_blocks_that_exist_only_in_slow_racks() -> None:
     values = [Value("a", 1, 1000), Value("b", 3, 1000)]
-    assert compute_locality_bound(values, {1: ["slow1", "slow2"], 3: list(CAPS)},
-                                  CAPS) == pytest.approx(0.3 * 1000 / 2)
-    assert compute_locality_bound(values, {1: ["slow1", "fast"], 3: list(CAPS)},
-                                  CAPS) == pytest.approx((0.3 + 0.2) * 1000 / 102)
+    assert compute_locality_bound(
+        values, {1: ["slow1", "slow2"], 3: list(CAPS)}, CAPS
+    ) == pytest.approx(0.3 * 1000 / 2)
+    assert compute_locality_bound(
+        values, {1: ["slow1", "fast"], 3: list(CAPS)}, CAPS
+    ) == pytest.approx((0.3 + 0.2) * 1000 / 102)
 
 
 def test_dictated_bound_counts_missing_bytes_and_three_parities() -> None:

@@ -25,19 +25,33 @@ def group_by_key(history: Iterable[Operation]) -> dict[str, list[Operation]]:
 
 def check_history(history: Sequence[Operation], initial_tags: Mapping[str, int]) -> list[Violation]:
     violations = [
-        Violation("wrong-bytes", f"a read matches no version: key={operation.key} "
-                                 f"length={operation.size} start_time={operation.start_time:.3f}")
-        for operation in history if operation.tag == WRONG_BYTES]
+        Violation(
+            "wrong-bytes",
+            f"a read matches no version: key={operation.key} "
+            f"length={operation.size} start_time={operation.start_time:.3f}",
+        )
+        for operation in history
+        if operation.tag == WRONG_BYTES
+    ]
     for key, operations in group_by_key(history).items():
         calls = sorted(
-            _Call(operation.start_time, math.inf if operation.error else operation.end_time,
-                  operation.kind != "get", operation.tag)
+            _Call(
+                operation.start_time,
+                math.inf if operation.error else operation.end_time,
+                operation.kind != "get",
+                operation.tag,
+            )
             for operation in operations
-            if operation.kind != "get" or not (operation.error or operation.tag == WRONG_BYTES))
+            if operation.kind != "get" or not (operation.error or operation.tag == WRONG_BYTES)
+        )
         if call := _find_unexplained_call(tuple(calls), initial_tags.get(key, ABSENT)):
-            violations.append(Violation(
-                "linearizability", f"no order of the writes explains a read: key={key} "
-                f"tag={call.tag} start_time={call.start_time:.3f} end_time={call.end_time:.3f}"))
+            violations.append(
+                Violation(
+                    "linearizability",
+                    f"no order of the writes explains a read: key={key} "
+                    f"tag={call.tag} start_time={call.start_time:.3f} end_time={call.end_time:.3f}",
+                )
+            )
     return violations
 
 
@@ -51,19 +65,24 @@ def _find_unexplained_call(calls: tuple[_Call, ...], initial_tag: int) -> _Call 
     furthest_call = None
     while stack:
         pending, tag = stack.pop()
-        deadline = min((call.end_time for call in pending if call.is_write or call.tag != tag),
-                       default=math.inf)
+        deadline = min(
+            (call.end_time for call in pending if call.is_write or call.tag != tag),
+            default=math.inf,
+        )
         if deadline == math.inf:
             return None
-        pending = tuple(call for call in pending
-                        if call.is_write or call.tag != tag or call.start_time > deadline)
+        pending = tuple(
+            call
+            for call in pending
+            if call.is_write or call.tag != tag or call.start_time > deadline
+        )
         if furthest_call is None or deadline > furthest_call.end_time:
             furthest_call = next(call for call in pending if call.end_time == deadline)
         for index, call in enumerate(pending):
             if call.start_time > deadline:
                 break
             if call.is_write:
-                state = (pending[:index] + pending[index + 1:], call.tag)
+                state = (pending[:index] + pending[index + 1 :], call.tag)
                 if state not in visited:
                     visited.add(state)
                     stack.append(state)

@@ -42,7 +42,7 @@ def encode_parities(blocks: Sequence[bytes]) -> list[bytes]:
         parity = np.zeros(max(map(len, blocks)), np.uint8)
         for column, block in enumerate(blocks):
             term = block.translate(_get_division_table(row ^ column))
-            parity[:len(block)] ^= np.frombuffer(term, np.uint8)
+            parity[: len(block)] ^= np.frombuffer(term, np.uint8)
         parities.append(parity.tobytes())
     return parities
 

@@ -26,23 +26,33 @@ StripeTags = tuple[int, ...]
 def resolve_stripe_tags(stripes: Iterable[Stripe], events: Iterable[FileEvent]) -> list[StripeTags]:
     """Names each stripe's data by content, and derives what its parities must start with."""
     tags_by_name = {event.name: event.tag for event in events}
-    data_tags = {tuple(tags_by_name.get(piece.file_name, 0) for piece in stripe.pieces[:DATA_COUNT])
-                 for stripe in stripes}
+    data_tags = {
+        tuple(tags_by_name.get(piece.file_name, 0) for piece in stripe.pieces[:DATA_COUNT])
+        for stripe in stripes
+    }
     return [(*tags, *encode_parity_tags(tags)) for tags in data_tags if all(tags)]
 
 
-def compute_live_intervals(loaded_values: Iterable[Value],
-                           history: Iterable[Operation]) -> dict[int, tuple[float, float]]:
+def compute_live_intervals(
+    loaded_values: Iterable[Value], history: Iterable[Operation]
+) -> dict[int, tuple[float, float]]:
     """Returns, by tag, the time in which a value is certainly its key's current value."""
     writes = group_by_key(operation for operation in history if operation.kind != "get")
     loads = [Operation("put", *value, -math.inf, -math.inf, -math.inf) for value in loaded_values]
     intervals = {}
     for put in itertools.chain(loads, *writes.values()):
         if put.kind == "put" and not put.error:
-            intervals[put.tag] = (put.end_time, min(
-                (other.start_time for other in writes.get(put.key, [])
-                 if other is not put and (other.error or other.end_time > put.start_time)),
-                default=math.inf))
+            intervals[put.tag] = (
+                put.end_time,
+                min(
+                    (
+                        other.start_time
+                        for other in writes.get(put.key, [])
+                        if other is not put and (other.error or other.end_time > put.start_time)
+                    ),
+                    default=math.inf,
+                ),
+            )
     return intervals
 
 
@@ -50,9 +60,12 @@ def _count_pieces_after_worst_loss(holders: Sequence[Collection[str]]) -> int:
     """Returns how many pieces remain after the loss of the two nodes that cost the most."""
     sole_holders = Counter(next(iter(nodes)) for nodes in holders if len(nodes) == 1)
     pairs = Counter(frozenset(nodes) for nodes in holders if len(nodes) == 2)
-    worst_loss = max([sum(count for _, count in sole_holders.most_common(2)),
-                      *(count + sum(sole_holders[node] for node in pair)
-                        for pair, count in pairs.items())])
+    worst_loss = max(
+        [
+            sum(count for _, count in sole_holders.most_common(2)),
+            *(count + sum(sole_holders[node] for node in pair) for pair, count in pairs.items()),
+        ]
+    )
     return sum(1 for nodes in holders if nodes) - worst_loss
 
 
@@ -69,8 +82,9 @@ class _Replay:
         return set(self.files[tag].values())
 
     def has_parities_on_distinct_racks(self, stripe: StripeTags) -> bool:
-        choices = [{self._racks[node] for node in self.get_holders(tag)}
-                   for tag in stripe[DATA_COUNT:]]
+        choices = [
+            {self._racks[node] for node in self.get_holders(tag)} for tag in stripe[DATA_COUNT:]
+        ]
         return any(len(set(racks)) == PARITY_COUNT for racks in itertools.product(*choices))
 
     def is_stripe_safe(self, stripe: StripeTags) -> bool:
@@ -95,13 +109,21 @@ class _Replay:
         """Returns the values that a delete of a file with `tag` may have left unprotected."""
         if not self.stripes_of[tag]:
             return {tag}
-        return {member for stripe in self.stripes_of[tag] if not self.is_stripe_safe(stripe)
-                for member in stripe[:DATA_COUNT]}
+        return {
+            member
+            for stripe in self.stripes_of[tag]
+            if not self.is_stripe_safe(stripe)
+            for member in stripe[:DATA_COUNT]
+        }
 
 
-def check_survival(events: Sequence[FileEvent], stripes: Iterable[StripeTags],
-                   live_intervals: Mapping[int, tuple[float, float]], racks: Mapping[str, str],
-                   corrupted_files: Collection[str] = ()) -> list[Violation]:
+def check_survival(
+    events: Sequence[FileEvent],
+    stripes: Iterable[StripeTags],
+    live_intervals: Mapping[int, tuple[float, float]],
+    racks: Mapping[str, str],
+    corrupted_files: Collection[str] = (),
+) -> list[Violation]:
     """`racks` maps each node to its rack. `stripes` holds every stripe ever committed."""
     replay = _Replay(stripes, racks)
     violations: dict[tuple[str, int], str] = {}
@@ -123,11 +145,15 @@ def check_survival(events: Sequence[FileEvent], stripes: Iterable[StripeTags],
             continue
         del replay.files[event.tag][event.name]
         cause = f"node={event.node} deleted file={event.name} at time={event.time:.3f}"
-        if (is_live(event.tag, event.time) and len(replay.get_holders(event.tag)) < REPLICA_COUNT
-                and not any(map(replay.has_parities_on_distinct_racks,
-                                replay.stripes_of[event.tag]))):
-            violations.setdefault(("early-delete", event.tag), f"{cause} without four parities "
-                                  "of a committed stripe on distinct racks")
+        if (
+            is_live(event.tag, event.time)
+            and len(replay.get_holders(event.tag)) < REPLICA_COUNT
+            and not any(map(replay.has_parities_on_distinct_racks, replay.stripes_of[event.tag]))
+        ):
+            violations.setdefault(
+                ("early-delete", event.tag),
+                f"{cause} without four parities " "of a committed stripe on distinct racks",
+            )
         for tag in replay.list_values_at_risk(event.tag):
             if is_live(tag, event.time) and (lost := replay.find_fatal_loss(tag)) is not None:
                 violations.setdefault(("two-loss-survival", tag), f"{cause}; lost with {lost}")

@@ -17,11 +17,13 @@ else:
 STRATEGIES = ("auto", "central", "chain-naive", "archpipe", "ear", "central-priced")
 
 
-def add_command(subparsers: Subparsers, name: str,
-                handler: Callable[[argparse.Namespace], int]) -> argparse.ArgumentParser:
+def add_command(
+    subparsers: Subparsers, name: str, handler: Callable[[argparse.Namespace], int]
+) -> argparse.ArgumentParser:
     """Adds a subcommand whose help text is its handler's docstring."""
-    parser = subparsers.add_parser(name, help=handler.__doc__, description=handler.__doc__,
-                                   allow_abbrev=False)
+    parser = subparsers.add_parser(
+        name, help=handler.__doc__, description=handler.__doc__, allow_abbrev=False
+    )
     parser.set_defaults(handler=handler)
     return parser
 
@@ -35,12 +37,21 @@ def parse_positive_number(text: str) -> float:
 def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", type=Path, help="scenario file")
     parser.add_argument("--seed", type=int, help="replaces the scenario's seed")
-    parser.add_argument("--scale", type=parse_positive_number, default=1.0,
-                        help="multiplies data sizes, link rates and customer load")
-    parser.add_argument("--set", dest="overrides", action="append", default=[],
-                        metavar="KEY=VALUE",
-                        help="replaces a scenario value, as in data.cold_size=1GiB, "
-                             "racks.0.count=8 or 'faults=[]'; repeatable")
+    parser.add_argument(
+        "--scale",
+        type=parse_positive_number,
+        default=1.0,
+        help="multiplies data sizes, link rates and customer load",
+    )
+    parser.add_argument(
+        "--set",
+        dest="overrides",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="replaces a scenario value, as in data.cold_size=1GiB, "
+        "racks.0.count=8 or 'faults=[]'; repeatable",
+    )
 
 
 def get_scenario(arguments: argparse.Namespace) -> Scenario:
@@ -49,6 +60,9 @@ def get_scenario(arguments: argparse.Namespace) -> Scenario:
 
 
 def add_binary_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--binary", type=lambda text: Path(text).absolute(),
-                        default=Path(sys.argv[0]).resolve().with_name("stripeline"),
-                        help="the stripeline executable (default: beside this program)")
+    parser.add_argument(
+        "--binary",
+        type=lambda text: Path(text).absolute(),
+        default=Path(sys.argv[0]).resolve().with_name("stripeline"),
+        help="the stripeline executable (default: beside this program)",
+    )

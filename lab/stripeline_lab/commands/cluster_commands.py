@@ -16,11 +16,22 @@ from ..history import Operation
 from ..inventory import InventoryScanner, StoredFile
 from ..records import read_records, write_records
 from ..report import write_report
-from ..verification import (check_clients, create_final_state_checker, read_final_values,
-                            summarize_checks, summarize_latency)
+from ..verification import (
+    check_clients,
+    create_final_state_checker,
+    read_final_values,
+    summarize_checks,
+    summarize_latency,
+)
 from ..workload import ARCHIVAL_PHASE, Phase, Workload
-from .arguments import (Subparsers, add_binary_argument, add_command, add_scenario_arguments,
-                        get_scenario, parse_positive_number)
+from .arguments import (
+    Subparsers,
+    add_binary_argument,
+    add_command,
+    add_scenario_arguments,
+    get_scenario,
+    parse_positive_number,
+)
 
 
 def define_commands(subparsers: Subparsers) -> None:
@@ -35,21 +46,46 @@ def define_commands(subparsers: Subparsers) -> None:
         add_scenario_arguments(parser)
     for parser in (load, clients, check):
         add_binary_argument(parser)
-        parser.add_argument("--endpoint", action="append", default=[],
-                            help="a gateway, http://HOST:PORT; repeatable (default: cluster.json)")
+        parser.add_argument(
+            "--endpoint",
+            action="append",
+            default=[],
+            help="a gateway, http://HOST:PORT; repeatable (default: cluster.json)",
+        )
     for parser in (clients, check):
-        parser.add_argument("--history", type=Path, required=True,
-                            help="the record of all client requests since `load`")
-    clients.add_argument("--duration", type=parse_positive_number, metavar="SECONDS",
-                         help="default: until SIGINT or SIGTERM")
-    clients.add_argument("--phase", default=ARCHIVAL_PHASE,
-                         help="label for latency figures; only `during` deletes and overwrites")
+        parser.add_argument(
+            "--history",
+            type=Path,
+            required=True,
+            help="the record of all client requests since `load`",
+        )
+    clients.add_argument(
+        "--duration",
+        type=parse_positive_number,
+        metavar="SECONDS",
+        help="default: until SIGINT or SIGTERM",
+    )
+    clients.add_argument(
+        "--phase",
+        default=ARCHIVAL_PHASE,
+        help="label for latency figures; only `during` deletes and overwrites",
+    )
     inventory.add_argument("--output", type=Path, required=True)
-    bound.add_argument("--inventory", type=Path, nargs="+", required=True,
-                       help="the files that `inventory` wrote on each machine after `load`")
-    check.add_argument("--inventory", type=Path, nargs="+", default=[],
-                       help="the files that `inventory` wrote on each machine of the quiet "
-                            "cluster; without them only the clients' view is checked")
+    bound.add_argument(
+        "--inventory",
+        type=Path,
+        nargs="+",
+        required=True,
+        help="the files that `inventory` wrote on each machine after `load`",
+    )
+    check.add_argument(
+        "--inventory",
+        type=Path,
+        nargs="+",
+        default=[],
+        help="the files that `inventory` wrote on each machine of the quiet "
+        "cluster; without them only the clients' view is checked",
+    )
     check.add_argument("--report", type=Path, required=True, help="JSON file to write")
 
 
@@ -62,9 +98,11 @@ def _read_inventories(arguments: argparse.Namespace) -> list[StoredFile]:
 
 
 def _read_node_field(cluster_file: Path, field: str) -> dict[str, str]:
-    return {process["name"]: process[field]
-            for process in read_cluster_file(cluster_file)["processes"]
-            if process["role"] == "node"}
+    return {
+        process["name"]: process[field]
+        for process in read_cluster_file(cluster_file)["processes"]
+        if process["role"] == "node"
+    }
 
 
 def load_objects(arguments: argparse.Namespace) -> int:
@@ -135,24 +173,34 @@ def check_cluster(arguments: argparse.Namespace) -> int:
     admin = ClusterAdmin(arguments.binary, arguments.cluster)
     history = _read_history(arguments.history)
     stripes = admin.list_stripes()
-    history += read_final_values(admin.get_s3_access(arguments.endpoint), dataset, history,
-                                 all_keys=True)
+    history += read_final_values(
+        admin.get_s3_access(arguments.endpoint), dataset, history, all_keys=True
+    )
     violations = check_clients(dataset, history)
-    report = {"disks_checked": bool(arguments.inventory), "stripe_count": len(stripes),
-              "cold_bytes": sum(value.size for value in dataset.cold),
-              "requests": _summarize_phases(history)}
+    report = {
+        "disks_checked": bool(arguments.inventory),
+        "stripe_count": len(stripes),
+        "cold_bytes": sum(value.size for value in dataset.cold),
+        "requests": _summarize_phases(history),
+    }
     if arguments.inventory:
         checker = create_final_state_checker(
-            dataset, history, _read_node_field(arguments.cluster, "rack"),
-            scenario.archive.max_pieces_per_rack)
+            dataset,
+            history,
+            _read_node_field(arguments.cluster, "rack"),
+            scenario.archive.max_pieces_per_rack,
+        )
         state = checker.check_disks(stripes, _read_inventories(arguments))
         violations += state.violations
-        report["archived_bytes"] = sum(value.size for members in state.stripe_members
-                                       for value in members)
+        report["archived_bytes"] = sum(
+            value.size for members in state.stripe_members for value in members
+        )
         report["archived_allocated_bytes"] = state.archived_allocated_bytes
     write_report(arguments.report, report | summarize_checks(history, violations))
     if violations:
-        raise LabError(f"{len(violations)} promise violations, the first is "
-                       f"{violations[0].check}: {violations[0].detail}")
+        raise LabError(
+            f"{len(violations)} promise violations, the first is "
+            f"{violations[0].check}: {violations[0].detail}"
+        )
     print(f"no violation in {len(history)} requests and {len(stripes)} stripes")
     return 0

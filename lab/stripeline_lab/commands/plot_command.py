@@ -44,8 +44,14 @@ def _plot_run(axes: Any, series: Any, traffic_class: str) -> Any:
     for axis, direction in zip(axes, ("out", "in")):
         is_selected = np.char.endswith(series["names"], f".uplink.{direction}")
         windows, limits = all_windows[:, is_selected], all_limits[is_selected]
-        image = axis.imshow((windows / limits).T, aspect="auto", interpolation="nearest", vmin=0,
-                            vmax=1, extent=(times[0], times[-1], len(limits) - 0.5, -0.5))
+        image = axis.imshow(
+            (windows / limits).T,
+            aspect="auto",
+            interpolation="nearest",
+            vmin=0,
+            vmax=1,
+            extent=(times[0], times[-1], len(limits) - 0.5, -0.5),
+        )
         axis.set_ylabel(f"rack (uplink {direction})")
         axis.locator_params(axis="y", integer=True)
         total_use = windows.sum(axis=1) / limits.sum()
