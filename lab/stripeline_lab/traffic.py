@@ -41,7 +41,7 @@ _MAC_OFFSET = 76
 _RING_BYTES = 128 * MIB
 _RING_BLOCK_BYTES = 64 * 1024
 _MAX_BATCH_FRAMES = 32768
-_POLL_INTERVAL_S = 0.05
+POLL_INTERVAL_S = 0.05
 
 # A ring frame: tpacket2_hdr, sockaddr_ll, virtio_net_hdr, then Ethernet, IPv4 and TCP headers.
 _FRAME_FIELDS = {
@@ -237,7 +237,7 @@ def serve_traffic(
     raise_priority()
     recorder = TrafficRecorder(list(tap_points), list(tap_points.values()), node_ports)
     while True:
-        has_request = connection.poll(_POLL_INTERVAL_S)
+        has_request = connection.poll(POLL_INTERVAL_S)
         recorder.drain_ring()
         if has_request:
             if connection.recv() == "finish":
