@@ -1,6 +1,7 @@
 # `cmake --install` and the Debian package.
 
 install(TARGETS stripeline DESTINATION bin)
+install(PROGRAMS tools/deploy.py DESTINATION bin RENAME stripeline-deploy)
 install(FILES README.md packaging/topology.example.toml packaging/alerts.yml
   DESTINATION share/doc/stripeline)
 install(DIRECTORY docs DESTINATION share/doc/stripeline)
@@ -27,7 +28,7 @@ set(CPACK_PACKAGE_NAME stripeline)
 set(CPACK_PACKAGE_CONTACT "The Stripeline maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "S3 block store that archives replicas into RS(10,4) stripes")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server, tzdata, util-linux")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server, python3, tzdata, util-linux")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 set(CPACK_STRIP_FILES ON)
