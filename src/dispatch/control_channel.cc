@@ -1,0 +1,98 @@
+#include "dispatch/control_channel.h"
+
+#include <cmath>
+
+#include "scheduling/wire_cost.h"
+
+namespace stripeline {
+namespace {
+
+constexpr double kRpcHeaderBytes = 16;
+// A response that takes longer than this is in another part of the window than its charge.
+constexpr Duration kLateResponseDelay = 2 * ControlPacer::kSlotDuration;
+
+// Returns the wire bytes of one message, and of its acknowledgements in the other direction.
+std::pair<double, double> GetWireBytes(size_t message_bytes) {
+  const double stream_bytes =
+      static_cast<double>(message_bytes) + kRpcHeaderBytes + kTlsRecordOverheadBytes;
+  const double header_bytes = std::ceil(stream_bytes / kSegmentPayloadBytes) * kPacketHeaderBytes;
+  return {stream_bytes + header_bytes, header_bytes};
+}
+
+}  // namespace
+
+ControlChannel::ControlChannel(const Executor& executor, TlsContext tls, NodeDirectory& directory,
+                               int port_offset, const LedgerOptions& ledger_options)
+    : executor_(executor),
+      directory_(directory),
+      port_offset_(port_offset),
+      client_(executor, std::move(tls)),
+      ledger_(directory.topology(), ledger_options),
+      pacer_(directory.topology(), ledger_),
+      is_handshake_charged_(directory.topology().node_count()) {
+  const auto refresh_links = [this] {
+    ledger_.RefreshBudgets();
+    is_handshake_charged_.resize(directory_.topology().node_count());
+  };
+  directory.Subscribe({.on_topology_change = refresh_links,
+                       .on_session_end = [this](NodeId node) { Disconnect(node); }});
+}
+
+Task<void> ControlChannel::WaitForCapacity(NodeId node, size_t request_bytes,
+                                           ControlOptions options) {
+  const TimePoint start = Clock::now();
+  const RackId rack = directory_.topology().rack_of(node);
+  Semaphore& queue = rack_queues_.try_emplace({rack, options.priority}, 1).first->second;
+  const Semaphore::Permit permit = co_await queue.Acquire();
+
+  const auto [request_wire_bytes, request_ack_bytes] = GetWireBytes(request_bytes);
+  const auto [response_wire_bytes, response_ack_bytes] =
+      GetWireBytes(options.expected_response_bytes);
+  while (true) {
+    ControlBytes bytes{.to_node = request_wire_bytes + response_ack_bytes,
+                       .from_node = response_wire_bytes + request_ack_bytes};
+    if (!is_handshake_charged_[node]) {
+      bytes.to_node += kForwardHandshakeBytes;
+      bytes.from_node += kReverseHandshakeBytes;
+    }
+    if (pacer_.TryCharge(node, bytes, options.priority, Clock::now())) break;
+    co_await Sleep(ControlPacer::kSlotDuration);
+  }
+  is_handshake_charged_[node] = true;
+  if (options.priority == ControlPriority::kUrgent) urgent_wait_time_ += Clock::now() - start;
+}
+
+void ControlChannel::Preconnect(NodeId node) {
+  Spawn(executor_, [this, node]() -> Task<void> {
+    co_await WaitForCapacity(node, 0, {});
+    client_.Preconnect(GetAddress(node));
+  });
+}
+
+void ControlChannel::Disconnect(NodeId node) {
+  is_handshake_charged_[node] = false;
+  client_.Disconnect(GetAddress(node));
+}
+
+Address ControlChannel::GetAddress(NodeId node) const {
+  return directory_.GetAddress(node).WithPortOffset(port_offset_);
+}
+
+Task<absl::Status> ControlChannel::Invoke(NodeId node, const google::protobuf::Message& request,
+                                          google::protobuf::Message& response,
+                                          ControlOptions options) {
+  ++request_count_;
+  const TimePoint start = Clock::now();
+  absl::Status status =
+      co_await client_.Invoke(GetAddress(node), request, response, {.timeout = options.timeout});
+  const TimePoint now = Clock::now();
+  if (absl::IsUnavailable(status)) {
+    is_handshake_charged_[node] = false;
+  } else if (now - start > kLateResponseDelay) {
+    const auto [wire_bytes, ack_bytes] = GetWireBytes(response.ByteSizeLong());
+    pacer_.Charge(node, {.to_node = ack_bytes, .from_node = wire_bytes}, now);
+  }
+  co_return status;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "dispatch/node_directory.h"
+#include "net/async.h"
+#include "net/rpc.h"
+#include "protocol/archival/control_pacer.h"
+#include "scheduling/link_ledger.h"
+
+namespace stripeline {
+
+struct ControlOptions {
+  ControlPriority priority = ControlPriority::kBackground;
+  size_t expected_response_bytes = 0;
+  // Counted from when the request is sent.
+  Duration timeout = 10s;
+};
+
+// Sends the leader's requests to nodes on one traffic class, within the control reserve of every
+// link. Requests of one priority to one rack are sent in order. When a node's session ends, its
+// pending calls fail with Unavailable.
+//
+// Used from one event loop. It lives as long as `directory`.
+class ControlChannel {
+ public:
+  // `port_offset` selects the traffic class, and `ledger_options` its share.
+  ControlChannel(const Executor& executor, TlsContext tls, NodeDirectory& directory,
+                 int port_offset, const LedgerOptions& ledger_options);
+
+  // Calls WaitForCapacity and then Send.
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Call(NodeId node, Request request, ControlOptions options = {}) {
+    co_await WaitForCapacity(node, request.ByteSizeLong(), options);
+    co_return co_await Send<Response>(node, std::move(request), options);
+  }
+
+  // Returns once an exchange of this size fits in the reserve, and charges it.
+  Task<void> WaitForCapacity(NodeId node, size_t request_bytes, ControlOptions options);
+
+  // Sends a request at once. Call it only right after WaitForCapacity.
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Send(NodeId node, Request request, ControlOptions options) {
+    Response response;
+    CO_RETURN_IF_ERROR(co_await Invoke(node, request, response, options));
+    co_return response;
+  }
+
+  // Connects in the background, so that the first task does not wait for a handshake.
+  void Preconnect(NodeId node);
+  // Fails the pending calls to `node`.
+  void Disconnect(NodeId node);
+
+  NodeDirectory& directory() { return directory_; }
+  const Executor& executor() const { return executor_; }
+  // Totals over all requests, for metrics.
+  uint64_t request_count() const { return request_count_; }
+  Duration urgent_wait_time() const { return urgent_wait_time_; }
+
+ private:
+  Address GetAddress(NodeId node) const;
+  Task<absl::Status> Invoke(NodeId node, const google::protobuf::Message& request,
+                            google::protobuf::Message& response, ControlOptions options);
+
+  Executor executor_;
+  NodeDirectory& directory_;
+  int port_offset_;
+  RpcClient client_;
+  LinkLedger ledger_;  // Only for its control reserves.
+  ControlPacer pacer_;
+  absl::node_hash_map<std::pair<RackId, ControlPriority>, Semaphore> rack_queues_;
+  std::vector<bool> is_handshake_charged_;  // By NodeId.
+  uint64_t request_count_ = 0;
+  Duration urgent_wait_time_{};
+};
+
+}  // namespace stripeline

@@ -1,0 +1,135 @@
+#include "dispatch/node_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+// A node learns of a new leader from its next heartbeat to `meta`, within a second.
+constexpr Duration kSettleTimeout = 2500ms;
+constexpr Duration kLoadRefreshInterval = 1s;
+constexpr double kNewLoadSampleWeight = 0.4;
+
+void AddNodeLoad(const Topology& topology, NodeId node, double in_rate, double out_rate,
+                 std::vector<double>& rates) {
+  const RackId rack = topology.rack_of(node);
+  for (const LinkId link : {GetNodeInLink(node), GetUplinkIn(rack)}) {
+    rates[link] += kNewLoadSampleWeight * in_rate;
+  }
+  for (const LinkId link : {GetNodeOutLink(node), GetUplinkOut(rack)}) {
+    rates[link] += kNewLoadSampleWeight * out_rate;
+  }
+}
+
+}  // namespace
+
+void NodeDirectory::Refresh(const proto::ClusterView& view, const Topology& view_topology,
+                            TimePoint now) {
+  if (topology_version_ != view.cluster().topology_version()) AdoptTopology(view, view_topology);
+  bool has_changed = RefreshNodes(view, view_topology, now);
+  if (now >= next_load_refresh_) {
+    next_load_refresh_ = now + kLoadRefreshInterval;
+    RefreshLoads(view);
+    has_changed = true;
+  }
+  if (has_changed) ++state_revision_;
+}
+
+void NodeDirectory::SetShareOverrides(ShareOverrides overrides) {
+  share_overrides_ = std::move(overrides);
+  RebuildTopology();
+}
+
+void NodeDirectory::ExtendLeadership(TimePoint leadership_end, TimePoint now) {
+  if (now >= leadership_end_) {
+    leases_available_since_ = now;
+    is_settled_ = false;
+  }
+  leadership_end_ = leadership_end;
+}
+
+absl::StatusOr<proto::RenewLeaseResponse> NodeDirectory::RenewLease(
+    const proto::RenewLeaseRequest& request, TimePoint now) {
+  return issuer_.RenewLease(request, now, leadership_end_);
+}
+
+void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology& view_topology) {
+  topology_version_ = view.cluster().topology_version();
+  addresses_.clear();
+  for (const proto::NodeRecord& node : view.nodes()) {
+    addresses_.push_back({.host = node.declaration().host(),
+                          .port = static_cast<uint16_t>(node.declaration().port())});
+  }
+  // The version also grows when a node restarts, which changes no link.
+  if (view_topology.links() == declared_topology_.links() &&
+      view_topology.GetLinkCaps() == declared_topology_.GetLinkCaps()) {
+    return;
+  }
+  declared_topology_ = view_topology;
+  known_sessions_.resize(view_topology.node_count());
+  customer_rates_.resize(view_topology.link_id_limit());
+  repair_rates_.resize(view_topology.link_id_limit());
+  RebuildTopology();
+}
+
+void NodeDirectory::RebuildTopology() {
+  Topology topology = declared_topology_;
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    const bool is_known = node < topology_.node_count();
+    topology.SetNodeState(node, is_known ? topology_.node_state(node) : NodeState{.alive = false});
+  }
+  if (const absl::Status status = ApplyShareOverrides(share_overrides_, topology); !status.ok()) {
+    spdlog::error("ApplyShareOverrides failed: {}", status.ToString());
+  }
+  topology_ = std::move(topology);
+  ++topology_revision_;
+  for (const Subscriber& subscriber : subscribers_) subscriber.on_topology_change();
+}
+
+bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology& view_topology,
+                                 TimePoint now) {
+  bool has_changed = false;
+  bool is_any_lease_missing = false;
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    const NodeSession session = issuer_.FindSession(node, now).value_or(NodeSession{});
+    if (const uint64_t known = std::exchange(known_sessions_[node], session.session);
+        known != session.session) {
+      for (const Subscriber& subscriber : subscribers_) {
+        if (known != 0) subscriber.on_session_end(node);
+        if (session.session != 0) subscriber.on_session_start(node);
+      }
+    }
+    const proto::NodeRecord& record = view.nodes(static_cast<int>(node));
+    NodeState state = view_topology.node_state(node);
+    const bool is_running = state.alive;
+    state.alive =
+        session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
+    is_any_lease_missing |= is_running && !state.alive;
+    has_changed |= state.alive != topology_.node_state(node).alive;
+    topology_.SetNodeState(node, state);
+  }
+  const bool is_settled =
+      now < leadership_end_ &&
+      (is_settled_ || !is_any_lease_missing || now >= leases_available_since_ + kSettleTimeout);
+  return std::exchange(is_settled_, is_settled) != is_settled || has_changed;
+}
+
+void NodeDirectory::RefreshLoads(const proto::ClusterView& view) {
+  for (double& rate : customer_rates_) rate *= 1 - kNewLoadSampleWeight;
+  for (double& rate : repair_rates_) rate *= 1 - kNewLoadSampleWeight;
+  const size_t node_count = std::min<size_t>(topology_.node_count(), view.statuses_size());
+  for (NodeId node = 0; node < node_count; ++node) {
+    const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
+    if (!status.alive()) continue;
+    const proto::NodeLoad& load = status.load();
+    AddNodeLoad(topology_, node, load.customer_in_bytes_per_second(),
+                load.customer_out_bytes_per_second(), customer_rates_);
+    AddNodeLoad(topology_, node, load.repair_in_bytes_per_second(),
+                load.repair_out_bytes_per_second(), repair_rates_);
+  }
+}
+
+}  // namespace stripeline

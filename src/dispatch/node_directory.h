@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "base/status.h"
+#include "dispatch/share_overrides.h"
+#include "proto/meta.pb.h"
+#include "protocol/archival/lease_issuer.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// The leader's picture of the nodes: the topology, the node leases and the load on each link. A
+// node is alive in topology() while it holds a lease and has reconciled its disk.
+//
+// Used from one event loop. It lives as long as the leadership, which ends with the process.
+class NodeDirectory {
+ public:
+  // Subscribers are called in order of subscription.
+  struct Subscriber {
+    // Racks or nodes were added, or a rate or share changed.
+    std::function<void()> on_topology_change = [] {};
+    std::function<void(NodeId)> on_session_start = [](NodeId) {};
+    std::function<void(NodeId)> on_session_end = [](NodeId) {};
+  };
+
+  explicit NodeDirectory(uint64_t epoch) : issuer_(epoch) {}
+
+  // `subscriber`'s targets must live as long as the directory.
+  void Subscribe(Subscriber subscriber) { subscribers_.push_back(std::move(subscriber)); }
+
+  // Takes over `view` and its topology, and notices sessions that started or ended. Call it several
+  // times a second.
+  void Refresh(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
+
+  void SetShareOverrides(ShareOverrides overrides);
+  const ShareOverrides& share_overrides() const { return share_overrides_; }
+
+  // No lease extends beyond `leadership_end`.
+  void ExtendLeadership(TimePoint leadership_end, TimePoint now);
+  absl::StatusOr<proto::RenewLeaseResponse> RenewLease(const proto::RenewLeaseRequest& request,
+                                                       TimePoint now);
+  // See LeaseIssuer.
+  std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const {
+    return issuer_.FindSession(node, now);
+  }
+  TimePoint AbandonSession(NodeId node, uint64_t session) {
+    return issuer_.AbandonSession(node, session);
+  }
+
+  // False from the start or a lapse of the leadership until the nodes have had time to get leases.
+  // Until then a node that is not alive in topology() may well be running.
+  bool is_settled() const { return is_settled_; }
+
+  // Grow when links or shares change, and when node states or loads change.
+  uint64_t topology_revision() const { return topology_revision_; }
+  uint64_t state_revision() const { return state_revision_; }
+
+  uint64_t epoch() const { return issuer_.epoch(); }
+  // Its address is stable. Includes the share overrides.
+  const Topology& topology() const { return topology_; }
+  const Address& GetAddress(NodeId node) const { return addresses_[node]; }
+
+  // Bytes per second by LinkId, averaged over a few seconds. An uplink's rate is the sum over the
+  // rack's nodes, since gateways are outside the racks.
+  const std::vector<double>& customer_rates() const { return customer_rates_; }
+  const std::vector<double>& repair_rates() const { return repair_rates_; }
+
+ private:
+  void AdoptTopology(const proto::ClusterView& view, const Topology& view_topology);
+  void RebuildTopology();
+  // Returns whether a node became alive or stopped being alive.
+  bool RefreshNodes(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
+  void RefreshLoads(const proto::ClusterView& view);
+
+  LeaseIssuer issuer_;
+  TimePoint leadership_end_;
+  TimePoint leases_available_since_;
+  bool is_settled_ = false;
+  uint64_t topology_revision_ = 0;
+  uint64_t state_revision_ = 0;
+
+  std::optional<uint64_t> topology_version_;
+  Topology declared_topology_;  // Without the share overrides.
+  ShareOverrides share_overrides_;
+  Topology topology_;
+  std::vector<Address> addresses_;
+  std::vector<uint64_t> known_sessions_;  // As told to the subscribers; 0 for none.
+
+  TimePoint next_load_refresh_;
+  std::vector<double> customer_rates_;
+  std::vector<double> repair_rates_;
+  std::vector<Subscriber> subscribers_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,236 @@
+#include "dispatch/plan_execution.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+// A run times out after kBaseTimeout plus kTimeoutFactor times its slowest flow's duration, which
+// tolerates a link at a twentieth of its granted rate.
+constexpr Duration kBaseTimeout = 30s;
+constexpr double kTimeoutFactor = 20;
+// The calls that last as long as a task end with the task, a cancellation or the node's session.
+constexpr Duration kTaskCallTimeout = 24h;
+constexpr Duration kAcknowledgementTimeout = 3s;
+constexpr size_t kReportBytes = 68;
+
+constexpr ControlOptions kAcknowledgedCall = {.priority = ControlPriority::kUrgent,
+                                              .timeout = kAcknowledgementTimeout};
+
+// Returns whether the node has answered that it does not run the task.
+bool IsRefusal(const absl::Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsAborted(status) ||
+         absl::IsInvalidArgument(status) || absl::IsNotFound(status);
+}
+
+size_t EstimateResponseBytes(const proto::NodeTask& task) {
+  return kReportBytes * (task.outputs_size() + task.verified_source_indexes_size());
+}
+
+}  // namespace
+
+PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::NodeTask> tasks,
+                             std::vector<GrantedFlow> flows, FlowCallback on_flow_end)
+    : channel_(channel),
+      task_id_(RawId::Generate().low),
+      flows_(std::move(flows)),
+      on_flow_end_(std::move(on_flow_end)) {
+  tasks_.reserve(tasks.size());
+  for (auto& [node, task] : tasks) tasks_.push_back({.node = node, .task = std::move(task)});
+}
+
+Task<PlanResult> PlanExecution::Run() {
+  for (TaskState& state : tasks_) {
+    if (const auto session = channel_.directory().FindSession(state.node, Clock::now())) {
+      state.session = *session;
+    } else {
+      RecordFailure(MakeLostNodeFailure(state.node, absl::UnavailableError("it holds no lease")));
+    }
+  }
+  ExtendDeadline();
+  running_task_count_ = tasks_.size();
+  for (TaskState& state : tasks_) {
+    Spawn(channel_.executor(), [self = shared_from_this(), &state]() -> Task<void> {
+      co_await self->RunTask(state);
+      if (--self->running_task_count_ == 0) self->all_tasks_ended_.Set();
+    });
+  }
+  while (!co_await all_tasks_ended_.WaitUntil(deadline_)) {
+    if (Clock::now() < deadline_) continue;
+    const auto slowest = std::ranges::find_if(
+        tasks_, [](const TaskState& state) { return state.phase != Phase::kEnded; });
+    if (slowest != tasks_.end()) RecordFailure(MakeTimeoutFailure(slowest->node));
+    co_await all_tasks_ended_.Wait();
+  }
+  if (result_.failure) {
+    const NodeId node = result_.failure->node;
+    if (node < channel_.directory().topology().node_count()) {
+      result_.failure->status = AddContext(
+          result_.failure->status, "node " + channel_.directory().topology().node(node).name);
+    }
+  }
+  co_return result_;
+}
+
+Task<bool> PlanExecution::SetRates(std::vector<FlowRate> rates) {
+  const auto self = shared_from_this();
+  absl::btree_map<NodeId, std::vector<uint32_t>> flows_by_sender;
+  for (const FlowRate& change : rates) {
+    flows_[change.flow_index].rate = change.rate;
+    flows_by_sender[flows_[change.flow_index].flow.source].push_back(change.flow_index);
+  }
+  ExtendDeadline();
+  std::vector<Task<void>> calls;
+  for (TaskState& state : tasks_) {
+    // An unsent task takes the new rates with it.
+    const auto changed = flows_by_sender.find(state.node);
+    if (changed != flows_by_sender.end() && state.phase == Phase::kSending) {
+      calls.push_back(SendRates(state, std::move(changed->second)));
+    }
+  }
+  co_await WhenAll(std::move(calls));
+  co_return !result_.failure.has_value();
+}
+
+void PlanExecution::Cancel(const absl::Status& cause) {
+  RecordFailure({.status = cause, .kind = PlanFailure::Kind::kCancelled});
+}
+
+Task<void> PlanExecution::RunTask(TaskState& state) {
+  const absl::StatusOr<proto::RunTaskResponse> response = co_await CallTask(state);
+  state.phase = Phase::kEnded;
+  if (response.ok()) {
+    CollectResponse(state, *response);
+  } else if (IsRefusal(response.status())) {
+    RecordFailure(MakeRefusalFailure(state.node, response.status()));
+  } else {
+    RecordFailure(MakeLostNodeFailure(state.node, response.status()));
+    const TimePoint idle_at =
+        channel_.directory().AbandonSession(state.node, state.session.session);
+    if (!state.has_released_flows) co_await SleepUntil(idle_at);
+  }
+  ReleaseFlows(state);
+}
+
+Task<absl::StatusOr<proto::RunTaskResponse>> PlanExecution::CallTask(TaskState& state) {
+  // No link waits for a task that only verifies a kept replica.
+  ControlOptions options{.priority = state.task.steps().empty() ? ControlPriority::kBackground
+                                                                : ControlPriority::kUrgent,
+                         .expected_response_bytes = EstimateResponseBytes(state.task),
+                         .timeout = kTaskCallTimeout};
+  if (!result_.failure) {
+    co_await channel_.WaitForCapacity(state.node, MakeRunRequest(state).ByteSizeLong(), options);
+  }
+  if (result_.failure) co_return absl::AbortedError("RunTask: another task has failed");
+  if (channel_.directory().FindSession(state.node, Clock::now()) != state.session) {
+    co_return absl::FailedPreconditionError("RunTask: the node's lease has ended");
+  }
+  state.phase = Phase::kSending;
+  CO_ASSIGN_OR_RETURN(
+      proto::RunTaskResponse response,
+      co_await channel_.Send<proto::RunTaskResponse>(state.node, MakeRunRequest(state), options));
+  if (!response.reports_pending()) co_return response;
+
+  state.phase = Phase::kReporting;
+  ReleaseFlows(state);
+  proto::AwaitTaskRequest request;
+  request.set_task_id(task_id_);
+  options.priority = ControlPriority::kBackground;
+  co_return co_await channel_.Call<proto::RunTaskResponse>(state.node, request, options);
+}
+
+proto::RunTaskRequest PlanExecution::MakeRunRequest(const TaskState& state) const {
+  proto::RunTaskRequest request;
+  request.set_task_id(task_id_);
+  request.set_epoch(channel_.directory().epoch());
+  request.set_session(state.session.session);
+  *request.mutable_task() = state.task;
+  for (uint32_t index = 0; index < flows_.size(); ++index) {
+    if (flows_[index].flow.source != state.node) continue;
+    proto::FlowGrant& grant = *request.add_grants();
+    grant.set_flow_index(index);
+    grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
+    grant.set_frame_segments(flows_[index].frame_segments);
+  }
+  return request;
+}
+
+void PlanExecution::CollectResponse(const TaskState& state,
+                                    const proto::RunTaskResponse& response) {
+  if (auto failure = CollectTaskResponse(state.node, state.task, response, result_)) {
+    RecordFailure(*std::move(failure));
+  }
+}
+
+void PlanExecution::ReleaseFlows(TaskState& state) {
+  if (std::exchange(state.has_released_flows, true)) return;
+  for (size_t index = 0; index < flows_.size(); ++index) {
+    if (flows_[index].flow.source == state.node) on_flow_end_(index);
+  }
+}
+
+void PlanExecution::RecordFailure(PlanFailure failure) {
+  const bool is_first = !result_.failure.has_value();
+  result_.AddFailure(std::move(failure));
+  if (!is_first) return;
+  for (TaskState& state : tasks_) {
+    if (state.phase != Phase::kSending && state.phase != Phase::kReporting) continue;
+    Spawn(channel_.executor(), [self = shared_from_this(), &state]() -> Task<void> {
+      co_await self->CancelTask(state);
+    });
+  }
+}
+
+Task<void> PlanExecution::CancelTask(TaskState& state) {
+  proto::CancelTasksRequest request;
+  request.add_task_ids(task_id_);
+  co_await channel_.WaitForCapacity(state.node, request.ByteSizeLong(), kAcknowledgedCall);
+  if (state.phase == Phase::kEnded) co_return;
+  const auto response =
+      co_await channel_.Send<proto::CancelTasksResponse>(state.node, request, kAcknowledgedCall);
+  if (!response.ok()) AbandonNode(state);
+}
+
+Task<void> PlanExecution::SendRates(TaskState& state, std::vector<uint32_t> flow_indexes) {
+  const auto make_request = [&] {
+    proto::SetRatesRequest request;
+    proto::SetRatesRequest::TaskGrants& task = *request.add_tasks();
+    task.set_task_id(task_id_);
+    for (const uint32_t index : flow_indexes) {
+      proto::FlowGrant& grant = *task.add_grants();
+      grant.set_flow_index(index);
+      grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
+    }
+    return request;
+  };
+  co_await channel_.WaitForCapacity(state.node, make_request().ByteSizeLong(), kAcknowledgedCall);
+  if (state.phase != Phase::kSending) co_return;
+  // Built after the wait, so that the last request sent has the latest rates.
+  const auto response = co_await channel_.Send<proto::SetRatesResponse>(state.node, make_request(),
+                                                                        kAcknowledgedCall);
+  if (response.ok() || state.phase != Phase::kSending) co_return;
+  RecordFailure(MakeLostNodeFailure(state.node, response.status()));
+  AbandonNode(state);
+}
+
+void PlanExecution::AbandonNode(const TaskState& state) {
+  // The directory then ends the session, which fails the task's pending call.
+  if (state.phase != Phase::kEnded) {
+    channel_.directory().AbandonSession(state.node, state.session.session);
+  }
+}
+
+void PlanExecution::ExtendDeadline() {
+  double slowest_flow_s = 0;
+  for (const GrantedFlow& granted : flows_) {
+    const double flow_s = static_cast<double>(granted.flow.bytes) / std::max(granted.rate, 1.0);
+    slowest_flow_s = std::max(slowest_flow_s, flow_s);
+  }
+  const double timeout_s = std::min(kTimeoutFactor * slowest_flow_s, ToSeconds(kTaskCallTimeout));
+  deadline_ = std::max(deadline_, Clock::now() + kBaseTimeout + FromSeconds(timeout_s));
+}
+
+}  // namespace stripeline

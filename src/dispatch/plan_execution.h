@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "dispatch/control_channel.h"
+#include "net/async.h"
+#include "planning/plan_flows.h"
+#include "proto/node.pb.h"
+#include "protocol/archival/plan_result.h"
+#include "scheduling/batch_types.h"
+
+namespace stripeline {
+
+// One flow of a plan and its grant.
+struct GrantedFlow {
+  Flow flow;
+  double rate = 0;  // Forward wire bytes per second.
+  uint32_t frame_segments = 1;
+};
+
+// One run of a plan: sends each node its task under the node's lease, collects the reports, and
+// cancels the other tasks when one fails.
+//
+// Create it with std::make_shared. Used from one event loop.
+class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
+ public:
+  // Called once for each flow, as soon as its sender can no longer transmit.
+  using FlowCallback = std::function<void(size_t flow_index)>;
+
+  // `tasks` come from CompilePlan(), and `flows` are in the order of ListFlows().
+  PlanExecution(ControlChannel& channel, std::map<NodeId, proto::NodeTask> tasks,
+                std::vector<GrantedFlow> flows, FlowCallback on_flow_end);
+
+  // Returns when every flow has ended. For a node that does not answer, that is when its lease and
+  // its sockets have expired. Fails by itself if it takes many times longer than its rates imply.
+  Task<PlanResult> Run();
+
+  // Returns once every sender has applied `rates` or has stopped, or the run has failed; in the
+  // last case it returns false.
+  Task<bool> SetRates(std::vector<FlowRate> rates);
+
+  // Makes Run fail with `cause`, unless it has failed already.
+  void Cancel(const absl::Status& cause);
+
+ private:
+  enum class Phase : uint8_t { kUnsent, kSending, kReporting, kEnded };
+
+  struct TaskState {
+    NodeId node = kNoNode;
+    proto::NodeTask task;
+    NodeSession session;
+    Phase phase = Phase::kUnsent;
+    bool has_released_flows = false;
+  };
+
+  Task<void> RunTask(TaskState& state);
+  // Returns the node's final response. Unless the error is a refusal, the task may still run.
+  Task<absl::StatusOr<proto::RunTaskResponse>> CallTask(TaskState& state);
+  proto::RunTaskRequest MakeRunRequest(const TaskState& state) const;
+  void CollectResponse(const TaskState& state, const proto::RunTaskResponse& response);
+  void ReleaseFlows(TaskState& state);
+  void RecordFailure(PlanFailure failure);
+  Task<void> CancelTask(TaskState& state);
+  Task<void> SendRates(TaskState& state, std::vector<uint32_t> flow_indexes);
+  // Ends the session of a node that did not acknowledge a request, and with it the node's task.
+  void AbandonNode(const TaskState& state);
+  void ExtendDeadline();
+
+  ControlChannel& channel_;
+  uint64_t task_id_;
+  std::vector<TaskState> tasks_;
+  std::vector<GrantedFlow> flows_;
+  FlowCallback on_flow_end_;
+  size_t running_task_count_ = 0;
+  Event all_tasks_ended_;
+  TimePoint deadline_;
+  PlanResult result_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,59 @@
+#include "dispatch/plan_runner.h"
+
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "dispatch/plan_execution.h"
+
+namespace stripeline {
+namespace {
+
+// A plan starts once it gets this fraction of its speed on idle links.
+constexpr double kMinSpeedFraction = 0.1;
+// The ledger also frees capacity as time passes.
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options,
+                       TimePoint links_idle_at)
+    : channel_(channel),
+      ledger_(channel.directory().topology(), ledger_options),
+      links_idle_at_(links_idle_at) {
+  channel.directory().Subscribe({.on_topology_change = [this] { ledger_.RefreshBudgets(); }});
+}
+
+Task<PlanResult> PlanRunner::RunPlan(Plan plan, PlanBindings bindings) {
+  if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
+  const std::vector<Flow> flows = ListFlows(plan);
+  std::optional<Grant> grant;
+  while (true) {
+    ledger_.AdvanceTime(Clock::now());
+    grant = ledger_.Acquire(flows, kMinSpeedFraction);
+    if (grant) break;
+    co_await capacity_released_.WaitFor(kRetryInterval);
+  }
+
+  std::vector<GrantedFlow> granted_flows;
+  granted_flows.reserve(flows.size());
+  for (size_t index = 0; index < flows.size(); ++index) {
+    granted_flows.push_back({.flow = flows[index],
+                             .rate = grant->flows[index].rate,
+                             .frame_segments = grant->flows[index].cost.frame_segments});
+  }
+  bindings.get_address = [this](NodeId node) { return directory().GetAddress(node); };
+  const auto release_flow = [this, &grant](size_t flow_index) {
+    ledger_.AdvanceTime(Clock::now());
+    ledger_.ReleaseFlow(*grant, flow_index);
+    capacity_released_.NotifyAll();
+  };
+  const auto execution = std::make_shared<PlanExecution>(channel_, CompilePlan(plan, bindings),
+                                                         std::move(granted_flows), release_flow);
+  PlanResult result = co_await execution->Run();
+  ledger_.Release(*grant);
+  co_return result;
+}
+
+}  // namespace stripeline

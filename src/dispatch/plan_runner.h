@@ -1,0 +1,42 @@
+#pragma once
+
+#include "dispatch/control_channel.h"
+#include "dispatch/node_directory.h"
+#include "net/async.h"
+#include "planning/plan.h"
+#include "protocol/archival/plan_result.h"
+#include "protocol/plan_compiler.h"
+#include "scheduling/link_ledger.h"
+
+namespace stripeline {
+
+// Runs single plans on one traffic class within that class's share of every link. Repair, drain and
+// compaction use it; archival has the batch engine instead.
+//
+// Used from one event loop. It lives as long as `channel`.
+class PlanRunner {
+ public:
+  // `ledger_options` are those of `channel`. Nothing is granted before `links_idle_at`.
+  PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, TimePoint links_idle_at);
+
+  // Waits until the plan's links have capacity, runs its tasks and returns their reports or the
+  // failure. Waiting plans try in order of arrival, and a blocked one does not hold up later ones,
+  // so the caller bounds the number of concurrent calls.
+  //
+  // `plan` must be valid, and its new copies must be listed by OpenAttempts. Sets
+  // `bindings.get_address`. The caller then commits or aborts the attempt.
+  Task<PlanResult> RunPlan(Plan plan, PlanBindings bindings);
+
+  // For other requests to nodes on this traffic class, such as VerifyCopiesRequest.
+  ControlChannel& channel() { return channel_; }
+  // For topology(), in which only nodes that can run a task are alive, is_settled() and epoch().
+  const NodeDirectory& directory() const { return channel_.directory(); }
+
+ private:
+  ControlChannel& channel_;
+  LinkLedger ledger_;
+  TimePoint links_idle_at_;
+  Condition capacity_released_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/clock.h"
+#include "scheduling/link_ledger.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// The wire bytes of one exchange between the archiver, which is on the core, and a node.
+struct ControlBytes {
+  double to_node = 0;
+  double from_node = 0;
+};
+
+enum class ControlPriority : uint8_t {
+  kUrgent,      // Links idle, or exceed their budget, until the message arrives.
+  kBackground,  // Leaves part of the reserve to urgent messages.
+};
+
+// Keeps control messages within each link's control reserve in every 1 s window.
+//
+// It counts bytes in a sliding window. A token bucket would have to give up its burst size in
+// rate, and the start of a job needs the whole reserve at once. A message that exceeds the reserve
+// by itself is admitted when the window is empty.
+class ControlPacer {
+ public:
+  // The interval at which capacity can become available.
+  static constexpr Duration kSlotDuration = 50ms;
+
+  // `topology` and `ledger` must outlive the pacer.
+  ControlPacer(const Topology& topology, const LinkLedger& ledger)
+      : topology_(topology), ledger_(ledger) {}
+
+  // Charges `bytes` and returns true if they fit on the node's link and on its rack's uplink.
+  bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now);
+
+  // Charges bytes that are already on the wire.
+  void Charge(NodeId node, ControlBytes bytes, TimePoint now);
+
+ private:
+  // One second, plus the partial slot at each end.
+  static constexpr int64_t kSlotCount = (1s / kSlotDuration) + 2;
+
+  struct Window {
+    std::array<float, kSlotCount> slot_bytes{};
+    int64_t last_slot = 0;
+  };
+
+  struct LinkCharge {
+    LinkId link;
+    double bytes;
+  };
+
+  std::array<LinkCharge, 4> ListCharges(NodeId node, ControlBytes bytes) const;
+  Window& AdvanceWindow(LinkId link, TimePoint now);
+
+  const Topology& topology_;
+  const LinkLedger& ledger_;
+  std::vector<Window> windows_;  // By LinkId.
+};
+
+}  // namespace stripeline

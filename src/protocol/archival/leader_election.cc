@@ -1,0 +1,48 @@
+#include "protocol/archival/leader_election.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/archival/lease_timing.h"
+
+namespace stripeline {
+
+LeaderElection::LeaderElection(std::string holder_id, std::string name, const Address& address) {
+  request_.set_holder_id(std::move(holder_id));
+  request_.set_name(std::move(name));
+  request_.set_host(address.host);
+  request_.set_port(address.port);
+  request_.set_duration_ms(ToMilliseconds(kLeadershipDuration));
+}
+
+proto::AcquireLeaseRequest LeaderElection::MakeRequest(TimePoint now) const {
+  proto::AcquireLeaseRequest request = request_;
+  const Duration duration = std::chrono::milliseconds(observed_lease_.duration_ms());
+  if (state_ == State::kStandby && now >= revision_observed_at_ + duration + kClockDriftAllowance) {
+    request.set_expired_revision(observed_lease_.revision());
+  }
+  return request;
+}
+
+void LeaderElection::OnResponse(const proto::AcquireLeaseResponse& response, TimePoint sent_at,
+                                TimePoint now) {
+  const proto::LeaseRecord& lease = response.lease();
+  if (state_ == State::kDeposed || lease.revision() < observed_lease_.revision()) return;
+  if (lease.revision() != observed_lease_.revision()) revision_observed_at_ = now;
+  observed_lease_ = lease;
+
+  if (state_ == State::kLeader && (!response.acquired() || lease.epoch() != epoch_)) {
+    state_ = State::kDeposed;
+    return;
+  }
+  if (!response.acquired()) return;
+  if (state_ == State::kStandby) {
+    state_ = State::kLeader;
+    epoch_ = lease.epoch();
+    // The previous leader's node leases have expired, but paused nodes may still retransmit.
+    links_idle_at_ = epoch_ == 1 ? now : now + kFlowUserTimeout;
+  }
+  valid_until_ = std::max(valid_until_, sent_at + kLeadershipDuration);
+}
+
+}  // namespace stripeline

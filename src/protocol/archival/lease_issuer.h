@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "proto/archiver.pb.h"
+
+namespace stripeline {
+
+// One uninterrupted lease of one node. Every task, and so every grant, belongs to a session.
+struct NodeSession {
+  uint64_t session = 0;
+  uint64_t incarnation = 0;
+
+  bool operator==(const NodeSession&) const = default;
+};
+
+// The leader's side of the node leases. Its memory is constant per node.
+//
+// A node counts a lease from when it sent the request and the issuer from when the request
+// arrived, so the node's lease always ends first.
+class LeaseIssuer {
+ public:
+  explicit LeaseIssuer(uint64_t epoch) : epoch_(epoch) {}
+
+  // Renews the node's session, or starts a new one if the node presents none or an abandoned one.
+  // The lease ends by `leadership_end`. Returns Unavailable if that time has passed, and
+  // FailedPrecondition for a request from an earlier incarnation.
+  absl::StatusOr<proto::RenewLeaseResponse> RenewLease(const proto::RenewLeaseRequest& request,
+                                                       TimePoint now, TimePoint leadership_end);
+
+  // Returns the session under which `node` can be given tasks: one that it has echoed and that is
+  // neither expired nor abandoned.
+  std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const;
+
+  // Never renews `session` again. Returns the time from which none of its traffic is on any link.
+  TimePoint AbandonSession(NodeId node, uint64_t session);
+
+  uint64_t epoch() const { return epoch_; }
+
+ private:
+  struct NodeLease {
+    NodeSession current;
+    bool is_echoed = false;
+    bool is_abandoned = false;
+    TimePoint expiry;
+    TimePoint earlier_sessions_expiry;
+  };
+
+  uint64_t epoch_;
+  uint64_t last_session_ = 0;
+  absl::flat_hash_map<NodeId, NodeLease> leases_;
+};
+
+}  // namespace stripeline

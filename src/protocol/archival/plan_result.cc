@@ -1,0 +1,110 @@
+#include "protocol/archival/plan_result.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+using Kind = PlanFailure::Kind;
+
+PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
+  const auto code = static_cast<absl::StatusCode>(failure.code());
+  const absl::Status status(code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code,
+                            failure.message());
+  switch (failure.culprit_case()) {
+    case proto::TaskFailure::kBadCopyId:
+      return {.status = status, .kind = Kind::kBadCopy, .node = node};
+    case proto::TaskFailure::kPeerNodeId:
+      return {.status = status, .kind = Kind::kFlowBroken, .node = failure.peer_node_id()};
+    case proto::TaskFailure::kDiskFull:
+      return {.status = status, .kind = Kind::kTaskError, .node = node};
+    case proto::TaskFailure::CULPRIT_NOT_SET:
+      break;
+  }
+  const bool is_interruption =
+      absl::IsCancelled(status) || absl::IsAborted(status) || absl::IsFailedPrecondition(status);
+  return {.status = status,
+          .kind = is_interruption ? Kind::kInterrupted : Kind::kTaskError,
+          .node = node};
+}
+
+absl::Status CollectReport(NodeId node, const std::string& copy_id, const std::string& block_id,
+                           const proto::RunTaskResponse& response, PlanResult& result) {
+  const auto report = std::ranges::find(response.reports(), copy_id, &proto::CopyReport::copy_id);
+  if (report == response.reports().end()) {
+    return absl::InternalError("RunTask: the response lacks a copy: copy_id=" + EncodeHex(copy_id));
+  }
+  proto::VerifiedCopy& copy = result.copies.emplace_back();
+  copy.set_block_id(block_id);
+  copy.set_copy_id(copy_id);
+  copy.set_node_id(node);
+  copy.set_incarnation(response.incarnation());
+  copy.set_length(report->length());
+  copy.set_crc32c(report->crc32c());
+  copy.set_fingerprint(report->fingerprint());
+  return absl::OkStatus();
+}
+
+absl::Status CollectReports(NodeId node, const proto::NodeTask& task,
+                            const proto::RunTaskResponse& response, PlanResult& result) {
+  for (const proto::OutputCopy& output : task.outputs()) {
+    RETURN_IF_ERROR(CollectReport(node, output.copy_id(), output.block_id(), response, result));
+  }
+  for (const uint32_t index : task.verified_source_indexes()) {
+    const proto::SourceCopy& source = task.sources(static_cast<int>(index));
+    RETURN_IF_ERROR(CollectReport(node, source.copy_id(), source.block_id(), response, result));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+NodeId PlanFailure::GetCulprit() const {
+  const bool is_node_at_fault = kind == Kind::kFlowBroken || kind == Kind::kTimeout ||
+                                kind == Kind::kTaskError || kind == Kind::kNodeLost;
+  return is_node_at_fault ? node : kNoNode;
+}
+
+bool PlanFailure::CanRecur() const {
+  return kind != Kind::kInterrupted && kind != Kind::kNodeLost && kind != Kind::kCancelled;
+}
+
+PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause) {
+  return {.status = cause, .kind = Kind::kNodeLost, .node = node};
+}
+
+PlanFailure MakeRefusalFailure(NodeId node, const absl::Status& refusal) {
+  return {.status = refusal,
+          .kind = absl::IsInvalidArgument(refusal) ? Kind::kTaskError : Kind::kInterrupted,
+          .node = node};
+}
+
+PlanFailure MakeTimeoutFailure(NodeId node) {
+  return {.status = absl::DeadlineExceededError("RunTask: the task did not finish in time"),
+          .kind = Kind::kTimeout,
+          .node = node};
+}
+
+void PlanResult::AddFailure(PlanFailure candidate) {
+  if (!failure || candidate.kind > failure->kind) failure = std::move(candidate);
+}
+
+std::optional<PlanFailure> CollectTaskResponse(NodeId node, const proto::NodeTask& task,
+                                               const proto::RunTaskResponse& response,
+                                               PlanResult& result) {
+  if (response.has_failure()) {
+    if (response.failure().has_bad_copy_id()) {
+      proto::CopyLocation& bad_copy = result.bad_copies.emplace_back();
+      bad_copy.set_copy_id(response.failure().bad_copy_id());
+      bad_copy.set_node_id(node);
+    }
+    return ConvertTaskFailure(node, response.failure());
+  }
+  const absl::Status status = CollectReports(node, task, response, result);
+  if (status.ok()) return std::nullopt;
+  return PlanFailure{.status = status, .kind = Kind::kTaskError, .node = node};
+}
+
+}  // namespace stripeline
