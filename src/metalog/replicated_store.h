@@ -11,12 +11,13 @@
 #include <string>
 #include <string_view>
 
+#include "metalog/read_snapshot.h"
 #include "net/async.h"
 #include "protocol/key_value.h"
 
 namespace stripeline {
 
-class RoleContext;
+struct RoleContext;
 class RpcServer;
 
 // Upper bound on the key and value bytes that one transaction writes.
@@ -30,9 +31,6 @@ inline constexpr std::string_view kDeletesFrozenKey{"\0deletes_frozen", 15};
 // Reads and writes one transaction. Returning an error discards its writes. It must not block, and
 // may be destroyed without having run.
 using TransactionFunction = std::function<absl::Status(KeyValueTransaction&)>;
-
-// An immutable view of the store. Thread-safe, so long scans can run on a blocking pool.
-using ReadSnapshot = std::shared_ptr<const KeyValueReader>;
 
 // The member that accepts transactions, as last seen by this replica.
 struct WriterInfo {
@@ -49,7 +47,7 @@ class ReplicatedStore {
   virtual ~ReplicatedStore() = default;
 
   // Joins the cluster, supervises the etcd member and follows the log. Returns only on a fatal
-  // error (the role must then exit) or when the event loop cancels it.
+  // error; the role must then exit.
   virtual Task<absl::Status> Run() = 0;
 
   // Runs `function` at most once, on the event loop, serialized with every other transaction and

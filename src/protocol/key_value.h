@@ -62,6 +62,9 @@ class BufferedTransaction final : public KeyValueTransaction {
   // Moves every buffered write into `target` and leaves the buffer empty.
   void CommitTo(KeyValueTransaction& target);
 
+  // Discards every buffered write.
+  void Clear() { writes_.clear(); }
+
  private:
   const KeyValueReader& base_;
   WriteSet writes_;

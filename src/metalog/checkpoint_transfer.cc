@@ -1,0 +1,195 @@
+#include "metalog/checkpoint_transfer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/ids.h"
+#include "config/files.h"
+
+namespace stripeline::metalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kChunkBytes = 4 * kMiB;
+constexpr int kConcurrentFileCount = 4;
+constexpr size_t kMaxCheckpointCount = 16;
+constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kCreateTimeout = 60s;
+constexpr Duration kChunkTimeout = 20s;
+
+absl::Status CheckFileName(const std::string& name) {
+  if (!name.empty() && !name.starts_with('.') && name.find('/') == std::string::npos) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("invalid checkpoint file name: " + name);
+}
+
+absl::StatusOr<std::string> ReadChunk(const fs::path& path, uint64_t offset, uint64_t length) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return MakeErrnoStatus("open " + path.string());
+  const absl::Cleanup close_file = [file] { close(file); };
+  std::string bytes(length, '\0');
+  const ssize_t count = pread(file, bytes.data(), length, static_cast<off_t>(offset));
+  if (count < 0) return MakeErrnoStatus("read " + path.string());
+  bytes.resize(count);
+  return bytes;
+}
+
+absl::Status AppendChunk(const fs::path& path, const std::string& bytes) {
+  const int file =
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, S_IRUSR | S_IWUSR);
+  if (file < 0) return MakeErrnoStatus("open " + path.string());
+  const absl::Cleanup close_file = [file] { close(file); };
+  for (size_t offset = 0; offset < bytes.size();) {
+    const ssize_t count = write(file, bytes.data() + offset, bytes.size() - offset);
+    if (count < 0) return MakeErrnoStatus("write " + path.string());
+    offset += count;
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const fs::path& directory) {
+  RETURN_IF_ERROR(database.CreateCheckpoint(directory));
+  ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
+  pb::Checkpoint checkpoint;
+  checkpoint.set_id(directory.filename());
+  checkpoint.set_format_version(kFormatVersion);
+  for (const fs::path& path : paths) {
+    pb::CheckpointFile* file = checkpoint.add_files();
+    file->set_name(path.filename());
+    file->set_size_bytes(fs::file_size(path));
+  }
+  return checkpoint;
+}
+
+// The state that the concurrent workers of one download share.
+struct Download {
+  Task<absl::Status> CopyFile(const pb::CheckpointFile& file) {
+    CO_RETURN_IF_ERROR(CheckFileName(file.name()));
+    pb::ReadCheckpointRequest request;
+    request.set_id(checkpoint.id());
+    request.set_file_name(file.name());
+    do {
+      request.set_length(std::min(kChunkBytes, file.size_bytes() - request.offset()));
+      std::string bytes;
+      CO_RETURN_IF_ERROR(
+          (co_await client.Call<pb::ReadCheckpointResponse>(
+               address, request, {.timeout = kChunkTimeout, .response_payload = &bytes}))
+              .status());
+      if (bytes.size() != request.length()) {
+        co_return absl::DataLossError(
+            absl::StrFormat("short checkpoint read: file=%s offset=%d expected=%d actual=%d",
+                            file.name(), request.offset(), request.length(), bytes.size()));
+      }
+      CO_RETURN_IF_ERROR(
+          co_await pool.Run([&] { return AppendChunk(directory / file.name(), bytes); }));
+      request.set_offset(request.offset() + request.length());
+    } while (request.offset() < file.size_bytes());
+    co_return absl::OkStatus();
+  }
+
+  Task<void> CopyRemainingFiles() {
+    while (status.ok() && next_file_index < checkpoint.files_size()) {
+      status.Update(co_await CopyFile(checkpoint.files(next_file_index++)));
+    }
+  }
+
+  RpcClient& client;
+  BlockingPool& pool;
+  Address address;
+  fs::path directory;
+  pb::Checkpoint checkpoint;
+  int next_file_index = 0;
+  absl::Status status;
+};
+
+}  // namespace
+
+CheckpointServer::CheckpointServer(Replica& replica, BlockingPool& pool, RpcServer& server,
+                                   std::function<void()> note_activity)
+    : replica_(replica), pool_(pool), note_activity_(std::move(note_activity)) {
+  server.Register<pb::CreateCheckpointRequest>(
+      [this](const pb::CreateCheckpointRequest& /*request*/) { return Create(); });
+  server.Register<pb::ReadCheckpointRequest>(
+      [this](pb::ReadCheckpointRequest request, ServerCall& call) {
+        return Read(std::move(request), call);
+      });
+  server.Register<pb::ReleaseCheckpointRequest>(
+      [this](const pb::ReleaseCheckpointRequest& request) { return Release(request.id()); });
+}
+
+Task<absl::StatusOr<pb::Checkpoint>> CheckpointServer::Create() {
+  if (expiry_times_.size() >= kMaxCheckpointCount) {
+    co_return absl::UnavailableError(
+        absl::StrCat("too many checkpoint transfers: max_count=", kMaxCheckpointCount));
+  }
+  note_activity_();
+  const std::string id = RawId::Generate().ToHex();
+  expiry_times_[id] = Clock::now() + kCreateTimeout + kIdleTimeout;
+  const fs::path directory = replica_.directory().GetCheckpointsPath() / id;
+  const std::shared_ptr<Database> database = replica_.database();
+  co_return co_await pool_.Run([&] { return CreateAndList(*database, directory); });
+}
+
+Task<absl::StatusOr<pb::ReadCheckpointResponse>> CheckpointServer::Read(
+    pb::ReadCheckpointRequest request, ServerCall& call) {
+  const auto expiry = expiry_times_.find(request.id());
+  if (expiry == expiry_times_.end()) {
+    co_return absl::NotFoundError("unknown checkpoint: id=" + request.id());
+  }
+  expiry->second = Clock::now() + kIdleTimeout;
+  note_activity_();
+  CO_RETURN_IF_ERROR(CheckFileName(request.file_name()));
+  const fs::path path =
+      replica_.directory().GetCheckpointsPath() / request.id() / request.file_name();
+  CO_ASSIGN_OR_RETURN(call.response_payload, co_await pool_.Run([&] {
+    return ReadChunk(path, request.offset(), std::min(request.length(), kChunkBytes));
+  }));
+  co_return pb::ReadCheckpointResponse();
+}
+
+Task<absl::StatusOr<pb::ReleaseCheckpointResponse>> CheckpointServer::Release(std::string id) {
+  if (expiry_times_.erase(id) != 0) {
+    const fs::path directory = replica_.directory().GetCheckpointsPath() / id;
+    CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return RemoveRecursively(directory); }));
+  }
+  co_return pb::ReleaseCheckpointResponse();
+}
+
+Task<void> CheckpointServer::RemoveExpired() {
+  const auto expired = std::ranges::find_if(
+      expiry_times_, [](const auto& expiry) { return expiry.second < Clock::now(); });
+  // The next start deletes what remains.
+  if (expired != expiry_times_.end()) (co_await Release(expired->first)).IgnoreError();
+}
+
+Task<absl::StatusOr<pb::Checkpoint>> DownloadCheckpoint(RpcClient& client, Address address,
+                                                        fs::path directory, BlockingPool& pool) {
+  CO_RETURN_IF_ERROR(CreateDirectories(directory));
+  Download download{.client = client, .pool = pool, .address = address, .directory = directory};
+  CO_ASSIGN_OR_RETURN(download.checkpoint,
+                      co_await client.Call<pb::Checkpoint>(address, pb::CreateCheckpointRequest(),
+                                                           {.timeout = kCreateTimeout}));
+  download.status = CheckFormatVersion(download.checkpoint.format_version());
+  std::vector<Task<void>> workers;
+  workers.reserve(kConcurrentFileCount);
+  for (int index = 0; index < kConcurrentFileCount; ++index) {
+    workers.push_back(download.CopyRemainingFiles());
+  }
+  co_await WhenAll(std::move(workers));
+
+  pb::ReleaseCheckpointRequest release;
+  release.set_id(download.checkpoint.id());
+  // An unreleased checkpoint expires.
+  (co_await client.Call<pb::ReleaseCheckpointResponse>(address, release)).IgnoreError();
+  CO_RETURN_IF_ERROR(download.status);
+  CO_RETURN_IF_ERROR(co_await pool.Run([&] { return SyncDirectory(directory); }));
+  co_return download.checkpoint;
+}
+
+}  // namespace stripeline::metalog

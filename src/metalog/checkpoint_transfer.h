@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "metalog/replica.h"
+#include "net/rpc.h"
+
+namespace stripeline::metalog {
+
+// Serves checkpoints of `replica` to lagging replicas and to backups. A checkpoint consists of hard
+// links and is deleted when released or no longer read.
+class CheckpointServer {
+ public:
+  // `note_activity` runs for each request.
+  CheckpointServer(Replica& replica, BlockingPool& pool, RpcServer& server,
+                   std::function<void()> note_activity);
+
+  // Deletes the checkpoints whose client has gone.
+  Task<void> RemoveExpired();
+
+ private:
+  Task<absl::StatusOr<pb::Checkpoint>> Create();
+  Task<absl::StatusOr<pb::ReadCheckpointResponse>> Read(pb::ReadCheckpointRequest request,
+                                                        ServerCall& call);
+  Task<absl::StatusOr<pb::ReleaseCheckpointResponse>> Release(std::string id);
+
+  Replica& replica_;
+  BlockingPool& pool_;
+  std::function<void()> note_activity_;
+  std::map<std::string, TimePoint> expiry_times_;
+};
+
+// Copies a new checkpoint of the replica at `address` into `directory`, which it creates. Returns
+// OK only after the files are synced. Holds at most 16 MiB in memory.
+Task<absl::StatusOr<pb::Checkpoint>> DownloadCheckpoint(RpcClient& client, Address address,
+                                                        std::filesystem::path directory,
+                                                        BlockingPool& pool);
+
+}  // namespace stripeline::metalog

@@ -1,0 +1,96 @@
+#include "metalog/data_directory.h"
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "config/files.h"
+
+namespace stripeline::metalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDatabasePrefix = "database-";
+constexpr uint64_t kMaxRecordBytes = 16 * kMiB;
+
+absl::Status ToStatus(const std::error_code& error, std::string_view operation,
+                      const fs::path& path) {
+  if (!error) return absl::OkStatus();
+  return absl::InternalError(
+      absl::StrFormat("%s %s: %s", operation, path.string(), error.message()));
+}
+
+}  // namespace
+
+absl::Status RemoveRecursively(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return ToStatus(error, "remove", path);
+}
+
+absl::StatusOr<std::vector<fs::path>> ListDirectory(const fs::path& directory) {
+  std::error_code error;
+  std::vector<fs::path> paths(fs::directory_iterator(directory, error), fs::directory_iterator());
+  RETURN_IF_ERROR(ToStatus(error, "list", directory));
+  return paths;
+}
+
+absl::Status ReadRecordFile(const fs::path& path, google::protobuf::Message& record) {
+  ASSIGN_OR_RETURN(const std::string bytes, ReadWholeFile(path, kMaxRecordBytes));
+  if (record.ParseFromString(bytes)) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrFormat("%s is not a valid %s", path.string(), record.GetTypeName()));
+}
+
+absl::StatusOr<pb::MemberRecord> DataDirectory::Recover() const {
+  RETURN_IF_ERROR(CreateDirectories(root_));
+  ASSIGN_OR_RETURN(std::vector<fs::path> databases, ListDirectory(root_));
+  std::erase_if(databases, [](const fs::path& path) {
+    return !path.filename().string().starts_with(kDatabasePrefix);
+  });
+  ASSIGN_OR_RETURN(pb::MemberRecord record, LoadOrCreateRecord(!databases.empty()));
+  const fs::path current = GetDatabasePath(record);
+  if (record.has_joined() && !fs::exists(current / "CURRENT")) {
+    record.set_has_joined(false);
+    RETURN_IF_ERROR(SaveRecord(record));
+  }
+  for (const fs::path& path : databases) {
+    if (path != current) RETURN_IF_ERROR(RemoveRecursively(path));
+  }
+  RETURN_IF_ERROR(RemoveRecursively(GetCheckpointsPath()));
+  RETURN_IF_ERROR(CreateDirectories(GetCheckpointsPath()));
+  return record;
+}
+
+absl::StatusOr<pb::MemberRecord> DataDirectory::LoadOrCreateRecord(bool has_database) const {
+  pb::MemberRecord record;
+  if (fs::exists(GetRecordPath())) {
+    RETURN_IF_ERROR(ReadRecordFile(GetRecordPath(), record));
+    RETURN_IF_ERROR(
+        AddContext(CheckFormatVersion(record.format_version()), GetRecordPath().string()));
+    if (!record.database_directory().starts_with(kDatabasePrefix)) {
+      return absl::DataLossError(GetRecordPath().string() + " names no database");
+    }
+    return record;
+  }
+  if (has_database) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s is missing beside a database; empty the directory to copy the data from other replicas",
+        GetRecordPath().string()));
+  }
+  record.set_format_version(kFormatVersion);
+  record.set_database_directory(MakeDatabasePath().filename());
+  RETURN_IF_ERROR(SaveRecord(record));
+  return record;
+}
+
+absl::Status DataDirectory::SaveRecord(const pb::MemberRecord& record) const {
+  return WriteFileAtomically(GetRecordPath(), record.SerializeAsString());
+}
+
+fs::path DataDirectory::MakeDatabasePath() const {
+  return root_ / (kDatabasePrefix + RawId::Generate().ToHex());
+}
+
+}  // namespace stripeline::metalog

@@ -1,0 +1,256 @@
+#include "metalog/database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <utility>
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr const char* kLogFamilyName = "log";
+constexpr const char* kPositionKey = "position";
+constexpr const char* kEntryKeyPrefix = "entry/";
+constexpr double kBloomBitsPerKey = 10;
+constexpr int kBackgroundJobCount = 4;
+constexpr uint64_t kMaxWalBytes = 256 * kMiB;
+constexpr uint64_t kReadaheadBytes = 2 * kMiB;
+
+absl::Status ToStatus(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) return absl::OkStatus();
+  return absl::InternalError(absl::StrFormat("RocksDB %s: %s", operation, status.ToString()));
+}
+
+// A failed read must not look like an absent key, so the replica stops.
+void ExitOnReadError(const rocksdb::Status& status) {
+  if (status.ok()) return;
+  spdlog::critical("metadata database read failed: {}", status.ToString());
+  std::_Exit(EXIT_FAILURE);
+}
+
+std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }
+
+// Reads one column family at `snapshot`, or its latest state if that is null.
+class FamilyReader final : public KeyValueReader {
+ public:
+  FamilyReader(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& family,
+               const rocksdb::Snapshot* snapshot = nullptr)
+      : database_(database), family_(family), snapshot_(snapshot) {}
+
+  std::optional<std::string> Get(std::string_view key) const override {
+    std::string value;
+    const rocksdb::Status status = database_.Get(MakeReadOptions(), &family_, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    ExitOnReadError(status);
+    return value;
+  }
+
+  void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override {
+    if (!end.empty() && end <= begin) return;
+    rocksdb::ReadOptions options = MakeReadOptions();
+    const rocksdb::Slice upper_bound(end);
+    if (!end.empty()) options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> cursor(database_.NewIterator(options, &family_));
+    for (cursor->Seek(begin); cursor->Valid(); cursor->Next()) {
+      if (!visitor(cursor->key().ToStringView(), cursor->value().ToStringView())) break;
+    }
+    ExitOnReadError(cursor->status());
+  }
+
+ private:
+  rocksdb::ReadOptions MakeReadOptions() const {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    return options;
+  }
+
+  rocksdb::DB& database_;
+  rocksdb::ColumnFamilyHandle& family_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = mode == Database::OpenMode::kCreateIfMissing;
+  options.create_missing_column_families = options.create_if_missing;
+  options.max_background_jobs = kBackgroundJobCount;
+  options.max_total_wal_size = kMaxWalBytes;
+  // Background writeback in small steps keeps compactions from delaying log syncs.
+  options.bytes_per_sync = kMiB;
+  options.allow_fallocate = false;
+  options.keep_log_file_num = 4;
+  // Recovers a prefix of the log. The guard treats a shortened log like any other old disk.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  return options;
+}
+
+std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(options.cache_size_bytes);
+  rocksdb::ColumnFamilyOptions log;
+  log.compression = rocksdb::kNoCompression;
+  log.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  rocksdb::ColumnFamilyOptions state;
+  state.compression = rocksdb::kLZ4Compression;
+  state.level_compaction_dynamic_level_bytes = true;
+  state.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return {{rocksdb::kDefaultColumnFamilyName, state}, {kLogFamilyName, log}};
+}
+
+}  // namespace
+
+class Database::Snapshot final : public KeyValueReader {
+ public:
+  explicit Snapshot(std::shared_ptr<Database> database)
+      : database_(std::move(database)),
+        snapshot_(database_->rocksdb_->GetSnapshot()),
+        reader_(*database_->rocksdb_, *database_->state_family_, snapshot_) {}
+  Snapshot(const Snapshot&) = delete;
+  Snapshot& operator=(const Snapshot&) = delete;
+  ~Snapshot() override { database_->rocksdb_->ReleaseSnapshot(snapshot_); }
+
+  std::optional<std::string> Get(std::string_view key) const override { return reader_.Get(key); }
+  void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override {
+    reader_.Scan(begin, end, visitor);
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+  const rocksdb::Snapshot* snapshot_;
+  FamilyReader reader_;
+};
+
+Database::Database(std::filesystem::path directory, const MetalogOptions& options)
+    : directory_(std::move(directory)), options_(options) {}
+
+absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::path& directory,
+                                                         const MetalogOptions& options,
+                                                         OpenMode mode) {
+  rocksdb::DB* opened = nullptr;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  RETURN_IF_ERROR(ToStatus(rocksdb::DB::Open(MakeDatabaseOptions(mode), directory,
+                                             MakeFamilies(options), &families, &opened),
+                           "open " + directory.string()));
+  std::shared_ptr<Database> database(new Database(directory, options));
+  database->rocksdb_.reset(opened);
+  database->state_family_.reset(families[0]);
+  database->log_family_.reset(families[1]);
+  const auto position = FamilyReader(*opened, *families[1]).Get(kPositionKey);
+  if (position.has_value() && !database->position_.ParseFromString(*position)) {
+    return absl::DataLossError("malformed log position: directory=" + directory.string());
+  }
+  return database;
+}
+
+Database::~Database() {
+  state_family_.reset();
+  log_family_.reset();
+  rocksdb_.reset();
+  std::error_code ignored;  // The next start deletes what remains.
+  if (is_obsolete_) std::filesystem::remove_all(directory_, ignored);
+}
+
+std::optional<std::string> Database::Get(std::string_view key) const {
+  return FamilyReader(*rocksdb_, *state_family_).Get(key);
+}
+
+void Database::Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const {
+  FamilyReader(*rocksdb_, *state_family_).Scan(begin, end, visitor);
+}
+
+PositionedSnapshot Database::GetSnapshot() {
+  return {.position = position_, .snapshot = std::make_shared<Snapshot>(shared_from_this())};
+}
+
+absl::StatusOr<std::vector<PositionedSnapshot>> Database::Apply(
+    const std::vector<std::string>& entries) {
+  std::vector<std::pair<pb::Position, rocksdb::WriteBatch>> writes;
+  pb::Position position = position_;
+  for (const std::string& bytes : entries) {
+    pb::LogEntry entry;
+    if (!entry.ParseFromString(bytes)) {
+      return absl::DataLossError("malformed log entry after " + FormatPosition(position));
+    }
+    RETURN_IF_ERROR(CheckChain(entry.previous(), position));
+    position = GetNextPosition(position, entry.generation(), bytes);
+    rocksdb::WriteBatch& batch = writes.emplace_back(position, rocksdb::WriteBatch()).second;
+    for (const pb::Mutation& mutation : entry.mutations()) {
+      if (mutation.has_value()) {
+        batch.Put(state_family_.get(), mutation.key(), mutation.value());
+      } else {
+        batch.Delete(state_family_.get(), mutation.key());
+      }
+    }
+    batch.Put(log_family_.get(), MakeEntryKey(position.index()), bytes);
+    batch.Put(log_family_.get(), kPositionKey, position.SerializeAsString());
+  }
+
+  std::vector<PositionedSnapshot> snapshots;
+  for (auto& [next_position, batch] : writes) {
+    rocksdb::WriteOptions options;
+    options.sync = snapshots.size() + 1 == writes.size();  // Syncs the earlier writes too.
+    RETURN_IF_ERROR(ToStatus(rocksdb_->Write(options, &batch), "write"));
+    position_ = next_position;
+    snapshots.push_back(GetSnapshot());
+  }
+  return snapshots;
+}
+
+std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_bytes) const {
+  std::vector<std::string> entries;
+  uint64_t total_bytes = 0;
+  FamilyReader(*rocksdb_, *log_family_)
+      .Scan(MakeEntryKey(first_index), GetPrefixEnd(kEntryKeyPrefix),
+            [&](std::string_view key, std::string_view value) {
+              if (key != MakeEntryKey(first_index + entries.size())) return false;
+              entries.emplace_back(value);
+              total_bytes += value.size();
+              return total_bytes < max_bytes;
+            });
+  return entries;
+}
+
+absl::Status Database::TrimLog(uint64_t commit_index) {
+  // Binary search for the oldest entry within the retention.
+  const FamilyReader log(*rocksdb_, *log_family_);
+  uint64_t low = trimmed_index_;
+  uint64_t high = std::min(commit_index, position_.index());
+  while (low < high) {
+    const uint64_t middle = low + (high - low) / 2;
+    const std::optional<std::string> bytes = log.Get(MakeEntryKey(middle));
+    pb::LogEntry entry;
+    const bool is_retained =
+        bytes.has_value() && entry.ParseFromString(*bytes) &&
+        position_.log_bytes() - entry.previous().log_bytes() <= options_.log_retention_bytes;
+    if (is_retained) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  if (low == trimmed_index_) return absl::OkStatus();
+  const std::string begin = MakeEntryKey(std::exchange(trimmed_index_, low));
+  return ToStatus(rocksdb_->DeleteRange({}, log_family_.get(), begin, MakeEntryKey(low)), "trim");
+}
+
+absl::Status Database::CreateCheckpoint(const std::filesystem::path& directory) const {
+  rocksdb::Checkpoint* created = nullptr;
+  RETURN_IF_ERROR(ToStatus(rocksdb::Checkpoint::Create(rocksdb_.get(), &created), "checkpoint"));
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
+  return ToStatus(checkpoint->CreateCheckpoint(directory), "checkpoint " + directory.string());
+}
+
+absl::Status Database::VerifyChecksums() const {
+  rocksdb::ReadOptions options;
+  options.readahead_size = kReadaheadBytes;
+  return ToStatus(rocksdb_->VerifyChecksum(options), "verify " + directory_.string());
+}
+
+}  // namespace stripeline::metalog

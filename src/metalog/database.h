@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "metalog/log_entry.h"
+#include "metalog/options.h"
+#include "metalog/read_snapshot.h"
+
+namespace rocksdb {
+class ColumnFamilyHandle;
+class DB;
+}  // namespace rocksdb
+
+namespace stripeline::metalog {
+
+// The state of the store right after the entry at `position`.
+struct PositionedSnapshot {
+  pb::Position position;
+  ReadSnapshot snapshot;
+};
+
+// A RocksDB database with the key-value state and the tail of the log that produced it. An entry,
+// its mutations and its position are written atomically.
+//
+// Every method blocks. Apply and TrimLog must be serialized by the caller; the rest is thread-safe.
+// As a KeyValueReader it reads the latest state, synced or not. Snapshots keep it open.
+class Database final : public KeyValueReader, public std::enable_shared_from_this<Database> {
+ public:
+  enum class OpenMode : uint8_t { kCreateIfMissing, kExisting };
+
+  static absl::StatusOr<std::shared_ptr<Database>> Open(const std::filesystem::path& directory,
+                                                        const MetalogOptions& options,
+                                                        OpenMode mode);
+  ~Database() override;
+
+  std::optional<std::string> Get(std::string_view key) const override;
+  void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override;
+
+  // Must not run concurrently with Apply.
+  PositionedSnapshot GetSnapshot();
+
+  // Applies and syncs consecutive serialized entries, and returns a snapshot after each. Writes
+  // nothing and returns CheckChain's error if they do not continue the log.
+  absl::StatusOr<std::vector<PositionedSnapshot>> Apply(const std::vector<std::string>& entries);
+
+  // Returns entries from `first_index` on, stopping once they exceed `max_bytes`. The result is
+  // empty if that entry is trimmed or does not exist.
+  std::vector<std::string> ReadLog(uint64_t first_index, uint64_t max_bytes) const;
+
+  // Deletes the entries before `commit_index` that are older than the retention.
+  absl::Status TrimLog(uint64_t commit_index);
+
+  // Creates a consistent copy in `directory`, which must not exist, from hard links.
+  absl::Status CreateCheckpoint(const std::filesystem::path& directory) const;
+
+  // Reads every table and checks its block checksums.
+  absl::Status VerifyChecksums() const;
+
+  // Makes the destructor delete the directory.
+  void MarkObsolete() { is_obsolete_ = true; }
+
+  const std::filesystem::path& directory() const { return directory_; }
+
+ private:
+  class Snapshot;
+
+  Database(std::filesystem::path directory, const MetalogOptions& options);
+
+  std::filesystem::path directory_;
+  MetalogOptions options_;
+  std::unique_ptr<rocksdb::DB> rocksdb_;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> state_family_;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> log_family_;
+  pb::Position position_;
+  uint64_t trimmed_index_ = 0;  // No entry below it remains.
+  std::atomic<bool> is_obsolete_ = false;
+};
+
+}  // namespace stripeline::metalog

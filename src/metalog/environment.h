@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "config/cluster_config.h"
+#include "metalog/metrics.h"
+#include "metalog/replica.h"
+#include "net/async.h"
+#include "net/rpc.h"
+
+namespace stripeline::metalog {
+
+// A writer that shows no sign of life for this long is replaced.
+inline constexpr Duration kWriterTimeout = 1s;
+
+// Tracks the newest writer that this process has heard of.
+class WriterTracker {
+ public:
+  // `client` carries the calls to the writer, which fail at once when the writer changes.
+  WriterTracker(const ClusterConfig& config, RpcClient& client)
+      : config_(config), client_(client) {}
+
+  // Records a sign of life of `writer`, unless a newer one is alive.
+  void NoteAlive(const pb::WriterId& writer);
+
+  // Returns the writer's entry in the configuration, or null if no writer is alive.
+  const ProcessConfig* FindLiveWriter() const;
+
+  // Waits until NoteAlive reports another writer. Returns false on timeout.
+  Task<bool> WaitForChange(Duration timeout) { return changed_.WaitFor(timeout); }
+
+  const pb::WriterId& writer() const { return writer_; }
+
+ private:
+  const ClusterConfig& config_;
+  RpcClient& client_;
+  pb::WriterId writer_;
+  const ProcessConfig* process_ = nullptr;
+  TimePoint alive_until_;
+  Condition changed_;
+};
+
+// What the parts of one store share. It outlives them all.
+struct Environment {
+  // Makes ReplicatedStore::Run return `status`.
+  void Fail(const absl::Status& status);
+
+  // Calls Fail if `status`, from a Replica method, means a failed or corrupt disk. Returns
+  // `status`.
+  absl::Status CheckReplicaStatus(const absl::Status& status);
+
+  const ClusterConfig& config;
+  const ProcessConfig& self;
+  Executor executor;
+  BlockingPool& pool;
+  Replica& replica;
+  WriterTracker& tracker;
+  Metrics& metrics;
+  absl::Status failure;
+  Event failed;
+};
+
+bool IsSameWriter(const pb::WriterId& left, const pb::WriterId& right);
+
+}  // namespace stripeline::metalog

@@ -1,0 +1,156 @@
+#include "metalog/etcd_process.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/ip/address.hpp>
+#include <csignal>
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr const char* kEtcdProgram = "/usr/bin/etcd";
+constexpr Duration kStartTimeout = 10s;
+constexpr Duration kStartPollInterval = 3ms;
+constexpr int kExecFailureStatus = 127;
+
+std::string MakeUrl(const Address& address, int port_offset) {
+  return "https://" + address.WithPortOffset(port_offset).ToString();
+}
+
+// etcd binds only to IP addresses.
+Address GetListenAddress(Address address) {
+  boost::system::error_code error;
+  asio::ip::make_address(address.host, error);
+  if (error) address.host = "0.0.0.0";
+  return address;
+}
+
+std::vector<std::string> MakeArguments(const ClusterConfig& config, const ProcessConfig& self,
+                                       const std::vector<const ProcessConfig*>& members,
+                                       uint64_t generation,
+                                       const std::filesystem::path& directory) {
+  const std::string peers =
+      absl::StrJoin(members, ",", [](std::string* output, const ProcessConfig* member) {
+        absl::StrAppend(output, member->name, "=", MakeUrl(member->address, kEtcdPeerPortOffset));
+      });
+  const Address listen_address = GetListenAddress(self.address);
+  std::vector<std::string> arguments = {
+      kEtcdProgram,
+      "--name=" + self.name,
+      "--data-dir=" + directory.string(),
+      "--initial-cluster=" + peers,
+      absl::StrCat("--initial-cluster-token=generation-", generation),
+      "--listen-client-urls=" + MakeUrl(listen_address, kEtcdClientPortOffset),
+      "--advertise-client-urls=" + MakeUrl(self.address, kEtcdClientPortOffset),
+      "--listen-peer-urls=" + MakeUrl(listen_address, kEtcdPeerPortOffset),
+      "--initial-advertise-peer-urls=" + MakeUrl(self.address, kEtcdPeerPortOffset),
+      // A peer's source address may differ from its host; its certificate is still required.
+      "--experimental-peer-skip-client-san-verification",
+      "--enable-v2=false",
+      "--enable-grpc-gateway=false",
+      "--unsafe-no-fsync",
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--snapshot-count=1000",
+      "--max-snapshots=1",
+      "--max-wals=1",
+      "--max-request-bytes=16777216",
+      "--quota-backend-bytes=8589934592",
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--logger=zap",
+      "--log-outputs=stderr",
+      "--log-level=error",
+  };
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "trusted-ca-file=" + config.GetCaCertificatePath().string());
+    arguments.push_back(prefix + "cert-file=" + config.GetCertificatePath(self.name).string());
+    arguments.push_back(prefix + "key-file=" + config.GetPrivateKeyPath(self.name).string());
+  }
+  return arguments;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<const ProcessConfig*>> ListMembers(const ClusterConfig& config,
+                                                              const pb::Generation& generation) {
+  std::vector<const ProcessConfig*> members;
+  for (const pb::Generation::Member& member : generation.members()) {
+    const ProcessConfig* process = config.FindProcess(member.name());
+    if (process == nullptr || process->role != Role::kMeta || !process->is_voter) {
+      return absl::InvalidArgumentError("not a configured metadata voter: name=" + member.name());
+    }
+    members.push_back(process);
+  }
+  std::ranges::sort(members, {}, [](const ProcessConfig* member) {
+    return MakeUrl(member->address, kEtcdPeerPortOffset);
+  });
+  return members;
+}
+
+Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const ProcessConfig& self,
+                                      const pb::Generation& generation,
+                                      std::filesystem::path directory) {
+  CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
+  const std::filesystem::path log_path = directory.string() + ".log";
+  CO_RETURN_IF_ERROR(
+      Launch(MakeArguments(config, self, members, generation.number(), directory), log_path));
+  const TimePoint deadline = Clock::now() + kStartTimeout;
+  while (!std::filesystem::exists(directory / "member/wal")) {
+    if (!IsRunning() || Clock::now() > deadline) {
+      co_return absl::InternalError(
+          absl::StrFormat("%s did not start; see %s", kEtcdProgram, log_path.string()));
+    }
+    co_await Sleep(kStartPollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
+                                 const std::filesystem::path& log_path) {
+  std::vector<const char*> argument_pointers;
+  argument_pointers.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) argument_pointers.push_back(argument.c_str());
+  argument_pointers.push_back(nullptr);
+  // An own environment keeps ETCD_* and proxy variables out. One request is in flight at a time, so
+  // more scheduler threads only add wake-ups.
+  const std::array<const char*, 2> environment = {"GOMAXPROCS=2", nullptr};
+
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) return MakeErrnoStatus("fork etcd");
+  if (child == 0) {
+    // Only async-signal-safe calls may follow fork.
+    const int log = open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && log >= 0) {
+      dup2(log, STDOUT_FILENO);
+      dup2(log, STDERR_FILENO);
+      closefrom(STDERR_FILENO + 1);
+      execve(kEtcdProgram, const_cast<char* const*>(argument_pointers.data()),
+             const_cast<char* const*>(environment.data()));
+    }
+    _exit(kExecFailureStatus);
+  }
+  pid_ = child;
+  return absl::OkStatus();
+}
+
+bool EtcdProcess::IsRunning() {
+  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  return pid_ != 0;
+}
+
+void EtcdProcess::Kill() {
+  if (pid_ == 0) return;
+  kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  pid_ = 0;
+}
+
+}  // namespace stripeline::metalog

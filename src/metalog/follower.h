@@ -1,0 +1,35 @@
+#pragma once
+
+#include "metalog/environment.h"
+
+namespace stripeline::metalog {
+
+// Copies the writer's log into the replica, or a checkpoint where the log does not suffice. Voters
+// and read replicas run the same loop; it idles while this process is the writer.
+class Follower {
+ public:
+  // `client` is the tracker's. Checkpoints use connections of their own, which survive a change of
+  // writer.
+  Follower(Environment& environment, RpcClient& client, const TlsContext& tls)
+      : environment_(environment), client_(client), checkpoint_client_(environment.executor, tls) {}
+
+  // Never returns.
+  Task<void> Run();
+
+  // True if the replica recently held everything that the writer had acknowledged.
+  bool IsCaughtUp() const { return Clock::now() < caught_up_until_; }
+  bool is_downloading() const { return is_downloading_; }
+
+ private:
+  Task<absl::Status> Fetch(const ProcessConfig& writer);
+  Task<absl::Status> CopyCheckpoint(const ProcessConfig& writer, uint64_t generation,
+                                    bool is_diverged);
+
+  Environment& environment_;
+  RpcClient& client_;
+  RpcClient checkpoint_client_;
+  TimePoint caught_up_until_;
+  bool is_downloading_ = false;
+};
+
+}  // namespace stripeline::metalog

@@ -1,0 +1,285 @@
+#include "metalog/guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/ids.h"
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kPromiseTimeout = 2s;
+constexpr Duration kStartTimeout = 12s;
+// How long a promise keeps the log still while the generation starts.
+constexpr Duration kFenceDuration = 5s;
+// A generation whose head has not changed for this long may be replaced.
+constexpr Duration kGenerationTimeout = 4s;
+// How long a cold start waits for the fifth voter, whose disk may be the only recent one.
+constexpr Duration kAbsentVoterTimeout = 2s;
+// How long a voter leaves the proposal to another that it can reach.
+constexpr Duration kDeferTimeout = 6s;
+// Each rejoin pauses the cluster briefly, so a voter that keeps dropping out waits ever longer.
+constexpr Duration kMinRejoinBackoff = 1s;
+constexpr Duration kMaxRejoinBackoff = 5min;
+constexpr Duration kWarningInterval = 5s;
+constexpr int kMaxStartFailures = 3;
+
+template <typename Request>
+Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
+                                                    std::vector<Address> addresses, Request request,
+                                                    Duration timeout) {
+  std::vector<Task<absl::StatusOr<pb::MemberStatus>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) {
+    calls.push_back(client.Call<pb::MemberStatus>(address, request, {.timeout = timeout}));
+  }
+  std::vector<pb::MemberStatus> statuses;
+  for (absl::StatusOr<pb::MemberStatus>& status : co_await WhenAll(std::move(calls))) {
+    if (status.ok()) statuses.push_back(*std::move(status));
+  }
+  co_return statuses;
+}
+
+// Safety needs only a number above every promise. Wall-clock time also keeps it above the numbers
+// that a forced recovery cannot see.
+uint64_t ChooseGenerationNumber(const std::vector<pb::MemberStatus>& voters) {
+  auto number = static_cast<uint64_t>(GetUnixMilliseconds());
+  for (const pb::MemberStatus& voter : voters) {
+    number = std::max({number, voter.promised_generation() + 1, voter.position().generation() + 1});
+  }
+  return number;
+}
+
+}  // namespace
+
+Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client) {
+  std::vector<Address> addresses;
+  for (const ProcessConfig& meta : config.metas) {
+    if (meta.is_voter) addresses.push_back(meta.address);
+  }
+  std::vector<pb::MemberStatus> voters =
+      co_await CollectStatuses(client, addresses, pb::MemberStatusRequest(), kProbeTimeout);
+  std::erase_if(voters, [&](const pb::MemberStatus& voter) {
+    return config.FindProcess(voter.name()) == nullptr;
+  });
+  co_return voters;
+}
+
+Guard::Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
+             RpcServer& server)
+    : environment_(environment),
+      follower_(follower),
+      client_(environment.executor, tls),
+      incarnation_(RawId::Generate().ToBytes()),
+      rejoin_backoff_(kMinRejoinBackoff) {
+  server.Register<pb::MemberStatusRequest>(
+      [this](pb::MemberStatusRequest /*request*/) -> Task<absl::StatusOr<pb::MemberStatus>> {
+        co_return GetStatus();
+      });
+  if (!environment.self.is_voter) return;
+  server.Register<pb::PromiseRequest>(
+      [this](pb::PromiseRequest request) { return HandlePromise(std::move(request)); });
+  server.Register<pb::StartGenerationRequest>(
+      [this](pb::StartGenerationRequest request) { return HandleStart(std::move(request)); });
+  server.Register<pb::ForceRecoveryRequest>(
+      [this](const pb::ForceRecoveryRequest& /*request*/) { return HandleForceRecovery(); });
+}
+
+Task<void> Guard::Run() {
+  while (true) {
+    SuperviseMembership();
+    if (environment_.tracker.FindLiveWriter() == nullptr || RequestsGeneration()) {
+      co_await ProbeAndPropose();
+    } else {
+      deferring_since_ = one_absent_since_ = TimePoint::max();
+    }
+    co_await Sleep(kTickInterval);
+  }
+}
+
+pb::MemberStatus Guard::GetStatus() const {
+  const Replica& replica = environment_.replica;
+  pb::MemberStatus status;
+  status.set_name(environment_.self.name);
+  status.set_incarnation(incarnation_);
+  status.set_promised_generation(replica.promised_generation());
+  *status.mutable_position() = replica.position();
+  status.set_has_joined(replica.has_joined());
+  status.set_is_verified(replica.is_verified());
+  status.set_is_pristine(replica.is_pristine());
+  status.set_member_generation(replica.member_generation());
+  status.set_is_active(IsActive());
+  status.set_requests_generation(RequestsGeneration());
+  if (membership_ != nullptr && membership_->writer() != nullptr &&
+      membership_->writer()->is_elected()) {
+    *status.mutable_local_writer() = membership_->writer()->id();
+  }
+  return status;
+}
+
+bool Guard::IsActive() const {
+  if (environment_.replica.is_fenced()) return true;
+  if (membership_ == nullptr) return environment_.replica.member_generation() != 0;  // Starting.
+  return Clock::now() - membership_->GetLastProgressTime() < kGenerationTimeout;
+}
+
+bool Guard::RequestsGeneration() const {
+  if (!environment_.self.is_voter || IsActive()) return false;
+  if (environment_.tracker.FindLiveWriter() == nullptr) return !follower_.is_downloading();
+  return follower_.IsCaughtUp() && Clock::now() >= next_rejoin_time_;
+}
+
+void Guard::Leave() {
+  environment_.replica.Leave();
+  if (membership_ != nullptr) std::exchange(membership_, nullptr)->Stop();
+}
+
+void Guard::SuperviseMembership() {
+  if (membership_ == nullptr) return;
+  const uint64_t number = membership_->generation().number();
+  if (!membership_->IsEtcdRunning()) {
+    spdlog::warn("etcd exited; leaving generation {}", number);
+    Leave();
+  } else if (environment_.tracker.writer().generation() > number) {
+    spdlog::info("generation {} has been replaced", number);
+    Leave();
+  } else if (IsActive() && Clock::now() > next_rejoin_time_ + kGenerationTimeout * 2) {
+    rejoin_backoff_ = kMinRejoinBackoff;
+  }
+}
+
+Task<void> Guard::ProbeAndPropose() {
+  std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
+  FindWriter(voters);
+  const RecoveryMode mode = GetRecoveryMode(voters);
+  if (!RequestsGeneration() || ShouldDefer(voters)) co_return;
+  if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
+    if (Clock::now() >= next_warning_time_) {
+      spdlog::warn("{}", ToStd(quorum.message()));
+      next_warning_time_ = Clock::now() + kWarningInterval;
+    }
+    co_return;
+  }
+  if (environment_.tracker.FindLiveWriter() != nullptr) {
+    next_rejoin_time_ = Clock::now() + rejoin_backoff_;
+    rejoin_backoff_ = std::min(rejoin_backoff_ * 2, kMaxRejoinBackoff);
+  }
+  deferring_since_ = one_absent_since_ = TimePoint::max();
+  const absl::StatusOr<pb::Generation> generation = co_await Propose(std::move(voters), mode);
+  if (!generation.ok()) spdlog::warn("proposal failed: {}", generation.status().ToString());
+}
+
+void Guard::FindWriter(const std::vector<pb::MemberStatus>& voters) {
+  for (const pb::MemberStatus& voter : voters) {
+    if (voter.has_local_writer() && voter.name() != environment_.self.name &&
+        voter.local_writer().generation() >= environment_.replica.position().generation()) {
+      environment_.tracker.NoteAlive(voter.local_writer());
+    }
+  }
+}
+
+// Avoids competing proposals, and ones that would disturb a generation that is starting or electing
+// a writer. Safety does not depend on it.
+bool Guard::ShouldDefer(const std::vector<pb::MemberStatus>& voters) {
+  const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
+  const auto active_count = std::ranges::count_if(voters, &pb::MemberStatus::is_active);
+  if (!has_writer && active_count >= kCommitQuorum) return true;
+  if (has_writer && !follower_.IsCaughtUp()) return true;
+
+  const auto first = std::ranges::find_if(voters, &pb::MemberStatus::requests_generation);
+  if (first != voters.end() && first->name() == environment_.self.name) return false;
+  deferring_since_ = std::min(deferring_since_, Clock::now());
+  return Clock::now() - deferring_since_ < kDeferTimeout;
+}
+
+RecoveryMode Guard::GetRecoveryMode(const std::vector<pb::MemberStatus>& voters) {
+  const bool is_one_absent = voters.size() == kMetaVoterCount - 1;
+  one_absent_since_ = is_one_absent ? std::min(one_absent_since_, Clock::now()) : TimePoint::max();
+  return is_one_absent && Clock::now() - one_absent_since_ >= kAbsentVoterTimeout
+             ? RecoveryMode::kOneVoterAbsent
+             : RecoveryMode::kAllVoters;
+}
+
+Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus> voters,
+                                                    RecoveryMode mode) {
+  pb::PromiseRequest promise;
+  promise.set_generation(ChooseGenerationNumber(voters));
+  std::vector<Address> addresses;
+  addresses.reserve(voters.size());
+  for (const pb::MemberStatus& voter : voters) {
+    addresses.push_back(environment_.config.FindProcess(voter.name())->address);
+  }
+  voters = co_await CollectStatuses(client_, addresses, promise, kPromiseTimeout);
+  CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, mode));
+
+  pb::StartGenerationRequest start;
+  *start.mutable_generation() = MakeGeneration(promise.generation(), voters, mode);
+  CO_ASSIGN_OR_RETURN(const auto members, ListMembers(environment_.config, start.generation()));
+  std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
+  for (const ProcessConfig* member : members) {
+    auto call = client_.Call<pb::StartGenerationResponse>(member->address, start,
+                                                          {.timeout = kStartTimeout});
+    // A starting etcd member waits a second for each peer that listens but does not serve yet,
+    // until one answers. Starting the first alone avoids those waits.
+    if (member == members.front()) {
+      (co_await std::move(call)).IgnoreError();
+    } else {
+      calls.push_back(std::move(call));
+    }
+  }
+  co_await WhenAll(std::move(calls));
+  co_return start.generation();
+}
+
+Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  if (request.generation() > environment_.replica.promised_generation()) Leave();
+  CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
+      co_await environment_.replica.Promise(request.generation(), Clock::now() + kFenceDuration)));
+  co_return GetStatus();
+}
+
+Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
+    pb::StartGenerationRequest request) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  const pb::Generation& generation = request.generation();
+  const auto& members = generation.members();
+  if (std::ranges::find(members, incarnation_, &pb::Generation::Member::incarnation) ==
+      members.end()) {
+    co_return absl::AbortedError(
+        absl::StrCat("StartGeneration: another process of this voter promised generation=",
+                     generation.number()));
+  }
+  CO_RETURN_IF_ERROR(environment_.replica.Join(generation.number()));
+  spdlog::info("joining generation {}: member_count={} base={} source={} is_forced={}",
+               generation.number(), members.size(), FormatPosition(generation.base()),
+               generation.source(), generation.is_forced());
+  const auto membership = std::make_shared<Membership>(environment_, generation);
+  if (const absl::Status status = co_await membership->Start(); !status.ok()) {
+    spdlog::error("{}", status.ToString());
+    Leave();
+    if (++start_failure_count_ >= kMaxStartFailures) environment_.Fail(status);
+    co_return status;
+  }
+  start_failure_count_ = 0;
+  membership_ = membership;
+  co_return pb::StartGenerationResponse();
+}
+
+Task<absl::StatusOr<pb::Generation>> Guard::HandleForceRecovery() {
+  std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
+  if (std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer) ||
+      CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok()) {
+    co_return absl::FailedPreconditionError(
+        "force-recover refused: the voters have a writer or can recover without losing writes");
+  }
+  CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, RecoveryMode::kForced));
+  spdlog::warn("forced recovery with {} voters: acknowledged writes may be lost", voters.size());
+  co_return co_await Propose(std::move(voters), RecoveryMode::kForced);
+}
+
+}  // namespace stripeline::metalog

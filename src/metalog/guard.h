@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metalog/environment.h"
+#include "metalog/follower.h"
+#include "metalog/membership.h"
+#include "metalog/recovery_quorum.h"
+
+namespace stripeline::metalog {
+
+// Keeps old and empty disks from deciding anything.
+//
+// A generation is one etcd cluster, made of the processes that promised it. A restarted process
+// belongs to none: it follows the writer without voting, and once it has caught up it proposes a
+// new generation that includes it. With no writer, the voters propose one as soon as
+// CheckRecoveryQuorum allows. A read replica only uses the guard to find the writer.
+class Guard {
+ public:
+  Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
+        RpcServer& server);
+
+  // Never returns.
+  Task<void> Run();
+
+  // Null unless this process belongs to a generation.
+  const std::shared_ptr<Membership>& membership() const { return membership_; }
+
+ private:
+  pb::MemberStatus GetStatus() const;
+  bool IsActive() const;
+  bool RequestsGeneration() const;
+  void Leave();
+
+  void SuperviseMembership();
+  Task<void> ProbeAndPropose();
+  void FindWriter(const std::vector<pb::MemberStatus>& voters);
+  bool ShouldDefer(const std::vector<pb::MemberStatus>& voters);
+  RecoveryMode GetRecoveryMode(const std::vector<pb::MemberStatus>& voters);
+  Task<absl::StatusOr<pb::Generation>> Propose(std::vector<pb::MemberStatus> voters,
+                                               RecoveryMode mode);
+
+  Task<absl::StatusOr<pb::MemberStatus>> HandlePromise(pb::PromiseRequest request);
+  Task<absl::StatusOr<pb::StartGenerationResponse>> HandleStart(pb::StartGenerationRequest request);
+  Task<absl::StatusOr<pb::Generation>> HandleForceRecovery();
+
+  Environment& environment_;
+  const Follower& follower_;
+  RpcClient client_;
+  std::string incarnation_;
+  std::shared_ptr<Membership> membership_;
+  Semaphore mutex_{1};  // Serializes changes of membership.
+
+  int start_failure_count_ = 0;
+  TimePoint next_rejoin_time_;
+  Duration rejoin_backoff_;
+  TimePoint deferring_since_ = TimePoint::max();
+  TimePoint one_absent_since_ = TimePoint::max();
+  TimePoint next_warning_time_;
+};
+
+// Returns the status of each voter that answers within a short timeout, in configuration order.
+Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client);
+
+}  // namespace stripeline::metalog

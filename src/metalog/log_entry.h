@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "proto/metalog.pb.h"
+#include "protocol/key_value.h"
+
+namespace stripeline::metalog {
+
+namespace pb = proto::metalog;
+
+// Covers MEMBER, the database layout, log entries and backups.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// An entry is acknowledged once this many members of its generation have synced it.
+inline constexpr int kCommitQuorum = 3;
+
+bool IsSamePosition(const pb::Position& left, const pb::Position& right);
+
+// Orders positions by generation, then index.
+bool IsBefore(const pb::Position& left, const pb::Position& right);
+
+std::string FormatPosition(const pb::Position& position);
+
+// Returns `index` in big-endian order, for use in ordered keys.
+std::string EncodeIndex(uint64_t index);
+
+// Returns the serialized entry that follows `previous`.
+std::string EncodeEntry(const pb::Position& previous, uint64_t generation, const WriteSet& writes);
+
+// Returns the position of the serialized entry `bytes`, which follows `previous`.
+pb::Position GetNextPosition(const pb::Position& previous, uint64_t generation,
+                             const std::string& bytes);
+
+// Returns OK if an entry whose predecessor is `expected` may follow `actual`. Returns DataLoss if
+// they are one entry of one generation with two hashes, which only corruption explains, and
+// FailedPrecondition for any other difference.
+absl::Status CheckChain(const pb::Position& expected, const pb::Position& actual);
+
+// Returns FailedPrecondition unless this program reads `format_version`.
+absl::Status CheckFormatVersion(uint32_t format_version);
+
+}  // namespace stripeline::metalog

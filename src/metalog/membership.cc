@@ -1,0 +1,102 @@
+#include "metalog/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr Duration kHeadPollInterval = 100ms;
+constexpr Duration kElectionPollInterval = 10ms;
+// Added per rank in the generation, so that members rarely compete.
+constexpr Duration kTakeoverStagger = 50ms;
+
+}  // namespace
+
+Task<absl::Status> Membership::Start() {
+  const std::filesystem::path directory = environment_.replica.directory().GetEtcdPath();
+  CO_RETURN_IF_ERROR(co_await environment_.pool.Run([&] { return RemoveRecursively(directory); }));
+  CO_RETURN_IF_ERROR(
+      co_await etcd_.Start(environment_.config, environment_.self, generation_, directory));
+  CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
+                                             generation_.number(), environment_.pool));
+  last_progress_ = Clock::now();
+  Spawn(environment_.executor,
+        [self = shared_from_this()]() -> Task<void> { co_await self->RunElection(); });
+  co_return absl::OkStatus();
+}
+
+void Membership::Stop() {
+  is_stopped_ = true;
+  if (writer_ != nullptr) writer_->Stop();
+  etcd_.Kill();
+}
+
+TimePoint Membership::GetLastProgressTime() const {
+  return writer_ != nullptr && writer_->is_elected() ? Clock::now() : last_progress_;
+}
+
+Task<void> Membership::RunElection() {
+  int64_t revision = -1;
+  TimePoint unchanged_since;
+  while (!is_stopped_) {
+    const absl::StatusOr<EtcdLog::Tail> tail = co_await log_->ReadHead();
+    if (is_stopped_) break;
+    if (tail.ok() && tail->revision != revision) {
+      revision = tail->revision;
+      unchanged_since = last_progress_ = Clock::now();
+      if (revision != 0 && tail->head.writer().name() != environment_.self.name) {
+        environment_.tracker.NoteAlive(tail->head.writer());
+      }
+    }
+    if (tail.ok() && Clock::now() - unchanged_since >= GetTakeoverDelay(revision != 0)) {
+      const absl::Status cause = co_await TakeOver(revision);
+      spdlog::info("not the metadata writer: {}", cause.ToString());
+      unchanged_since = Clock::now();
+    }
+    co_await Sleep(revision > 0 ? kHeadPollInterval : kElectionPollInterval);
+  }
+}
+
+Duration Membership::GetTakeoverDelay(bool has_head) const {
+  const std::string& name = environment_.self.name;
+  if (!has_head && generation_.source() == name) return 0s;
+  const auto& members = generation_.members();
+  const auto rank =
+      std::ranges::find(members, name, &pb::Generation::Member::name) - members.begin();
+  return kWriterTimeout + rank * kTakeoverStagger;
+}
+
+Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {
+  CO_ASSIGN_OR_RETURN(EtcdLog::Tail tail, co_await log_->ReadTail());
+  if (tail.revision != observed_revision) co_return absl::AbortedError("the log head has changed");
+  CO_RETURN_IF_ERROR(co_await ApplyTail(tail));
+  if (is_stopped_) co_return absl::AbortedError("the generation has ended");
+
+  const auto writer = std::make_shared<Writer>(environment_, log_, generation_, tail);
+  writer_ = writer;
+  const absl::Status cause = co_await writer->Run();
+  last_progress_ = GetLastProgressTime();
+  writer->Stop();
+  writer_ = nullptr;
+  co_return cause;
+}
+
+// Fails if the replica lacks entries that etcd has already dropped. Those are acknowledged, so one
+// of any three members has them and can take over.
+Task<absl::Status> Membership::ApplyTail(EtcdLog::Tail& tail) {
+  Replica& replica = environment_.replica;
+  const pb::Position& head = tail.revision != 0 ? tail.head.position() : generation_.base();
+  const uint64_t missing_count = head.index() - replica.position().index();
+  if (IsBefore(replica.position(), head) && missing_count <= tail.entries.size()) {
+    tail.entries.erase(tail.entries.begin(),
+                       tail.entries.end() - static_cast<ptrdiff_t>(missing_count));
+    CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
+        co_await replica.Apply(generation_.number(), std::move(tail.entries))));
+  }
+  co_return environment_.CheckReplicaStatus(CheckChain(head, replica.position()));
+}
+
+}  // namespace stripeline::metalog

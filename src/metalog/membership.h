@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "metalog/environment.h"
+#include "metalog/etcd_log.h"
+#include "metalog/etcd_process.h"
+#include "metalog/writer.h"
+
+namespace stripeline::metalog {
+
+// This process's part in one generation: its etcd member, and the writer election.
+//
+// The election needs no lease. Every member watches the log head and takes over with a
+// compare-and-swap once it has not changed for kWriterTimeout. A mistaken takeover only costs time.
+class Membership : public std::enable_shared_from_this<Membership> {
+ public:
+  Membership(Environment& environment, pb::Generation generation)
+      : environment_(environment), generation_(std::move(generation)) {}
+
+  // Starts the etcd member and the election, which runs until Stop.
+  Task<absl::Status> Start();
+
+  // Kills the etcd member and stops the writer before it returns.
+  void Stop();
+
+  bool IsEtcdRunning() { return etcd_.IsRunning(); }
+
+  const pb::Generation& generation() const { return generation_; }
+  // Null unless this member is the writer or is taking over.
+  const std::shared_ptr<Writer>& writer() const { return writer_; }
+  // When the log head last changed, or the generation started.
+  TimePoint GetLastProgressTime() const;
+
+ private:
+  Task<void> RunElection();
+  Duration GetTakeoverDelay(bool has_head) const;
+  Task<absl::Status> TakeOver(int64_t observed_revision);
+  Task<absl::Status> ApplyTail(EtcdLog::Tail& tail);
+
+  Environment& environment_;
+  pb::Generation generation_;
+  EtcdProcess etcd_;
+  std::shared_ptr<EtcdLog> log_;
+  std::shared_ptr<Writer> writer_;
+  TimePoint last_progress_ = Clock::now();
+  bool is_stopped_ = false;
+};
+
+}  // namespace stripeline::metalog

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+namespace stripeline::metalog {
+
+// The `stripeline_metadata_*` series. metrics.cc holds their descriptions.
+struct Metrics {
+  explicit Metrics(prometheus::Registry& registry);
+
+  prometheus::Gauge& ready;
+  prometheus::Gauge& is_writer;
+  prometheus::Gauge& generation;
+  prometheus::Gauge& member_count;
+  prometheus::Gauge& synced_index;
+  prometheus::Gauge& commit_index;
+  prometheus::Gauge& deletes_frozen;
+  prometheus::Counter& appended_entries;
+  prometheus::Counter& appended_bytes;
+  prometheus::Counter& takeovers;
+  prometheus::Counter& checkpoints_installed;
+  prometheus::Histogram& transaction_seconds;
+  prometheus::Histogram& etcd_append_seconds;
+  prometheus::Histogram& snapshot_seconds;
+};
+
+}  // namespace stripeline::metalog

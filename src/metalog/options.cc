@@ -1,0 +1,14 @@
+#include "metalog/options.h"
+
+namespace stripeline {
+
+absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config) {
+  MetalogOptions options;
+  const TomlTable section = config.GetSection("metadata");
+  if (auto value = section.Find("log_retention")) options.log_retention_bytes = value->AsByteSize();
+  if (auto value = section.Find("cache_size")) options.cache_size_bytes = value->AsByteSize();
+  RETURN_IF_ERROR(section.Finish());
+  return options;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,202 @@
+#include "metalog/replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "config/files.h"
+
+namespace stripeline::metalog {
+namespace {
+
+// Exceeds the writer's limit on unacknowledged entries, so a needed snapshot is never dropped.
+constexpr size_t kMaxUncommittedSnapshots = 64;
+constexpr uint64_t kTrimsPerRetention = 8;
+
+bool HasEntries(const KeyValueReader& reader) {
+  bool has_entries = false;
+  reader.Scan("", "", [&](std::string_view /*key*/, std::string_view /*value*/) {
+    has_entries = true;
+    return false;
+  });
+  return has_entries;
+}
+
+}  // namespace
+
+Replica::Replica(DataDirectory directory, std::filesystem::path marker_path,
+                 const MetalogOptions& options, BlockingPool& pool)
+    : directory_(std::move(directory)),
+      marker_path_(std::move(marker_path)),
+      options_(options),
+      pool_(pool) {}
+
+absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
+                                                       std::filesystem::path marker_path,
+                                                       const MetalogOptions& options,
+                                                       BlockingPool& pool) {
+  RETURN_IF_ERROR(CreateDirectories(marker_path.parent_path()));
+  std::unique_ptr<Replica> replica(
+      new Replica(std::move(directory), std::move(marker_path), options, pool));
+  ASSIGN_OR_RETURN(replica->record_, replica->directory_.Recover());
+  ASSIGN_OR_RETURN(replica->database_,
+                   Database::Open(replica->directory_.GetDatabasePath(replica->record_), options,
+                                  Database::OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(replica->WriteMarkerIfDataExists());
+  replica->has_marker_ = std::filesystem::exists(replica->marker_path_);
+  PositionedSnapshot latest = replica->database_->GetSnapshot();
+  replica->position_ = latest.position;
+  replica->committed_.snapshot = latest.snapshot;
+  replica->uncommitted_.push_back(std::move(latest));
+  return replica;
+}
+
+Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> entries) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  CO_RETURN_IF_ERROR(CheckFence(generation));
+  CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots,
+                      co_await pool_.Run([&] { return database_->Apply(entries); }));
+  CO_RETURN_IF_ERROR(co_await Publish(std::move(snapshots)));
+  co_return co_await TrimLogIfDue();
+}
+
+Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation, std::filesystem::path path,
+                                              bool is_diverged) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<Database> database, co_await pool_.Run([&] {
+    return Database::Open(path, options_, Database::OpenMode::kExisting);
+  }));
+  const absl::Status verified = co_await pool_.Run([&] { return database->VerifyChecksums(); });
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  PositionedSnapshot latest = database->GetSnapshot();
+  // The checkpoint may predate the current generation: any newer state is progress.
+  if (!verified.ok() || is_fenced() || !IsBefore(position_, latest.position) ||
+      latest.position.generation() != generation) {
+    database->MarkObsolete();
+    co_return absl::AbortedError(absl::StrFormat(
+        "checkpoint rejected: position=%s local_position=%s is_fenced=%d checksums=%s",
+        FormatPosition(latest.position), FormatPosition(position_), is_fenced(),
+        verified.ToString()));
+  }
+  if (is_diverged) {
+    CO_RETURN_IF_ERROR(co_await pool_.Run([&] {
+      RETURN_IF_ERROR(RemoveRecursively(directory_.GetDivergedPath()));
+      return database_->CreateCheckpoint(directory_.GetDivergedPath());
+    }));
+  }
+  pb::MemberRecord record = record_;
+  record.set_database_directory(path.filename());
+  CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
+  std::exchange(database_, database)->MarkObsolete();
+  log_bytes_at_trim_ = 0;
+  co_return co_await Publish({std::move(latest)});
+}
+
+Task<absl::Status> Replica::Promise(uint64_t generation, TimePoint fence_deadline) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  if (generation <= promised_generation()) {
+    co_return absl::AbortedError(absl::StrFormat("Promise: generation=%d promised_generation=%d",
+                                                 generation, promised_generation()));
+  }
+  Leave();
+  fence_deadline_ = fence_deadline;
+  record_.set_promised_generation(generation);
+  co_return co_await SaveRecord(record_);
+}
+
+absl::Status Replica::Join(uint64_t generation) {
+  if (generation != promised_generation() || !is_fenced()) {
+    return absl::AbortedError(
+        absl::StrFormat("Join: generation=%d promised_generation=%d is_fenced=%d", generation,
+                        promised_generation(), is_fenced()));
+  }
+  member_generation_ = generation;
+  fence_deadline_ = {};
+  return absl::OkStatus();
+}
+
+void Replica::NoteCommitted(const pb::ReadIndex& index) {
+  if (index.commit_index() == 0 || std::pair(index.generation(), index.commit_index()) <=
+                                       std::pair(commit_.generation(), commit_.commit_index())) {
+    return;
+  }
+  commit_ = index;
+  AdvanceCommitted();
+}
+
+Task<bool> Replica::WaitForCommitted(pb::ReadIndex index, TimePoint deadline) {
+  NoteCommitted(index);
+  pb::Position required;
+  required.set_generation(index.generation());
+  required.set_index(index.commit_index());
+  while (IsBefore(committed_.position, required)) {
+    if (!co_await committed_changed_.WaitUntil(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+absl::Status Replica::CheckFence(uint64_t generation) const {
+  if (!is_fenced() && generation >= std::max(member_generation_, position_.generation())) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      absl::StrFormat("entries are fenced: generation=%d promised_generation=%d position=%s",
+                      generation, promised_generation(), FormatPosition(position_)));
+}
+
+absl::Status Replica::WriteMarkerIfDataExists() const {
+  if (std::filesystem::exists(marker_path_) || !HasEntries(*database_)) return absl::OkStatus();
+  return WriteFileAtomically(marker_path_, "");
+}
+
+Task<absl::Status> Replica::SaveRecord(pb::MemberRecord record) {
+  CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return directory_.SaveRecord(record); }));
+  record_ = std::move(record);
+  co_return absl::OkStatus();
+}
+
+// Advancing position_ allows an acknowledgement, so the guard's records are written first.
+Task<absl::Status> Replica::Publish(std::vector<PositionedSnapshot> snapshots) {
+  if (snapshots.empty()) co_return absl::OkStatus();
+  if (!has_marker_) {
+    CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return WriteMarkerIfDataExists(); }));
+    has_marker_ = std::filesystem::exists(marker_path_);
+  }
+  if (snapshots.back().position.generation() == member_generation_) {
+    if (!has_joined()) {
+      pb::MemberRecord record = record_;
+      record.set_has_joined(true);
+      CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
+    }
+    is_verified_ = true;
+  }
+  position_ = snapshots.back().position;
+  std::ranges::move(snapshots, std::back_inserter(uncommitted_));
+  AdvanceCommitted();
+  while (uncommitted_.size() > kMaxUncommittedSnapshots) uncommitted_.pop_front();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Replica::TrimLogIfDue() {
+  if (position_.log_bytes() - log_bytes_at_trim_ <
+      options_.log_retention_bytes / kTrimsPerRetention) {
+    co_return absl::OkStatus();
+  }
+  log_bytes_at_trim_ = position_.log_bytes();
+  co_return co_await pool_.Run(
+      [this, commit_index = committed_index()] { return database_->TrimLog(commit_index); });
+}
+
+// Only a snapshot of the committed generation is known to be a prefix of the committed log.
+void Replica::AdvanceCommitted() {
+  while (!uncommitted_.empty()) {
+    const pb::Position& next = uncommitted_.front().position;
+    if (std::pair(next.generation(), next.index()) >
+        std::pair(commit_.generation(), commit_.commit_index())) {
+      break;
+    }
+    if (next.generation() == commit_.generation()) committed_ = std::move(uncommitted_.front());
+    uncommitted_.pop_front();
+  }
+  committed_changed_.NotifyAll();
+}
+
+}  // namespace stripeline::metalog

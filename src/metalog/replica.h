@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metalog/data_directory.h"
+#include "metalog/database.h"
+#include "net/async.h"
+
+namespace stripeline::metalog {
+
+// The durable state of one `meta` process, and the snapshots it may serve.
+//
+// Used from one event loop; changes run one at a time on `pool`. Methods return Aborted if they are
+// fenced, FailedPrecondition if the log does not match, and any other error only if the disk
+// failed or is corrupt, after which the process must exit.
+class Replica {
+ public:
+  // `marker_path`, on another disk than `directory`, records that the cluster has stored data.
+  static absl::StatusOr<std::unique_ptr<Replica>> Open(DataDirectory directory,
+                                                       std::filesystem::path marker_path,
+                                                       const MetalogOptions& options,
+                                                       BlockingPool& pool);
+
+  // Syncs `entries`, which came from the writer of `generation`.
+  Task<absl::Status> Apply(uint64_t generation, std::vector<std::string> entries);
+
+  // Replaces the database with the checkpoint in `path`, which came from the writer of
+  // `generation`. `is_diverged` keeps a copy of the old database.
+  Task<absl::Status> InstallCheckpoint(uint64_t generation, std::filesystem::path path,
+                                       bool is_diverged);
+
+  // Durably promises `generation`, ends the membership, and keeps position() constant until Join or
+  // `fence_deadline`.
+  Task<absl::Status> Promise(uint64_t generation, TimePoint fence_deadline);
+
+  // Becomes a member of the generation that was promised, if its fence still holds.
+  absl::Status Join(uint64_t generation);
+  void Leave() { member_generation_ = 0; }
+
+  // Records that the entries of `index.generation()` are acknowledged up to its commit index.
+  void NoteCommitted(const pb::ReadIndex& index);
+
+  // Waits until committed_snapshot() contains `index`. Returns false at `deadline`.
+  Task<bool> WaitForCommitted(pb::ReadIndex index, TimePoint deadline);
+
+  // The last synced entry.
+  const pb::Position& position() const { return position_; }
+  // The latest state known to be acknowledged; until the first is known, the state on disk.
+  const ReadSnapshot& committed_snapshot() const { return committed_.snapshot; }
+  uint64_t committed_index() const { return committed_.position.index(); }
+  const std::shared_ptr<Database>& database() const { return database_; }
+  const DataDirectory& directory() const { return directory_; }
+  uint64_t promised_generation() const { return record_.promised_generation(); }
+  uint64_t member_generation() const { return member_generation_; }
+  bool is_fenced() const { return Clock::now() < fence_deadline_; }
+  // See MemberStatus.
+  bool has_joined() const { return record_.has_joined(); }
+  bool is_verified() const { return is_verified_; }
+  bool is_pristine() const { return !has_marker_; }
+
+ private:
+  Replica(DataDirectory directory, std::filesystem::path marker_path, const MetalogOptions& options,
+          BlockingPool& pool);
+
+  absl::Status CheckFence(uint64_t generation) const;
+  absl::Status WriteMarkerIfDataExists() const;
+  Task<absl::Status> SaveRecord(pb::MemberRecord record);
+  Task<absl::Status> Publish(std::vector<PositionedSnapshot> snapshots);
+  Task<absl::Status> TrimLogIfDue();
+  void AdvanceCommitted();
+
+  DataDirectory directory_;
+  std::filesystem::path marker_path_;
+  MetalogOptions options_;
+  BlockingPool& pool_;
+  Semaphore mutex_{1};
+
+  pb::MemberRecord record_;
+  std::shared_ptr<Database> database_;
+  pb::Position position_;
+  uint64_t log_bytes_at_trim_ = 0;
+  bool has_marker_ = false;
+  bool is_verified_ = false;
+  uint64_t member_generation_ = 0;
+  TimePoint fence_deadline_;
+
+  pb::ReadIndex commit_;
+  PositionedSnapshot committed_;
+  std::deque<PositionedSnapshot> uncommitted_;
+  Condition committed_changed_;
+};
+
+}  // namespace stripeline::metalog

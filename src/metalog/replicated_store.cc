@@ -1,0 +1,181 @@
+#include "metalog/replicated_store.h"
+
+#include <utility>
+
+#include "metalog/call_coalescer.h"
+#include "metalog/checkpoint_transfer.h"
+#include "metalog/follower.h"
+#include "metalog/guard.h"
+#include "net/role.h"
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr int kPoolThreadCount = 16;
+constexpr Duration kSnapshotTimeout = 2s;
+constexpr Duration kReadIndexTimeout = 1s;
+constexpr Duration kReadRetryDelay = 20ms;
+constexpr Duration kHousekeepingInterval = 250ms;
+// Read indexes use a connection of their own, so that they do not queue behind log entries.
+constexpr int kReadIndexLane = 1;
+
+class EtcdStore final : public ReplicatedStore {
+ public:
+  EtcdStore(RoleContext& context, RpcServer& server, std::unique_ptr<BlockingPool> pool,
+            std::unique_ptr<Replica> replica)
+      : pool_(std::move(pool)),
+        replica_(std::move(replica)),
+        writer_client_(context.executor, context.tls),
+        tracker_(context.config, writer_client_),
+        metrics_(context.metrics),
+        environment_{.config = context.config,
+                     .self = context.process,
+                     .executor = context.executor,
+                     .pool = *pool_,
+                     .replica = *replica_,
+                     .tracker = tracker_,
+                     .metrics = metrics_},
+        follower_(environment_, writer_client_, context.tls),
+        guard_(environment_, follower_, context.tls, server),
+        checkpoint_server_(*replica_, *pool_, server,
+                           [this] {
+                             if (const auto writer = GetLocalWriter())
+                               writer->NoteFollowerProgress();
+                           }),
+        read_index_coalescer_([this] { return FetchReadIndex(); }) {
+    server.Register<pb::FetchLogRequest>(
+        [this](pb::FetchLogRequest request) -> Task<absl::StatusOr<pb::FetchLogResponse>> {
+          const std::shared_ptr<Writer> writer = GetLocalWriter();
+          if (writer == nullptr) co_return MakeNotWriterError();
+          co_return co_await writer->ServeFetch(std::move(request));
+        });
+    server.Register<pb::ReadIndexRequest>(
+        [this](pb::ReadIndexRequest /*request*/) -> Task<absl::StatusOr<pb::ReadIndex>> {
+          const std::shared_ptr<Writer> writer = GetLocalWriter();
+          if (writer == nullptr) co_return MakeNotWriterError();
+          co_return co_await writer->GetReadIndex();
+        });
+  }
+
+  Task<absl::Status> Run() override {
+    Spawn(environment_.executor, follower_.Run());
+    Spawn(environment_.executor, guard_.Run());
+    while (!co_await environment_.failed.WaitFor(kHousekeepingInterval)) {
+      UpdateMetrics();
+      co_await checkpoint_server_.RemoveExpired();
+    }
+    co_return environment_.failure;
+  }
+
+  Task<absl::Status> Execute(TransactionFunction function) override {
+    const std::shared_ptr<Writer> writer = GetLocalWriter();
+    if (writer == nullptr) co_return MakeNotWriterError();
+    const TimePoint start = Clock::now();
+    const absl::Status status = co_await writer->Execute(std::move(function));
+    metrics_.transaction_seconds.Observe(ToSeconds(Clock::now() - start));
+    co_return status;
+  }
+
+  Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override {
+    const TimePoint start = Clock::now();
+    const TimePoint deadline = start + kSnapshotTimeout;
+    absl::StatusOr<pb::ReadIndex> index = co_await GetReadIndex();
+    while (!index.ok() && Clock::now() < deadline) {
+      co_await tracker_.WaitForChange(kReadRetryDelay);
+      index = co_await GetReadIndex();
+    }
+    if (!index.ok()) co_return absl::UnavailableError(index.status().message());
+    if (follower_.is_downloading() || !co_await replica_->WaitForCommitted(*index, deadline)) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("metadata replica is catching up: index=%d commit_index=%d",
+                          replica_->position().index(), index->commit_index()));
+    }
+    metrics_.snapshot_seconds.Observe(ToSeconds(Clock::now() - start));
+    co_return replica_->committed_snapshot();
+  }
+
+  ReadSnapshot GetLocalSnapshot() override { return replica_->committed_snapshot(); }
+
+  std::optional<WriterInfo> GetWriter() const override {
+    if (const auto writer = GetLocalWriter(); writer != nullptr && writer->is_elected()) {
+      return MakeWriterInfo(writer->id());
+    }
+    const ProcessConfig* writer = tracker_.FindLiveWriter();
+    if (writer == nullptr || writer->name == environment_.self.name) return std::nullopt;
+    return MakeWriterInfo(tracker_.writer());
+  }
+
+  bool IsReady() const override {
+    if (const auto writer = GetLocalWriter()) return writer->is_serving();
+    if (!GetWriter().has_value() || !follower_.IsCaughtUp()) return false;
+    return !environment_.self.is_voter ||
+           (replica_->member_generation() == replica_->position().generation() &&
+            guard_.membership() != nullptr);
+  }
+
+ private:
+  std::shared_ptr<Writer> GetLocalWriter() const {
+    return guard_.membership() != nullptr ? guard_.membership()->writer() : nullptr;
+  }
+
+  WriterInfo MakeWriterInfo(const pb::WriterId& writer) const {
+    // Both parts only grow, and a new tenure increases at least one.
+    return {.name = writer.name(),
+            .term = writer.generation() + writer.first_index(),
+            .is_local = writer.name() == environment_.self.name};
+  }
+
+  Task<absl::StatusOr<pb::ReadIndex>> GetReadIndex() {
+    if (const auto writer = GetLocalWriter()) co_return co_await writer->GetReadIndex();
+    co_return co_await read_index_coalescer_.Call();
+  }
+
+  Task<absl::StatusOr<pb::ReadIndex>> FetchReadIndex() {
+    const ProcessConfig* writer = tracker_.FindLiveWriter();
+    if (writer == nullptr) co_return absl::UnavailableError("no metadata writer is known");
+    co_return co_await writer_client_.Call<pb::ReadIndex>(
+        writer->address, pb::ReadIndexRequest(),
+        {.timeout = kReadIndexTimeout, .lane = kReadIndexLane});
+  }
+
+  void UpdateMetrics() {
+    const std::shared_ptr<Membership>& membership = guard_.membership();
+    const std::optional<WriterInfo> writer = GetWriter();
+    metrics_.ready.Set(IsReady() ? 1 : 0);
+    metrics_.is_writer.Set(writer.has_value() && writer->is_local ? 1 : 0);
+    metrics_.generation.Set(static_cast<double>(replica_->position().generation()));
+    metrics_.member_count.Set(membership != nullptr ? membership->generation().members_size() : 0);
+    metrics_.synced_index.Set(static_cast<double>(replica_->position().index()));
+    metrics_.commit_index.Set(static_cast<double>(replica_->committed_index()));
+    metrics_.deletes_frozen.Set(GetLocalSnapshot()->Get(kDeletesFrozenKey).has_value() ? 1 : 0);
+  }
+
+  std::unique_ptr<BlockingPool> pool_;
+  std::unique_ptr<Replica> replica_;
+  RpcClient writer_client_;
+  WriterTracker tracker_;
+  Metrics metrics_;
+  Environment environment_;
+  Follower follower_;
+  Guard guard_;
+  CheckpointServer checkpoint_server_;
+  CallCoalescer<absl::StatusOr<pb::ReadIndex>> read_index_coalescer_;
+};
+
+}  // namespace
+}  // namespace stripeline::metalog
+
+namespace stripeline {
+
+absl::StatusOr<std::unique_ptr<ReplicatedStore>> OpenReplicatedStore(RoleContext& context,
+                                                                     RpcServer& server) {
+  ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+  auto pool = std::make_unique<BlockingPool>(metalog::kPoolThreadCount);
+  ASSIGN_OR_RETURN(auto replica,
+                   metalog::Replica::Open(
+                       metalog::DataDirectory(context.process.data_directory),
+                       context.config.directory / "joined" / context.process.name, options, *pool));
+  return std::make_unique<metalog::EtcdStore>(context, server, std::move(pool), std::move(replica));
+}
+
+}  // namespace stripeline

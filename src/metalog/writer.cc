@@ -1,0 +1,298 @@
+#include "metalog/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace stripeline::metalog {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr Duration kLongPollTimeout = 200ms;
+constexpr Duration kAppendTimeout = 2s;
+constexpr Duration kAppendRetryDelay = 10ms;
+constexpr Duration kAdmissionTimeout = 2s;
+constexpr Duration kCommitTimeout = 4s;
+// A writer whose followers make no progress for this long resigns: they may be unable to reach it.
+constexpr Duration kStallTimeout = 3s;
+
+// A batch accepts no further transaction beyond this size.
+constexpr uint64_t kFullBatchBytes = 256 * kKiB;
+constexpr uint64_t kMaxUnacknowledgedEntries = 16;
+constexpr size_t kMaxWaitingTransactions = 65536;
+constexpr uint64_t kFetchBytes = 2 * kMiB;
+constexpr int64_t kRevisionsPerCompaction = 1000;
+constexpr uint64_t kBytesPerCompaction = 32 * kMiB;
+// Bounds the encoding overhead of a mutation, so that an entry always fits one message.
+constexpr uint64_t kMutationOverheadBytes = 8;
+
+uint64_t GetSizeBytes(const WriteSet& writes) {
+  uint64_t size_bytes = 0;
+  for (const auto& [key, value] : writes) {
+    size_bytes += kMutationOverheadBytes + key.size() + (value.has_value() ? value->size() : 0);
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+absl::Status MakeNotWriterError() {
+  return absl::UnavailableError("this replica is not the metadata writer");
+}
+
+Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
+               const pb::Generation& generation, const EtcdLog::Tail& tail)
+    : environment_(environment),
+      log_(std::move(log)),
+      revision_(tail.revision),
+      database_(environment.replica.database()),
+      compacted_revision_(tail.revision),
+      compacted_log_bytes_(environment.replica.position().log_bytes()),
+      read_index_coalescer_([this] { return ConfirmTenure(); }) {
+  *head_.mutable_position() = environment.replica.position();
+  pb::WriterId& writer = *head_.mutable_writer();
+  writer.set_name(environment.self.name);
+  writer.set_generation(generation.number());
+  writer.set_first_index(head_.position().index() + 1);
+  if (generation.is_forced() && tail.revision == 0) {
+    appending_writes_.Put(std::string(kDeletesFrozenKey), "");
+  }
+}
+
+Task<absl::Status> Writer::Run() {
+  // An entry of its own tenure tells the writer when all earlier entries are acknowledged.
+  CO_RETURN_IF_ERROR(co_await AppendEntry());
+  environment_.metrics.takeovers.Increment();
+  spdlog::info("metadata writer from {}", FormatPosition(head_.position()));
+  while (!is_stopped_) {
+    const TimePoint heartbeat_time = Clock::now() + kHeartbeatInterval;
+    while (!is_stopped_ && !CanAppendBatch() &&
+           co_await work_available_.WaitUntil(heartbeat_time)) {
+    }
+    if (commit_index_ == head_.position().index()) NoteFollowerProgress();
+    if (Clock::now() - last_progress_ > kStallTimeout) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("no acknowledgements: index=%d commit_index=%d", head_.position().index(),
+                          commit_index_));
+    }
+    if (CanAppendBatch()) {
+      CO_RETURN_IF_ERROR(co_await AppendOpenBatch());
+    } else {
+      CO_RETURN_IF_ERROR(co_await UpdateHead(head_.position(), nullptr));
+    }
+    CompactIfDue();
+  }
+  co_return MakeNotWriterError();
+}
+
+void Writer::Stop() {
+  is_stopped_ = true;
+  const auto fail = [](Batch& batch, absl::Status status) {
+    batch.status = std::move(status);
+    batch.done.Set();
+  };
+  if (open_batch_ != nullptr) fail(*std::exchange(open_batch_, nullptr), MakeNotWriterError());
+  for (const std::shared_ptr<Batch>& batch : std::exchange(sealed_batches_, {})) {
+    fail(*batch, absl::DeadlineExceededError("the metadata writer changed: outcome unknown"));
+  }
+  work_available_.NotifyAll();
+  capacity_available_.NotifyAll();
+  entry_appended_.NotifyAll();
+}
+
+bool Writer::CanAppendBatch() const {
+  return open_batch_ != nullptr &&
+         head_.position().index() - commit_index_ < kMaxUnacknowledgedEntries;
+}
+
+bool Writer::CanAcceptTransaction() const {
+  return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < kFullBatchBytes);
+}
+
+Task<absl::Status> Writer::Execute(TransactionFunction function) {
+  if (!CanAcceptTransaction()) {
+    CO_RETURN_IF_ERROR(co_await WaitForCapacity(Clock::now() + kAdmissionTimeout));
+  }
+  const absl::Status result = RunTransaction(function);
+  const std::shared_ptr<Batch> batch = open_batch_;
+  if (!co_await batch->done.WaitFor(kCommitTimeout)) {
+    co_return absl::DeadlineExceededError("metadata commit timed out: outcome unknown");
+  }
+  co_return batch->status.ok() ? result : batch->status;
+}
+
+Task<absl::Status> Writer::WaitForCapacity(TimePoint deadline) {
+  bool may_wait = waiting_count_ < kMaxWaitingTransactions;
+  ++waiting_count_;
+  while (may_wait && !is_stopped_ && !CanAcceptTransaction()) {
+    may_wait = co_await capacity_available_.WaitUntil(deadline);
+  }
+  --waiting_count_;
+  if (is_stopped_) co_return MakeNotWriterError();
+  if (CanAcceptTransaction()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      absl::StrFormat("the metadata writer is busy: waiting_transactions=%d", waiting_count_));
+}
+
+absl::Status Writer::RunTransaction(const TransactionFunction& function) {
+  if (open_batch_ == nullptr) open_batch_ = std::make_shared<Batch>();
+  work_available_.NotifyAll();
+  BufferedTransaction transaction(open_writes_);
+  RETURN_IF_ERROR(function(transaction));
+  const uint64_t size_bytes = GetSizeBytes(transaction.writes());
+  if (size_bytes > kMaxTransactionBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("transaction too large: size_bytes=%d max_size_bytes=%d", size_bytes,
+                        kMaxTransactionBytes));
+  }
+  open_batch_->size_bytes += size_bytes;
+  transaction.CommitTo(open_writes_);
+  return absl::OkStatus();
+}
+
+Task<absl::Status> Writer::AppendOpenBatch() {
+  const std::shared_ptr<Batch> batch = std::exchange(open_batch_, nullptr);
+  batch->index = UINT64_MAX;
+  sealed_batches_.push_back(batch);
+  capacity_available_.NotifyAll();
+  if (open_writes_.writes().empty()) {
+    // What the batch read is current only if no other writer has taken over.
+    CO_RETURN_IF_ERROR(co_await UpdateHead(head_.position(), nullptr));
+    batch->index = head_.position().index();
+    CompleteBatches();
+    co_return absl::OkStatus();
+  }
+  batch->index = head_.position().index() + 1;
+  open_writes_.CommitTo(appending_writes_);
+  co_return co_await AppendEntry();
+}
+
+Task<absl::Status> Writer::AppendEntry() {
+  std::string entry = EncodeEntry(head_.position(), id().generation(), appending_writes_.writes());
+  const pb::Position position = GetNextPosition(head_.position(), id().generation(), entry);
+  CO_RETURN_IF_ERROR(co_await UpdateHead(position, &entry));
+  environment_.metrics.appended_entries.Increment();
+  environment_.metrics.appended_bytes.Increment(static_cast<double>(entry.size()));
+  last_entry_ = entry;
+  entry_appended_.NotifyAll();
+
+  std::vector<std::string> entries;
+  entries.push_back(std::move(entry));
+  CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
+      co_await environment_.replica.Apply(id().generation(), std::move(entries))));
+  appending_writes_.Clear();
+  NoteSynced(id().name(), position.index());
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Writer::UpdateHead(const pb::Position& position, const std::string* entry) {
+  EtcdLog::Update update{
+      .expected_revision = revision_, .head = head_, .entry = entry, .commit_index = commit_index_};
+  *update.head.mutable_position() = position;
+  update.head.set_sequence(head_.sequence() + 1);
+  const TimePoint start = Clock::now();
+  while (!is_stopped_) {
+    const absl::StatusOr<int64_t> revision = co_await log_->Append(update);
+    if (is_stopped_) break;
+    if (revision.ok()) {
+      revision_ = *revision;
+      head_ = std::move(update.head);
+      environment_.tracker.NoteAlive(id());
+      environment_.metrics.etcd_append_seconds.Observe(ToSeconds(Clock::now() - start));
+      co_return absl::OkStatus();
+    }
+    if (absl::IsAborted(revision.status()) || Clock::now() - start > kAppendTimeout) {
+      co_return revision.status();
+    }
+    co_await Sleep(kAppendRetryDelay);
+  }
+  co_return MakeNotWriterError();
+}
+
+void Writer::CompactIfDue() {
+  if (revision_ - compacted_revision_ < kRevisionsPerCompaction &&
+      head_.position().log_bytes() - compacted_log_bytes_ < kBytesPerCompaction) {
+    return;
+  }
+  compacted_revision_ = revision_;
+  compacted_log_bytes_ = head_.position().log_bytes();
+  Spawn(environment_.executor, [log = log_, revision = revision_]() -> Task<void> {
+    // The next compaction covers a failed one.
+    (co_await log->Compact(revision)).IgnoreError();
+  });
+}
+
+void Writer::NoteSynced(const std::string& name, uint64_t index) {
+  if (is_stopped_ || index <= synced_indexes_[name]) return;
+  synced_indexes_[name] = index;
+  if (synced_indexes_.size() < kCommitQuorum) return;
+  std::vector<uint64_t> indexes;
+  indexes.reserve(synced_indexes_.size());
+  for (const auto& [member, synced_index] : synced_indexes_) indexes.push_back(synced_index);
+  std::ranges::sort(indexes, std::greater());
+  const uint64_t quorum_index = indexes[kCommitQuorum - 1];
+  if (quorum_index < id().first_index() || quorum_index <= commit_index_) return;
+
+  if (commit_index_ == 0) capacity_available_.NotifyAll();
+  commit_index_ = quorum_index;
+  NoteFollowerProgress();
+  pb::ReadIndex committed;
+  committed.set_generation(id().generation());
+  committed.set_commit_index(commit_index_);
+  environment_.replica.NoteCommitted(committed);
+  CompleteBatches();
+  if (open_batch_ != nullptr) work_available_.NotifyAll();
+}
+
+void Writer::CompleteBatches() {
+  while (!sealed_batches_.empty() && sealed_batches_.front()->index <= commit_index_) {
+    sealed_batches_.front()->done.Set();
+    sealed_batches_.pop_front();
+  }
+}
+
+Task<absl::StatusOr<pb::ReadIndex>> Writer::ConfirmTenure() {
+  if (!is_serving()) co_return MakeNotWriterError();
+  pb::ReadIndex index;
+  index.set_generation(id().generation());
+  index.set_commit_index(commit_index_);
+  CO_ASSIGN_OR_RETURN(const EtcdLog::Tail tail, co_await log_->ReadHead());
+  if (!IsSameWriter(tail.head.writer(), id())) co_return MakeNotWriterError();
+  co_return index;
+}
+
+Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogRequest request) {
+  const pb::Position& position = request.position();
+  if (position.generation() == id().generation() &&
+      request.member_generation() == id().generation() &&
+      position.index() <= head_.position().index()) {
+    NoteSynced(request.name(), position.index());
+  }
+  if (!is_stopped_ && (!is_elected() || !IsBefore(position, head_.position()))) {
+    co_await entry_appended_.WaitFor(kLongPollTimeout);
+  }
+  if (!is_elected() || IsBefore(head_.position(), position)) co_return MakeNotWriterError();
+
+  pb::FetchLogResponse response;
+  if (IsBefore(position, head_.position())) {
+    if (request.member_generation() == id().generation()) NoteFollowerProgress();
+    for (std::string& entry : co_await ReadEntries(position.index() + 1)) {
+      response.add_entries(std::move(entry));
+    }
+    response.set_needs_checkpoint(response.entries().empty());
+  }
+  *response.mutable_writer() = id();
+  response.set_commit_index(commit_index_);
+  co_return response;
+}
+
+Task<std::vector<std::string>> Writer::ReadEntries(uint64_t first_index) {
+  // The newest entry may not be in the database yet.
+  if (first_index == head_.position().index()) co_return std::vector<std::string>{last_entry_};
+  co_return co_await environment_.pool.Run(
+      [&] { return database_->ReadLog(first_index, kFetchBytes); });
+}
+
+}  // namespace stripeline::metalog

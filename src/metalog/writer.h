@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "metalog/call_coalescer.h"
+#include "metalog/environment.h"
+#include "metalog/etcd_log.h"
+#include "metalog/replicated_store.h"
+
+namespace stripeline::metalog {
+
+// One tenure of the member that runs transactions.
+//
+// Transactions write into an open batch. One batch at a time is appended to etcd, fenced by the
+// head's revision, then handed to the followers and synced locally. It is acknowledged once
+// kCommitQuorum members report it synced. Callers keep the writer alive during their calls.
+class Writer {
+ public:
+  // The replica must be at `tail`'s head, or at the generation's base if the tail is empty.
+  Writer(Environment& environment, std::shared_ptr<EtcdLog> log, const pb::Generation& generation,
+         const EtcdLog::Tail& tail);
+
+  // Takes over and appends until it is replaced or stopped. Returns the cause.
+  Task<absl::Status> Run();
+
+  // Fails every pending call. Nothing is acknowledged afterwards.
+  void Stop();
+
+  // See ReplicatedStore::Execute.
+  Task<absl::Status> Execute(TransactionFunction function);
+
+  // Returns an index that covers every transaction acknowledged before the call.
+  Task<absl::StatusOr<pb::ReadIndex>> GetReadIndex() { return read_index_coalescer_.Call(); }
+
+  Task<absl::StatusOr<pb::FetchLogResponse>> ServeFetch(pb::FetchLogRequest request);
+
+  // Records that a follower is catching up, so missing acknowledgements are not this writer's
+  // fault.
+  void NoteFollowerProgress() { last_progress_ = Clock::now(); }
+
+  const pb::WriterId& id() const { return head_.writer(); }
+  // True from the first successful append until Stop.
+  bool is_elected() const { return !is_stopped_ && head_.position().index() >= id().first_index(); }
+  // True once its first entry is acknowledged.
+  bool is_serving() const { return !is_stopped_ && commit_index_ != 0; }
+
+ private:
+  struct Batch {
+    uint64_t size_bytes = 0;
+    uint64_t index = 0;  // The batch is complete when this entry is acknowledged.
+    absl::Status status;
+    Event done;
+  };
+
+  bool CanAppendBatch() const;
+  bool CanAcceptTransaction() const;
+  Task<absl::Status> WaitForCapacity(TimePoint deadline);
+  absl::Status RunTransaction(const TransactionFunction& function);
+  Task<absl::Status> AppendOpenBatch();
+  Task<absl::Status> AppendEntry();
+  Task<absl::Status> UpdateHead(const pb::Position& position, const std::string* entry);
+  void CompactIfDue();
+  void NoteSynced(const std::string& name, uint64_t index);
+  void CompleteBatches();
+  Task<absl::StatusOr<pb::ReadIndex>> ConfirmTenure();
+  Task<std::vector<std::string>> ReadEntries(uint64_t first_index);
+
+  Environment& environment_;
+  std::shared_ptr<EtcdLog> log_;
+  pb::Head head_;
+  int64_t revision_;
+  bool is_stopped_ = false;
+
+  // Transactions read open_writes_, then appending_writes_, then the database.
+  std::shared_ptr<Database> database_;
+  BufferedTransaction appending_writes_{*database_};
+  BufferedTransaction open_writes_{appending_writes_};
+  std::shared_ptr<Batch> open_batch_;
+  std::deque<std::shared_ptr<Batch>> sealed_batches_;
+  std::string last_entry_;
+  size_t waiting_count_ = 0;
+
+  std::map<std::string, uint64_t> synced_indexes_;
+  uint64_t commit_index_ = 0;
+  TimePoint last_progress_ = Clock::now();
+  int64_t compacted_revision_;
+  uint64_t compacted_log_bytes_;
+
+  Condition work_available_;
+  Condition capacity_available_;
+  Condition entry_appended_;
+  CallCoalescer<absl::StatusOr<pb::ReadIndex>> read_index_coalescer_;
+};
+
+// The error of a call that needs the writer, on a replica that is not.
+absl::Status MakeNotWriterError();
+
+}  // namespace stripeline::metalog
