@@ -23,11 +23,6 @@ class RpcServer;
 // Upper bound on the key and value bytes that one transaction writes.
 inline constexpr std::size_t kMaxTransactionBytes = std::size_t{4} << 20;
 
-// Present (with an empty value) after `stripeline metadata force-recover` or `restore`, when
-// acknowledged writes may be missing. While it is present the state machine must not tombstone or
-// delete any copy; a passing fsck deletes the key. Other keys must not start with '\0'.
-inline constexpr std::string_view kDeletesFrozenKey{"\0deletes_frozen", 15};
-
 // Reads and writes one transaction. Returning an error discards its writes. It must not block, and
 // may be destroyed without having run.
 using TransactionFunction = std::function<absl::Status(KeyValueTransaction&)>;

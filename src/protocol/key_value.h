@@ -10,6 +10,11 @@
 
 namespace stripeline {
 
+// Present (with an empty value) after `stripeline metadata force-recover` or `restore`, when
+// acknowledged writes may be missing. While it is present the state machine must not tombstone or
+// delete any copy; a passing fsck deletes the key. Other keys must not start with '\0'.
+inline constexpr std::string_view kDeletesFrozenKey{"\0deletes_frozen", 15};
+
 // Receives one entry of a scan and returns false to stop the scan. The views are valid only
 // during the call. It may call Get and Scan, but not Put or Delete on the store being scanned.
 using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
