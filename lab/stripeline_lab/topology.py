@@ -1,14 +1,13 @@
 """The hosts and links of a lab cluster, and the topology file that describes them."""
 
 import json
-import math
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .dataset import create_random
 from .errors import LabError
 from .scenario import Rack, Scenario
+from .skew import compute_placement_weights
 from .toml_table import apply_override
 from .units import BYTES_PER_MEGABIT, MIB
 
@@ -77,25 +76,6 @@ def list_links(racks: Sequence[Rack]) -> list[Link]:
                 for name in rack.node_names
             ]
     return links
-
-
-def compute_placement_weights(scenario: Scenario) -> dict[str, float]:
-    """Returns each node's relative chance to receive a replica: Zipf by node times by rack."""
-    generator = create_random(scenario.seed, "skew")
-    racks = generator.sample(scenario.racks, len(scenario.racks))
-    if scenario.data.rack_skew_order != "random":
-        racks.sort(
-            key=lambda rack: rack.uplink_bytes_per_s,
-            reverse=scenario.data.rack_skew_order == "fast-first",
-        )
-    weights = {
-        name: math.pow(rank + 1, -scenario.data.rack_skew)
-        for rank, rack in enumerate(racks)
-        for name in rack.node_names
-    }
-    for rank, name in enumerate(generator.sample(sorted(weights), len(weights))):
-        weights[name] *= math.pow(rank + 1, -scenario.data.node_skew)
-    return weights
 
 
 def format_topology(

@@ -11,7 +11,8 @@ from stripeline_lab.dataset import Value, create_dataset, decode_tag, generate_c
 from stripeline_lab.errors import LabError
 from stripeline_lab.faults import plan_faults
 from stripeline_lab.scenario import load_scenario
-from stripeline_lab.topology import compute_placement_weights, format_topology, list_hosts
+from stripeline_lab.skew import compute_placement_weights
+from stripeline_lab.topology import format_topology, list_hosts
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 FAULTS_PATH = SCENARIO_DIRECTORY / "lab-faults.toml"
