@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "scheduling/batch_engine.h"
+#include "sim/flow_model.h"
 
 namespace stripeline {
 
@@ -44,5 +45,9 @@ struct Forecast {
 // Runs the batch through the model. Takes CPU time linear in the block count, so call it off the
 // event loop. Returns the errors of BatchEngine::Create().
 absl::StatusOr<Forecast> ComputeForecast(ForecastRequest request);
+
+// Returns the forecast for a finished run of the model on `topology`.
+Forecast SummarizeRun(const ModelResult& result, const Topology& topology,
+                      std::optional<Duration> window);
 
 }  // namespace stripeline

@@ -1,0 +1,362 @@
+#include "sim/flow_model.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+#include "planning/plan_validator.h"
+#include "scheduling/tuning.h"
+
+namespace stripeline {
+namespace {
+
+// The latencies of the real processes, the same for every scenario. See journal/model.md.
+constexpr Duration kJobStartLatency = 300ms;
+constexpr Duration kPlanningTimePerBlock = 3us;
+#define kDispatchLatency FromSeconds(TUNE("LAT", 0.03))
+constexpr Duration kCommitLatency = 100ms;
+constexpr Duration kReclaimLatency = 300ms;
+constexpr Duration kHeartbeatTimeout = 3s;
+// The lease of an unreachable node, then the retransmissions of its kernel.
+constexpr Duration kLeaseExpiry = 2s + kFlowUserTimeout;
+constexpr Duration kMetaFailoverTime = 3s;
+
+// Events are handled in batches of this duration, as on the archiver's event loop.
+constexpr Duration kEventResolution = 2ms;
+constexpr Duration kStallTimeout = 1h;
+constexpr Duration kNever = Duration::max();
+// Customers cannot take this fraction of a slowed link from archival.
+constexpr double kMinArchivalFraction = 0.1;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<FlowModel>> FlowModel::Create(
+    Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
+    const EngineOptions& options) {
+  ASSIGN_OR_RETURN(auto engine, BatchEngine::Create(topology, std::move(blocks), options));
+  std::unique_ptr<FlowModel> model(new FlowModel(std::move(topology), std::move(engine)));
+  model->max_pieces_per_rack_ = options.batch.striping.max_pieces_per_rack;
+  model->SetCustomerRates(customer_rates);
+  return model;
+}
+
+FlowModel::FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine)
+    : topology_(std::move(topology)),
+      engine_(std::move(engine)),
+      meter_(topology_),
+      is_block_deleted_(block_count()),
+      planning_time_(kJobStartLatency +
+                     (kPlanningTimePerBlock * static_cast<int64_t>(block_count()))),
+      archiver_ready_time_(planning_time_) {
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    nodes_.push_back({.state = topology_.node_state(node)});
+  }
+}
+
+absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
+  window_ = window;
+  result_.elapsed = planning_time_;
+  Duration last_activity_time{};
+  while (!engine_->is_finished()) {
+    now_ = std::max(now_ + kEventResolution, GetNextEventTime());
+    if (!attempts_.empty() || !actions_.empty()) last_activity_time = now_;
+    if (now_ > std::max(last_activity_time, archiver_ready_time_) + kStallTimeout) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("the batch cannot finish: ", engine_->GetProgress().stall_cause));
+    }
+    HandleDueEvents();
+    if (now_ < archiver_ready_time_) continue;
+    Decisions decisions = engine_->Poll(TimePoint(now_));
+    for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
+    for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
+    if (!link_slowdowns_.empty()) {
+      for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
+    }
+  }
+  result_.elapsed = std::max(result_.elapsed, now_);
+  result_.progress = engine_->GetProgress();
+  result_.cap_peak_ratio = meter_.peak_ratio();
+  if (result_.cap_peak_ratio > 1) {
+    result_.promise_violations.push_back(
+        absl::StrCat("link cap exceeded: cap_peak_ratio=", result_.cap_peak_ratio));
+  }
+  for (const LinkId link : engine_->GetBottleneckLinks(topology_.links().size())) {
+    result_.links.push_back(engine_->GetLinkUsage(link));
+  }
+  return std::move(result_);
+}
+
+void FlowModel::Schedule(Duration time, std::function<void()> action) {
+  actions_.emplace(time, std::move(action));
+}
+
+void FlowModel::SetNodeReachable(NodeId node, bool is_reachable) {
+  nodes_[node].outage_count += is_reachable ? -1 : 1;
+  unusable_node_count_ += is_reachable ? -1 : 1;
+  for (Attempt* attempt : ListAttempts()) FailIfNodeUnusable(*attempt);
+  Schedule(now_ + (is_reachable ? 1s : kHeartbeatTimeout), [this, node] {
+    nodes_[node].state.alive = nodes_[node].outage_count == 0;
+    ReportNodeState(node);
+  });
+}
+
+void FlowModel::SetDiskFull(NodeId node, bool is_full) {
+  nodes_[node].disk_full_count += is_full ? 1 : -1;
+  unusable_node_count_ += is_full ? 1 : -1;
+  for (Attempt* attempt : ListAttempts()) FailIfNodeUnusable(*attempt);
+  ReportNodeState(node);
+}
+
+void FlowModel::SetLinkSlowdown(LinkId link, double factor) {
+  if (factor < 1) {
+    link_slowdowns_[link] = factor;
+  } else {
+    link_slowdowns_.erase(link);
+  }
+  for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
+}
+
+void FlowModel::SetCustomerRates(const std::vector<double>& rates) {
+  customer_rates_ = rates;
+  customer_rates_.resize(topology_.link_id_limit());
+  for (const LinkId link : topology_.links()) engine_->SetCustomerLoad(link, customer_rates_[link]);
+}
+
+void FlowModel::FailOverArchiver() {
+  for (Attempt* attempt : ListAttempts()) {
+    FailAfter(*attempt, kLeaseExpiry, {.cause = "archiver failover", .counts_toward_limit = false});
+  }
+  archiver_ready_time_ = now_ + kLeaseExpiry + planning_time_;
+}
+
+void FlowModel::FailOverMeta() { meta_ready_time_ = now_ + kMetaFailoverTime; }
+
+void FlowModel::DeleteBlock(BlockIndex index) {
+  is_block_deleted_[index] = true;
+  engine_->RemoveBlock(index);
+}
+
+std::vector<NodeId> FlowModel::ListNodesByLoad() const {
+  std::vector<NodeId> nodes(topology_.node_count());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::sort(nodes, std::greater(), [this](NodeId node) {
+    return std::pair(meter_.GetRate(GetNodeOutLink(node)) + meter_.GetRate(GetNodeInLink(node)),
+                     node);
+  });
+  return nodes;
+}
+
+Duration FlowModel::GetNextEventTime() const {
+  Duration time = std::max(archiver_ready_time_, engine_->GetNextPollTime().time_since_epoch());
+  if (!phase_ends_.empty()) time = std::min(time, phase_ends_.top().first);
+  if (!actions_.empty()) time = std::min(time, actions_.begin()->first);
+  return time;
+}
+
+void FlowModel::HandleDueEvents() {
+  while (!actions_.empty() && actions_.begin()->first <= now_) {
+    actions_.extract(actions_.begin()).mapped()();
+  }
+  while (!phase_ends_.empty()) {
+    const auto [time, id] = phase_ends_.top();
+    const auto entry = attempts_.find(id);
+    const bool is_stale = entry == attempts_.end() || entry->second->phase_end != time;
+    if (!is_stale && time > now_) break;
+    phase_ends_.pop();
+    if (!is_stale) EndPhase(*entry->second);
+  }
+}
+
+void FlowModel::StartAttempt(Admission admission) {
+  Attempt& attempt = *(attempts_[admission.attempt] = std::make_unique<Attempt>());
+  attempt.costs.reserve(admission.flows.size());
+  // A frame passes through each hop of a chain before the next hop can send it.
+  std::array<double, std::numeric_limits<uint8_t>::max() + 1> fill_seconds;
+  std::fill_n(fill_seconds.begin(), admission.plan.chains.size(), 0.0);
+  double longest_fill_s = 0;
+  for (size_t index = 0; index < admission.flows.size(); ++index) {
+    const Flow& flow = admission.flows[index];
+    const double rate = admission.flow_rates[index];
+    const FlowCost cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]);
+    attempt.costs.push_back(cost);
+    meter_.ChangeRate(flow, cost, 0, rate);
+    if (flow.kind != FlowKind::kPartial) continue;
+    fill_seconds.at(flow.chain) += cost.frame_segments * kSegmentWireBytes / rate;
+    longest_fill_s = std::max(longest_fill_s, fill_seconds.at(flow.chain));
+  }
+  attempt.progress_time = now_ + kDispatchLatency + FromSeconds(longest_fill_s);
+  attempt.admission = std::move(admission);
+  UpdateSpeed(attempt);
+  FailIfNodeUnusable(attempt);
+}
+
+void FlowModel::ChangeRates(const RateChange& change) {
+  Attempt& attempt = *attempts_.at(change.attempt);
+  if (attempt.phase != Phase::kTransferring) return;
+  for (const auto& [index, rate] : change.rates) {
+    meter_.ChangeRate(attempt.admission.flows[index], attempt.costs[index],
+                      std::exchange(attempt.admission.flow_rates[index], rate), rate);
+  }
+  if (change.is_decrease) engine_->ConfirmRateDecrease(change.attempt);
+  UpdateSpeed(attempt);
+}
+
+void FlowModel::UpdateProgress(Attempt& attempt) const {
+  if (now_ <= attempt.progress_time) return;
+  const double sent_fraction = attempt.speed * ToSeconds(now_ - attempt.progress_time);
+  attempt.remaining_fraction = std::max(0.0, attempt.remaining_fraction - sent_fraction);
+  attempt.progress_time = now_;
+}
+
+void FlowModel::UpdateSpeed(Attempt& attempt) {
+  if (attempt.phase != Phase::kTransferring) return;
+  double speed = kUnlimitedRate;
+  for (size_t index = 0; index < attempt.costs.size(); ++index) {
+    const Flow& flow = attempt.admission.flows[index];
+    double factor = 1;
+    topology_.VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      const auto slowdown =
+          link_slowdowns_.empty() ? link_slowdowns_.end() : link_slowdowns_.find(link);
+      if (slowdown == link_slowdowns_.end()) return;
+      const double real_rate = topology_.link_rate(link) * slowdown->second;
+      const double free_rate =
+          std::max(real_rate - customer_rates_[link], kMinArchivalFraction * real_rate);
+      if (meter_.GetRate(link) > free_rate)
+        factor = std::min(factor, free_rate / meter_.GetRate(link));
+    });
+    speed = std::min(
+        speed, factor * attempt.admission.flow_rates[index] / attempt.costs[index].wire_bytes);
+  }
+  if (speed == attempt.speed) return;
+  UpdateProgress(attempt);
+  attempt.speed = speed;
+  SetPhase(
+      attempt, Phase::kTransferring,
+      speed > 0 ? attempt.progress_time + FromSeconds(attempt.remaining_fraction / speed) : kNever);
+}
+
+void FlowModel::SetPhase(Attempt& attempt, Phase phase, Duration end) {
+  attempt.phase = phase;
+  attempt.phase_end = end;
+  phase_ends_.emplace(end, attempt.admission.attempt);
+}
+
+void FlowModel::EndPhase(Attempt& attempt) {
+  const AttemptId id = attempt.admission.attempt;
+  switch (attempt.phase) {
+    case Phase::kTransferring:
+      attempt.remaining_fraction = 0;
+      StopFlows(attempt);
+      engine_->ReleaseFlows(id);
+      SetPhase(attempt, Phase::kCommitting, std::max(now_, meta_ready_time_) + kCommitLatency);
+      return;
+    case Phase::kCommitting:
+      Commit(attempt);
+      break;
+    case Phase::kFailing:
+      engine_->FailAttempt(id, attempt.failure, TimePoint(now_));
+      break;
+  }
+  attempts_.erase(id);
+}
+
+void FlowModel::StopFlows(Attempt& attempt) {
+  for (size_t index = 0; index < attempt.costs.size(); ++index) {
+    const Flow& flow = attempt.admission.flows[index];
+    meter_.ChangeRate(flow, attempt.costs[index], attempt.admission.flow_rates[index], 0);
+    if (topology_.rack_of(flow.source) == topology_.rack_of(flow.destination)) continue;
+    result_.cross_rack_bytes +=
+        static_cast<uint64_t>(static_cast<double>(flow.bytes) * (1 - attempt.remaining_fraction));
+  }
+}
+
+void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
+  if (unusable_node_count_ == 0 || attempt.phase == Phase::kFailing) return;
+  const Admission& admission = attempt.admission;
+  const auto check_node = [&](NodeId node) {
+    if (nodes_[node].outage_count == 0) return;
+    FailAfter(attempt, kLeaseExpiry, {.cause = "node unreachable", .culprit = node});
+  };
+  for (const Flow& flow : admission.flows) check_node(flow.source);
+  for (const KeptReplica& kept : admission.plan.kept) check_node(kept.node);
+  for (const Chain& chain : admission.plan.chains) check_node(chain.hops.back().node);
+  for (const PlanOutput& output : admission.plan.outputs) {
+    check_node(output.node);
+    if (nodes_[output.node].disk_full_count == 0) continue;
+    FailAfter(attempt, kDispatchLatency, {.cause = "disk full", .culprit = output.node});
+  }
+}
+
+void FlowModel::FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure) {
+  if (attempt.phase == Phase::kFailing) return;
+  if (attempt.phase == Phase::kTransferring) {
+    UpdateProgress(attempt);
+    StopFlows(attempt);
+  }
+  attempt.failure = std::move(failure);
+  SetPhase(attempt, Phase::kFailing, now_ + delay);
+}
+
+void FlowModel::Commit(Attempt& attempt) {
+  const Admission& admission = attempt.admission;
+  if (std::ranges::any_of(admission.stripe.blocks,
+                          [this](BlockIndex index) { return is_block_deleted_[index]; })) {
+    engine_->FailAttempt(admission.attempt, {.cause = "block deleted"}, TimePoint(now_));
+    return;
+  }
+  const Plan& plan = admission.plan;
+  absl::InlinedVector<NodeId, kStripeBlockCount + kStripeParityCount> piece_nodes;
+  uint64_t archived_bytes = 0;
+  for (size_t input = 0; input < plan.inputs.size(); ++input) {
+    const auto length = static_cast<int64_t>(plan.inputs[input].length);
+    archived_bytes += length;
+    piece_nodes.push_back(plan.kept[input].node);
+    if (plan.kept[input].is_move()) AddFreeBytes(plan.kept[input].node, -length);
+    for (const NodeId holder : plan.inputs[input].holders) {
+      if (holder != kNoNode && holder != plan.kept[input].node) AddFreeBytes(holder, length);
+    }
+  }
+  for (const PlanOutput& output : plan.outputs) {
+    piece_nodes.push_back(output.node);
+    AddFreeBytes(output.node, -static_cast<int64_t>(output.length));
+    result_.parity_bytes += output.length;
+  }
+  const absl::Status placement =
+      ValidateStripePlacement(piece_nodes, topology_, max_pieces_per_rack_);
+  if (!placement.ok()) result_.promise_violations.emplace_back(placement.message());
+  result_.elapsed = now_ + kReclaimLatency;
+  if (window_ && result_.elapsed <= *window_) result_.archived_bytes_in_window += archived_bytes;
+  engine_->CommitAttempt(admission.attempt);
+}
+
+void FlowModel::AddFreeBytes(NodeId node, int64_t bytes) {
+  result_.freed_bytes += bytes;
+  uint64_t& free_bytes = nodes_[node].state.free_bytes;
+  if (free_bytes == kUnlimitedBytes) return;
+  if (bytes < 0 && std::cmp_less(free_bytes, -bytes)) {
+    result_.promise_violations.push_back(
+        absl::StrCat("disk overfilled: node=", topology_.node(node).name));
+    return;
+  }
+  free_bytes += bytes;
+  ReportNodeState(node);
+}
+
+void FlowModel::ReportNodeState(NodeId node) {
+  NodeState state = nodes_[node].state;
+  if (nodes_[node].disk_full_count > 0) state.free_bytes = 0;
+  engine_->SetNodeState(node, state);
+}
+
+std::vector<FlowModel::Attempt*> FlowModel::ListAttempts() {
+  std::vector<Attempt*> attempts;
+  attempts.reserve(attempts_.size());
+  for (const auto& [id, attempt] : attempts_) attempts.push_back(attempt.get());
+  std::ranges::sort(attempts, {},
+                    [](const Attempt* attempt) { return attempt->admission.attempt; });
+  return attempts;
+}
+
+}  // namespace stripeline

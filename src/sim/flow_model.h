@@ -1,0 +1,131 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "scheduling/batch_engine.h"
+#include "sim/wire_meter.h"
+
+namespace stripeline {
+
+// Times count from the start command.
+struct ModelResult {
+  BatchProgress progress;
+  Duration elapsed{};  // Until the last spare replica is gone.
+  uint64_t archived_bytes_in_window = 0;
+  uint64_t cross_rack_bytes = 0;  // Payload of all attempts; failed ones in part.
+  uint64_t parity_bytes = 0;
+  uint64_t freed_bytes = 0;
+  double cap_peak_ratio = 0;
+  std::vector<LinkUsage> links;  // The busy links, most loaded first.
+  std::vector<std::string> promise_violations;
+};
+
+// Runs a BatchEngine against a flow-level model of the cluster. An attempt starts after a dispatch
+// latency, advances at the speed of its slowest flow, and commits after a further latency. See
+// docs/scheduling.md for what is modelled. Deterministic.
+class FlowModel {
+ public:
+  // `customer_rates` is indexed by LinkId and may be empty. Returns the errors of
+  // BatchEngine::Create().
+  static absl::StatusOr<std::unique_ptr<FlowModel>> Create(
+      Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
+      const EngineOptions& options);
+
+  // Runs the batch to its end; call once. Returns FailedPrecondition with the cause if it stalls.
+  absl::StatusOr<ModelResult> Run(std::optional<Duration> window);
+
+  // Calls `action` at `time`, unless the batch has ended. An action may use the calls below.
+  void Schedule(Duration time, std::function<void()> action);
+
+  // Attempts that use an unreachable node fail; the engine learns of it after the heartbeat
+  // timeout.
+  void SetNodeReachable(NodeId node, bool is_reachable);
+  void SetDiskFull(NodeId node, bool is_full);
+  // Multiplies the link's real rate. The engine is not told.
+  void SetLinkSlowdown(LinkId link, double factor);
+  void SetCustomerRates(const std::vector<double>& rates);
+  // Aborts every attempt, and admits nothing until a standby has taken over and planned again.
+  void FailOverArchiver();
+  // Commits wait until another member leads.
+  void FailOverMeta();
+  void DeleteBlock(BlockIndex index);
+  // Returns the nodes by the archival rate on their links, highest first.
+  std::vector<NodeId> ListNodesByLoad() const;
+
+  Duration now() const { return now_; }
+  const Topology& topology() const { return topology_; }
+  size_t block_count() const { return engine_->blocks().size(); }
+
+ private:
+  enum class Phase : uint8_t { kTransferring, kCommitting, kFailing };
+
+  struct Attempt {
+    Admission admission;
+    std::vector<FlowCost> costs;
+    Phase phase = Phase::kTransferring;
+    double speed = 0;
+    double remaining_fraction = 1;
+    Duration progress_time{};
+    Duration phase_end{};
+    AttemptFailure failure;
+  };
+
+  struct NodeRecord {
+    NodeState state;
+    int outage_count = 0;
+    int disk_full_count = 0;
+  };
+
+  using PhaseEnd = std::pair<Duration, AttemptId>;
+
+  FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine);
+
+  Duration GetNextEventTime() const;
+  void HandleDueEvents();
+  void StartAttempt(Admission admission);
+  void ChangeRates(const RateChange& change);
+  void UpdateProgress(Attempt& attempt) const;
+  void UpdateSpeed(Attempt& attempt);
+  void SetPhase(Attempt& attempt, Phase phase, Duration end);
+  void EndPhase(Attempt& attempt);
+  void StopFlows(Attempt& attempt);
+  void FailIfNodeUnusable(Attempt& attempt);
+  void FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure);
+  void Commit(Attempt& attempt);
+  void AddFreeBytes(NodeId node, int64_t bytes);
+  void ReportNodeState(NodeId node);
+  std::vector<Attempt*> ListAttempts();
+
+  Topology topology_;
+  std::unique_ptr<BatchEngine> engine_;
+  int max_pieces_per_rack_ = kMaxPiecesPerRack;
+  WireMeter meter_;
+  std::vector<NodeRecord> nodes_;
+  size_t unusable_node_count_ = 0;
+  std::vector<double> customer_rates_;
+  absl::flat_hash_map<LinkId, double> link_slowdowns_;
+  std::vector<bool> is_block_deleted_;
+  absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
+  // An entry is stale unless its time is the attempt's phase_end.
+  std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
+  std::multimap<Duration, std::function<void()>> actions_;
+  Duration now_{};
+  Duration planning_time_{};
+  Duration archiver_ready_time_{};
+  Duration meta_ready_time_{};
+  std::optional<Duration> window_;
+  ModelResult result_;
+};
+
+}  // namespace stripeline

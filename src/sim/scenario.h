@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace stripeline {
+
+// One kind of rack. Rates are in bytes per second, for each direction.
+struct RackKind {
+  uint32_t count = 0;
+  uint32_t nodes_per_rack = 0;
+  double node_rate = 0;
+  double uplink_rate = 0;
+  std::optional<double> link_share;
+  double disk_used_fraction = 0.5;
+};
+
+// Sizes drawn log-uniformly from [min_bytes, max_bytes], chosen with `weight` by count.
+struct SizeRange {
+  uint64_t min_bytes = 0;
+  uint64_t max_bytes = 0;
+  double weight = 0;
+};
+
+struct ScenarioData {
+  uint64_t cold_bytes = 0;
+  uint64_t hot_bytes = 0;
+  std::vector<SizeRange> block_sizes;
+  std::string placement;
+  uint32_t copysets_per_node = 4;
+  double node_skew = 0;
+  double rack_skew = 0;
+  std::string rack_skew_order = "random";
+};
+
+struct ScenarioArchive {
+  double link_share = 0.3;
+  std::string stripe_policy = "locality";
+  uint32_t max_pieces_per_rack = 4;
+  std::optional<Duration> window;
+};
+
+struct ReadBurst {
+  Duration start{};
+  Duration duration{};
+  double factor = 1;
+};
+
+struct ScenarioReads {
+  double rate = 0;  // Bytes per second over the whole cluster.
+  std::vector<SizeRange> sizes;
+  double zipf = 0;
+  double cold_fraction = 0;
+  std::vector<ReadBurst> bursts;
+};
+
+struct ScenarioWrites {
+  double rate = 0;  // Bytes per second over the whole cluster.
+  double deletes_per_second = 0;
+  double overwrites_per_second = 0;
+};
+
+enum class FaultKind : uint8_t {
+  kKill,
+  kPause,
+  kPartition,
+  kWipe,
+  kRollback,
+  kCorrupt,
+  kDiskFull,
+  kSlowLink,
+};
+
+enum class FaultTargetType : uint8_t { kNode, kRack, kMeta, kArchiver };
+
+struct ScenarioFault {
+  Duration start{};
+  FaultKind kind = FaultKind::kKill;
+  FaultTargetType target_type = FaultTargetType::kNode;
+  std::string target_name;  // "any", "busiest", "leader", or the name of a node or rack.
+  uint32_t count = 1;
+  std::optional<Duration> duration;  // Absent for a permanent fault.
+  double factor = 1;
+  bool is_one_way = false;
+};
+
+// A cluster with its data, customers and faults. The file format is in scenarios/README.md.
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  std::vector<RackKind> racks;
+  ScenarioData data;
+  ScenarioArchive archive;
+  ScenarioReads reads;
+  ScenarioWrites writes;
+  std::vector<ScenarioFault> faults;
+};
+
+// Both return InvalidArgument with the file, line and cause for an unknown key or a bad value.
+absl::StatusOr<Scenario> LoadScenario(const std::filesystem::path& path);
+absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view source_name);
+
+std::string_view GetFaultKindName(FaultKind kind);
+
+}  // namespace stripeline

@@ -1,0 +1,126 @@
+#include "sim/simulation.h"
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "planning/bounds.h"
+#include "sim/forecast.h"
+#include "sim/scenario_events.h"
+#include "sim/workload.h"
+
+namespace stripeline {
+namespace {
+
+using nlohmann::json;
+
+// The bounds follow the scenario's stripe policy, whatever the strategy makes of it.
+absl::StatusOr<json> ComputeBounds(const Workload& workload, const StripingOptions& striping) {
+  const Topology& topology = workload.topology;
+  if (striping.policy == StripePolicy::kLocality) {
+    return json{{"bound_s", ComputeLocalityUplinkBound(topology, workload.cold_blocks)}};
+  }
+  ASSIGN_OR_RETURN(const Striping dictated,
+                   BuildStripes(topology, topology.GetLinkCaps(), workload.cold_blocks, striping));
+  return json{
+      {"bound_s", ComputeDictatedUplinkBound(topology, workload.cold_blocks, dictated.stripes)},
+      {"node_link_bound_s",
+       ComputeNodeLinkBound(topology, workload.cold_blocks, dictated.stripes)}};
+}
+
+void AddRunFigures(const ModelResult& result, json& report) {
+  const BatchProgress& progress = result.progress;
+  const auto get_ratio = [&](uint64_t bytes) {
+    return static_cast<double>(bytes) /
+           static_cast<double>(std::max<uint64_t>(progress.archived_bytes, 1));
+  };
+  report["cold_bytes"] = progress.selected_bytes;
+  report["archived_bytes"] = progress.archived_bytes;
+  report["freed_bytes"] = result.freed_bytes;
+  report["elapsed_s"] = ToSeconds(result.elapsed);
+  report["crossings_per_stripe"] = kStripeBlockCount * get_ratio(result.cross_rack_bytes);
+  report["cap_peak_ratio"] = result.cap_peak_ratio;
+  report["footprint_ratio"] = get_ratio(progress.archived_bytes + result.parity_bytes);
+  report["max_stripes_in_flight"] = progress.max_stripes_in_flight;
+  report["failed_attempts"] = progress.failed_attempts;
+  report["promise_violations"] = result.promise_violations;
+  json& shapes = report["plan_shapes"] = json::array();
+  for (const auto& [shape, count] : progress.plan_shapes) {
+    shapes.push_back({{"chains", shape.chain_count},
+                      {"hops", shape.hop_count},
+                      {"feeds", shape.feed_count},
+                      {"stripes", count}});
+  }
+  json& skipped = report["skipped"] = json::array();
+  for (const SkipSummary& summary : progress.skipped) {
+    skipped.push_back({{"reason", summary.reason},
+                       {"detail", summary.detail},
+                       {"blocks", summary.block_count},
+                       {"bytes", summary.bytes}});
+  }
+}
+
+// For each uplink, the fraction of the run for which it was busy at its budget.
+void AddUplinkUse(const ModelResult& result, const Topology& topology, json& report) {
+  json& use = report["uplink_use"] = json::object();
+  for (const LinkUsage& usage : result.links) {
+    if (!IsUplink(usage.link) && !getenv("ALL_LINKS")) continue;
+    use[topology.GetLinkName(usage.link)] =
+        usage.completed_bytes / usage.budget / ToSeconds(result.elapsed);
+  }
+}
+
+void AddWindowFigures(const Forecast& forecast, json& report) {
+  report["window_met"] = forecast.is_window_met;
+  report["archived_bytes_at_window_end"] =
+      forecast.archived_bytes - forecast.bytes_left_at_window_end;
+  json& shares = report["required_shares"] = json::array();
+  for (const RequiredShare& share : forecast.required_shares) {
+    shares.push_back({{"link", share.link_name},
+                      {"current_share", share.current_share},
+                      {"required_share", share.required_share}});
+  }
+}
+
+json FormatFaults(const std::vector<FiredFault>& fired_faults) {
+  json faults = json::array();
+  for (const FiredFault& fault : fired_faults) {
+    faults.push_back({{"at_s", ToSeconds(fault.time)},
+                      {"kind", GetFaultKindName(fault.kind)},
+                      {"targets", fault.targets}});
+  }
+  return faults;
+}
+
+}  // namespace
+
+absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy) {
+  EngineOptions options;
+  options.batch.strategy = strategy;
+  StripingOptions& striping = options.batch.striping;
+  ASSIGN_OR_RETURN(striping.policy, ParseStripePolicy(scenario.archive.stripe_policy));
+  striping.seed = scenario.seed;
+  striping.max_pieces_per_rack = static_cast<int>(scenario.archive.max_pieces_per_rack);
+
+  ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
+  ASSIGN_OR_RETURN(json report, ComputeBounds(workload, striping));
+  ASSIGN_OR_RETURN(const auto model,
+                   FlowModel::Create(std::move(workload.topology), std::move(workload.cold_blocks),
+                                     {}, options));
+  std::vector<FiredFault> fired_faults;
+  RETURN_IF_ERROR(ScheduleScenarioEvents(scenario, workload.read_rates, workload.write_rates,
+                                         *model, fired_faults));
+  ASSIGN_OR_RETURN(const ModelResult result, model->Run(scenario.archive.window));
+
+  const Forecast forecast = SummarizeRun(result, model->topology(), scenario.archive.window);
+  report["scenario"] = scenario.name;
+  report["seed"] = scenario.seed;
+  report["strategy"] = GetStrategyName(strategy);
+  report["bottleneck_links"] = forecast.bottleneck_links;
+  report["faults_fired"] = FormatFaults(fired_faults);
+  AddRunFigures(result, report);
+  AddUplinkUse(result, model->topology(), report);
+  if (scenario.archive.window) AddWindowFigures(forecast, report);
+  return report;
+}
+
+}  // namespace stripeline

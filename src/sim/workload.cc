@@ -1,0 +1,212 @@
+#include "sim/workload.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "placement/placement.h"
+#include "placement/random.h"
+#include "scheduling/wire_cost.h"
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kMaxBlockCount = 1'000'000'000;
+// The blocks from which the distribution of customer load and of hot data is estimated.
+constexpr size_t kLoadSampleCount = 500'000;
+constexpr double kMinDiskUsedFraction = 1e-3;
+
+// Returns the kind of each rack, in file order.
+std::vector<const RackKind*> ListRacks(const Scenario& scenario) {
+  std::vector<const RackKind*> racks;
+  for (const RackKind& kind : scenario.racks) racks.insert(racks.end(), kind.count, &kind);
+  return racks;
+}
+
+std::vector<size_t> DrawPermutation(size_t count, SeededRandom& random) {
+  std::vector<size_t> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  random.Shuffle(order);
+  return order;
+}
+
+// Returns the Zipf weight of each index, given the indexes by rank.
+std::vector<double> ComputeZipfWeights(const std::vector<size_t>& order, double exponent) {
+  std::vector<double> weights(order.size());
+  for (size_t rank = 0; rank < order.size(); ++rank) {
+    weights[order[rank]] = std::pow(static_cast<double>(rank + 1), -exponent);
+  }
+  return weights;
+}
+
+std::vector<double> DrawRackWeights(const ScenarioData& data,
+                                    const std::vector<const RackKind*>& racks,
+                                    SeededRandom& random) {
+  std::vector<size_t> order = DrawPermutation(racks.size(), random);
+  if (data.rack_skew_order != "random") {
+    const double sign = data.rack_skew_order == "slow-first" ? 1 : -1;
+    std::vector<size_t> ranks(order.size());
+    for (size_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
+    std::ranges::sort(order, {}, [&](size_t rack) {
+      return std::pair(sign * racks[rack]->uplink_rate, ranks[rack]);
+    });
+  }
+  return ComputeZipfWeights(order, data.rack_skew);
+}
+
+absl::StatusOr<Topology> BuildScenarioTopology(const Scenario& scenario) {
+  const std::vector<const RackKind*> racks = ListRacks(scenario);
+  size_t node_count = 0;
+  for (const RackKind* kind : racks) node_count += kind->nodes_per_rack;
+  SeededRandom random(scenario.seed);
+  const std::vector<double> rack_weights = DrawRackWeights(scenario.data, racks, random);
+  const std::vector<double> node_weights =
+      ComputeZipfWeights(DrawPermutation(node_count, random), scenario.data.node_skew);
+
+  Topology topology;
+  for (const RackKind* kind : racks) {
+    const std::string name = absl::StrCat("r", topology.rack_count());
+    ASSIGN_OR_RETURN(
+        const RackId rack,
+        topology.AddRack({.name = name,
+                          .uplink_rate = kind->uplink_rate,
+                          .link_share = kind->link_share.value_or(scenario.archive.link_share)}));
+    for (uint32_t index = 0; index < kind->nodes_per_rack; ++index) {
+      const double weight = rack_weights[rack] * node_weights[topology.node_count()];
+      RETURN_IF_ERROR(topology
+                          .AddNode({.name = absl::StrCat(name, "n", index),
+                                    .rack = rack,
+                                    .link_rate = kind->node_rate,
+                                    .placement_weight = weight})
+                          .status());
+    }
+  }
+  return topology;
+}
+
+uint64_t DrawSize(const std::vector<SizeRange>& ranges, SeededRandom& random) {
+  double total_weight = 0;
+  for (const SizeRange& range : ranges) total_weight += range.weight;
+  double position = random.DrawFraction() * total_weight;
+  size_t index = 0;
+  for (; index + 1 < ranges.size() && position >= ranges[index].weight; ++index) {
+    position -= ranges[index].weight;
+  }
+  const SizeRange& range = ranges[index];
+  if (range.min_bytes == range.max_bytes) return range.min_bytes;
+  const auto min_bytes = static_cast<double>(range.min_bytes);
+  const double ratio = static_cast<double>(range.max_bytes) / min_bytes;
+  return static_cast<uint64_t>(min_bytes * std::pow(ratio, random.DrawFraction()));
+}
+
+absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
+                                                   const Topology& topology) {
+  const ScenarioData& data = scenario.data;
+  const uint64_t max_size = std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes;
+  if (data.cold_bytes / max_size > kMaxBlockCount) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("GenerateWorkload: too many blocks: cold_size=", data.cold_bytes,
+                     " block_size=", max_size, " max_block_count=", kMaxBlockCount));
+  }
+  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(data.placement));
+  const ReplicaPlacer placer(topology,
+                             {.policy = policy,
+                              .copysets_per_node = static_cast<int>(data.copysets_per_node),
+                              .copyset_seed = scenario.seed});
+  SeededRandom random(MixBits(scenario.seed));
+  std::vector<Block> blocks;
+  blocks.reserve((data.cold_bytes / max_size) + 1);
+  for (uint64_t bytes = 0; bytes < data.cold_bytes && blocks.size() < kMaxBlockCount;) {
+    const uint64_t length = DrawSize(data.block_sizes, random);
+    ASSIGN_OR_RETURN(const ReplicaNodes holders, placer.ChooseReplicas(random.DrawBits(), length));
+    blocks.push_back({.length = static_cast<uint32_t>(length), .holders = holders});
+    bytes += length;
+  }
+  return blocks;
+}
+
+// Placement does not depend on the index, so the index serves as the popularity rank.
+void AssignReadRates(const ScenarioReads& reads, std::vector<Block>& blocks) {
+  double total_weight = 0;
+  for (size_t rank = 0; rank < blocks.size(); ++rank) {
+    blocks[rank].read_rate =
+        std::pow(static_cast<float>(rank + 1), static_cast<float>(-reads.zipf));
+    total_weight += blocks[rank].read_rate;
+  }
+  const auto scale = static_cast<float>(reads.rate * reads.cold_fraction / total_weight);
+  for (Block& block : blocks) block.read_rate *= scale;
+}
+
+// Gateways prefer the replicas behind fast links. Each replica gets a part of the block's reads in
+// proportion to the square of its path's rate.
+void AddReadLoad(const Topology& topology, const Block& block, double rate,
+                 std::vector<double>& link_rates) {
+  const auto get_weight = [&](NodeId node) {
+    const double path_rate = std::min(topology.link_rate(GetNodeOutLink(node)),
+                                      topology.link_rate(GetUplinkOut(topology.rack_of(node))));
+    return path_rate * path_rate;
+  };
+  double total_weight = 0;
+  for (const NodeId node : block.holders) total_weight += get_weight(node);
+  for (const NodeId node : block.holders) {
+    const double part = rate * get_weight(node) / total_weight;
+    link_rates[GetNodeOutLink(node)] += part;
+    link_rates[GetUplinkOut(topology.rack_of(node))] += part;
+  }
+}
+
+// Hot and new blocks are placed like the cold ones, so a sample of those stands for them.
+void EstimateCustomerLoad(const Scenario& scenario, Workload& workload) {
+  const Topology& topology = workload.topology;
+  workload.read_rates.resize(topology.link_id_limit());
+  workload.write_rates.resize(topology.link_id_limit());
+  const size_t count = std::min(workload.cold_blocks.size(), kLoadSampleCount);
+  const double scale = kSegmentWireBytes / kSegmentPayloadBytes / static_cast<double>(count);
+  for (const Block& block : std::span(workload.cold_blocks).first(count)) {
+    AddReadLoad(topology, block, scenario.reads.rate * scale, workload.read_rates);
+    for (const NodeId node : block.holders) {
+      workload.write_rates[GetNodeInLink(node)] += scenario.writes.rate * scale;
+      workload.write_rates[GetUplinkIn(topology.rack_of(node))] += scenario.writes.rate * scale;
+    }
+  }
+}
+
+void AssignDiskSpace(const Scenario& scenario, Workload& workload) {
+  Topology& topology = workload.topology;
+  std::vector<double> cold_bytes(topology.node_count());
+  for (const Block& block : workload.cold_blocks) {
+    for (const NodeId node : block.holders) cold_bytes[node] += block.length;
+  }
+  const double scale = 1 + (static_cast<double>(scenario.data.hot_bytes) /
+                            static_cast<double>(std::max<uint64_t>(scenario.data.cold_bytes, 1)));
+  const double mean_bytes =
+      std::reduce(cold_bytes.begin(), cold_bytes.end()) / static_cast<double>(cold_bytes.size());
+  const std::vector<const RackKind*> racks = ListRacks(scenario);
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    const double used_fraction =
+        std::max(racks[topology.rack_of(node)]->disk_used_fraction, kMinDiskUsedFraction);
+    // A disk is large enough for the node's own data, for the mean and for a few parities.
+    const double min_bytes =
+        workload.cold_blocks.empty() ? 0.0 : 4.0 * workload.cold_blocks[0].length;
+    const double capacity =
+        scale * std::max({cold_bytes[node], mean_bytes, min_bytes}) / used_fraction;
+    topology.SetNodeState(node,
+                          {.capacity_bytes = static_cast<uint64_t>(capacity),
+                           .free_bytes = static_cast<uint64_t>(capacity * (1 - used_fraction))});
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Workload> GenerateWorkload(const Scenario& scenario) {
+  Workload workload;
+  ASSIGN_OR_RETURN(workload.topology, BuildScenarioTopology(scenario));
+  ASSIGN_OR_RETURN(workload.cold_blocks, PlaceColdBlocks(scenario, workload.topology));
+  AssignReadRates(scenario.reads, workload.cold_blocks);
+  EstimateCustomerLoad(scenario, workload);
+  AssignDiskSpace(scenario, workload);
+  return workload;
+}
+
+}  // namespace stripeline
