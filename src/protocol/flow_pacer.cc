@@ -33,6 +33,7 @@ void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
 
 TimePoint FlowPacer::GetConnectTime(TimePoint now) {
   Refill(now);
+  if (rate_ == 0) return TimePoint::max();
   if (forward_balance_ >= kConnectBytes) return now;
   return now + FromSeconds((kConnectBytes - forward_balance_) / rate_) + kTimerMargin;
 }
@@ -42,8 +43,9 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   Refill(now);
   ChargeKernelTraffic(sample);
   in_flight_ = GetWireBytes(sample, sample.unacknowledged_bytes);
+  if (rate_ == 0) return {.retry_at = TimePoint::max()};
 
-  const auto frame_bytes = static_cast<uint64_t>(cost_.frame_segments * kSegmentPayloadBytes);
+  const uint64_t frame_bytes = GetFrameBytes();
   // Whole segments where possible, since a short one costs a full header.
   const uint64_t aligned_frame_bytes = frame_bytes < sample.segment_bytes
                                            ? frame_bytes

@@ -9,6 +9,7 @@ namespace stripeline {
 
 // The kernel's counters for one TCP connection, since it was opened.
 struct TransportSample {
+  bool is_closed = false;             // Reset or timed out.
   uint64_t unacknowledged_bytes = 0;  // Written, whether or not they were sent.
   uint64_t sent_bytes = 0;            // Retransmissions included.
   uint64_t sent_packet_count = 0;
@@ -37,14 +38,18 @@ class FlowPacer {
   FlowPacer(const FlowCost& cost, TimePoint now) : cost_(cost), updated_at_(now) {}
 
   void SetRate(double wire_bytes_per_s, TimePoint now);
-  double rate() const { return rate_; }
-  const FlowCost& cost() const { return cost_; }
+  void set_cost(const FlowCost& cost) { cost_ = cost; }
 
-  // Returns when the packets that open the connection are paid for. The rate must be above zero.
+  // Returns the most that one write carries.
+  uint64_t GetFrameBytes() const {
+    return static_cast<uint64_t>(cost_.frame_segments * kSegmentPayloadBytes);
+  }
+
+  // Returns when the packets that open the connection are paid for.
   TimePoint GetConnectTime(TimePoint now);
 
-  // Returns how many of the `pending_bytes` (at least one) may be written now. The rate must be
-  // above zero. Call RecordWrite with what the socket took.
+  // Returns how many of the `pending_bytes` (at least one) may be written now.
+  // Call RecordWrite with what the socket took.
   Decision Decide(const TransportSample& sample, uint64_t pending_bytes, TimePoint now);
   void RecordWrite(const TransportSample& sample, uint64_t bytes);
 

@@ -162,8 +162,6 @@ absl::Status ValidateNodeTask(const proto::NodeTask& task) {
   return AddContext(TaskValidator(task).Validate(), "invalid task");
 }
 
-absl::Status ValidateSourceCopy(const proto::SourceCopy& source) { return ValidateCopy(source); }
-
 uint64_t ClipToStep(const proto::TaskStep& step, uint64_t piece_length) {
   return std::min(step.length(), piece_length - std::min(piece_length, step.offset()));
 }

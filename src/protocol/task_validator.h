@@ -12,8 +12,6 @@ namespace stripeline {
 // each output exactly once.
 absl::Status ValidateNodeTask(const proto::NodeTask& task);
 
-absl::Status ValidateSourceCopy(const proto::SourceCopy& source);
-
 // Returns how many bytes of a piece of `piece_length` bytes are in the range of `step`.
 uint64_t ClipToStep(const proto::TaskStep& step, uint64_t piece_length);
 

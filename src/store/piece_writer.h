@@ -22,6 +22,8 @@ class PieceWriter {
   PieceWriter& operator=(const PieceWriter&) = delete;
   ~PieceWriter();
 
+  const PieceInfo& info() const { return info_; }
+
   // Writes any range of the payload. Finish with DigestAndCommit.
   absl::Status WritePayload(uint64_t offset, std::string_view bytes) const;
 

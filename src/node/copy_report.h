@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/status.h"
+#include "proto/node.pb.h"
+#include "store/piece_store.h"
+
+namespace stripeline {
+
+// Opens `source` and compares its footer with it. Errors blame the copy. Blocks.
+absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::SourceCopy& source);
+
+// Reads `source` in full and checks all its checksums. Errors blame the copy. Blocks.
+absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
+                                               const proto::SourceCopy& source);
+
+// Commits a fully written copy and reports what its file holds. Blocks.
+absl::StatusOr<proto::CopyReport> CommitOutput(PieceWriter& writer);
+
+}  // namespace stripeline

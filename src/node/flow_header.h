@@ -1,0 +1,21 @@
+#pragma once
+
+// The start of a flow's connection: kFlowMarker in the clear, the TLS handshake, a FlowHeader, then
+// the payload. Nothing but the handshake and acknowledgements travels back.
+
+#include <boost/endian/buffers.hpp>
+
+namespace stripeline {
+
+// Tells a flow from an RPC connection, which starts with a TLS record type, on the same port. A
+// change of the flow protocol takes a new marker.
+inline constexpr char kFlowMarker = 'F';
+
+// Every bit pattern is valid; the receiver accepts only a flow that its own task lists.
+struct FlowHeader {
+  boost::endian::little_uint64_buf_t task_id;
+  boost::endian::little_uint32_buf_t flow_index;
+  boost::endian::little_uint64_buf_t payload_bytes;
+};
+
+}  // namespace stripeline

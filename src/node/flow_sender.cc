@@ -1,0 +1,186 @@
+#include "node/flow_sender.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.h"
+#include "node/tcp_sample.h"
+
+namespace stripeline {
+namespace {
+
+// OpenSSL's buffers and state.
+constexpr uint64_t kTlsMemoryBytes = 96 * kKiB;
+
+// The sender queues nothing behind a closed window, so the kernel does not probe it. A keep-alive
+// probe recovers a lost window update instead.
+constexpr int kKeepAliveSeconds = 2;
+
+// The end of a flow frees its grant, so the first poll for it is early.
+constexpr Duration kFirstAcknowledgementPoll = 100us;
+
+absl::Status EnableWindowProbes(Socket& socket) {
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    if (setsockopt(socket.native_handle(), IPPROTO_TCP, option, &kKeepAliveSeconds,
+                   sizeof(kKeepAliveSeconds)) != 0) {
+      return MakeErrnoStatus("setsockopt");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MakeClosedError() {
+  return absl::UnavailableError("the connection was reset or timed out");
+}
+
+}  // namespace
+
+FlowSender::FlowSender(Options options)
+    : options_(std::move(options)),
+      record_bytes_(ChooseRecordBytes(options_.header.payload_bytes.value())),
+      unencrypted_bytes_(options_.header.payload_bytes.value()),
+      pacer_(GetFlowCost(unencrypted_bytes_, 1), Clock::now()) {
+  // With twice the limit, the queue moves each byte at most once to make room.
+  plaintext_.reserve(std::min(unencrypted_bytes_, 2 * options_.queue_bytes + kMaxTlsRecordBytes));
+}
+
+uint64_t FlowSender::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes) {
+  const auto max_frame_bytes = static_cast<uint64_t>(kMaxFrameSegments * kSegmentPayloadBytes);
+  return kTlsMemoryBytes + std::min(payload_bytes, 2 * queue_bytes) +
+         2 * std::min({payload_bytes, queue_bytes, max_frame_bytes});
+}
+
+void FlowSender::SetGrant(double wire_bytes_per_s, uint32_t frame_segments) {
+  if (frame_segments != 0) {
+    pacer_.set_cost(GetFlowCost(options_.header.payload_bytes.value(),
+                                std::min(frame_segments, kMaxFrameSegments)));
+  }
+  pacer_.SetRate(wire_bytes_per_s, Clock::now());
+  grant_changed_.NotifyAll();
+}
+
+Task<absl::Status> FlowSender::Run() {
+  CO_RETURN_IF_ERROR(co_await OpenConnection());
+  CO_RETURN_IF_ERROR(co_await SendPayload());
+  CO_RETURN_IF_ERROR(co_await WaitForAcknowledgement());
+  connection_.reset();
+  plaintext_.shrink_to_fit();
+  co_return absl::OkStatus();
+}
+
+void FlowSender::Abort() {
+  is_aborted_ = true;
+  if (connection_) ResetSocket(connection_->socket());
+  grant_changed_.NotifyAll();
+  record_ready_.NotifyAll();
+  room_available_.NotifyAll();
+}
+
+Task<absl::Status> FlowSender::WaitForRoom() {
+  while (!has_room() && !is_aborted_) co_await room_available_.Wait();
+  co_return CheckMaySend(Clock::now());
+}
+
+void FlowSender::Append(std::string_view bytes) {
+  AppendBytes(plaintext_, bytes);
+  if (plaintext_.size() >= std::min(record_bytes_, unencrypted_bytes_)) record_ready_.NotifyAll();
+}
+
+Task<absl::Status> FlowSender::OpenConnection() {
+  while (true) {
+    const TimePoint now = Clock::now();
+    CO_RETURN_IF_ERROR(CheckMaySend(now));
+    const TimePoint connect_at = pacer_.GetConnectTime(now);
+    if (connect_at <= now) break;
+    co_await grant_changed_.WaitUntil(connect_at);
+  }
+  CO_ASSIGN_OR_RETURN(
+      Socket socket, co_await Connect(options_.destination, kFlowUserTimeout,
+                                      {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
+  CO_RETURN_IF_ERROR(EnableWindowProbes(socket));
+  is_ipv6_ = socket.local_endpoint().address().is_v6();
+  TlsSocket& connection =
+      connection_.emplace(std::move(socket), options_.tls, TlsSocket::Side::kClient);
+  AppendBytes(connection.ciphertext(), {&kFlowMarker, 1});
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool is_finished, connection.AdvanceHandshake());
+    if (is_finished) break;
+    while (connection.ciphertext().size() > 0) {
+      CO_ASSIGN_OR_RETURN(const TimePoint retry_at, SendFrame());
+      if (retry_at != TimePoint::min()) co_await grant_changed_.WaitUntil(retry_at);
+    }
+    co_await connection.WaitForInput();
+  }
+  // The header shares a packet with the last handshake message.
+  co_return connection.Encrypt(
+      {reinterpret_cast<const char*>(&options_.header), sizeof(options_.header)});
+}
+
+Task<absl::Status> FlowSender::SendPayload() {
+  while (true) {
+    CO_RETURN_IF_ERROR(EncryptRecords());
+    if (connection_->ciphertext().size() > 0) {
+      CO_ASSIGN_OR_RETURN(const TimePoint retry_at, SendFrame());
+      if (retry_at != TimePoint::min()) co_await grant_changed_.WaitUntil(retry_at);
+    } else if (unencrypted_bytes_ > 0) {
+      CO_RETURN_IF_ERROR(CheckMaySend(Clock::now()));
+      co_await record_ready_.Wait();
+    } else {
+      co_return absl::OkStatus();
+    }
+  }
+}
+
+Task<absl::Status> FlowSender::WaitForAcknowledgement() {
+  Duration interval = kFirstAcknowledgementPoll;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const TransportSample sample, Sample());
+    if (sample.unacknowledged_bytes == 0) co_return absl::OkStatus();
+    if (sample.is_closed) co_return MakeClosedError();
+    co_await grant_changed_.WaitFor(interval);
+    interval = std::min(2 * interval, pacer_.GetPollInterval());
+  }
+}
+
+absl::Status FlowSender::CheckMaySend(TimePoint now) const {
+  if (is_aborted_) return absl::AbortedError("the flow was aborted");
+  if (!options_.holds_lease(now)) return absl::FailedPreconditionError("the lease has expired");
+  return absl::OkStatus();
+}
+
+// Keeps one frame of ciphertext ready.
+absl::Status FlowSender::EncryptRecords() {
+  const uint64_t target_bytes = std::min(pacer_.GetFrameBytes(), options_.queue_bytes);
+  while (unencrypted_bytes_ > 0 && connection_->ciphertext().size() < target_bytes) {
+    const uint64_t size = std::min(record_bytes_, unencrypted_bytes_);
+    if (plaintext_.size() < size) break;
+    RETURN_IF_ERROR(connection_->Encrypt(ViewBytes(plaintext_).substr(0, size)));
+    plaintext_.consume(size);
+    unencrypted_bytes_ -= size;
+  }
+  if (has_room()) room_available_.NotifyAll();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<TimePoint> FlowSender::SendFrame() {
+  ASSIGN_OR_RETURN(const TransportSample sample, Sample());
+  if (sample.is_closed) return MakeClosedError();
+  const TimePoint now = Clock::now();
+  RETURN_IF_ERROR(CheckMaySend(now));
+  const FlowPacer::Decision decision = pacer_.Decide(sample, connection_->ciphertext().size(), now);
+  if (decision.write_bytes == 0) return decision.retry_at;
+  ASSIGN_OR_RETURN(const size_t count, connection_->SendCiphertext(decision.write_bytes));
+  pacer_.RecordWrite(sample, count);
+  written_bytes_ += count;
+  options_.sent_bytes->Increment(static_cast<double>(count));
+  return count > 0 ? TimePoint::min() : decision.retry_at;
+}
+
+absl::StatusOr<TransportSample> FlowSender::Sample() {
+  RETURN_IF_ERROR(CheckMaySend(Clock::now()));
+  return SampleTransport(connection_->socket().native_handle(), written_bytes_, is_ipv6_);
+}
+
+}  // namespace stripeline

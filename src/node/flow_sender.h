@@ -1,0 +1,78 @@
+#pragma once
+
+#include <prometheus/counter.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/address.h"
+#include "net/async.h"
+#include "node/flow_header.h"
+#include "node/tls_socket.h"
+#include "protocol/flow_pacer.h"
+
+namespace stripeline {
+
+// The sending end of a flow: a bounded queue that Run drains into a paced TLS connection. It sends
+// nothing, not even a SYN, until it has a rate. Used from one event loop.
+class FlowSender {
+ public:
+  struct Options {
+    TlsContext tls;
+    Address destination;
+    FlowHeader header{};
+    // The producer waits while this many bytes are queued. At least kMaxTlsRecordBytes.
+    uint64_t queue_bytes = 0;
+    // Asked before every write, because a paused process resumes before its timers fire.
+    std::function<bool(TimePoint)> holds_lease;
+    prometheus::Counter* sent_bytes = nullptr;
+  };
+
+  explicit FlowSender(Options options);
+
+  // Returns an upper bound of the memory of a sender.
+  static uint64_t EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes);
+
+  // Takes effect at once. A `frame_segments` of 0 keeps the current value.
+  void SetGrant(double wire_bytes_per_s, uint32_t frame_segments);
+
+  // Connects and sends. Returns OK when the peer's kernel has acknowledged the whole payload.
+  Task<absl::Status> Run();
+
+  // Resets the connection, so that the kernel sends nothing more, and fails all waits.
+  void Abort();
+
+  // The producer appends exactly the header's `payload_bytes`, waiting whenever there is no room.
+  bool has_room() const { return plaintext_.size() < options_.queue_bytes; }
+  Task<absl::Status> WaitForRoom();
+  void Append(std::string_view bytes);
+
+ private:
+  Task<absl::Status> OpenConnection();
+  Task<absl::Status> SendPayload();
+  Task<absl::Status> WaitForAcknowledgement();
+
+  absl::Status CheckMaySend(TimePoint now) const;
+  absl::Status EncryptRecords();
+  // Writes at most one frame. Returns the time before which another try is useless.
+  absl::StatusOr<TimePoint> SendFrame();
+  absl::StatusOr<TransportSample> Sample();
+
+  Options options_;
+  const uint64_t record_bytes_;
+  uint64_t unencrypted_bytes_;
+  uint64_t written_bytes_ = 0;
+  bool is_ipv6_ = false;
+  bool is_aborted_ = false;
+
+  FlowPacer pacer_;
+  ByteQueue plaintext_;
+  std::optional<TlsSocket> connection_;
+  Condition grant_changed_;
+  Condition record_ready_;
+  Condition room_available_;
+};
+
+}  // namespace stripeline

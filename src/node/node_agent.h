@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "client/meta_client.h"
+#include "net/role.h"
+#include "net/rpc.h"
+#include "node/node_context.h"
+#include "node/task_service.h"
+
+namespace stripeline {
+
+// A node's calls to the rest of the cluster: registration, heartbeats, reconcile and lease renewal.
+// Used from the node's event loop.
+class NodeAgent {
+ public:
+  NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks);
+
+  // Starts a new incarnation, retrying while `meta` is unreachable. Returns an error if `meta`
+  // refuses the node, as it does for a disk of another node or cluster.
+  Task<absl::Status> Register();
+
+  // Runs after Register. Returns only when `meta` refuses the node.
+  Task<absl::Status> Run();
+
+  // Returns OK once the current incarnation is reconciled.
+  absl::Status CheckHealth() const;
+
+ private:
+  // Cumulative customer in, customer out, repair in and repair out bytes.
+  struct TrafficSample {
+    TimePoint time;
+    std::array<double, 4> bytes{};
+  };
+
+  Task<absl::StatusOr<proto::RegisterNodeRequest>> BuildRegistration();
+  Task<absl::StatusOr<proto::NodeLoad>> MeasureLoad();
+  Task<absl::Status> SendHeartbeat();
+  Task<void> ReconcileRepeatedly();
+  void ScheduleReconcile(Duration delay);
+  Task<void> RenewLeaseRepeatedly();
+  // Returns whether the reply started a new session.
+  Task<bool> RenewLease(Address archiver);
+
+  RoleContext& role_;
+  NodeContext& context_;
+  TaskService& tasks_;
+  MetaClient meta_;
+  RpcClient archiver_client_;
+
+  TrafficSample last_traffic_;
+  std::optional<Address> archiver_address_;
+  uint64_t archiver_epoch_ = 0;
+  uint64_t reconciled_incarnation_ = 0;
+  TimePoint next_reconcile_at_ = TimePoint::max();
+  Condition reconcile_scheduled_;
+  Condition renewal_possible_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "config/cluster_config.h"
+
+namespace stripeline {
+
+// The [node] section of the configuration.
+struct NodeOptions {
+  // Threads for customer reads, and for writes, which mostly wait for fsync.
+  int read_threads = 4;
+  int write_threads = 6;
+  // Threads that read and fold for tasks. As many again verify whole copies.
+  int task_threads = 2;
+  // A task whose buffers would exceed this is refused.
+  uint64_t task_memory_bytes = 128 * kMiB;
+  Duration reconcile_interval = 1h;
+  // ClusterConfig::pacing.
+  bool pacing = true;
+};
+
+absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config);
+
+}  // namespace stripeline

@@ -1,0 +1,41 @@
+#include "node/node_role.h"
+
+#include <memory>
+
+#include "node/node_agent.h"
+#include "node/node_context.h"
+#include "node/node_server.h"
+
+namespace stripeline {
+namespace {
+
+struct Node {
+  Node(RoleContext& role, const NodeOptions& options, std::unique_ptr<PieceStore> opened_store)
+      : store(std::move(opened_store)),
+        context(role.executor, role.tls, options, *store, role.metrics),
+        server(context),
+        agent(role, context, server.tasks()) {}
+
+  std::unique_ptr<PieceStore> store;
+  NodeContext context;
+  NodeServer server;
+  NodeAgent agent;
+};
+
+}  // namespace
+
+Task<absl::Status> RunNode(RoleContext& role) {
+  CO_ASSIGN_OR_RETURN(const NodeOptions options, ParseNodeOptions(role.config));
+  CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
+    return PieceStore::Open(role.process.data_directory, role.process.capacity_bytes);
+  }));
+  const auto node = std::make_shared<Node>(role, options, std::move(store));
+  // This also keeps the node alive for its background tasks until the process exits.
+  role.check_health = [node] { return node->agent.CheckHealth(); };
+  // Nothing is served, and so nothing is deleted, before `meta` has accepted the disk.
+  CO_RETURN_IF_ERROR(co_await node->agent.Register());
+  CO_RETURN_IF_ERROR(node->server.Start(role.process.address));
+  co_return co_await node->agent.Run();
+}
+
+}  // namespace stripeline

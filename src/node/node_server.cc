@@ -1,0 +1,64 @@
+#include "node/node_server.h"
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+// A flow whose rate drops to zero right after it connects is silent for a while.
+constexpr Duration kFirstByteTimeout = 60s;
+
+}  // namespace
+
+NodeServer::NodeServer(NodeContext& context)
+    : context_(context),
+      pieces_(context),
+      tasks_(context),
+      customer_server_(context.executor, context.tls),
+      archival_server_(context.executor, context.tls, /*is_low_priority=*/true),
+      repair_server_(context.executor, context.tls, /*is_low_priority=*/true) {}
+
+absl::Status NodeServer::Start(const Address& address) {
+  pieces_.RegisterMethods(customer_server_);
+  RETURN_IF_ERROR(customer_server_.Listen(address).status());
+  RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
+  RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kRepair, repair_server_));
+  Spawn(context_.executor, pieces_.DropAbandonedWrites());
+  Spawn(context_.executor, tasks_.WatchLease());
+  return absl::OkStatus();
+}
+
+absl::Status NodeServer::ListenForTasks(const Address& address, TaskClass task_class,
+                                        RpcServer& server) {
+  pieces_.RegisterMethods(server);
+  tasks_.RegisterMethods(server, task_class);
+  ASSIGN_OR_RETURN(Acceptor acceptor,
+                   Listen(context_.executor, address.WithPortOffset(static_cast<int>(task_class)),
+                          {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
+  Spawn(context_.executor, AcceptConnections(std::make_shared<Acceptor>(std::move(acceptor)),
+                                             [this, &server](Socket socket) {
+                                               return RouteConnection(std::move(socket), server);
+                                             }));
+  return absl::OkStatus();
+}
+
+Task<void> NodeServer::RouteConnection(Socket socket, RpcServer& server) {
+  char first_byte = 0;
+  const auto buffer = asio::buffer(&first_byte, 1);
+  boost::system::error_code error;
+  {
+    const TimeoutGuard guard(context_.executor, kFirstByteTimeout, [&] { ResetSocket(socket); });
+    co_await socket.async_receive(buffer, Socket::message_peek,
+                                  asio::redirect_error(asio::use_awaitable, error));
+  }
+  if (error) co_return;
+  if (first_byte != kFlowMarker) {
+    co_await server.ServeConnection(std::move(socket));
+  } else if (socket.read_some(buffer, error) == 1) {
+    co_await tasks_.AcceptFlow(std::move(socket));
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,210 @@
+#include "node/task_run.h"
+
+#include <utility>
+
+#include "node/copy_report.h"
+#include "node/task_failure.h"
+
+namespace stripeline {
+namespace {
+
+// Stands for "no limit" when pacing is configured off.
+constexpr double kUnpacedBytesPerSecond = 1e11;
+
+uint64_t GetPayloadBytes(const proto::TaskFlow& flow) {
+  return flow.row_count() * flow.row_length();
+}
+
+}  // namespace
+
+TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,
+                 TaskBufferSizes sizes)
+    : context_(context),
+      request_(std::move(request)),
+      incarnation_(context.incarnation),
+      sizes_(sizes) {
+  for (const proto::TaskStep& step : request_.task().steps()) {
+    for (const proto::StepInput& input : step.inputs()) {
+      if (!input.has_flow()) continue;
+      incoming_flows_.push_back(&input.flow());
+      ports_.receivers.try_emplace(input.flow().index(), GetPayloadBytes(input.flow()),
+                                   sizes.queue_bytes,
+                                   context.metrics.GetTraffic(task_class).received_bytes);
+    }
+    for (const proto::StepOutput& output : step.outputs()) {
+      if (output.has_flow()) AddSender(output.flow(), task_class);
+    }
+  }
+  for (const proto::FlowGrant& grant : request_.grants()) ApplyGrant(grant);
+}
+
+void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
+  const Address peer{.host = flow.host(), .port = static_cast<uint16_t>(flow.port())};
+  FlowSender::Options options{
+      .tls = context_.tls,
+      .destination = peer.WithPortOffset(static_cast<int>(task_class)),
+      .queue_bytes = sizes_.queue_bytes,
+      .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
+      .sent_bytes = &context_.metrics.GetTraffic(task_class).sent_bytes};
+  options.header.task_id = request_.task_id();
+  options.header.flow_index = flow.index();
+  options.header.payload_bytes = GetPayloadBytes(flow);
+  outgoing_flows_.push_back(&flow);
+  ports_.senders.try_emplace(flow.index(), std::move(options));
+}
+
+uint64_t TaskRun::EstimateMemoryBytes(const proto::NodeTask& task, TaskBufferSizes sizes) {
+  uint64_t bytes = task.SpaceUsedLong();
+  for (const proto::TaskStep& step : task.steps()) {
+    bytes += StepRunner::EstimateMemoryBytes(step, sizes.segment_bytes);
+    for (const proto::StepInput& input : step.inputs()) {
+      if (!input.has_flow()) continue;
+      bytes += FlowReceiver::EstimateMemoryBytes(GetPayloadBytes(input.flow()), sizes.queue_bytes);
+    }
+    for (const proto::StepOutput& output : step.outputs()) {
+      if (!output.has_flow()) continue;
+      bytes += FlowSender::EstimateMemoryBytes(GetPayloadBytes(output.flow()), sizes.queue_bytes);
+    }
+  }
+  return bytes;
+}
+
+Task<void> TaskRun::Run() {
+  std::vector<Task<void>> parts;
+  parts.push_back(FailOnError(ProduceOutputs()));
+  parts.push_back(FailOnError(VerifySources()));
+  for (const proto::TaskFlow* flow : outgoing_flows_) parts.push_back(FailOnError(Send(*flow)));
+  for (const proto::TaskFlow* flow : incoming_flows_) parts.push_back(FailOnError(Receive(*flow)));
+  co_await WhenAll(std::move(parts));
+  is_finished_ = true;
+  progressed_.NotifyAll();
+
+  ports_.senders.clear();
+  ports_.receivers.clear();
+  if (ports_.sources.empty() && ports_.outputs.empty()) co_return;
+  co_await context_.fold_pool.Run([this] {
+    ports_.sources.clear();
+    ports_.outputs.clear();
+  });
+}
+
+void TaskRun::Fail(const absl::Status& status) {
+  if (has_result()) return;
+  ports_.status = status;
+  for (auto& [index, sender] : ports_.senders) sender.Abort();
+  for (auto& [index, receiver] : ports_.receivers) receiver.Abort();
+  progressed_.NotifyAll();
+}
+
+void TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
+  const auto sender = ports_.senders.find(grant.flow_index());
+  if (sender == ports_.senders.end()) return;
+  if (context_.options.pacing || grant.wire_bytes_per_s() == 0) {
+    sender->second.SetGrant(static_cast<double>(grant.wire_bytes_per_s()), grant.frame_segments());
+  } else {
+    sender->second.SetGrant(kUnpacedBytesPerSecond, kMaxFrameSegments);
+  }
+}
+
+absl::Status TaskRun::AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection) {
+  const auto receiver = ports_.receivers.find(header.flow_index.value());
+  if (receiver != ports_.receivers.end()) return receiver->second.Attach(header, connection);
+  return absl::NotFoundError(
+      absl::StrCat("the task receives no such flow: flow_index=", header.flow_index.value()));
+}
+
+Task<proto::RunTaskResponse> TaskRun::WaitUntilSent() {
+  while (!has_result() && (outgoing_flows_.empty() || sent_flow_count_ < outgoing_flows_.size())) {
+    co_await progressed_.Wait();
+  }
+  co_return MakeResponse();
+}
+
+Task<proto::RunTaskResponse> TaskRun::WaitForResult() {
+  while (!has_result()) co_await progressed_.Wait();
+  co_return MakeResponse();
+}
+
+proto::RunTaskResponse TaskRun::MakeResponse() const {
+  proto::RunTaskResponse response;
+  response.set_incarnation(incarnation_);
+  if (!ports_.status.ok()) {
+    *response.mutable_failure() = ToTaskFailure(ports_.status);
+  } else if (!is_finished_) {
+    response.set_reports_pending(true);
+  } else {
+    response.mutable_reports()->Add(output_reports_.begin(), output_reports_.end());
+    response.mutable_reports()->Add(source_reports_.begin(), source_reports_.end());
+  }
+  return response;
+}
+
+Task<void> TaskRun::FailOnError(Task<absl::Status> work) {
+  if (const absl::Status status = co_await std::move(work); !status.ok()) Fail(status);
+}
+
+Task<absl::Status> TaskRun::Send(const proto::TaskFlow& flow) {
+  FlowSender& sender = ports_.senders.at(flow.index());
+  if (const absl::Status status = co_await sender.Run(); !status.ok()) {
+    // The task may have failed while this flow was still connecting.
+    sender.Abort();
+    co_return BlamePeer(status, flow);
+  }
+  ++sent_flow_count_;
+  progressed_.NotifyAll();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> TaskRun::Receive(const proto::TaskFlow& flow) {
+  co_return BlamePeer(co_await ports_.receivers.at(flow.index()).Run(), flow);
+}
+
+absl::Status TaskRun::OpenFiles() {
+  for (const proto::SourceCopy& source : request_.task().sources()) {
+    ASSIGN_OR_RETURN(PieceReader reader, OpenSource(context_.store, source));
+    ports_.sources.push_back(std::move(reader));
+  }
+  for (const proto::OutputCopy& output : request_.task().outputs()) {
+    ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(output.copy_id()));
+    ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(output.block_id()));
+    auto writer = context_.store.CreatePiece(copy_id, block_id, output.length());
+    RETURN_IF_ERROR(BlameDisk(writer.status()));
+    ports_.outputs.push_back(*std::move(writer));
+  }
+  return absl::OkStatus();
+}
+
+Task<absl::Status> TaskRun::ProduceOutputs() {
+  const proto::NodeTask& task = request_.task();
+  if (task.steps().empty() && task.outputs().empty()) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(co_await context_.fold_pool.Run([this] { return OpenFiles(); }));
+  std::vector<Task<void>> steps;
+  for (const proto::TaskStep& step : task.steps()) steps.push_back(FailOnError(RunStep(step)));
+  co_await WhenAll(std::move(steps));
+  for (const std::unique_ptr<PieceWriter>& writer : ports_.outputs) {
+    CO_RETURN_IF_ERROR(ports_.status);
+    CO_ASSIGN_OR_RETURN(proto::CopyReport report,
+                        co_await context_.write_pool.Run([&] { return CommitOutput(*writer); }));
+    output_reports_.push_back(std::move(report));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> TaskRun::RunStep(const proto::TaskStep& step) {
+  StepRunner runner(step, ports_, context_.fold_pool, sizes_.segment_bytes);
+  co_return co_await runner.Run();
+}
+
+Task<absl::Status> TaskRun::VerifySources() {
+  for (const uint32_t index : request_.task().verified_source_indexes()) {
+    CO_RETURN_IF_ERROR(ports_.status);
+    const proto::SourceCopy& source = request_.task().sources(static_cast<int>(index));
+    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.scan_pool.Run([&] {
+      return VerifySource(context_.store, source);
+    }));
+    source_reports_.push_back(std::move(report));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline

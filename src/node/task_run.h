@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "net/async.h"
+#include "node/node_context.h"
+#include "node/step_runner.h"
+#include "proto/node.pb.h"
+
+namespace stripeline {
+
+struct TaskBufferSizes {
+  uint64_t segment_bytes = 0;  // Of each row of a step.
+  uint64_t queue_bytes = 0;    // Of each flow.
+};
+
+// One valid task on this node, from its start to its reports. Used from the node's event loop.
+class TaskRun {
+ public:
+  TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,
+          TaskBufferSizes sizes);
+
+  // Returns an upper bound of the memory that `task` needs, whatever the length of its pieces.
+  static uint64_t EstimateMemoryBytes(const proto::NodeTask& task, TaskBufferSizes sizes);
+
+  // Runs the flows, steps and verifications. Returns when all have ended and the files are closed.
+  Task<void> Run();
+
+  // Resets every socket before it returns, and makes Run end. The first error is kept.
+  void Fail(const absl::Status& status);
+
+  // Ignores a flow that this node does not send.
+  void ApplyGrant(const proto::FlowGrant& grant);
+
+  // Takes `connection` if the task expects the flow that `header` names.
+  absl::Status AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);
+
+  // Waits for the result, or only until the task has sent all of at least one flow.
+  Task<proto::RunTaskResponse> WaitUntilSent();
+  Task<proto::RunTaskResponse> WaitForResult();
+
+  GrantLease lease() const { return {.epoch = request_.epoch(), .session = request_.session()}; }
+  const absl::Status& status() const { return ports_.status; }
+
+ private:
+  void AddSender(const proto::TaskFlow& flow, TaskClass task_class);
+  absl::Status OpenFiles();
+
+  Task<void> FailOnError(Task<absl::Status> work);
+  Task<absl::Status> Send(const proto::TaskFlow& flow);
+  Task<absl::Status> Receive(const proto::TaskFlow& flow);
+  Task<absl::Status> ProduceOutputs();
+  Task<absl::Status> RunStep(const proto::TaskStep& step);
+  Task<absl::Status> VerifySources();
+
+  bool has_result() const { return is_finished_ || !ports_.status.ok(); }
+  proto::RunTaskResponse MakeResponse() const;
+
+  NodeContext& context_;
+  const proto::RunTaskRequest request_;
+  const uint64_t incarnation_;
+  const TaskBufferSizes sizes_;
+  std::vector<const proto::TaskFlow*> incoming_flows_;
+  std::vector<const proto::TaskFlow*> outgoing_flows_;
+  TaskPorts ports_;
+
+  size_t sent_flow_count_ = 0;
+  bool is_finished_ = false;
+  std::vector<proto::CopyReport> output_reports_;
+  std::vector<proto::CopyReport> source_reports_;
+  Condition progressed_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,195 @@
+#include "node/task_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+#include <vector>
+
+#include "node/task_failure.h"
+#include "protocol/task_validator.h"
+
+namespace stripeline {
+namespace {
+
+// Large buffers cost fewer thread switches and ride out longer stalls. Small ones are used once
+// half of the task memory is taken, so that a backlog slows tasks down before any is refused.
+constexpr TaskBufferSizes kLargeBuffers = {.segment_bytes = 128 * kKiB, .queue_bytes = 512 * kKiB};
+constexpr TaskBufferSizes kSmallBuffers = {.segment_bytes = 16 * kKiB, .queue_bytes = 32 * kKiB};
+
+constexpr size_t kRememberedTaskCount = 16'384;
+
+// How long a connection may take to name its flow, and then to wait for its task.
+constexpr Duration kFlowSetupTimeout = 60s;
+
+// How long a result is kept for AwaitTask.
+constexpr Duration kResultRetention = 60s;
+
+}  // namespace
+
+TaskService::TaskService(NodeContext& context)
+    : context_(context), removed_task_ids_(kRememberedTaskCount) {}
+
+void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
+  server.Register<proto::RunTaskRequest>([this, task_class](proto::RunTaskRequest request) {
+    return RunTask(std::move(request), task_class);
+  });
+  server.Register<proto::AwaitTaskRequest>(
+      [this](const proto::AwaitTaskRequest& request) { return AwaitTask(request.task_id()); });
+  server.Register<proto::SetRatesRequest>(
+      [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
+        SetRates(request);
+        co_return proto::SetRatesResponse();
+      });
+  server.Register<proto::CancelTasksRequest>(
+      [this](
+          proto::CancelTasksRequest request) -> Task<absl::StatusOr<proto::CancelTasksResponse>> {
+        for (const uint64_t task_id : request.task_ids()) {
+          RemoveTask(task_id, absl::CancelledError("the task was cancelled"));
+        }
+        co_return proto::CancelTasksResponse();
+      });
+}
+
+Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::RunTask(proto::RunTaskRequest request,
+                                                                  TaskClass task_class) {
+  CO_RETURN_IF_ERROR(CheckAdmissible(request));
+  const uint64_t task_id = request.task_id();
+  const TaskBufferSizes sizes = ChooseBufferSizes();
+  const uint64_t memory_bytes = TaskRun::EstimateMemoryBytes(request.task(), sizes);
+  // Waiting for memory could deadlock two nodes that each hold a part of the other's chain.
+  if (reserved_memory_bytes_ + memory_bytes > context_.options.task_memory_bytes) {
+    RemoveTask(task_id, absl::CancelledError());
+    co_return absl::ResourceExhaustedError(absl::StrFormat(
+        "RunTask: out of task memory: needed_bytes=%d reserved_bytes=%d task_memory=%d",
+        memory_bytes, reserved_memory_bytes_, context_.options.task_memory_bytes));
+  }
+  reserved_memory_bytes_ += memory_bytes;
+  const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes);
+  tasks_[task_id] = run;
+  tasks_changed_.NotifyAll();
+  Spawn(context_.executor, Supervise(task_id, run, memory_bytes));
+
+  proto::RunTaskResponse response = co_await run->WaitUntilSent();
+  if (!response.reports_pending()) RemoveTask(task_id, absl::CancelledError());
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::AwaitTask(uint64_t task_id) {
+  const auto entry = tasks_.find(task_id);
+  if (entry == tasks_.end()) {
+    co_return absl::NotFoundError(absl::StrFormat("AwaitTask: no such task: task_id=%x", task_id));
+  }
+  const std::shared_ptr<TaskRun> run = entry->second;
+  proto::RunTaskResponse response = co_await run->WaitForResult();
+  RemoveTask(task_id, absl::CancelledError());
+  co_return response;
+}
+
+void TaskService::SetRates(const proto::SetRatesRequest& request) {
+  for (const auto& task : request.tasks()) {
+    const auto entry = tasks_.find(task.task_id());
+    if (entry == tasks_.end()) continue;
+    for (const proto::FlowGrant& grant : task.grants()) entry->second->ApplyGrant(grant);
+  }
+}
+
+absl::Status TaskService::CheckAdmissible(const proto::RunTaskRequest& request) const {
+  const TimePoint now = Clock::now();
+  if (!context_.grants.Holds({.epoch = request.epoch(), .session = request.session()}, now)) {
+    const GrantLease held = context_.grants.GetLease(now);
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "RunTask: not the node's lease: epoch=%d session=%d held_epoch=%d held_session=%d",
+        request.epoch(), request.session(), held.epoch, held.session));
+  }
+  if (tasks_.contains(request.task_id()) || removed_task_ids_.Contains(request.task_id())) {
+    return absl::AbortedError(absl::StrFormat(
+        "RunTask: the task was already started or cancelled: task_id=%x", request.task_id()));
+  }
+  return ValidateNodeTask(request.task());
+}
+
+TaskBufferSizes TaskService::ChooseBufferSizes() const {
+  return reserved_memory_bytes_ < context_.options.task_memory_bytes / 2 ? kLargeBuffers
+                                                                         : kSmallBuffers;
+}
+
+Task<void> TaskService::Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run,
+                                  uint64_t memory_bytes) {
+  const NodeMetrics& metrics = context_.metrics;
+  metrics.running_tasks.Increment();
+  co_await run->Run();
+  metrics.running_tasks.Decrement();
+  reserved_memory_bytes_ -= memory_bytes;
+
+  const absl::Status status = run->status();
+  (status.ok() ? metrics.succeeded_tasks : metrics.failed_tasks).Increment();
+  if (ToTaskFailure(status).has_bad_copy_id()) metrics.bad_copies.Increment();
+  if (!status.ok() && !absl::IsCancelled(status)) {
+    spdlog::warn("task failed: task_id={:x}: {}", task_id, ToStd(status.message()));
+  }
+  run.reset();
+  if (!tasks_.contains(task_id)) co_return;
+  co_await Sleep(kResultRetention);
+  RemoveTask(task_id, absl::CancelledError());
+}
+
+Task<void> TaskService::AcceptFlow(Socket socket) {
+  auto connection =
+      std::make_unique<TlsSocket>(std::move(socket), context_.tls, TlsSocket::Side::kServer);
+  if (const absl::Status status = co_await AttachFlow(connection); !status.ok()) {
+    spdlog::debug("flow refused: {}", ToStd(status.message()));
+    ResetSocket(connection->socket());
+  }
+}
+
+Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connection) {
+  const TimePoint deadline = Clock::now() + kFlowSetupTimeout;
+  const TimeoutGuard guard(context_.executor, kFlowSetupTimeout,
+                           [&connection] { ResetSocket(connection->socket()); });
+  CO_ASSIGN_OR_RETURN(const FlowHeader header, co_await ReadFlowHeader(*connection));
+  const uint64_t task_id = header.task_id.value();
+  // The sender's task may have arrived before this node's.
+  while (!tasks_.contains(task_id)) {
+    if (removed_task_ids_.Contains(task_id) || !co_await tasks_changed_.WaitUntil(deadline)) {
+      co_return absl::NotFoundError(absl::StrFormat("no such task: task_id=%x", task_id));
+    }
+  }
+  co_return tasks_.at(task_id)->AttachFlow(header, connection);
+}
+
+void TaskService::ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration) {
+  // First for a lease that lapsed unnoticed, then for one that the reply replaces.
+  RemoveTasksWithoutLease();
+  context_.grants.ApplyRenewal(lease, asked_at, duration);
+  RemoveTasksWithoutLease();
+  lease_changed_.NotifyAll();
+}
+
+Task<void> TaskService::WatchLease() {
+  while (true) {
+    const TimePoint expiry = context_.grants.expiry();
+    const bool is_held = Clock::now() < expiry;
+    context_.metrics.lease_held.Set(is_held ? 1 : 0);
+    if (!is_held) RemoveTasksWithoutLease();
+    co_await lease_changed_.WaitUntil(is_held ? expiry : TimePoint::max());
+  }
+}
+
+void TaskService::RemoveTask(uint64_t task_id, const absl::Status& cause) {
+  if (const auto entry = tasks_.extract(task_id)) entry.mapped()->Fail(cause);
+  removed_task_ids_.Insert(task_id);
+  tasks_changed_.NotifyAll();
+}
+
+void TaskService::RemoveTasksWithoutLease() {
+  const TimePoint now = Clock::now();
+  std::vector<uint64_t> task_ids;
+  for (const auto& [task_id, run] : tasks_) {
+    if (!context_.grants.Holds(run->lease(), now)) task_ids.push_back(task_id);
+  }
+  for (const uint64_t task_id : task_ids) {
+    RemoveTask(task_id, absl::FailedPreconditionError("the lease has ended"));
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+
+#include "net/async.h"
+#include "net/rpc.h"
+#include "net/socket.h"
+#include "node/node_context.h"
+#include "node/task_run.h"
+#include "store/recent_set.h"
+
+namespace stripeline {
+
+// Serves the task requests of proto/node.proto, matches incoming flows with their tasks, and aborts
+// tasks whose lease has ended. Used from the node's event loop.
+class TaskService {
+ public:
+  explicit TaskService(NodeContext& context);
+
+  void RegisterMethods(RpcServer& server, TaskClass task_class);
+
+  // Serves a connection whose first byte, already read, was kFlowMarker.
+  Task<void> AcceptFlow(Socket socket);
+
+  // Applies the reply to a lease request that was sent at `asked_at`.
+  void ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration);
+
+  // Aborts tasks when their lease expires. Never returns.
+  Task<void> WatchLease();
+
+ private:
+  Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(proto::RunTaskRequest request,
+                                                       TaskClass task_class);
+  Task<absl::StatusOr<proto::RunTaskResponse>> AwaitTask(uint64_t task_id);
+  void SetRates(const proto::SetRatesRequest& request);
+
+  absl::Status CheckAdmissible(const proto::RunTaskRequest& request) const;
+  TaskBufferSizes ChooseBufferSizes() const;
+  Task<void> Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run, uint64_t memory_bytes);
+  Task<absl::Status> AttachFlow(std::unique_ptr<TlsSocket>& connection);
+
+  // Fails the task if it still runs, drops its result and refuses its ID from now on.
+  void RemoveTask(uint64_t task_id, const absl::Status& cause);
+  void RemoveTasksWithoutLease();
+
+  NodeContext& context_;
+  // Tasks that run, or whose result has not been fetched.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<TaskRun>> tasks_;
+  RecentSet<uint64_t> removed_task_ids_;
+  uint64_t reserved_memory_bytes_ = 0;
+  Condition tasks_changed_;
+  Condition lease_changed_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,141 @@
+#include "store/piece_assembler.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "coding/piece_limits.h"
+
+namespace stripeline {
+namespace {
+
+// Each holds a file descriptor.
+constexpr size_t kMaxAssemblyCount = 4096;
+
+bool EndsPiece(const PiecePart& part) {
+  return part.offset + part.bytes.size() == part.piece.length;
+}
+
+absl::Status ValidatePart(const PiecePart& part) {
+  const uint64_t length = part.piece.length;
+  const uint64_t size = part.bytes.size();
+  const bool is_in_range = length <= kMaxPieceBytes && size <= kMaxPiecePartBytes &&
+                           part.offset <= length && size <= length - part.offset;
+  if (is_in_range && part.offset % kChunkBytes == 0 &&
+      (EndsPiece(part) || size % kChunkBytes == 0)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "WritePart: expected at most %d bytes of whole chunks within a piece of at most %d bytes: "
+      "offset=%d part_bytes=%d length=%d",
+      kMaxPiecePartBytes, kMaxPieceBytes, part.offset, size, length));
+}
+
+absl::Status CheckSamePiece(const PieceInfo& existing, const PieceInfo& requested) {
+  if (existing.block_id == requested.block_id && existing.length == requested.length &&
+      existing.crc32c == requested.crc32c) {
+    return absl::OkStatus();
+  }
+  return absl::AlreadyExistsError(
+      absl::StrFormat("WritePart: the copy has other contents: existing {%s} requested {%s}",
+                      FormatPieceInfo(existing), FormatPieceInfo(requested)));
+}
+
+}  // namespace
+
+struct PieceAssembler::Assembly {
+  TimePoint last_part_at;  // Guarded by the assembler's mutex.
+
+  std::mutex mutex;
+  PieceInfo piece;
+  std::unique_ptr<PieceWriter>
+      writer;  // Null before the first part, after an error and at the end.
+  std::vector<bool> has_chunk;
+  uint64_t missing_chunk_count = 0;
+  std::optional<uint32_t> crc32c;
+};
+
+absl::StatusOr<bool> PieceAssembler::WritePart(const PiecePart& part, TimePoint now) {
+  RETURN_IF_ERROR(ValidatePart(part));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Assembly> assembly, FindOrAdd(part.piece, now));
+  const std::scoped_lock lock(assembly->mutex);
+  absl::StatusOr<bool> is_durable = AddPart(*assembly, part);
+  if (!is_durable.ok() || *is_durable) {
+    assembly->writer.reset();
+    Drop({&part.piece.copy_id, 1});
+  }
+  return is_durable;
+}
+
+absl::StatusOr<std::shared_ptr<PieceAssembler::Assembly>> PieceAssembler::FindOrAdd(
+    const PieceInfo& piece, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (assemblies_.size() >= kMaxAssemblyCount && !assemblies_.contains(piece.copy_id)) {
+    return absl::UnavailableError(
+        absl::StrCat("WritePart: too many unfinished copies: limit=", kMaxAssemblyCount));
+  }
+  std::shared_ptr<Assembly>& assembly = assemblies_[piece.copy_id];
+  if (!assembly) assembly = std::make_shared<Assembly>();
+  assembly->last_part_at = now;
+  return assembly;
+}
+
+absl::StatusOr<bool> PieceAssembler::AddPart(Assembly& assembly, const PiecePart& part) {
+  const PieceInfo& piece = part.piece;
+  if (!assembly.writer) {
+    auto writer = store_.CreatePiece(piece.copy_id, piece.block_id, piece.length);
+    if (absl::IsAlreadyExists(writer.status())) {
+      RETURN_IF_ERROR(ConfirmStored(part));
+      return true;
+    }
+    ASSIGN_OR_RETURN(assembly.writer, std::move(writer));
+    assembly.piece = piece;
+    assembly.missing_chunk_count = CountChunks(piece.length);
+    assembly.has_chunk.assign(assembly.missing_chunk_count, false);
+  }
+  assembly.piece.crc32c = piece.crc32c;
+  RETURN_IF_ERROR(CheckSamePiece(assembly.piece, piece));
+  RETURN_IF_ERROR(assembly.writer->WriteChunks(part.offset, part.bytes, part.checksums));
+
+  const uint64_t end_chunk = CountChunks(part.offset + part.bytes.size());
+  for (uint64_t chunk = part.offset / kChunkBytes; chunk < end_chunk; ++chunk) {
+    if (!assembly.has_chunk[chunk]) --assembly.missing_chunk_count;
+    assembly.has_chunk[chunk] = true;
+  }
+  if (EndsPiece(part)) assembly.crc32c = piece.crc32c;
+  if (assembly.missing_chunk_count > 0 || !assembly.crc32c) return false;
+  RETURN_IF_ERROR(assembly.writer->Commit(*assembly.crc32c));
+  return true;
+}
+
+// Answers a part that was repeated after its copy was finished.
+absl::Status PieceAssembler::ConfirmStored(const PiecePart& part) const {
+  ASSIGN_OR_RETURN(const PieceReader stored, store_.OpenPiece(part.piece.copy_id));
+  PieceInfo requested = part.piece;
+  if (!EndsPiece(part)) requested.crc32c = stored.info().crc32c;
+  RETURN_IF_ERROR(CheckSamePiece(stored.info(), requested));
+  return store_.SyncPieceDirectory();
+}
+
+void PieceAssembler::DropIdle(TimePoint cutoff) {
+  std::vector<CopyId> idle_ids;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [copy_id, assembly] : assemblies_) {
+      if (assembly->last_part_at < cutoff) idle_ids.push_back(copy_id);
+    }
+  }
+  Drop(idle_ids);
+}
+
+void PieceAssembler::Drop(std::span<const CopyId> copy_ids) {
+  // Declared before the lock, so that files are removed after it is released.
+  std::vector<std::shared_ptr<Assembly>> dropped;
+  const std::scoped_lock lock(mutex_);
+  for (const CopyId copy_id : copy_ids) {
+    if (auto entry = assemblies_.extract(copy_id)) dropped.push_back(std::move(entry.mapped()));
+  }
+}
+
+}  // namespace stripeline
