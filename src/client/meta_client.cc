@@ -24,13 +24,11 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kBackoffStep = 10ms;
 constexpr Duration kMaxBackoff = 150ms;
 
-bool NeedsWriter(MetaMethodKind kind) {
-  return kind != MetaMethodKind::kQuery && kind != MetaMethodKind::kScan;
-}
+bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 
-Duration GetHedgeDelay(MetaMethodKind kind) {
+Duration GetHedgeDelay(MetaMethodKind kind, const proto::MetaRequest& request) {
   if (NeedsWriter(kind)) return kWriterHedgeDelay;
-  return kind == MetaMethodKind::kScan ? kScanHedgeDelay : kQueryHedgeDelay;
+  return IsLongQuery(kind, request.body().size()) ? kScanHedgeDelay : kQueryHedgeDelay;
 }
 
 bool IsRetryable(const absl::Status& status) {
@@ -68,16 +66,16 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         Spawn(executor_, Send(shared_from_this(), call, *member));
       }
       const bool has_finished = co_await call->rpc_finished.WaitUntil(
-          std::min(deadline, Clock::now() + GetHedgeDelay(call->kind)));
+          std::min(deadline, Clock::now() + GetHedgeDelay(call->kind, call->request)));
       if (!call->result && has_finished && rpc_count > 0) {
         co_await call->rpc_finished.WaitFor(std::min(kMaxBackoff, rpc_count * kBackoffStep));
       }
       if (call->result) co_return *std::move(call->result);
       if (!has_finished && member) members_[*member].is_suspect = true;
     }
-    co_return absl::DeadlineExceededError(
-        absl::StrFormat("%s: no answer from the metadata service within %d ms: %s",
-                        call->request.method(), ToMilliseconds(timeout), call->last_error.message()));
+    co_return absl::DeadlineExceededError(absl::StrFormat(
+        "%s: no answer from the metadata service within %d ms: %s", call->request.method(),
+        ToMilliseconds(timeout), call->last_error.message()));
   }
 
  private:

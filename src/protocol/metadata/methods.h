@@ -15,6 +15,16 @@ enum class MetaMethodKind : std::uint8_t {
   kSoftState,    // Answered from the writer's memory.
 };
 
+constexpr bool IsReadOnly(MetaMethodKind kind) {
+  return kind == MetaMethodKind::kQuery || kind == MetaMethodKind::kScan;
+}
+
+// A query with a large body names many records, so it counts as a scan.
+constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
+  constexpr size_t kMaxShortQueryBytes = 2048;
+  return kind == MetaMethodKind::kScan || (IsReadOnly(kind) && body_bytes > kMaxShortQueryBytes);
+}
+
 // X(name, response, kind): proto::<name>Request is answered with proto::<response>.
 // clang-format off
 #define STRIPELINE_META_STATE_METHODS(X)                      \

@@ -1,0 +1,112 @@
+#include "client/cluster_view.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
+  for (const proto::NodeRecord& node : view.nodes()) {
+    const proto::NodeStatus& status = view.statuses(static_cast<int>(node.node_id()));
+    NodeState state{.alive = status.alive() && node.reconciled(),
+                    .draining = node.mode() != proto::NODE_ACTIVE};
+    if (status.reported()) {
+      state.free_bytes = status.load().free_bytes();
+      state.capacity_bytes = node.declaration().capacity_bytes() != 0
+                                 ? node.declaration().capacity_bytes()
+                                 : status.load().free_bytes() + status.load().used_bytes();
+    }
+    topology.SetNodeState(node.node_id(), state);
+  }
+}
+
+// A new writer presumes every node alive until it has had time to hear from it. What the previous
+// writer knew is a better estimate.
+void KeepUnreportedStatuses(const proto::ClusterView& previous, proto::ClusterView& update) {
+  for (int index = 0; index < std::min(previous.statuses_size(), update.statuses_size()); ++index) {
+    proto::NodeStatus& status = *update.mutable_statuses(index);
+    if (!status.reported() && status.alive()) status = previous.statuses(index);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Topology> BuildTopology(const proto::ClusterView& view) {
+  if (view.nodes_size() != view.statuses_size()) {
+    return absl::InternalError(absl::StrCat("the cluster view has ", view.nodes_size(),
+                                            " nodes and ", view.statuses_size(), " statuses"));
+  }
+  Topology topology;
+  for (const proto::RackRecord& rack : view.racks()) {
+    RETURN_IF_ERROR(topology
+                        .AddRack({.name = rack.name(),
+                                  .uplink_rate = rack.uplink_bytes_per_second(),
+                                  .link_share = rack.link_share()})
+                        .status());
+  }
+  for (const proto::NodeRecord& node : view.nodes()) {
+    RETURN_IF_ERROR(topology
+                        .AddNode({.name = node.declaration().name(),
+                                  .rack = node.rack_id(),
+                                  .link_rate = node.declaration().link_bytes_per_second(),
+                                  .placement_weight = node.declaration().placement_weight()})
+                        .status());
+  }
+  SetNodeStates(view, topology);
+  return topology;
+}
+
+Address GetNodeAddress(const proto::NodeRecord& node) {
+  return {.host = node.declaration().host(),
+          .port = static_cast<uint16_t>(node.declaration().port())};
+}
+
+void ClusterViewWatcher::Start() { Spawn(executor_, PollForever()); }
+
+Task<absl::Status> ClusterViewWatcher::Refresh(Duration timeout) {
+  const TimePoint call_time = Clock::now();
+  const Semaphore::Permit permit = co_await refresh_lock_.Acquire();
+  // Concurrent callers share a poll that started after their calls.
+  if (last_request_time_ > call_time) co_return absl::OkStatus();
+  const TimePoint request_time = Clock::now();
+  proto::GetClusterViewRequest request;
+  request.set_known_topology_version(view_.cluster().topology_version());
+  CO_ASSIGN_OR_RETURN(proto::ClusterView update,
+                      co_await meta_.Call(request, call_time + timeout - request_time));
+  CO_RETURN_IF_ERROR(Apply(std::move(update)));
+  last_request_time_ = request_time;
+  loaded_.Set();
+  updated_.NotifyAll();
+  co_return absl::OkStatus();
+}
+
+absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
+  KeepUnreportedStatuses(view_, update);
+  if (update.cluster().topology_version() != view_.cluster().topology_version()) {
+    ASSIGN_OR_RETURN(topology_, BuildTopology(update));
+  } else if (update.statuses_size() == view_.nodes_size()) {
+    update.mutable_racks()->Swap(view_.mutable_racks());
+    update.mutable_nodes()->Swap(view_.mutable_nodes());
+    SetNodeStates(update, topology_);
+  } else {
+    // The metadata was restored from a backup. The next poll asks for all records.
+    view_.mutable_cluster()->clear_topology_version();
+    return absl::InternalError("the node count changed without a new topology_version");
+  }
+  view_ = std::move(update);
+  return absl::OkStatus();
+}
+
+Task<void> ClusterViewWatcher::PollForever() {
+  while (true) {
+    if (const absl::Status status = co_await Refresh(); !status.ok()) {
+      spdlog::warn("cluster view: {}", status.ToString());
+    }
+    co_await Sleep(poll_interval_);
+  }
+}
+
+}  // namespace stripeline

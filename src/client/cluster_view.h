@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "client/meta_client.h"
+#include "net/async.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// Returns the racks, nodes and node states of a complete `view`, without share overrides. A node
+// is `alive` in it only if it sends heartbeats and has reconciled.
+absl::StatusOr<Topology> BuildTopology(const proto::ClusterView& view);
+
+Address GetNodeAddress(const proto::NodeRecord& node);
+
+// Keeps a copy of the cluster view current by polling `meta`. While `meta` is unreachable the last
+// view stays in place. Used from one event loop; it and `meta` must outlive that loop's tasks.
+//
+// view() and topology() are replaced in place by each update, so do not keep references to their
+// elements across a suspension. Node and rack IDs stay valid.
+class ClusterViewWatcher {
+ public:
+  ClusterViewWatcher(Executor executor, MetaClient& meta, Duration poll_interval = 500ms)
+      : executor_(std::move(executor)), meta_(meta), poll_interval_(poll_interval) {}
+
+  // Starts polling in the background.
+  void Start();
+
+  // Fetches the view now, for example on meeting a node ID that topology() does not have yet.
+  // Works without Start.
+  Task<absl::Status> Refresh(Duration timeout = kDefaultMetaTimeout);
+
+  bool is_loaded() const { return loaded_.is_set(); }
+  Task<void> WaitUntilLoaded() { return loaded_.Wait(); }
+  // Returns after the next successful poll.
+  Task<void> WaitForUpdate() { return updated_.Wait(); }
+
+  // `racks`, `nodes` and `statuses` are complete and indexed by ID. Empty until loaded.
+  const proto::ClusterView& view() const { return view_; }
+  const Topology& topology() const { return topology_; }
+
+  // `node` must be below topology().node_count().
+  const proto::NodeRecord& node(NodeId node) const { return view_.nodes(static_cast<int>(node)); }
+  const proto::NodeStatus& status(NodeId node) const {
+    return view_.statuses(static_cast<int>(node));
+  }
+  // The node's base port.
+  Address GetAddress(NodeId node_id) const { return GetNodeAddress(node(node_id)); }
+
+ private:
+  Task<void> PollForever();
+  absl::Status Apply(proto::ClusterView update);
+
+  Executor executor_;
+  MetaClient& meta_;
+  Duration poll_interval_;
+  proto::ClusterView view_;
+  Topology topology_;
+  Semaphore refresh_lock_{1};
+  TimePoint last_request_time_;  // Of the last successful poll.
+  Event loaded_;
+  Condition updated_;
+};
+
+}  // namespace stripeline

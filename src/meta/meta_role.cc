@@ -1,0 +1,82 @@
+#include "meta/meta_role.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+
+#include <map>
+#include <string>
+
+#include "meta/meta_service.h"
+#include "metalog/replicated_store.h"
+#include "net/rpc.h"
+#include "protocol/metadata/state_machine.h"
+
+namespace stripeline {
+namespace {
+
+// Counts requests by method. Unknown methods share one series, so the label set is bounded.
+class RequestCounters {
+ public:
+  explicit RequestCounters(prometheus::Registry& registry)
+      : family_(prometheus::BuildCounter()
+                    .Name("stripeline_meta_requests_total")
+                    .Help("Metadata requests received, by method")
+                    .Register(registry)) {}
+
+  void Increment(const std::string& method) {
+    const auto [entry, is_new] =
+        counters_.try_emplace(metadata::FindMethodKind(method) ? method : "unknown");
+    if (is_new) entry->second = &family_.Add({{"method", entry->first}});
+    entry->second->Increment();
+  }
+
+ private:
+  prometheus::Family<prometheus::Counter>& family_;
+  std::map<std::string, prometheus::Counter*> counters_;
+};
+
+// Exports each space counter as stripeline_space{counter="..."}.
+void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
+  auto& family = prometheus::BuildGauge()
+                     .Name("stripeline_space")
+                     .Help("Cluster-wide counts and payload bytes, as known to this member")
+                     .Register(context.metrics);
+  context.update_metrics = [&family, &store, update_others = std::move(context.update_metrics)] {
+    update_others();
+    const auto space = metadata::Reader(*store.GetLocalSnapshot())
+                           .GetOrDefault<proto::SpaceCounters>(metadata::kSpaceKey);
+    const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
+    for (int index = 0; index < type.field_count(); ++index) {
+      const auto* field = type.field(index);
+      family.Add({{"counter", field->name()}})
+          .Set(static_cast<double>(proto::SpaceCounters::GetReflection()->GetInt64(space, field)));
+    }
+  };
+}
+
+}  // namespace
+
+Task<absl::Status> RunMeta(RoleContext& context) {
+  RpcServer server(context.executor, context.tls);
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicatedStore> store,
+                      OpenReplicatedStore(context, server));
+  CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
+  MetaService service(*store, metadata::kDefaultWriteTimeout);
+  RequestCounters request_counters(context.metrics);
+  server.Register<proto::MetaRequest>([&](proto::MetaRequest request) {
+    request_counters.Increment(request.method());
+    return service.Handle(std::move(request));
+  });
+  CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
+
+  ExportSpaceMetrics(context, *store);
+  context.check_health = [&store] {
+    return store->IsReady() ? absl::OkStatus()
+                            : absl::UnavailableError("has no quorum or is catching up");
+  };
+  Spawn(context.executor, service.CollectGarbageForever());
+  Spawn(context.executor, service.AdvanceTimeForever());
+  co_return co_await store->Run();
+}
+
+}  // namespace stripeline

@@ -1,0 +1,157 @@
+#include "meta/meta_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "protocol/metadata/state_machine.h"
+
+namespace stripeline {
+namespace {
+
+constexpr int kScanThreadCount = 4;
+constexpr Duration kGarbageInterval = 1s;
+constexpr Duration kHealthInterval = 250ms;
+
+template <typename Request>
+bool IsMethod(const proto::MetaRequest& request) {
+  return request.method() == Request::descriptor()->name();
+}
+
+absl::Status CheckIncarnation(const KeyValueReader& store,
+                              const proto::NodeHeartbeatRequest& request) {
+  const absl::StatusOr<proto::NodeRecord> node = metadata::Reader(store).GetNode(request.node_id());
+  if (node.ok() && node->incarnation() == request.incarnation()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "NodeHeartbeatRequest: node_id=", request.node_id(),
+      " has incarnation=", node.ok() ? node->incarnation() : 0, ", not ", request.incarnation()));
+}
+
+void LogBadCopies(const proto::MetaRequest& envelope) {
+  const auto request = metadata::ParseRequestBody<proto::ReportBadCopiesRequest>(envelope);
+  if (!request.ok()) return;
+  for (const proto::CopyLocation& copy : request->copies()) {
+    spdlog::warn("bad copy: copy_id={} node_id={} cause={:?}", EncodeHex(copy.copy_id()),
+                 copy.node_id(), request->cause());
+  }
+}
+
+}  // namespace
+
+MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
+    : store_(store), scan_pool_(kScanThreadCount) {
+  environment_.write_timeout = write_timeout;
+  environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
+}
+
+Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request) {
+  const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
+  if (!kind) co_return absl::UnimplementedError("unknown metadata method " + request.method());
+  proto::MetaResponse response;
+  Result result;
+  if (IsReadOnly(*kind)) {
+    result = co_await RunQuery(request, *kind);
+  } else if (!UpdateWriterState()) {
+    response.set_redirect(true);
+    response.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
+    co_return response;
+  } else if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
+    result = co_await RecordHeartbeat(request);
+  } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
+    result = co_await GetClusterView(request);
+  } else {
+    result = co_await RunTransaction(request);
+  }
+  CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
+  co_return response;
+}
+
+bool MetaService::UpdateWriterState() {
+  const std::optional<WriterInfo> writer = store_.GetWriter();
+  if (!writer || !writer->is_local) return false;
+  health_.AdvanceTime(writer->term, Clock::now());
+  return true;
+}
+
+Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& request,
+                                                MetaMethodKind kind) {
+  CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+  const auto query = [&] { return metadata::RunQuery(*snapshot, request); };
+  if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
+  co_return query();
+}
+
+Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& request) {
+  if (IsMethod<proto::ReportBadCopiesRequest>(request)) LogBadCopies(request);
+  // The store may keep the function after Execute has returned an unknown outcome.
+  struct Call {
+    proto::MetaRequest request;
+    std::string response;
+  };
+  const auto call = std::make_shared<Call>(Call{.request = request});
+  CO_RETURN_IF_ERROR(co_await store_.Execute([this, call](KeyValueTransaction& transaction) {
+    environment_.now_unix_ms = GetUnixMilliseconds();
+    ASSIGN_OR_RETURN(call->response,
+                     metadata::RunTransaction(transaction, environment_, call->request));
+    return absl::OkStatus();
+  }));
+  co_return std::move(call->response);
+}
+
+Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest& envelope) {
+  CO_ASSIGN_OR_RETURN(const auto request,
+                      metadata::ParseRequestBody<proto::NodeHeartbeatRequest>(envelope));
+  ReadSnapshot snapshot = store_.GetLocalSnapshot();
+  if (!CheckIncarnation(*snapshot, request).ok()) {
+    // Only a current snapshot may refuse a node.
+    CO_ASSIGN_OR_RETURN(snapshot, co_await store_.GetLinearizableSnapshot());
+    CO_RETURN_IF_ERROR(CheckIncarnation(*snapshot, request));
+  }
+  health_.RecordHeartbeat(request.node_id(), request.load());
+  proto::NodeHeartbeatResponse response;
+  *response.mutable_archiver() =
+      metadata::Reader(*snapshot).GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
+  co_return response.SerializeAsString();
+}
+
+Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& envelope) {
+  CO_ASSIGN_OR_RETURN(const auto request,
+                      metadata::ParseRequestBody<proto::GetClusterViewRequest>(envelope));
+  CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+  proto::ClusterView view = co_await scan_pool_.Run(
+      [&] { return metadata::ReadClusterView(*snapshot, request.known_topology_version()); });
+  if (!UpdateWriterState()) co_return absl::UnavailableError("no longer the metadata writer");
+  for (NodeId node_id = 0; node_id < view.cluster().node_count(); ++node_id) {
+    *view.add_statuses() = health_.GetStatus(node_id);
+  }
+  view.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
+  co_return view.SerializeAsString();
+}
+
+Task<void> MetaService::CollectGarbageForever() {
+  while (true) {
+    proto::CollectGarbageResponse response;
+    response.set_finished(true);
+    if (UpdateWriterState()) {
+      proto::MetaRequest request;
+      request.set_method(proto::CollectGarbageRequest::descriptor()->name());
+      request.set_request_id(RawId::Generate().ToBytes());
+      request.set_issued_at_unix_ms(GetUnixMilliseconds());
+      if (const Result result = co_await RunTransaction(request); result.ok()) {
+        STRIPELINE_CHECK(response.ParseFromString(*result));
+      } else {
+        spdlog::warn("garbage collection: {}", result.status().ToString());
+      }
+    }
+    if (response.finished()) co_await Sleep(kGarbageInterval);
+  }
+}
+
+Task<void> MetaService::AdvanceTimeForever() {
+  while (true) {
+    UpdateWriterState();
+    co_await Sleep(kHealthInterval);
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "meta/node_health.h"
+#include "metalog/replicated_store.h"
+#include "net/async.h"
+#include "protocol/metadata/methods.h"
+#include "protocol/metadata/transaction.h"
+
+namespace stripeline {
+
+// Serves proto/meta.proto from one replica of the store, which must outlive it. Used from the
+// store's event loop; long queries run on a pool.
+class MetaService {
+ public:
+  MetaService(ReplicatedStore& store, Duration write_timeout);
+
+  Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
+
+  // Collects garbage and advances the failure detector while this replica is the writer.
+  Task<void> CollectGarbageForever();
+  Task<void> AdvanceTimeForever();
+
+ private:
+  using Result = absl::StatusOr<std::string>;  // A serialized response.
+
+  // Returns whether this replica is the writer and, if so, brings `health_` up to date.
+  bool UpdateWriterState();
+
+  Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind);
+  Task<Result> RunTransaction(const proto::MetaRequest& request);
+  Task<Result> RecordHeartbeat(const proto::MetaRequest& envelope);
+  Task<Result> GetClusterView(const proto::MetaRequest& envelope);
+
+  ReplicatedStore& store_;
+  NodeHealthTable health_;
+  metadata::Environment environment_;
+  BlockingPool scan_pool_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "proto/meta.pb.h"
+
+namespace stripeline {
+
+// Nodes send a heartbeat every second.
+inline constexpr Duration kNodeSilenceTimeout = 3s;
+
+// The writer's failure detector and the nodes' last reported load. Soft state: it starts empty in
+// each term of a writer. Not thread-safe.
+class NodeHealthTable {
+ public:
+  // Call before the other methods and several times a second. A new `term` empties the table. A
+  // longer gap between calls means that this process was stalled, and does not count as silence.
+  void AdvanceTime(uint64_t term, TimePoint now);
+
+  void RecordHeartbeat(NodeId node_id, const proto::NodeLoad& load);
+
+  proto::NodeStatus GetStatus(NodeId node_id) const;
+
+  // Unlike NodeStatus::alive, false for a node that has not reported in this term.
+  bool IsKnownAlive(NodeId node_id) const;
+
+ private:
+  struct Heartbeat {
+    Duration time{};  // Running time at its arrival.
+    proto::NodeLoad load;
+  };
+
+  const Heartbeat* FindHeartbeat(NodeId node_id) const;
+
+  std::optional<uint64_t> term_;
+  TimePoint last_call_time_;
+  Duration running_time_{};  // Since the start of the term, less stalls.
+  std::vector<std::optional<Heartbeat>> heartbeats_;
+};
+
+}  // namespace stripeline

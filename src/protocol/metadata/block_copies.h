@@ -1,0 +1,58 @@
+#pragma once
+
+// Inspects and edits the copy list of a block record in memory.
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/ids.h"
+#include "proto/records.pb.h"
+
+namespace stripeline {
+
+// Live copies that a block outside a stripe needs.
+inline constexpr int kLiveReplicaCount = 3;
+
+inline bool IsStriped(const proto::BlockRecord& block) { return !block.stripe_id().empty(); }
+
+inline int GetRequiredCopyCount(const proto::BlockRecord& block) {
+  return IsStriped(block) ? 1 : kLiveReplicaCount;
+}
+
+// Returns null if `block` has no such copy.
+inline const proto::BlockCopy* FindBlockCopy(const proto::BlockRecord& block, NodeId node_id,
+                                             std::string_view copy_id) {
+  const auto copy = std::ranges::find_if(block.copies(), [&](const proto::BlockCopy& candidate) {
+    return candidate.node_id() == node_id && candidate.copy_id() == copy_id;
+  });
+  return copy == block.copies().end() ? nullptr : &*copy;
+}
+
+// Sets the state of a copy, adding the copy if `block` does not have it.
+inline void SetBlockCopy(proto::BlockRecord& block, NodeId node_id, const std::string& copy_id,
+                         proto::CopyState state) {
+  for (proto::BlockCopy& copy : *block.mutable_copies()) {
+    if (copy.node_id() != node_id || copy.copy_id() != copy_id) continue;
+    copy.set_state(state);
+    return;
+  }
+  proto::BlockCopy& copy = *block.add_copies();
+  copy.set_copy_id(copy_id);
+  copy.set_node_id(node_id);
+  copy.set_state(state);
+}
+
+// Returns the number of copies removed.
+template <typename Predicate>
+int RemoveBlockCopies(proto::BlockRecord& block, Predicate should_remove) {
+  auto& copies = *block.mutable_copies();
+  const int old_count = copies.size();
+  copies.erase(std::remove_if(copies.begin(), copies.end(), should_remove), copies.end());
+  return old_count - copies.size();
+}
+
+inline int CountBlockCopies(const proto::BlockRecord& block, proto::CopyState state) {
+  return static_cast<int>(std::ranges::count(block.copies(), state, &proto::BlockCopy::state));
+}
+
+}  // namespace stripeline

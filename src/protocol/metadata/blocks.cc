@@ -1,0 +1,177 @@
+#include "protocol/metadata/blocks.h"
+
+#include <algorithm>
+
+#include "coding/reed_solomon.h"
+#include "protocol/metadata/block_copies.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using Space = proto::SpaceCounters;
+
+// Bounds the size of a transaction: releasing one block may erase a whole stripe.
+constexpr size_t kMaxReleasedBlocks = 256;
+
+// Adds the block to the space counters (sign = 1) or removes it from them (sign = -1).
+void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sign) {
+  const int64_t bytes = sign * static_cast<int64_t>(block.length());
+  if (!IsStriped(block)) {
+    state.AddSpace(Space::kReplicatedBlockCountFieldNumber, sign);
+    state.AddSpace(Space::kReplicatedBytesFieldNumber, bytes);
+  } else if (block.piece_index() < kDataPieceCount) {
+    state.AddSpace(Space::kArchivedBytesFieldNumber, bytes);
+    if (block.deleted()) state.AddSpace(Space::kDeletedArchivedBytesFieldNumber, bytes);
+  } else {
+    state.AddSpace(Space::kParityBytesFieldNumber, bytes);
+  }
+  const int spare_count = CountBlockCopies(block, proto::COPY_SPARE);
+  state.AddSpace(Space::kLiveCopyBytesFieldNumber,
+                 bytes * CountBlockCopies(block, proto::COPY_LIVE));
+  state.AddSpace(Space::kSpareCopyCountFieldNumber, sign * spare_count);
+  state.AddSpace(Space::kSpareCopyBytesFieldNumber, bytes * spare_count);
+  state.AddSpace(Space::kDamagedCopyCountFieldNumber,
+                 sign * CountBlockCopies(block, proto::COPY_DAMAGED));
+}
+
+proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::BlockCopy& copy) {
+  proto::CopyRecord record;
+  record.set_copy_id(copy.copy_id());
+  record.set_node_id(copy.node_id());
+  record.set_state(copy.state());
+  record.set_block_id(block.block_id());
+  record.set_length(block.length());
+  record.set_job_id(copy.job_id());
+  return record;
+}
+
+// In the functions below, an empty record stands for a block that does not exist.
+
+void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
+                     proto::BlockRecord& after, proto::TombstoneCause cause) {
+  for (const proto::BlockCopy& copy : before.copies()) {
+    if (FindBlockCopy(after, copy.node_id(), copy.copy_id()) == nullptr) {
+      state.PutTombstone(MakeCopyRecord(before, copy), cause);
+    }
+  }
+  for (proto::BlockCopy& copy : *after.mutable_copies()) {
+    const proto::BlockCopy* old_copy = FindBlockCopy(before, copy.node_id(), copy.copy_id());
+    if (old_copy != nullptr && old_copy->state() == copy.state()) continue;
+    if (copy.state() != proto::COPY_SPARE && !copy.job_id().empty()) {
+      proto::JobCounters& job = state.GetJobCounters(copy.job_id());
+      job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
+      copy.clear_job_id();
+    }
+    state.Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), MakeCopyRecord(after, copy));
+  }
+}
+
+void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
+                           const proto::BlockRecord& after) {
+  const bool was_listed = !before.block_id().empty() && !IsStriped(before);
+  const bool is_listed = !after.block_id().empty() && !IsStriped(after);
+  if (is_listed && !was_listed) {
+    proto::UnarchivedRecord entry;
+    entry.set_block_id(after.block_id());
+    entry.set_written_at_unix_ms(after.written_at_unix_ms());
+    state.Put(MakeKey(Table::kUnarchived, after.write_sequence()), entry);
+  } else if (was_listed && !is_listed) {
+    state.Delete(MakeKey(Table::kUnarchived, before.write_sequence()));
+    state.Delete(MakeKey(Table::kBlockReads, before.block_id()));
+  }
+}
+
+void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                   proto::TombstoneCause cause) {
+  UpdateCopyIndex(state, before, after, cause);
+  UpdateUnarchivedIndex(state, before, after);
+  if (CountBlockCopies(after, proto::COPY_DAMAGED) > 0) {
+    state.PutBytes(MakeKey(Table::kDamaged, after.block_id()));
+  } else if (CountBlockCopies(before, proto::COPY_DAMAGED) > 0) {
+    state.Delete(MakeKey(Table::kDamaged, before.block_id()));
+  }
+  if (CountBlockCopies(after, proto::COPY_SPARE) > 0) {
+    state.PutBytes(MakeKey(Table::kSpareStripe, after.stripe_id()));
+  }
+  if (!before.block_id().empty()) CountBlock(state, before, -1);
+  if (!after.block_id().empty()) CountBlock(state, after, 1);
+}
+
+void ReleaseStripedBlock(Transaction& state, const proto::BlockRecord& block) {
+  proto::BlockRecord deleted = block;
+  deleted.set_deleted(true);
+  deleted.clear_bucket();
+  deleted.clear_key();
+  UpdateBlock(state, block, deleted, proto::TOMBSTONE_OBJECT_DELETED);
+
+  const std::string stripe_key = MakeKey(Table::kStripe, block.stripe_id());
+  auto stripe = state.Get<proto::StripeRecord>(stripe_key);
+  stripe.set_deleted_bytes(stripe.deleted_bytes() + block.length());
+  // Blocks are never empty, so equal byte counts mean that all ten are deleted.
+  if (stripe.deleted_bytes() < stripe.data_bytes()) {
+    state.Put(stripe_key, stripe);
+    state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+    return;
+  }
+  for (const std::string& block_id : stripe.block_ids()) {
+    EraseBlock(state, state.GetBlock(block_id), proto::TOMBSTONE_STRIPE_RETIRED);
+  }
+  EraseStripe(state, stripe);
+}
+
+}  // namespace
+
+void InsertBlock(Transaction& state, proto::BlockRecord& block) {
+  UpdateBlock(state, proto::BlockRecord::default_instance(), block,
+              proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+}
+
+void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                 proto::TombstoneCause cause) {
+  after.set_version(before.version() + 1);
+  UpdateIndexes(state, before, after, cause);
+  state.Put(MakeKey(Table::kBlock, after.block_id()), after);
+}
+
+void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause) {
+  proto::BlockRecord absent;
+  UpdateIndexes(state, block, absent, cause);
+  state.Delete(MakeKey(Table::kBlock, block.block_id()));
+}
+
+void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {
+  for (const Table table : {Table::kStripe, Table::kSpareStripe, Table::kSparseStripe}) {
+    state.Delete(MakeKey(table, stripe.stripe_id()));
+  }
+  state.AddSpace(Space::kStripeCountFieldNumber, -1);
+}
+
+void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id) {
+  const std::optional<proto::CopyRecord> copy = state.FindCopy(node_id, copy_id);
+  if (!copy || (copy->state() != proto::COPY_LIVE && copy->state() != proto::COPY_SPARE)) return;
+  const proto::BlockRecord before = state.GetBlock(copy->block_id());
+  proto::BlockRecord after = before;
+  SetBlockCopy(after, node_id, copy->copy_id(), proto::COPY_DAMAGED);
+  UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+}
+
+void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids) {
+  const size_t immediate_count = std::min(block_ids.size(), kMaxReleasedBlocks);
+  for (const std::string& block_id : block_ids.first(immediate_count)) {
+    const proto::BlockRecord block = state.GetBlock(block_id);
+    if (IsStriped(block)) {
+      ReleaseStripedBlock(state, block);
+    } else {
+      EraseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
+    }
+  }
+  for (size_t begin = immediate_count; begin < block_ids.size(); begin += kMaxReleasedBlocks) {
+    const auto chunk =
+        block_ids.subspan(begin, std::min(kMaxReleasedBlocks, block_ids.size() - begin));
+    proto::ReleaseRecord record;
+    record.mutable_block_ids()->Add(chunk.begin(), chunk.end());
+    state.Put(MakeKey(Table::kRelease, chunk.front()), record);
+  }
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,99 @@
+#pragma once
+
+// The keys of the metadata store. docs/metadata-format.md describes the layout.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace stripeline::metadata {
+
+// Stored in the cluster record. A build refuses a store of a later version.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// The first byte of a key. Integers in keys are big-endian, so they sort numerically.
+enum class Table : char {
+  kSingleton = 'M',     // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
+  kBucket = 'B',        // bucket -> BucketRecord
+  kObject = 'o',        // bucket, NUL, key -> ObjectRecord
+  kUpload = 'U',        // bucket, NUL, key, NUL, upload ID -> UploadRecord
+  kPart = 'P',          // upload ID, part number -> PartRecord
+  kRelease = 'z',       // first block ID -> ReleaseRecord
+  kBlock = 'b',         // block ID -> BlockRecord
+  kBlockReads = 'r',    // block ID -> BlockReadRecord
+  kUnarchived = 'u',    // write sequence -> UnarchivedRecord
+  kDamaged = 'd',       // block ID -> nothing
+  kCopy = 'c',          // node ID, copy ID -> CopyRecord
+  kTombstone = 't',     // node ID, copy ID -> CopyRecord
+  kStripe = 's',        // stripe ID -> StripeRecord
+  kSpareStripe = 'q',   // stripe ID -> nothing
+  kSparseStripe = 'x',  // stripe ID -> nothing
+  kOperation = 'w',     // operation ID -> OperationRecord
+  kListedCopy = 'p',    // operation ID, copy ID -> ListedCopyRecord
+  kReservation = 'v',   // copy ID -> operation ID
+  kOpenAttempt = 'a',   // epoch, operation ID -> nothing
+  kExpiry = 'e',        // Unix time, operation ID -> nothing
+  kResult = 'g',        // issue time, request ID -> the serialized response
+  kNode = 'n',          // node ID -> NodeRecord
+  kNodeName = 'N',      // name -> node ID
+  kRack = 'R',          // rack ID -> RackRecord
+  kJob = 'J',           // job ID -> StoredJob, without its counters
+  kJobCounters = 'K',   // job ID -> JobCounters
+};
+
+inline constexpr std::string_view kSeparator{"\0", 1};
+
+inline void AppendKeyPart(std::string& key, std::string_view part) { key.append(part); }
+
+template <std::unsigned_integral Integer>
+void AppendKeyPart(std::string& key, Integer part) {
+  for (int shift = 8 * (static_cast<int>(sizeof(Integer)) - 1); shift >= 0; shift -= 8) {
+    key.push_back(static_cast<char>(part >> shift));
+  }
+}
+
+// Unix times before 1970 sort as 0.
+inline void AppendKeyPart(std::string& key, int64_t unix_ms) {
+  AppendKeyPart(key, static_cast<uint64_t>(unix_ms < 0 ? 0 : unix_ms));
+}
+
+// Returns the key, or key prefix, that consists of `parts` in `table`.
+template <typename... Parts>
+std::string MakeKey(Table table, const Parts&... parts) {
+  std::string key(1, static_cast<char>(table));
+  (AppendKeyPart(key, parts), ...);
+  return key;
+}
+
+// Returns the integer at the start of `bytes`.
+template <std::unsigned_integral Integer>
+Integer DecodeKeyInteger(std::string_view bytes) {
+  Integer value = 0;
+  for (const char byte : bytes.substr(0, sizeof(Integer))) {
+    value = (value << 8U) | static_cast<unsigned char>(byte);
+  }
+  return value;
+}
+
+// Returns the ID with which `key` ends.
+inline std::string GetTrailingId(std::string_view key) {
+  return std::string(key.substr(key.size() - kIdSizeBytes));
+}
+
+inline std::string MakeObjectKey(std::string_view bucket, std::string_view key) {
+  return MakeKey(Table::kObject, bucket, kSeparator, key);
+}
+
+inline std::string MakeUploadKey(std::string_view bucket, std::string_view key,
+                                 std::string_view upload_id) {
+  return MakeKey(Table::kUpload, bucket, kSeparator, key, kSeparator, upload_id);
+}
+
+inline constexpr std::string_view kClusterKey = "Mcluster";
+inline constexpr std::string_view kCursorKey = "Mcursors";
+inline constexpr std::string_view kLeaseKey = "Mlease";
+inline constexpr std::string_view kSpaceKey = "Mspace";
+
+}  // namespace stripeline::metadata

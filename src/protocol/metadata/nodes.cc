@@ -1,0 +1,181 @@
+// Node registration, reconcile, modes and bad-copy reports.
+
+#include "protocol/metadata/blocks.h"
+#include "protocol/metadata/handlers.h"
+#include "protocol/metadata/operations.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxReportedCopies = 1000;
+
+absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
+  if (node.name().empty() || node.rack_name().empty() || node.host().empty()) {
+    return absl::InvalidArgumentError("name, rack_name or host is empty");
+  }
+  const bool are_rates_valid = node.link_bytes_per_second() > 0 &&
+                               node.uplink_bytes_per_second() > 0 && node.link_share() > 0 &&
+                               node.link_share() <= 1;
+  if (are_rates_valid) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "node %s: expected positive rates and a share in (0, 1]: link_bytes_per_second=%g "
+      "uplink_bytes_per_second=%g link_share=%g",
+      node.name(), node.link_bytes_per_second(), node.uplink_bytes_per_second(),
+      node.link_share()));
+}
+
+// Every file of a foreign disk would be deleted as unknown.
+absl::Status CheckDiskIdentity(const proto::RegisterNodeRequest& request,
+                               const proto::ClusterRecord& cluster, NodeId node_id) {
+  if (request.stored_cluster_id().empty()) return absl::OkStatus();
+  const std::string& name = request.declaration().name();
+  if (request.stored_cluster_id() != cluster.cluster_id()) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the data directory of node ", name, " belongs to cluster_id=",
+        EncodeHex(request.stored_cluster_id()), ", not to ", EncodeHex(cluster.cluster_id())));
+  }
+  // Metadata restored from a backup may predate the node, which then gets a new ID.
+  const bool is_forgotten =
+      node_id == cluster.node_count() && request.stored_node_id() >= cluster.node_count();
+  if (request.stored_node_id() == node_id || is_forgotten) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the data directory of node ", name,
+                   " belongs to node_id=", request.stored_node_id(), ", not to ", node_id));
+}
+
+RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
+                 const proto::NodeDeclaration& node) {
+  proto::RackRecord rack;
+  rack.set_rack_id(cluster.rack_count());
+  for (const auto& known : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
+    if (known.name() == node.rack_name()) rack.set_rack_id(known.rack_id());
+  }
+  if (rack.rack_id() == cluster.rack_count()) cluster.set_rack_count(cluster.rack_count() + 1);
+  rack.set_name(node.rack_name());
+  rack.set_uplink_bytes_per_second(node.uplink_bytes_per_second());
+  rack.set_link_share(node.link_share());
+  state.Put(MakeKey(Table::kRack, rack.rack_id()), rack);
+  return rack.rack_id();
+}
+
+void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::NodeRecord& node) {
+  cluster.set_topology_version(cluster.topology_version() + 1);
+  state.Put(kClusterKey, cluster);
+  state.Put(MakeKey(Table::kNode, node.node_id()), node);
+}
+
+bool HoldsBlocks(const Reader& state, NodeId node_id) {
+  bool holds_blocks = false;
+  state.store().ScanPrefix(
+      MakeKey(Table::kCopy, node_id), [&](std::string_view, std::string_view value) {
+        const auto copy_state = ParseRecord<proto::CopyRecord>(value).state();
+        holds_blocks = copy_state != proto::COPY_PENDING && copy_state != proto::COPY_TOMBSTONED;
+        return !holds_blocks;
+      });
+  return holds_blocks;
+}
+
+void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
+                        const std::string& copy_id) {
+  std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), copy_id);
+  if (!copy || copy->state() != proto::COPY_PENDING) return;
+  copy->set_confirmed_incarnation(node.incarnation());
+  state.Put(MakeKey(Table::kCopy, node.node_id(), copy_id), *copy);
+}
+
+}  // namespace
+
+absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
+    Transaction& state, const proto::RegisterNodeRequest& request) {
+  const proto::NodeDeclaration& declaration = request.declaration();
+  RETURN_IF_ERROR(CheckDeclaration(declaration));
+  auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  if (cluster.cluster_id().empty()) {
+    cluster.set_cluster_id(state.request_id());
+    cluster.set_format_version(kFormatVersion);
+  }
+  const std::string name_key = MakeKey(Table::kNodeName, declaration.name());
+  const std::optional<std::string> known_id = state.store().Get(name_key);
+  const NodeId node_id = known_id ? DecodeKeyInteger<NodeId>(*known_id) : cluster.node_count();
+  RETURN_IF_ERROR(CheckDiskIdentity(request, cluster, node_id));
+
+  proto::RegisterNodeResponse response;
+  proto::NodeRecord& node = *response.mutable_node();
+  const RackId rack_id = StoreRack(state, cluster, declaration);
+  if (known_id) {
+    ASSIGN_OR_RETURN(node, state.GetNode(node_id));
+    if (node.rack_id() != rack_id && HoldsBlocks(state, node_id)) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "node ", declaration.name(), " holds blocks in rack ", node.declaration().rack_name(),
+          "; drain it before moving it to rack ", declaration.rack_name()));
+    }
+  } else {
+    std::string encoded_id;
+    AppendKeyPart(encoded_id, node_id);
+    state.PutBytes(name_key, encoded_id);
+    cluster.set_node_count(node_id + 1);
+  }
+  node.set_node_id(node_id);
+  node.set_rack_id(rack_id);
+  *node.mutable_declaration() = declaration;
+  node.set_incarnation(node.incarnation() + 1);
+  node.set_reconciled(false);
+  response.set_cluster_id(cluster.cluster_id());
+  StoreNode(state, std::move(cluster), node);
+  return response;
+}
+
+absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
+                                             const proto::ReconcileNodeRequest& request) {
+  for (const int count : {request.unknown_copy_ids_size(), request.missing_copy_ids_size(),
+                          request.present_pending_copy_ids_size()}) {
+    RETURN_IF_ERROR(CheckCount("a list of copy IDs", count, kMaxReportedCopies));
+  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
+  if (node.incarnation() != request.incarnation()) {
+    return absl::FailedPreconditionError(absl::StrCat("node ", node.declaration().name(),
+                                                      " has incarnation=", node.incarnation(),
+                                                      ", not ", request.incarnation()));
+  }
+  for (const std::string& copy_id : request.unknown_copy_ids()) {
+    RETURN_IF_ERROR(ResolveUnknownFile(state, node.node_id(), copy_id));
+  }
+  for (const std::string& copy_id : request.missing_copy_ids()) {
+    MarkCopyDamaged(state, node.node_id(), copy_id);
+  }
+  for (const std::string& copy_id : request.present_pending_copy_ids()) {
+    ConfirmPendingCopy(state, node, copy_id);
+  }
+  if (request.finished() && !node.reconciled()) {
+    node.set_reconciled(true);
+    StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  }
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
+                                           const proto::SetNodeModeRequest& request) {
+  if (!proto::NodeMode_IsValid(request.mode())) {
+    return absl::InvalidArgumentError(absl::StrCat("unknown mode=", request.mode()));
+  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
+  if (request.mode() == proto::NODE_DRAINED &&
+      (node.mode() == proto::NODE_ACTIVE || HoldsBlocks(state, node.node_id()))) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("node ", node.declaration().name(), " is active or still holds blocks"));
+  }
+  node.set_mode(request.mode());
+  StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> ReportBadCopies(Transaction& state,
+                                               const proto::ReportBadCopiesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("copies", request.copies_size(), kMaxReportedCopies));
+  for (const proto::CopyLocation& copy : request.copies()) {
+    MarkCopyDamaged(state, copy.node_id(), copy.copy_id());
+  }
+  return proto::MetaAck();
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,45 @@
+#pragma once
+
+// Steps shared by the transactions on objects, writes and multipart uploads.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/metadata/transaction.h"
+
+namespace stripeline::metadata {
+
+inline constexpr uint32_t kMaxPartCount = 10'000;
+
+using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
+                                               proto::ObjectOutcome outcome);
+
+// Returns InvalidArgument unless `key` has 1 to 1,024 bytes.
+absl::Status CheckObjectKey(std::string_view key);
+
+std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
+                                              std::string_view key);
+
+proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondition,
+                                       const std::optional<proto::ObjectRecord>& object);
+
+// Returns OBJECT_OK, OBJECT_NO_SUCH_BUCKET or OBJECT_NO_SUCH_UPLOAD.
+proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
+                                       std::string_view key, std::string_view upload_id);
+
+void AppendBlockIds(const Extents& extents, std::vector<std::string>& block_ids);
+
+// Stores `object` and appends the blocks of `old_object` to `released_block_ids`.
+void ReplaceObject(Transaction& state, std::string_view bucket,
+                   const std::optional<proto::ObjectRecord>& old_object,
+                   proto::ObjectRecord& object, std::vector<std::string>& released_block_ids);
+
+// Removes an upload and returns its parts, whose blocks the caller must use or release.
+std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
+                                            std::string_view key, std::string_view upload_id);
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,83 @@
+#include "protocol/metadata/reader.h"
+
+#include <utility>
+
+#include "base/units.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxPageValueBytes = 4 * kMiB;
+
+}  // namespace
+
+std::vector<std::string> Reader::ListKeys(std::string_view begin, std::string_view end,
+                                          size_t max_count) const {
+  std::vector<std::string> keys;
+  if (begin >= end) return keys;
+  store_.Scan(begin, end, [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return keys.size() < max_count;
+  });
+  return keys;
+}
+
+std::string Reader::ScanPage(
+    const std::string& prefix, const std::string& page_token, uint32_t limit,
+    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const {
+  std::string next_page_token;
+  uint32_t remaining_count = ClampPageLimit(limit);
+  size_t value_bytes = 0;
+  store_.Scan(prefix + page_token, GetPrefixEnd(prefix),
+              [&](std::string_view key, std::string_view value) {
+                if (remaining_count == 0 || value_bytes >= kMaxPageValueBytes) {
+                  next_page_token = key.substr(prefix.size());
+                  return false;
+                }
+                --remaining_count;
+                value_bytes += value.size();
+                visit(key, value);
+                return true;
+              });
+  return next_page_token;
+}
+
+absl::StatusOr<proto::NodeRecord> Reader::GetNode(NodeId node_id) const {
+  std::optional<proto::NodeRecord> node = Find<proto::NodeRecord>(MakeKey(Table::kNode, node_id));
+  if (!node) return absl::InvalidArgumentError(absl::StrCat("unknown node_id=", node_id));
+  return *std::move(node);
+}
+
+proto::StripeDetail Reader::GetStripeDetail(proto::StripeRecord stripe) const {
+  proto::StripeDetail detail;
+  for (const std::string& block_id : stripe.block_ids()) *detail.add_pieces() = GetBlock(block_id);
+  *detail.mutable_stripe() = std::move(stripe);
+  return detail;
+}
+
+bool Reader::AreDeletesFrozen() const { return Contains(kDeletesFrozenKey); }
+
+absl::Status Reader::CheckEpoch(uint64_t epoch) const {
+  const uint64_t current_epoch = GetOrDefault<proto::LeaseRecord>(kLeaseKey).epoch();
+  if (epoch != 0 && epoch == current_epoch) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrCat("not the archiver leader: epoch=", epoch, " current_epoch=", current_epoch));
+}
+
+uint32_t ClampPageLimit(uint32_t limit) {
+  return limit == 0 || limit > kMaxPageEntries ? kMaxPageEntries : limit;
+}
+
+absl::Status CheckId(std::string_view field, std::string_view id) {
+  if (id.size() == kIdSizeBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s has %d bytes, expected %d", field, id.size(), kIdSizeBytes));
+}
+
+absl::Status CheckCount(std::string_view field, size_t count, size_t max_count) {
+  if (count <= max_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s has size %d, expected at most %d", field, count, max_count));
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,69 @@
+#include "protocol/metadata/transaction.h"
+
+#include <algorithm>
+
+namespace stripeline::metadata {
+
+proto::CursorRecord& Transaction::GetCursors() {
+  if (!cursors_) cursors_ = GetOrDefault<proto::CursorRecord>(kCursorKey);
+  return *cursors_;
+}
+
+proto::JobCounters& Transaction::GetJobCounters(const std::string& job_id) {
+  const auto [entry, is_new] = job_counters_.try_emplace(MakeKey(Table::kJobCounters, job_id));
+  if (is_new) entry->second = GetOrDefault<proto::JobCounters>(entry->first);
+  return entry->second;
+}
+
+const absl::StatusOr<proto::NodeRecord>& Transaction::GetCachedNode(NodeId node_id) {
+  const auto [entry, is_new] = nodes_.try_emplace(node_id);
+  if (is_new) entry->second = GetNode(node_id);
+  return entry->second;
+}
+
+bool Transaction::IsNodeAvailable(NodeId node_id) {
+  const absl::StatusOr<proto::NodeRecord>& node = GetCachedNode(node_id);
+  return node.ok() && node->reconciled() && environment_.is_node_alive(node_id);
+}
+
+void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {
+  copy.set_state(proto::COPY_TOMBSTONED);
+  copy.set_tombstone_cause(cause);
+  Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), copy);
+  Put(MakeKey(Table::kTombstone, copy.node_id(), copy.copy_id()), copy);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, 1);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
+           static_cast<int64_t>(copy.length()));
+  tombstones_.push_back(std::move(copy));
+}
+
+void Transaction::TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output) {
+  if (!tombstones_.empty() && !AreDeletesFrozen()) {
+    for (proto::CopyRecord& copy : tombstones_) output.Add(std::move(copy));
+  }
+  tombstones_.clear();
+}
+
+void Transaction::Finish() {
+  if (cursors_ && cursors_->SerializeAsString() != store_.Get(kCursorKey).value_or("")) {
+    Put(kCursorKey, *cursors_);
+  }
+  for (const auto& [key, counters] : job_counters_) {
+    if (Contains(key)) Put(key, counters);
+  }
+  if (std::ranges::any_of(space_deltas_, [](const auto& entry) { return entry.second != 0; })) {
+    WriteSpaceCounters();
+  }
+}
+
+void Transaction::WriteSpaceCounters() {
+  auto space = GetOrDefault<proto::SpaceCounters>(kSpaceKey);
+  const google::protobuf::Reflection& reflection = *proto::SpaceCounters::GetReflection();
+  for (const auto& [field_number, delta] : space_deltas_) {
+    const auto* field = proto::SpaceCounters::descriptor()->FindFieldByNumber(field_number);
+    reflection.SetInt64(&space, field, reflection.GetInt64(space, field) + delta);
+  }
+  Put(kSpaceKey, space);
+}
+
+}  // namespace stripeline::metadata

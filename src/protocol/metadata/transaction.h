@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "protocol/metadata/reader.h"
+
+namespace stripeline::metadata {
+
+inline constexpr Duration kDefaultWriteTimeout = 10min;
+// How long results and finished operations are kept for retries. It also bounds how far a
+// client's clock may be behind the writer's.
+inline constexpr Duration kResultRetention = 15min;
+
+// Everything outside the store on which a transaction may depend.
+struct Environment {
+  int64_t now_unix_ms = 0;
+  // An open write that is not touched for this long is aborted.
+  Duration write_timeout = kDefaultWriteTimeout;
+  // The failure detector. It may be wrong: it only ever defers deletions.
+  std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
+};
+
+// One metadata transaction. Counters are accumulated in memory and written by Finish.
+class Transaction : public Reader {
+ public:
+  Transaction(KeyValueTransaction& store, const Environment& environment, std::string request_id)
+      : Reader(store),
+        store_(store),
+        environment_(environment),
+        request_id_(std::move(request_id)) {}
+
+  const Environment& environment() const { return environment_; }
+  int64_t now_unix_ms() const { return environment_.now_unix_ms; }
+  const std::string& request_id() const { return request_id_; }
+
+  void Put(std::string_view key, const google::protobuf::Message& record) {
+    store_.Put(std::string(key), record.SerializeAsString());
+  }
+  void PutBytes(std::string key, std::string value = {}) {
+    store_.Put(std::move(key), std::move(value));
+  }
+  void Delete(std::string key) { store_.Delete(std::move(key)); }
+
+  proto::CursorRecord& GetCursors();
+
+  // Adds `delta` to a field of the space counters, such as kObjectCountFieldNumber.
+  void AddSpace(int field_number, int64_t delta) { space_deltas_[field_number] += delta; }
+
+  // Returns the counters of a job. Changes are dropped if there is no such job.
+  proto::JobCounters& GetJobCounters(const std::string& job_id);
+
+  // As GetNode, cached. Not for transactions that change node records.
+  const absl::StatusOr<proto::NodeRecord>& GetCachedNode(NodeId node_id);
+
+  // True if copies on the node count toward durability right now.
+  bool IsNodeAvailable(NodeId node_id);
+
+  // Queues `copy` for deletion.
+  void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);
+
+  // Moves the tombstones made since the last call to `output`, unless deletes are frozen.
+  void TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output);
+
+  void Finish();
+
+ private:
+  void WriteSpaceCounters();
+
+  KeyValueTransaction& store_;
+  const Environment& environment_;
+  std::string request_id_;
+  std::optional<proto::CursorRecord> cursors_;
+  absl::flat_hash_map<int, int64_t> space_deltas_;
+  std::map<std::string, proto::JobCounters> job_counters_;
+  std::map<NodeId, absl::StatusOr<proto::NodeRecord>> nodes_;
+  std::vector<proto::CopyRecord> tombstones_;
+};
+
+}  // namespace stripeline::metadata
