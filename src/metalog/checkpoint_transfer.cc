@@ -1,12 +1,12 @@
 #include "metalog/checkpoint_transfer.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/ids.h"
 #include "config/files.h"
 
@@ -30,23 +30,21 @@ absl::Status CheckFileName(const std::string& name) {
 }
 
 absl::StatusOr<std::string> ReadChunk(const fs::path& path, uint64_t offset, uint64_t length) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return MakeErrnoStatus("open " + path.string());
-  const absl::Cleanup close_file = [file] { close(file); };
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) return MakeErrnoStatus("open " + path.string());
   std::string bytes(length, '\0');
-  const ssize_t count = pread(file, bytes.data(), length, static_cast<off_t>(offset));
+  const ssize_t count = pread(file.get(), bytes.data(), length, static_cast<off_t>(offset));
   if (count < 0) return MakeErrnoStatus("read " + path.string());
   bytes.resize(count);
   return bytes;
 }
 
 absl::Status AppendChunk(const fs::path& path, const std::string& bytes) {
-  const int file =
-      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, S_IRUSR | S_IWUSR);
-  if (file < 0) return MakeErrnoStatus("open " + path.string());
-  const absl::Cleanup close_file = [file] { close(file); };
+  const FileDescriptor file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, S_IRUSR | S_IWUSR));
+  if (file.get() < 0) return MakeErrnoStatus("open " + path.string());
   for (size_t offset = 0; offset < bytes.size();) {
-    const ssize_t count = write(file, bytes.data() + offset, bytes.size() - offset);
+    const ssize_t count = write(file.get(), bytes.data() + offset, bytes.size() - offset);
     if (count < 0) return MakeErrnoStatus("write " + path.string());
     offset += count;
   }
@@ -55,15 +53,10 @@ absl::Status AppendChunk(const fs::path& path, const std::string& bytes) {
 
 absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const fs::path& directory) {
   RETURN_IF_ERROR(database.CreateCheckpoint(directory));
-  ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
   pb::Checkpoint checkpoint;
   checkpoint.set_id(directory.filename());
   checkpoint.set_format_version(kFormatVersion);
-  for (const fs::path& path : paths) {
-    pb::CheckpointFile* file = checkpoint.add_files();
-    file->set_name(path.filename());
-    file->set_size_bytes(fs::file_size(path));
-  }
+  ASSIGN_OR_RETURN(*checkpoint.mutable_files(), ListFiles(directory));
   return checkpoint;
 }
 
@@ -109,6 +102,18 @@ struct Download {
 };
 
 }  // namespace
+
+absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles(
+    const fs::path& directory) {
+  ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
+  google::protobuf::RepeatedPtrField<pb::CheckpointFile> files;
+  for (const fs::path& path : paths) {
+    pb::CheckpointFile* file = files.Add();
+    file->set_name(path.filename());
+    file->set_size_bytes(fs::file_size(path));
+  }
+  return files;
+}
 
 CheckpointServer::CheckpointServer(Replica& replica, BlockingPool& pool, RpcServer& server,
                                    std::function<void()> note_activity)
@@ -168,8 +173,8 @@ Task<void> CheckpointServer::RemoveExpired() {
   if (expired != expiry_times_.end()) (co_await Release(expired->first)).IgnoreError();
 }
 
-Task<absl::StatusOr<pb::Checkpoint>> DownloadCheckpoint(RpcClient& client, Address address,
-                                                        fs::path directory, BlockingPool& pool) {
+Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address, fs::path directory,
+                                      BlockingPool& pool) {
   CO_RETURN_IF_ERROR(CreateDirectories(directory));
   Download download{.client = client, .pool = pool, .address = address, .directory = directory};
   CO_ASSIGN_OR_RETURN(download.checkpoint,
@@ -188,8 +193,7 @@ Task<absl::StatusOr<pb::Checkpoint>> DownloadCheckpoint(RpcClient& client, Addre
   // An unreleased checkpoint expires.
   (co_await client.Call<pb::ReleaseCheckpointResponse>(address, release)).IgnoreError();
   CO_RETURN_IF_ERROR(download.status);
-  CO_RETURN_IF_ERROR(co_await pool.Run([&] { return SyncDirectory(directory); }));
-  co_return download.checkpoint;
+  co_return co_await pool.Run([&] { return SyncDirectory(directory); });
 }
 
 }  // namespace stripeline::metalog

@@ -10,6 +10,10 @@
 
 namespace stripeline::metalog {
 
+// Returns the names and sizes of the files in `directory`. Blocks.
+absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles(
+    const std::filesystem::path& directory);
+
 // Serves checkpoints of `replica` to lagging replicas and to backups. A checkpoint consists of hard
 // links and is deleted when released or no longer read.
 class CheckpointServer {
@@ -35,8 +39,7 @@ class CheckpointServer {
 
 // Copies a new checkpoint of the replica at `address` into `directory`, which it creates. Returns
 // OK only after the files are synced. Holds at most 16 MiB in memory.
-Task<absl::StatusOr<pb::Checkpoint>> DownloadCheckpoint(RpcClient& client, Address address,
-                                                        std::filesystem::path directory,
-                                                        BlockingPool& pool);
+Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address,
+                                      std::filesystem::path directory, BlockingPool& pool);
 
 }  // namespace stripeline::metalog

@@ -79,8 +79,7 @@ Task<absl::Status> Follower::CopyCheckpoint(const ProcessConfig& writer, uint64_
   const std::filesystem::path path = replica.directory().MakeDatabasePath();
   is_downloading_ = true;
   absl::Status status =
-      (co_await DownloadCheckpoint(checkpoint_client_, writer.address, path, environment_.pool))
-          .status();
+      co_await DownloadCheckpoint(checkpoint_client_, writer.address, path, environment_.pool);
   if (status.ok()) {
     status = environment_.CheckReplicaStatus(
         co_await replica.InstallCheckpoint(generation, path, is_diverged));

@@ -4,7 +4,7 @@ namespace stripeline {
 
 absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config) {
   MetalogOptions options;
-  const TomlTable section = config.GetSection("metadata");
+  const TomlTable section = config.GetSection("meta");
   if (auto value = section.Find("log_retention")) options.log_retention_bytes = value->AsByteSize();
   if (auto value = section.Find("cache_size")) options.cache_size_bytes = value->AsByteSize();
   RETURN_IF_ERROR(section.Finish());

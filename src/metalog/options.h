@@ -8,7 +8,7 @@
 
 namespace stripeline {
 
-// The `[metadata]` section of the configuration.
+// The `[meta]` section of the configuration.
 struct MetalogOptions {
   // A replica that lags by less catches up from the log; otherwise it copies a checkpoint.
   uint64_t log_retention_bytes = 1024 * kMiB;

@@ -1,0 +1,139 @@
+#include "benchmarks/metalog_benchmark/workload_server.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <random>
+
+#include "benchmarks/metalog_benchmark/block_records.h"
+#include "metalog/replicated_store.h"
+#include "net/http_server.h"
+#include "net/rpc.h"
+
+namespace stripeline {
+namespace {
+
+constexpr int kWorkloadPortOffset = 1000;
+
+using Operation = std::function<Task<absl::Status>()>;
+using Text = absl::StatusOr<std::string>;
+
+Task<void> RunClient(const Operation* operation, TimePoint deadline,
+                     std::vector<Duration>* latencies, absl::Status* first_error) {
+  for (TimePoint start = Clock::now(); start < deadline; start = Clock::now()) {
+    const absl::Status status = co_await (*operation)();
+    first_error->Update(status);
+    if (!status.ok()) break;
+    latencies->push_back(Clock::now() - start);
+  }
+}
+
+// Runs `operation` in closed loops and returns its rate and latency.
+Task<Text> Measure(Operation operation, uint64_t client_count, uint64_t seconds) {
+  const TimePoint start = Clock::now();
+  std::vector<Duration> latencies;
+  absl::Status first_error;
+  std::vector<Task<void>> clients;
+  clients.reserve(client_count);
+  for (uint64_t index = 0; index < client_count; ++index) {
+    clients.push_back(
+        RunClient(&operation, start + std::chrono::seconds(seconds), &latencies, &first_error));
+  }
+  co_await WhenAll(std::move(clients));
+  CO_RETURN_IF_ERROR(first_error);
+  if (latencies.empty()) co_return absl::InvalidArgumentError("no operation ran");
+  const double rate = static_cast<double>(latencies.size()) / ToSeconds(Clock::now() - start);
+  std::ranges::sort(latencies);
+  const auto get_ms = [&](size_t percent) {
+    return ToSeconds(latencies[latencies.size() * percent / 100]) * 1000;
+  };
+  co_return absl::StrFormat(R"({"per_s": %.0f, "p50_ms": %.2f, "p99_ms": %.2f})", rate, get_ms(50),
+                            get_ms(99));
+}
+
+class Workload {
+ public:
+  explicit Workload(ReplicatedStore& store) : store_(store), random_(std::random_device()()) {}
+
+  Task<PageResponse> ServePage(PageRequest request) {
+    const Text text = co_await Dispatch(absl::StrSplit(request.target, '/', absl::SkipEmpty()));
+    if (text.ok()) co_return PageResponse{.body = *text};
+    int status_code = 500;
+    if (absl::IsUnavailable(text.status())) status_code = 503;
+    if (absl::IsDeadlineExceeded(text.status())) status_code = 504;
+    co_return PageResponse{.status_code = status_code, .body = text.status().ToString()};
+  }
+
+ private:
+  Task<Text> Dispatch(std::vector<std::string> path) {
+    path.resize(4);
+    if (path[0] == "append") co_return co_await Append(path[1], path[2]);
+    if (path[0] == "get" || path[0] == "frozen") {
+      CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+      if (path[0] == "get") co_return snapshot->Get(path[1]).value_or("");
+      co_return snapshot->Get(kDeletesFrozenKey).has_value() ? "1" : "0";
+    }
+    uint64_t client_count = 0;
+    uint64_t seconds = 0;
+    uint64_t record_count = 0;
+    if ((path[0] != "commit" && path[0] != "lookup") || !absl::SimpleAtoi(path[1], &client_count) ||
+        !absl::SimpleAtoi(path[2], &seconds) || !absl::SimpleAtoi(path[3], &record_count) ||
+        record_count == 0) {
+      co_return absl::NotFoundError("unknown page: " + path[0]);
+    }
+    co_return co_await Measure(
+        [&] { return path[0] == "commit" ? Insert(record_count) : LookUp(record_count); },
+        client_count, seconds);
+  }
+
+  Task<Text> Append(std::string key, std::string text) {
+    std::string value;
+    CO_RETURN_IF_ERROR(co_await store_.Execute([&](KeyValueTransaction& transaction) {
+      value = transaction.Get(key).value_or("") + text;
+      transaction.Put(key, value);
+      return absl::OkStatus();
+    }));
+    co_return value;
+  }
+
+  Task<absl::Status> Insert(uint64_t record_count) {
+    return store_.Execute([this, record_count](KeyValueTransaction& transaction) {
+      for (uint64_t index = 0; index < record_count; ++index) {
+        BlockRecordEntry record = MakeBlockRecord(random_(), 0);
+        if (transaction.Get(record.key).has_value()) return absl::AlreadyExistsError("block ID");
+        transaction.Put(std::move(record.key), std::move(record.value));
+      }
+      return absl::OkStatus();
+    });
+  }
+
+  Task<absl::Status> LookUp(uint64_t record_count) {
+    const uint64_t index = random_() % record_count;
+    const BlockRecordEntry expected = MakeBlockRecord(index, record_count);
+    CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+    if (snapshot->Get(expected.key) == expected.value) co_return absl::OkStatus();
+    co_return absl::DataLossError(absl::StrCat("wrong block record: index=", index));
+  }
+
+  ReplicatedStore& store_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace
+
+Task<absl::Status> RunWorkloadServer(RoleContext& context) {
+  RpcServer server(context.executor, context.tls);
+  CO_ASSIGN_OR_RETURN(const auto store, OpenReplicatedStore(context, server));
+  CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
+  Workload workload(*store);
+  CO_RETURN_IF_ERROR(ServePages(context.executor,
+                                context.process.address.WithPortOffset(kWorkloadPortOffset),
+                                nullptr, std::bind_front(&Workload::ServePage, &workload)));
+  context.check_health = [&] {
+    return store->IsReady() ? absl::OkStatus() : absl::UnavailableError("not ready");
+  };
+  co_return co_await store->Run();
+}
+
+}  // namespace stripeline

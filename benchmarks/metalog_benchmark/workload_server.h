@@ -1,0 +1,16 @@
+#pragma once
+
+#include "net/role.h"
+
+namespace stripeline {
+
+// Runs a replica, and serves these pages without authentication on its port + 1000:
+//   /get/KEY                          a linearizable read
+//   /append/KEY/TEXT                  appends TEXT to the value and returns the new value
+//   /frozen                           "1" while deletes are frozen, else "0"
+//   /commit/CLIENTS/SECONDS/RECORDS   transactions that each insert RECORDS new block records
+//   /lookup/CLIENTS/SECONDS/RECORDS   checked, uniform lookups among RECORDS loaded records
+// Status 503 means "not applied" and 504 "unknown outcome". The last two pages return JSON.
+Task<absl::Status> RunWorkloadServer(RoleContext& context);
+
+}  // namespace stripeline

@@ -1,0 +1,132 @@
+// `stripeline metadata`: the state, backup and recovery of the metadata replicas.
+
+#include <algorithm>
+#include <iostream>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "metalog/backup.h"
+#include "metalog/guard.h"
+
+namespace stripeline {
+namespace {
+
+namespace pb = metalog::pb;
+
+constexpr Duration kForceRecoveryTimeout = 60s;
+
+std::string GetVoterState(const pb::MemberStatus& voter) {
+  if (voter.has_local_writer()) return "writer";
+  if (voter.member_generation() != 0) return "member";
+  return voter.has_joined() ? "waiting" : "empty";
+}
+
+Task<absl::Status> ShowStatus(ClientContext& context) {
+  RpcClient client(context.executor, context.tls);
+  const auto voters = co_await metalog::ProbeVoters(context.config, client);
+  nlohmann::json rows = nlohmann::json::array();
+  for (const ProcessConfig& meta : context.config.metas) {
+    if (!meta.is_voter) continue;
+    const auto voter = std::ranges::find(voters, meta.name, &pb::MemberStatus::name);
+    const bool is_reachable = voter != voters.end();
+    const std::string state = is_reachable ? GetVoterState(*voter) : "unreachable";
+    const pb::Position position = is_reachable ? voter->position() : pb::Position();
+    rows.push_back({{"name", meta.name},
+                    {"state", state},
+                    {"generation", position.generation()},
+                    {"index", position.index()}});
+    if (!context.is_json) {
+      std::cout << absl::StrFormat("%-12s %-12s %s\n", meta.name, state,
+                                   is_reachable ? metalog::FormatPosition(position) : "");
+    }
+  }
+  const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
+  if (context.is_json) PrintJson({{"has_writer", has_writer}, {"voters", rows}});
+  if (has_writer) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::RecoveryMode::kOneVoterAbsent));
+  co_return absl::UnavailableError("no metadata writer yet; the voters can recover by themselves");
+}
+
+Task<absl::Status> ForceRecovery(ClientContext& context) {
+  RpcClient client(context.executor, context.tls);
+  const auto voters = co_await metalog::ProbeVoters(context.config, client);
+  CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::RecoveryMode::kForced));
+  CO_ASSIGN_OR_RETURN(const pb::Generation generation,
+                      co_await client.Call<pb::Generation>(
+                          context.config.FindProcess(voters.front().name())->address,
+                          pb::ForceRecoveryRequest(), {.timeout = kForceRecoveryTimeout}));
+  if (context.is_json) {
+    PrintJson({{"generation", generation.number()},
+               {"source", generation.source()},
+               {"index", generation.base().index()}});
+  } else {
+    std::cout << absl::StrFormat(
+        "Resuming from %s at %s. Deletes are frozen until `stripeline fsck` passes.\n",
+        generation.source(), metalog::FormatPosition(generation.base()));
+  }
+  co_return absl::OkStatus();
+}
+
+void PrintBackup(const pb::BackupRecord& backup, const std::string& summary, bool is_json) {
+  uint64_t size_bytes = 0;
+  for (const pb::CheckpointFile& file : backup.files()) size_bytes += file.size_bytes();
+  if (is_json) {
+    PrintJson({{"generation", backup.position().generation()},
+               {"index", backup.position().index()},
+               {"size_bytes", size_bytes}});
+  } else {
+    std::cout << absl::StrFormat("%s: position=%s size_bytes=%d\n", summary,
+                                 metalog::FormatPosition(backup.position()), size_bytes);
+  }
+}
+
+Task<absl::Status> CreateBackup(ClientContext& context, std::string directory) {
+  RpcClient client(context.executor, context.tls);
+  CO_ASSIGN_OR_RETURN(const pb::BackupRecord backup,
+                      co_await metalog::CreateBackup(context.config, client, directory));
+  PrintBackup(backup, "Wrote " + directory, context.is_json);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RestoreBackup(ClientContext& context, std::string directory, std::string name) {
+  const ProcessConfig* process = context.config.FindProcess(name);
+  if (process == nullptr || process->role != Role::kMeta || !process->is_voter) {
+    co_return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
+  }
+  CO_ASSIGN_OR_RETURN(const pb::BackupRecord backup, metalog::RestoreBackup(directory, *process));
+  PrintBackup(backup, "Restored; start the voters and run `stripeline metadata force-recover`",
+              context.is_json);
+  co_return absl::OkStatus();
+}
+
+void DefineMetadata(CLI::App& root) {
+  CLI::App* group = root.add_subcommand("metadata", "Inspect, back up and recover the metadata");
+  group->require_subcommand(1);
+  SetClientAction(*group->add_subcommand("status", "Show each voter's state and log position"),
+                  ShowStatus);
+
+  const auto directory = std::make_shared<std::string>();
+  CLI::App* backup = group->add_subcommand("backup", "Copy the metadata of the running cluster");
+  backup->add_option("--output", *directory, "A directory that does not exist yet")->required();
+  SetClientAction(
+      *backup, [directory](ClientContext& context) { return CreateBackup(context, *directory); });
+
+  const auto name = std::make_shared<std::string>();
+  CLI::App* restore = group->add_subcommand("restore", "Copy a backup into a stopped, empty voter");
+  restore->add_option("--from", *directory, "The backup directory")->required();
+  restore->add_option("--name", *name, "A voter on this machine")->required();
+  SetClientAction(*restore, [directory, name](ClientContext& context) {
+    return RestoreBackup(context, *directory, *name);
+  });
+
+  CLI::App* force = group->add_subcommand(
+      "force-recover", "Resume from the most recent reachable voter, and freeze deletes");
+  force->add_flag("--accept-data-loss", "Acknowledged writes may be lost")->required();
+  SetClientAction(*force, ForceRecovery);
+}
+
+const CommandRegistration kMetadata(DefineMetadata);
+
+}  // namespace
+}  // namespace stripeline

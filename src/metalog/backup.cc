@@ -1,0 +1,116 @@
+#include "metalog/backup.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/file_descriptor.h"
+#include "config/files.h"
+#include "metalog/checkpoint_transfer.h"
+#include "metalog/data_directory.h"
+#include "metalog/database.h"
+#include "metalog/guard.h"
+#include "net/process_lock.h"
+
+namespace stripeline::metalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kBackupRecordName = "BACKUP";
+constexpr int kDownloadThreadCount = 4;
+
+// Checks every table of the database in `directory` and returns its position.
+absl::StatusOr<pb::Position> VerifyDatabase(const fs::path& directory, Database::OpenMode mode) {
+  ASSIGN_OR_RETURN(const auto database, Database::Open(directory, MetalogOptions(), mode));
+  RETURN_IF_ERROR(database->VerifyChecksums());
+  return database->GetSnapshot().position;
+}
+
+absl::StatusOr<pb::BackupRecord> FinishBackup(const fs::path& directory,
+                                              const pb::ReadIndex& index) {
+  pb::BackupRecord record;
+  record.set_format_version(kFormatVersion);
+  ASSIGN_OR_RETURN(*record.mutable_position(),
+                   VerifyDatabase(directory, Database::OpenMode::kExisting));
+  if (record.position().index() < index.commit_index()) {
+    return absl::UnavailableError(
+        absl::StrFormat("backup is behind: position=%s commit_index=%d; retry",
+                        FormatPosition(record.position()), index.commit_index()));
+  }
+  ASSIGN_OR_RETURN(*record.mutable_files(), ListFiles(directory));
+  RETURN_IF_ERROR(WriteFileAtomically(directory / kBackupRecordName, record.SerializeAsString()));
+  return record;
+}
+
+absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
+                       const fs::path& target) {
+  RETURN_IF_ERROR(CreateDirectories(target));
+  for (const pb::CheckpointFile& file : backup.files()) {
+    const fs::path name = fs::path(file.name()).filename();
+    std::error_code error;
+    if (!fs::copy_file(source / name, target / name, error) ||
+        fs::file_size(target / name) != file.size_bytes()) {
+      return absl::DataLossError(absl::StrFormat("cannot copy %s: expected_size_bytes=%d: %s",
+                                                 (source / name).string(), file.size_bytes(),
+                                                 error ? error.message() : "the size differs"));
+    }
+    const FileDescriptor copy(open((target / name).c_str(), O_RDONLY | O_CLOEXEC));
+    if (fsync(copy.get()) != 0) return MakeErrnoStatus("sync " + (target / name).string());
+  }
+  return SyncDirectory(target);
+}
+
+}  // namespace
+
+Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
+                                                    fs::path output_directory) {
+  if (fs::exists(output_directory)) {
+    co_return absl::AlreadyExistsError("backup directory exists: " + output_directory.string());
+  }
+  const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
+  const auto writer = std::ranges::find_if(voters, &pb::MemberStatus::has_local_writer);
+  if (writer == voters.end()) {
+    co_return absl::UnavailableError(
+        absl::StrCat("backup: no metadata writer: reachable_voters=", voters.size()));
+  }
+  const Address address = config.FindProcess(writer->name())->address;
+  // The backup must reach this index.
+  CO_ASSIGN_OR_RETURN(const pb::ReadIndex index,
+                      co_await client.Call<pb::ReadIndex>(address, pb::ReadIndexRequest()));
+  BlockingPool pool(kDownloadThreadCount);
+  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, output_directory, pool));
+  co_return co_await pool.Run([&] { return FinishBackup(output_directory, index); });
+}
+
+absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
+                                               const ProcessConfig& process) {
+  pb::BackupRecord backup;
+  RETURN_IF_ERROR(AddContext(ReadRecordFile(backup_directory / kBackupRecordName, backup),
+                             "not a complete backup"));
+  RETURN_IF_ERROR(CheckFormatVersion(backup.format_version()));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  const DataDirectory directory(process.data_directory);
+  ASSIGN_OR_RETURN(pb::MemberRecord record, directory.Recover());
+  ASSIGN_OR_RETURN(
+      const pb::Position current,
+      VerifyDatabase(directory.GetDatabasePath(record), Database::OpenMode::kCreateIfMissing));
+  if (current.index() != 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("restore refused: %s holds metadata up to %s; move it away first",
+                        process.data_directory.string(), FormatPosition(current)));
+  }
+
+  const fs::path target = directory.MakeDatabasePath();
+  RETURN_IF_ERROR(CopyFiles(backup, backup_directory, target));
+  ASSIGN_OR_RETURN(const pb::Position restored,
+                   VerifyDatabase(target, Database::OpenMode::kExisting));
+  RETURN_IF_ERROR(CheckChain(backup.position(), restored));
+  record.set_database_directory(target.filename());
+  record.set_has_joined(false);
+  RETURN_IF_ERROR(directory.SaveRecord(record));
+  return backup;
+}
+
+}  // namespace stripeline::metalog

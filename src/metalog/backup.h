@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "config/cluster_config.h"
+#include "metalog/log_entry.h"
+#include "net/rpc.h"
+
+namespace stripeline::metalog {
+
+// Copies the writer's database into the new directory `output_directory` and verifies it. The copy
+// contains every transaction acknowledged before the call. It is complete once it has a file
+// BACKUP.
+Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
+                                                    std::filesystem::path output_directory);
+
+// Verifies the backup and copies it into the stopped replica `process`, whose database must be
+// empty. The guard does not count a restored disk, so using it takes a forced recovery. Blocks.
+absl::StatusOr<pb::BackupRecord> RestoreBackup(const std::filesystem::path& backup_directory,
+                                               const ProcessConfig& process);
+
+}  // namespace stripeline::metalog
