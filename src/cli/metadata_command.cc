@@ -122,7 +122,7 @@ void DefineMetadata(CLI::App& root) {
 
   CLI::App* force = group->add_subcommand(
       "force-recover", "Resume from the most recent reachable voter, and freeze deletes");
-  force->add_flag("--accept-data-loss", "Acknowledged writes may be lost")->required();
+  force->add_flag("--accept-data-loss")->description("Acknowledged writes may be lost")->required();
   SetClientAction(*force, ForceRecovery);
 }
 

@@ -57,6 +57,9 @@ class EtcdStore final : public ReplicatedStore {
         });
   }
 
+  // Functions on the pool use the other members, so they must finish first.
+  ~EtcdStore() override { pool_.reset(); }
+
   Task<absl::Status> Run() override {
     Spawn(environment_.executor, follower_.Run());
     Spawn(environment_.executor, guard_.Run());
