@@ -1,1 +1,1 @@
-stripeline_library(gateway DEPS client pugixml::pugixml)
+stripeline_library(gateway DEPS client coding placement pugixml::pugixml)

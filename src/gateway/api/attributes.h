@@ -1,0 +1,52 @@
+#pragma once
+
+// Converts between S3's headers and elements and what `meta` stores about an object.
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "gateway/http/message.h"
+#include "gateway/s3/conditions.h"
+#include "gateway/s3/digest.h"
+#include "gateway/s3/xml.h"
+#include "proto/meta.pb.h"
+
+namespace stripeline::gateway {
+
+using NamedValues = google::protobuf::RepeatedPtrField<proto::NamedValue>;
+
+// The headers that are stored with an object. A GET may override each with "response-NAME".
+inline constexpr auto kStoredHeaders =
+    std::to_array<absl::string_view>({"Cache-Control", "Content-Disposition", "Content-Encoding",
+                                      "Content-Language", "Content-Type", "Expires"});
+
+inline constexpr const char* kChecksumAlgorithmHeader = "x-amz-checksum-algorithm";
+inline constexpr const char* kChecksumTypeHeader = "x-amz-checksum-type";
+inline constexpr const char* kFullObjectChecksum = "FULL_OBJECT";
+inline constexpr const char* kCompositeChecksum = "COMPOSITE";
+
+// Returns the stored headers and user metadata of a request.
+absl::StatusOr<proto::ObjectAttributes> ParseAttributes(const FieldMap& headers);
+
+// Returns the If-Match and If-None-Match conditions of a write.
+absl::StatusOr<proto::ObjectPrecondition> ParsePrecondition(const FieldMap& headers);
+
+void AddNamedValue(NamedValues& values, absl::string_view name, absl::string_view value);
+// Returns an empty string if `name` is absent.
+std::string GetNamedValue(const NamedValues& values, absl::string_view name);
+void AddHeaders(const NamedValues& values, FieldMap& headers);
+
+// Returns the algorithm of the x-amz-checksum-* value in `checksums`, or null.
+const DigestAlgorithm* GetChecksumAlgorithm(const NamedValues& checksums);
+void AddChecksumElements(const NamedValues& checksums, XmlWriter& xml);
+
+Validators GetValidators(const proto::ObjectRecord& object);
+absl::string_view GetStorageClass(bool is_archived);
+std::string FormatTimestamp(int64_t unix_ms);
+
+// Adds the one account that owns everything as the element `name`.
+void AddAccountElement(absl::string_view name, XmlWriter& xml);
+void AddAccountFields(XmlWriter& xml);
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,56 @@
+#include <absl/strings/match.h>
+
+#include <limits>
+
+#include "gateway/api/attributes.h"
+#include "gateway/api/handlers.h"
+#include "gateway/api/request_body.h"
+
+namespace stripeline::gateway {
+
+Task<absl::Status> ListBuckets(Call& call) {
+  CO_ASSIGN_OR_RETURN(uint32_t remaining_count,
+                      call.GetLimitParameter("max-buckets", std::numeric_limits<uint32_t>::max()));
+  CO_ASSIGN_OR_RETURN(const auto found,
+                      co_await call.backend.meta().Call(proto::ListBucketsRequest()));
+  const std::string prefix = call.target.query.Get("prefix");
+  std::string last_name = call.target.query.Get("continuation-token");
+  bool is_truncated = false;
+  XmlWriter xml("ListAllMyBucketsResult");
+  AddAccountElement("Owner", xml);
+  xml.Open("Buckets");
+  for (const proto::BucketRecord& bucket : found.buckets()) {
+    if (bucket.name() <= last_name || !absl::StartsWith(bucket.name(), prefix)) continue;
+    is_truncated = remaining_count-- == 0;
+    if (is_truncated) break;
+    xml.Open("Bucket");
+    xml.Add("Name", bucket.name());
+    xml.Add("CreationDate", FormatTimestamp(bucket.created_at_unix_ms()));
+    xml.Close();
+    last_name = bucket.name();
+  }
+  xml.Close();
+  if (is_truncated) xml.Add("ContinuationToken", last_name);
+  co_return co_await call.Send(xml.Finish());
+}
+
+Task<absl::Status> CreateBucket(Call& call) {
+  // The body names a region, and a cluster serves every region.
+  CO_RETURN_IF_ERROR((co_await ReadXmlBody(call)).status());
+  CO_RETURN_IF_ERROR(
+      (co_await call.CallMeta(call.MakeRequest<proto::CreateBucketRequest>())).status());
+  co_return co_await call.Send({.headers = {{"Location", "/" + call.target.bucket}}});
+}
+
+Task<absl::Status> HeadBucket(Call& call) {
+  CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  co_return co_await call.Send({});
+}
+
+Task<absl::Status> DeleteBucket(Call& call) {
+  CO_RETURN_IF_ERROR(
+      (co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>())).status());
+  co_return co_await call.Send({.status_code = 204});
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "gateway/http/exchange.h"
+#include "gateway/s3/signature.h"
+#include "gateway/s3/target.h"
+#include "gateway/storage/backend.h"
+
+namespace stripeline::gateway {
+
+// An authenticated S3 request in progress.
+struct Call {
+  HttpExchange& exchange;
+  Backend& backend;
+  std::string request_id;
+  Target target;
+  FieldMap headers;  // With those that a presigned URL carries in its query.
+  std::optional<SignatureChain> signatures;
+  int status_code = 0;  // Of the response, once it is sent.
+
+  Task<absl::Status> Send(HttpResponse response);
+
+  // Returns the S3 error for any outcome but OBJECT_OK.
+  absl::Status CheckOutcome(proto::ObjectOutcome outcome) const;
+
+  // Sends `request` to `meta` and turns an unsuccessful outcome into its S3 error.
+  template <typename Request>
+  Task<absl::StatusOr<MetaResponseOf<Request>>> CallMeta(Request request) {
+    CO_ASSIGN_OR_RETURN(auto response, co_await backend.meta().Call(std::move(request)));
+    CO_RETURN_IF_ERROR(CheckOutcome(response.outcome()));
+    co_return response;
+  }
+
+  // Returns a request that names the target's bucket and, if it has such a field, its key.
+  template <typename Request>
+  Request MakeRequest() const {
+    Request request;
+    request.set_bucket(target.bucket);
+    if constexpr (requires { request.key(); }) request.set_key(target.key);
+    return request;
+  }
+
+  // Returns NoSuchBucket unless the target's bucket exists.
+  Task<absl::Status> CheckBucketExists();
+
+  // Returns the query parameter `name`, lowered to `maximum`, or `maximum` if it is absent.
+  absl::StatusOr<uint32_t> GetLimitParameter(absl::string_view name, uint32_t maximum) const;
+
+  // Returns the partNumber parameter, or 0 if it is absent.
+  absl::StatusOr<uint32_t> GetPartNumber() const;
+
+  // Returns the uploadId parameter in binary.
+  absl::StatusOr<std::string> GetUploadId() const;
+};
+
+// Implements one S3 operation. It sends the response itself, or returns the error to send.
+using Handler = Task<absl::Status> (*)(Call&);
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,85 @@
+#include "gateway/api/copy_source.h"
+
+#include <absl/strings/strip.h>
+
+#include <utility>
+
+#include "gateway/api/attributes.h"
+#include "gateway/s3/error.h"
+
+namespace stripeline::gateway {
+namespace {
+
+absl::StatusOr<Target> ParseSourceTarget(const FieldMap& headers) {
+  const std::string source = headers.Get("x-amz-copy-source");
+  absl::StatusOr<Target> target = ParseTarget(absl::StrCat("/", absl::StripPrefix(source, "/")));
+  if (!target.ok() || target->key.empty() || !ValidateBucketName(target->bucket).ok()) {
+    return MakeS3Error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY, percent-encoded");
+  }
+  for (const auto& [name, value] : target->query) {
+    if (name != "versionId" || value != "null") {
+      return MakeS3Error(kNotImplemented, "x-amz-copy-source supports only ?versionId=null");
+    }
+  }
+  return target;
+}
+
+absl::StatusOr<ByteRange> ParseSourceRange(const FieldMap& headers, uint64_t object_size) {
+  const std::string* text = headers.Find("x-amz-copy-source-range");
+  if (text == nullptr) return ByteRange{.offset = 0, .length = object_size};
+  const std::optional<RangeSpec> range = ParseRange(*text);
+  if (!range || !range->first || !range->last) {
+    return MakeS3Error(kInvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST");
+  }
+  if (*range->last >= object_size) {
+    return MakeS3Error(kInvalidRange, absl::StrCat("x-amz-copy-source-range ends at ", *range->last,
+                                                   " but object_size=", object_size));
+  }
+  return range->Resolve(object_size);
+}
+
+}  // namespace
+
+Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
+  CO_ASSIGN_OR_RETURN(Target target, ParseSourceTarget(call.headers));
+  proto::LookupObjectRequest request;
+  request.set_bucket(target.bucket);
+  request.set_key(target.key);
+  request.set_max_block_count(1);
+  CO_ASSIGN_OR_RETURN(auto lookup, co_await call.CallMeta(std::move(request)));
+  if (EvaluateConditions(call.headers, "x-amz-copy-source-", GetValidators(lookup.object())) !=
+      ConditionResult::kProceed) {
+    co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
+  }
+  CO_ASSIGN_OR_RETURN(const ByteRange range,
+                      ParseSourceRange(call.headers, lookup.object().size()));
+  co_return std::make_unique<CopySource>(call.backend, std::move(target), std::move(lookup), range);
+}
+
+CopySource::CopySource(Backend& backend, Target target, proto::LookupObjectResponse lookup,
+                       ByteRange range)
+    : target_(std::move(target)),
+      lookup_(std::move(lookup)),
+      size_(range.length),
+      reader_(backend, lookup_, range.offset, range.length) {}
+
+Task<absl::StatusOr<size_t>> CopySource::Read(std::span<char> buffer) {
+  size_t filled_bytes = 0;
+  while (filled_bytes < buffer.size()) {
+    if (slice_offset_ == slice_.size()) {
+      if (reader_.is_finished()) break;
+      absl::StatusOr<std::string> slice = co_await reader_.ReadNextSlice();
+      // Also if the source was replaced meanwhile: the client's retry copies the new version.
+      if (!slice.ok()) co_return absl::UnavailableError(slice.status().message());
+      slice_ = *std::move(slice);
+      slice_offset_ = 0;
+    }
+    const size_t byte_count =
+        slice_.copy(&buffer[filled_bytes], buffer.size() - filled_bytes, slice_offset_);
+    slice_offset_ += byte_count;
+    filled_bytes += byte_count;
+  }
+  co_return filled_bytes;
+}
+
+}  // namespace stripeline::gateway

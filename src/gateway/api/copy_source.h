@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "gateway/api/request_body.h"
+#include "gateway/s3/conditions.h"
+#include "gateway/storage/object_reader.h"
+
+namespace stripeline::gateway {
+
+// The bytes that the x-amz-copy-source* headers select.
+class CopySource final : public ByteSource {
+ public:
+  // Looks the source object up and checks its conditions.
+  static Task<absl::StatusOr<std::unique_ptr<CopySource>>> Open(Call& call);
+
+  CopySource(Backend& backend, Target target, proto::LookupObjectResponse lookup, ByteRange range);
+
+  const Target& target() const { return target_; }
+  const proto::ObjectRecord& object() const { return lookup_.object(); }
+  uint64_t size() const { return size_; }
+
+  Task<absl::StatusOr<size_t>> Read(std::span<char> buffer) override;
+  Task<absl::StatusOr<FieldMap>> Finish() override { co_return FieldMap(); }
+
+ private:
+  const Target target_;
+  const proto::LookupObjectResponse lookup_;
+  const uint64_t size_;
+  ObjectReader reader_;
+  std::string slice_;
+  size_t slice_offset_ = 0;
+};
+
+}  // namespace stripeline::gateway

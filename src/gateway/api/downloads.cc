@@ -1,0 +1,137 @@
+#include <absl/strings/ascii.h>
+
+#include <optional>
+#include <utility>
+
+#include "gateway/api/attributes.h"
+#include "gateway/api/handlers.h"
+#include "gateway/http/date.h"
+#include "gateway/s3/error.h"
+#include "gateway/storage/object_reader.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// How often a GET starts again because the object was replaced between lookup and read.
+constexpr int kMaxLookupCount = 8;
+
+// The bytes that a request selects.
+struct Selection {
+  ByteRange range;
+  bool is_partial = false;
+  const NamedValues* checksums = nullptr;  // Null unless stored checksums cover exactly `range`.
+};
+
+absl::StatusOr<Selection> SelectPart(const proto::ObjectRecord& object, uint32_t part_number) {
+  uint64_t offset = 0;
+  uint32_t position = 0;  // Parts are renumbered from 1 on completion.
+  for (const proto::ObjectPart& part : object.parts()) {
+    if (++position == part_number) {
+      return Selection{{offset, part.size()}, part.size() > 0, &part.checksums()};
+    }
+    offset += part.size();
+  }
+  return MakeS3Error(kInvalidPart, absl::StrCat("partNumber=", part_number,
+                                                " exceeds part_count=", std::max(position, 1U)));
+}
+
+absl::StatusOr<Selection> SelectBytes(const Call& call, const proto::ObjectRecord& object,
+                                      const std::optional<RangeSpec>& range_spec) {
+  ASSIGN_OR_RETURN(const uint32_t part_number, call.GetPartNumber());
+  if (part_number != 0 && range_spec) {
+    return MakeS3Error(kInvalidRequest, "a request cannot have both Range and partNumber");
+  }
+  if (part_number > (object.parts().empty() ? 1 : 0)) return SelectPart(object, part_number);
+  if (!range_spec || !IsRangeApplicable(call.headers, GetValidators(object))) {
+    return Selection{{0, object.size()}, false, &object.attributes().checksums()};
+  }
+  ASSIGN_OR_RETURN(const ByteRange range, range_spec->Resolve(object.size()));
+  return Selection{.range = range, .is_partial = true};
+}
+
+FieldMap MakeValidatorHeaders(const proto::ObjectRecord& object) {
+  return {{"ETag", QuoteEtag(object.etag())},
+          {"Last-Modified", FormatHttpDate(GetValidators(object).last_modified)}};
+}
+
+HttpResponse MakeResponse(const Call& call, const proto::LookupObjectResponse& lookup,
+                          const Selection& selection) {
+  const proto::ObjectRecord& object = lookup.object();
+  HttpResponse response{.status_code = selection.is_partial ? 206 : 200,
+                        .headers = MakeValidatorHeaders(object),
+                        .content_length = selection.range.length};
+  FieldMap& headers = response.headers;
+  headers.Set("Accept-Ranges", "bytes");
+  headers.Set("Content-Type", "binary/octet-stream");
+  AddHeaders(object.attributes().headers(), headers);
+  AddHeaders(object.attributes().user_metadata(), headers);
+  for (const auto& [parameter, value] : call.target.query) {
+    for (const absl::string_view name : kStoredHeaders) {
+      if (parameter == "response-" + absl::AsciiStrToLower(name)) {
+        headers.Set(std::string(name), value);
+      }
+    }
+  }
+  if (selection.is_partial) {
+    headers.Set("Content-Range", absl::StrCat("bytes ", selection.range.offset, "-",
+                                              selection.range.end() - 1, "/", object.size()));
+  }
+  if (selection.checksums != nullptr && call.headers.Get("x-amz-checksum-mode") == "ENABLED") {
+    AddHeaders(*selection.checksums, headers);
+  }
+  if (call.target.query.Contains("partNumber") && !object.parts().empty()) {
+    headers.Set("x-amz-mp-parts-count", std::to_string(object.parts_size()));
+  }
+  if (lookup.archived()) headers.Set("x-amz-storage-class", std::string(GetStorageClass(true)));
+  return response;
+}
+
+// The header waits for the first slice, so that most failures still get an error response.
+Task<absl::Status> SendWithBody(Call& call, HttpResponse response, ObjectReader reader) {
+  CO_ASSIGN_OR_RETURN(response.body, co_await reader.ReadNextSlice());
+  CO_RETURN_IF_ERROR(co_await call.Send(std::move(response)));
+  while (!reader.is_finished()) {
+    CO_ASSIGN_OR_RETURN(const std::string slice, co_await reader.ReadNextSlice());
+    CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(slice));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> LookUpAndSend(Call& call) {
+  const bool needs_body = call.exchange.request().method == "GET";
+  const std::optional<RangeSpec> range_spec = ParseRange(call.headers.Get("range"));
+  auto request = call.MakeRequest<proto::LookupObjectRequest>();
+  request.set_max_block_count(needs_body ? kBlockLookupCount : 0);
+  if (range_spec && range_spec->first) {
+    request.set_offset(*range_spec->first);
+    if (range_spec->last) request.set_length(*range_spec->last - *range_spec->first + 1);
+  }
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
+  const proto::ObjectRecord& object = lookup.object();
+  switch (EvaluateConditions(call.headers, "", GetValidators(object))) {
+    case ConditionResult::kPreconditionFailed:
+      co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
+    case ConditionResult::kNotModified:
+      co_return co_await call.Send({.status_code = 304, .headers = MakeValidatorHeaders(object)});
+    case ConditionResult::kProceed:
+      break;
+  }
+  CO_ASSIGN_OR_RETURN(const Selection selection, SelectBytes(call, object, range_spec));
+  HttpResponse response = MakeResponse(call, lookup, selection);
+  const ByteRange range = selection.range;
+  if (!needs_body || range.length == 0) co_return co_await call.Send(std::move(response));
+  co_return co_await SendWithBody(call, std::move(response),
+                                  ObjectReader(call.backend, lookup, range.offset, range.length));
+}
+
+}  // namespace
+
+Task<absl::Status> GetObject(Call& call) {
+  for (int lookup_count = 1;; ++lookup_count) {
+    const absl::Status status = co_await LookUpAndSend(call);
+    if (!absl::IsNotFound(status) || call.exchange.has_sent_response()) co_return status;
+    if (lookup_count == kMaxLookupCount) co_return absl::UnavailableError(status.message());
+  }
+}
+
+}  // namespace stripeline::gateway

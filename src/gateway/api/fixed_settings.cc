@@ -1,0 +1,50 @@
+#include <utility>
+
+#include "gateway/api/attributes.h"
+#include "gateway/api/handlers.h"
+
+namespace stripeline::gateway {
+namespace {
+
+Task<absl::Status> SendIfTargetExists(Call& call, XmlWriter xml) {
+  if (call.target.key.empty()) {
+    CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  } else {
+    CO_RETURN_IF_ERROR(
+        (co_await call.CallMeta(call.MakeRequest<proto::LookupObjectRequest>())).status());
+  }
+  co_return co_await call.Send(xml.Finish());
+}
+
+}  // namespace
+
+// An empty constraint stands for us-east-1.
+Task<absl::Status> GetBucketLocation(Call& call) {
+  return SendIfTargetExists(call, XmlWriter("LocationConstraint"));
+}
+
+// An empty configuration means that versioning was never enabled.
+Task<absl::Status> GetBucketVersioning(Call& call) {
+  return SendIfTargetExists(call, XmlWriter("VersioningConfiguration"));
+}
+
+Task<absl::Status> GetAcl(Call& call) {
+  XmlWriter xml("AccessControlPolicy");
+  AddAccountElement("Owner", xml);
+  xml.Open("AccessControlList");
+  xml.Open("Grant");
+  xml.Open("Grantee",
+           R"(xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser")");
+  AddAccountFields(xml);
+  xml.Close();
+  xml.Add("Permission", "FULL_CONTROL");
+  return SendIfTargetExists(call, std::move(xml));
+}
+
+Task<absl::Status> GetObjectTagging(Call& call) {
+  XmlWriter xml("Tagging");
+  xml.Open("TagSet");
+  return SendIfTargetExists(call, std::move(xml));
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,151 @@
+#include "gateway/api/router.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <array>
+
+#include "gateway/api/handlers.h"
+#include "gateway/s3/error.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// Parameters of presigned URLs, and the operation name that some SDKs append.
+constexpr auto kCommonParameters = std::to_array<absl::string_view>(
+    {"AWSAccessKeyId", "Expires", "Signature", "content-md5", "content-type", "X-Amz-Algorithm",
+     "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-Signature",
+     "X-Amz-SignedHeaders", "x-id"});
+
+// After "x-amz-".
+constexpr auto kSupportedHeaders =
+    std::to_array<absl::string_view>({"api-version",
+                                      "checksum-algorithm",
+                                      "checksum-crc32",
+                                      "checksum-crc32c",
+                                      "checksum-crc64nvme",
+                                      "checksum-mode",
+                                      "checksum-sha1",
+                                      "checksum-sha256",
+                                      "checksum-type",
+                                      "content-sha256",
+                                      "copy-source",
+                                      "copy-source-if-match",
+                                      "copy-source-if-modified-since",
+                                      "copy-source-if-none-match",
+                                      "copy-source-if-unmodified-since",
+                                      "copy-source-range",
+                                      "date",
+                                      "decoded-content-length",
+                                      "metadata-directive",
+                                      "mp-object-size",
+                                      "request-payer",
+                                      "sdk-checksum-algorithm",
+                                      "storage-class",
+                                      "tagging-directive",
+                                      "te",
+                                      "trailer",
+                                      "user-agent"});
+
+// The first route that matches wins, so the specific ones of a method and scope come first.
+const std::vector<Route>& GetRoutes() {
+  using enum Scope;
+  constexpr absl::string_view kCopy = "x-amz-copy-source";
+  // clang-format off
+  static const std::vector<absl::string_view> kReadParameters = {
+      "partNumber", "versionId", "response-cache-control", "response-content-disposition",
+      "response-content-encoding", "response-content-language", "response-content-type",
+      "response-expires"};
+  static const std::vector<Route> kRoutes = {
+      {"GetObjectAcl", "GET", kObject, GetAcl, "acl", "", {"versionId"}},
+      {"GetObjectTagging", "GET", kObject, GetObjectTagging, "tagging", "", {"versionId"}},
+      {"ListParts", "GET", kObject, ListParts, "uploadId", "", {"max-parts", "part-number-marker"}},
+      {"GetObject", "GET", kObject, GetObject, "", "", kReadParameters},
+      {"HeadObject", "HEAD", kObject, GetObject, "", "", kReadParameters},
+      {"UploadPartCopy", "PUT", kObject, UploadPartCopy, "uploadId", kCopy, {"partNumber"}},
+      {"UploadPart", "PUT", kObject, UploadPart, "uploadId", "", {"partNumber"}},
+      {"CopyObject", "PUT", kObject, CopyObject, "", kCopy},
+      {"PutObject", "PUT", kObject, PutObject},
+      {"CreateMultipartUpload", "POST", kObject, CreateMultipartUpload, "uploads"},
+      {"CompleteMultipartUpload", "POST", kObject, CompleteMultipartUpload, "uploadId"},
+      {"AbortMultipartUpload", "DELETE", kObject, AbortMultipartUpload, "uploadId"},
+      {"DeleteObject", "DELETE", kObject, DeleteObject, "", "", {"versionId"}},
+      {"GetBucketAcl", "GET", kBucket, GetAcl, "acl"},
+      {"GetBucketLocation", "GET", kBucket, GetBucketLocation, "location"},
+      {"GetBucketVersioning", "GET", kBucket, GetBucketVersioning, "versioning"},
+      {"ListMultipartUploads", "GET", kBucket, ListMultipartUploads, "uploads", "",
+       {"delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker"}},
+      {"ListObjectVersions", "GET", kBucket, ListObjectVersions, "versions", "",
+       {"delimiter", "encoding-type", "key-marker", "max-keys", "prefix", "version-id-marker"}},
+      {"ListObjectsV2", "GET", kBucket, ListObjectsV2, "list-type", "",
+       {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "max-keys", "prefix",
+        "start-after"}},
+      {"ListObjects", "GET", kBucket, ListObjects, "", "",
+       {"delimiter", "encoding-type", "marker", "max-keys", "prefix"}},
+      {"HeadBucket", "HEAD", kBucket, HeadBucket},
+      {"CreateBucket", "PUT", kBucket, CreateBucket},
+      {"DeleteObjects", "POST", kBucket, DeleteObjects, "delete"},
+      {"DeleteBucket", "DELETE", kBucket, DeleteBucket},
+      {"ListBuckets", "GET", kService, ListBuckets, "", "",
+       {"continuation-token", "max-buckets", "prefix"}},
+  };
+  // clang-format on
+  return kRoutes;
+}
+
+bool Contains(const auto& names, absl::string_view name) {
+  return std::ranges::find(names, name) != std::ranges::end(names);
+}
+
+Scope GetScope(const Target& target) {
+  if (target.bucket.empty()) return Scope::kService;
+  return target.key.empty() ? Scope::kBucket : Scope::kObject;
+}
+
+bool IsSupportedHeader(absl::string_view name, absl::string_view value) {
+  if (!absl::ConsumePrefix(&name, "x-amz-")) return true;
+  // With one account, both of these mean what always holds.
+  if (name == "acl") return value == "private" || value == "bucket-owner-full-control";
+  if (name == "bucket-object-lock-enabled") return absl::EqualsIgnoreCase(value, "false");
+  return absl::StartsWith(name, "meta-") || Contains(kSupportedHeaders, name);
+}
+
+absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const FieldMap& headers) {
+  for (const auto& [name, value] : query) {
+    const bool is_known = (!name.empty() && name == route.required_parameter) ||
+                          Contains(route.optional_parameters, name) ||
+                          Contains(kCommonParameters, name);
+    if (!is_known || (name == "versionId" && value != "null")) {
+      return MakeS3Error(kNotImplemented, absl::StrCat("the query parameter is not supported: ",
+                                                       EncodeUriComponent(name)));
+    }
+  }
+  for (const auto& [name, value] : headers) {
+    if (!IsSupportedHeader(name, value)) {
+      return MakeS3Error(kNotImplemented,
+                         absl::StrCat("the header or its value is not supported: ", name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<const Route*> FindRoute(absl::string_view method, const Target& target,
+                                       const FieldMap& headers) {
+  const Scope scope = GetScope(target);
+  for (const Route& route : GetRoutes()) {
+    if (route.method != method || route.scope != scope) continue;
+    if (!route.required_parameter.empty() && !target.query.Contains(route.required_parameter)) {
+      continue;
+    }
+    if (!route.required_header.empty() && !headers.Contains(route.required_header)) continue;
+    RETURN_IF_ERROR(CheckIsSupported(route, target.query, headers));
+    return &route;
+  }
+  return MakeS3Error(kNotImplemented, absl::StrCat("the operation is not supported: ", method, " ",
+                                                   EncodeUriPath(target.path)));
+}
+
+}  // namespace stripeline::gateway

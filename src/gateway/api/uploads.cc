@@ -1,0 +1,202 @@
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "gateway/api/attributes.h"
+#include "gateway/api/copy_source.h"
+#include "gateway/api/digest_pipeline.h"
+#include "gateway/api/handlers.h"
+#include "gateway/api/request_body.h"
+#include "gateway/s3/error.h"
+#include "gateway/s3/limits.h"
+#include "gateway/storage/object_writer.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// An object or part to write.
+struct Upload {
+  proto::CommitWriteRequest destination;
+  proto::ObjectAttributes attributes;
+  const DigestAlgorithm* checksum_algorithm = nullptr;  // Unless the payload names its own.
+};
+
+struct UploadResult {
+  std::string etag;
+  NamedValues checksums;
+  int64_t modified_at_unix_ms = 0;
+};
+
+absl::StatusOr<uint64_t> ValidateSize(const Call& call, std::optional<uint64_t> size) {
+  if (!size) {
+    return MakeS3Error(kMissingContentLength,
+                       "an upload needs Content-Length or x-amz-decoded-content-length");
+  }
+  const uint64_t max_size =
+      std::min(kMaxUploadBytes, kMaxWriteBlockCount * call.backend.config().max_block_size);
+  if (*size <= max_size) return *size;
+  return MakeS3Error(kEntityTooLarge, absl::StrCat("size=", *size, " exceeds ", max_size,
+                                                   " bytes; use a multipart upload"));
+}
+
+Task<absl::Status> TransferSlices(ByteSource& source, ObjectWriter& writer,
+                                  DigestPipeline& digests) {
+  while (!writer.is_finished()) {
+    const std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await source.Read(*slice));
+    if (byte_count < slice->size()) {
+      co_return MakeS3Error(kIncompleteBody, "the body is shorter than its declared length");
+    }
+    digests.Update(slice);
+    CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
+  }
+  co_return absl::OkStatus();
+}
+
+// Streams `source` to the nodes and commits it, but only if it matches all of `spec`.
+Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& source,
+                                         PayloadSpec spec) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, ValidateSize(call, spec.size));
+  const bool is_part = upload.destination.part_number() != 0;
+  // The commit checks this too, but a large body should be refused before it is sent.
+  if (!is_part && size > kSliceBytes) CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  if (spec.checksum_algorithm == nullptr) spec.checksum_algorithm = upload.checksum_algorithm;
+
+  ObjectWriter writer(call.backend, std::move(upload.destination), size);
+  DigestPipeline pipeline(call.backend.executor(), call.backend.digest_pool(),
+                          spec.ListAlgorithms());
+  CO_RETURN_IF_ERROR(co_await TransferSlices(source, writer, pipeline));
+  CO_ASSIGN_OR_RETURN(const FieldMap trailer, co_await source.Finish());
+  const DigestValues digests = co_await pipeline.Finish();
+  CO_RETURN_IF_ERROR(spec.Verify(digests, trailer));
+
+  UploadResult result{.etag = absl::BytesToHexString(digests.at(&kMd5))};
+  if (const DigestAlgorithm* algorithm = spec.checksum_algorithm) {
+    AddNamedValue(result.checksums, algorithm->GetHeaderName(),
+                  absl::Base64Escape(digests.at(algorithm)));
+    if (!is_part) AddNamedValue(result.checksums, kChecksumTypeHeader, kFullObjectChecksum);
+  }
+  *upload.attributes.mutable_checksums() = result.checksums;
+  CO_ASSIGN_OR_RETURN(const auto committed,
+                      co_await writer.Commit(result.etag, std::move(upload.attributes)));
+  CO_RETURN_IF_ERROR(call.CheckOutcome(committed.outcome()));
+  result.modified_at_unix_ms = committed.modified_at_unix_ms();
+  co_return result;
+}
+
+absl::StatusOr<Upload> DescribeObjectUpload(const Call& call) {
+  Upload upload{.destination = call.MakeRequest<proto::CommitWriteRequest>()};
+  ASSIGN_OR_RETURN(*upload.destination.mutable_precondition(), ParsePrecondition(call.headers));
+  ASSIGN_OR_RETURN(upload.attributes, ParseAttributes(call.headers));
+  ASSIGN_OR_RETURN(upload.checksum_algorithm,
+                   ParseAlgorithmHeader(call.headers, kChecksumAlgorithmHeader));
+  return upload;
+}
+
+Task<absl::StatusOr<Upload>> DescribePartUpload(Call& call) {
+  CO_ASSIGN_OR_RETURN(const uint32_t part_number, call.GetPartNumber());
+  if (part_number == 0) co_return MakeS3Error(kInvalidArgument, "a part needs a partNumber");
+  auto request = call.MakeRequest<proto::ListPartsRequest>();
+  CO_ASSIGN_OR_RETURN(*request.mutable_upload_id(), call.GetUploadId());
+  CO_ASSIGN_OR_RETURN(const auto found, co_await call.CallMeta(request));
+  Upload upload{.destination = call.MakeRequest<proto::CommitWriteRequest>(),
+                .checksum_algorithm = FindChecksumAlgorithm(GetNamedValue(
+                    found.upload().attributes().checksums(), kChecksumAlgorithmHeader))};
+  upload.destination.set_upload_id(request.upload_id());
+  upload.destination.set_part_number(part_number);
+  co_return upload;
+}
+
+Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
+  CO_ASSIGN_OR_RETURN(RequestBody body, RequestBody::Open(call));
+  const DigestAlgorithm* declared = body.spec().checksum_algorithm;
+  const DigestAlgorithm* required = upload.checksum_algorithm;
+  if (declared != nullptr && required != nullptr && declared != required) {
+    co_return MakeS3Error(kInvalidRequest, absl::StrCat("the upload uses the checksum ",
+                                                        required->name, ", not ", declared->name));
+  }
+  CO_ASSIGN_OR_RETURN(const UploadResult result,
+                      co_await Store(call, std::move(upload), body, body.spec()));
+  HttpResponse response{.headers = {{"ETag", QuoteEtag(result.etag)}}};
+  AddHeaders(result.checksums, response.headers);
+  co_return co_await call.Send(std::move(response));
+}
+
+Task<absl::Status> SendCopyResult(Call& call, absl::string_view root_name,
+                                  const UploadResult& result) {
+  XmlWriter xml(root_name);
+  xml.Add("LastModified", FormatTimestamp(result.modified_at_unix_ms));
+  xml.Add("ETag", QuoteEtag(result.etag));
+  AddChecksumElements(result.checksums, xml);
+  return call.Send(xml.Finish());
+}
+
+// Copies an object onto itself without rewriting its data, which may be archived.
+Task<absl::StatusOr<UploadResult>> ReplaceAttributes(Call& call, const proto::ObjectRecord& object,
+                                                     proto::ObjectAttributes attributes) {
+  auto request = call.MakeRequest<proto::UpdateObjectRequest>();
+  *attributes.mutable_checksums() = object.attributes().checksums();
+  *request.mutable_attributes() = std::move(attributes);
+  request.mutable_precondition()->set_if_match(object.etag());
+  CO_ASSIGN_OR_RETURN(const auto updated, co_await call.CallMeta(std::move(request)));
+  co_return UploadResult{.etag = object.etag(),
+                         .checksums = object.attributes().checksums(),
+                         .modified_at_unix_ms = updated.modified_at_unix_ms()};
+}
+
+Task<absl::StatusOr<UploadResult>> StoreCopy(Call& call, Upload upload, CopySource& source) {
+  const std::string directive = call.headers.Get("x-amz-metadata-directive");
+  const bool keeps_attributes = directive.empty() || directive == "COPY";
+  if (!keeps_attributes && directive != "REPLACE") {
+    co_return MakeS3Error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  const proto::ObjectRecord& object = source.object();
+  const bool is_onto_itself = source.target().path == call.target.path;
+  const bool needs_rewrite =
+      upload.checksum_algorithm != nullptr || upload.destination.precondition().ByteSizeLong() > 0;
+  if (is_onto_itself && !needs_rewrite && !keeps_attributes) {
+    co_return co_await ReplaceAttributes(call, object, std::move(upload.attributes));
+  }
+  if (is_onto_itself && !needs_rewrite && !call.headers.Contains("x-amz-storage-class")) {
+    co_return MakeS3Error(kInvalidRequest, "a copy of an object onto itself must change something");
+  }
+  if (keeps_attributes) upload.attributes = object.attributes();
+  if (upload.checksum_algorithm == nullptr) {
+    upload.checksum_algorithm = GetChecksumAlgorithm(object.attributes().checksums());
+  }
+  co_return co_await Store(call, std::move(upload), source, {.size = source.size()});
+}
+
+}  // namespace
+
+Task<absl::Status> PutObject(Call& call) {
+  CO_ASSIGN_OR_RETURN(Upload upload, DescribeObjectUpload(call));
+  co_return co_await StoreRequestBody(call, std::move(upload));
+}
+
+Task<absl::Status> UploadPart(Call& call) {
+  CO_ASSIGN_OR_RETURN(Upload upload, co_await DescribePartUpload(call));
+  co_return co_await StoreRequestBody(call, std::move(upload));
+}
+
+Task<absl::Status> CopyObject(Call& call) {
+  if (call.headers.Contains("x-amz-copy-source-range")) {
+    co_return MakeS3Error(kInvalidRequest, "x-amz-copy-source-range needs a multipart upload");
+  }
+  CO_ASSIGN_OR_RETURN(Upload upload, DescribeObjectUpload(call));
+  CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
+  CO_ASSIGN_OR_RETURN(const UploadResult result,
+                      co_await StoreCopy(call, std::move(upload), *source));
+  co_return co_await SendCopyResult(call, "CopyObjectResult", result);
+}
+
+Task<absl::Status> UploadPartCopy(Call& call) {
+  CO_ASSIGN_OR_RETURN(Upload upload, co_await DescribePartUpload(call));
+  CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
+  CO_ASSIGN_OR_RETURN(const UploadResult result,
+                      co_await Store(call, std::move(upload), *source, {.size = source->size()}));
+  co_return co_await SendCopyResult(call, "CopyPartResult", result);
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,127 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <thread>
+#include <utility>
+
+#include "gateway/api/service.h"
+#include "gateway/http/server.h"
+#include "gateway/options.h"
+
+namespace stripeline::gateway {
+namespace {
+
+constexpr Duration kStartPollInterval = 20ms;
+// An upload computes up to two slow digests at once.
+constexpr int kDigestThreadsPerWorker = 2;
+
+HttpLimits GetWorkerLimits(const GatewayOptions& options) {
+  HttpLimits limits = options.http_limits;
+  limits.max_connections = std::max<size_t>(1, limits.max_connections / options.thread_count);
+  return limits;
+}
+
+// An event loop on its own thread, with its own connections to clients and to the cluster. It runs
+// until the process exits.
+class Worker {
+ public:
+  Worker(SharedResources& shared, const GatewayOptions& options, const Credentials& credentials,
+         const TlsContext& https)
+      : backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
+        service_(backend_, credentials),
+        server_(GetWorkerLimits(options), https, std::bind_front(&S3Service::Handle, &service_)),
+        thread_([this] { loop_.Run(Run()); }) {}
+
+  // These may be called from any thread.
+  bool is_ready() const { return is_ready_; }
+  int connection_count() const { return connection_count_; }
+
+  void Adopt(Socket socket, asio::ip::tcp protocol) {
+    ++connection_count_;
+    Spawn(loop_.executor(), Serve(protocol, socket.release()));
+  }
+
+ private:
+  Task<void> Run() {
+    co_await backend_.Start();
+    is_ready_ = true;
+    co_await Event().Wait();
+  }
+
+  Task<void> Serve(asio::ip::tcp protocol, int descriptor) {
+    co_await server_.Serve(Socket(loop_.executor(), protocol, descriptor));
+    --connection_count_;
+  }
+
+  EventLoop loop_;
+  Backend backend_;
+  S3Service service_;
+  HttpServer server_;
+  std::atomic<bool> is_ready_ = false;
+  std::atomic<int> connection_count_ = 0;
+  std::thread thread_;
+};
+
+absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(config.placement));
+  return PlacementOptions{.policy = policy,
+                          .copysets_per_node = config.copysets_per_node,
+                          .copyset_seed = config.placement_seed.value_or(0)};
+}
+
+absl::StatusOr<TlsContext> LoadHttps(const GatewayOptions& options) {
+  if (options.tls_certificate.empty()) return TlsContext();
+  return LoadServerTls(options.tls_certificate, options.tls_private_key);
+}
+
+}  // namespace
+
+Task<absl::Status> RunGateway(RoleContext& context) {
+  CO_ASSIGN_OR_RETURN(const GatewayOptions options, ParseGatewayOptions(context.config));
+  CO_ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(context.config));
+  CO_ASSIGN_OR_RETURN(const PlacementOptions placement, GetPlacementOptions(context.config));
+  CO_ASSIGN_OR_RETURN(const TlsContext https, LoadHttps(options));
+  // The HTTP timeouts apply instead: the user timeout also ends a client that pauses reading.
+  CO_ASSIGN_OR_RETURN(Acceptor acceptor, Listen(context.executor, context.process.address,
+                                                {.user_timeout = Duration::zero()}));
+  const asio::ip::tcp protocol = acceptor.local_endpoint().protocol();
+
+  SharedResources shared{
+      .config = context.config,
+      .cluster_tls = context.tls,
+      .placement = placement,
+      .metrics = GatewayMetrics(context.metrics),
+      .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
+  std::deque<Worker> workers;
+  for (int index = 0; index < options.thread_count; ++index) {
+    workers.emplace_back(shared, options, credentials, https);
+  }
+  while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
+
+  context.check_health = [] { return absl::OkStatus(); };
+  context.update_metrics = [&] {
+    int connection_count = 0;
+    for (const Worker& worker : workers) connection_count += worker.connection_count();
+    shared.metrics.connections.Set(connection_count);
+  };
+  spdlog::info("serving S3: endpoint={}://{} threads={}", https ? "https" : "http",
+               context.process.address.ToString(), options.thread_count);
+  // Ties go round-robin, so that a full gateway evicts idle connections on every worker.
+  size_t next_index = 0;
+  co_await AcceptConnections(
+      std::make_shared<Acceptor>(std::move(acceptor)), [&](Socket socket) -> Task<void> {
+        Worker& next = workers[next_index++ % workers.size()];
+        Worker& idlest = *std::ranges::min_element(workers, {}, &Worker::connection_count);
+        (idlest.connection_count() < next.connection_count() ? idlest : next)
+            .Adopt(std::move(socket), protocol);
+        co_return;
+      });
+  AbortOnFailedCheck("the S3 listener stays open", __FILE__, __LINE__);
+}
+
+}  // namespace stripeline::gateway

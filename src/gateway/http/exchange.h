@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/status.h"
+#include "gateway/http/message.h"
+#include "net/task.h"
+
+namespace stripeline::gateway {
+
+// One request and its response, both streamed. Await each call before making the next. Every call
+// has a timeout, and after an error the connection is closed.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  virtual const HttpRequest& request() const = 0;
+
+  // Fills `buffer` from the request body and returns the byte count, which is less than the
+  // buffer's size only at the end of the body. The first call answers `Expect: 100-continue`.
+  virtual Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) = 0;
+
+  // Sends the header and `response.body`. If the handler returns before it has written
+  // `response.content_length` bytes, the connection is closed, so the client sees the truncation.
+  virtual Task<absl::Status> SendResponse(HttpResponse response) = 0;
+
+  // Sends the next part of the response body.
+  virtual Task<absl::Status> WriteBody(absl::string_view bytes) = 0;
+
+  virtual bool has_sent_response() const = 0;
+};
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,244 @@
+#include "gateway/http/server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+#include <limits>
+#include <utility>
+
+#include "gateway/http/date.h"
+
+namespace stripeline::gateway {
+namespace {
+
+namespace beast = boost::beast;
+namespace http = beast::http;
+using ErrorCode = boost::system::error_code;
+using Parser = http::request_parser<http::buffer_body>;
+
+// Beast reads at most this much at a time, and only if the buffer already has the capacity.
+constexpr size_t kReadBufferBytes = 64 * kKiB;
+// The client's progress is checked after each write of this size.
+constexpr size_t kMaxWriteBytes = 256 * kKiB;
+// Closing a socket with unread input resets it, which can discard the response at the client. So
+// input is discarded for this long first.
+constexpr Duration kLingerTimeout = 2s;
+
+auto CaptureError(ErrorCode& error) { return asio::redirect_error(asio::use_awaitable, error); }
+
+HttpRequest ConvertRequest(const Parser& parser) {
+  const auto& header = parser.get();
+  HttpRequest request{.method = header.method_string(), .target = header.target()};
+  for (const auto& field : header) {
+    request.headers.Append(absl::AsciiStrToLower(std::string(field.name_string())), field.value());
+  }
+  if (const auto length = parser.content_length()) request.content_length = *length;
+  return request;
+}
+
+std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
+  const auto status = static_cast<http::status>(response.status_code);
+  std::string header = absl::StrCat(
+      "HTTP/1.1 ", response.status_code, " ", std::string(http::obsolete_reason(status)),
+      "\r\nServer: Stripeline\r\nDate: ", FormatHttpDate(absl::Now()), "\r\n");
+  for (const auto& [name, value] : response.headers) {
+    // Values can come from a query string, where line breaks are possible.
+    absl::StrAppend(&header, name, ": ", absl::StrReplaceAll(value, {{"\r", " "}, {"\n", " "}}),
+                    "\r\n");
+  }
+  if (status != http::status::no_content && status != http::status::not_modified) {
+    absl::StrAppend(&header,
+                    "Content-Length: ", response.content_length.value_or(response.body.size()),
+                    "\r\n");
+  }
+  absl::StrAppend(&header, "Connection: ", keep_alive ? "keep-alive" : "close", "\r\n\r\n");
+  return header;
+}
+
+// One client connection. `Stream` is a plain or a TLS stream.
+template <typename Stream>
+class Connection final : public HttpExchange {
+ public:
+  Connection(Stream& stream, const HttpLimits& limits) : stream_(stream), limits_(limits) {}
+
+  Task<void> Run(ConnectionTable::Entry& entry, const HttpHandler& handler) {
+    while (co_await ReadHeader()) {
+      entry.MarkBusy();
+      co_await handler(*this);
+      entry.MarkIdle();
+      if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0) break;
+    }
+    if (has_sent_response_ && !parser_->is_done()) co_await DiscardInput();
+  }
+
+  const HttpRequest& request() const override { return request_; }
+  bool has_sent_response() const override { return has_sent_response_; }
+
+  Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) override {
+    CO_RETURN_IF_ERROR(co_await SendContinue());
+    if (!parser_->is_done()) input_.reserve(kReadBufferBytes);
+    auto& body = parser_->get().body();
+    body.data = buffer.data();
+    body.size = buffer.size();
+    while (body.size > 0 && !parser_->is_done()) {
+      const size_t previous_size = body.size;
+      const TimePoint start = StartTransfer();
+      ErrorCode error;
+      co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
+      if (error == http::error::need_buffer) error = {};
+      CO_RETURN_IF_ERROR(FinishTransfer(start, previous_size - body.size, error));
+    }
+    co_return buffer.size() - body.size;
+  }
+
+  Task<absl::Status> SendResponse(HttpResponse response) override {
+    // botocore misparses the next response unless an empty body also gets its 100 Continue.
+    if (parser_->is_done()) CO_RETURN_IF_ERROR(co_await SendContinue());
+    has_sent_response_ = true;
+    keep_alive_ = keep_alive_ && parser_->is_done();
+    const std::string header = FormatHeader(response, keep_alive_);
+    if (request_.method == "HEAD") co_return co_await Write(header, {});
+    unsent_bytes_ = response.content_length.value_or(response.body.size()) - response.body.size();
+    co_return co_await Write(header, response.body);
+  }
+
+  Task<absl::Status> WriteBody(absl::string_view bytes) override {
+    STRIPELINE_CHECK(bytes.size() <= unsent_bytes_);
+    unsent_bytes_ -= bytes.size();
+    return Write({}, bytes);
+  }
+
+ private:
+  beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
+
+  // Returns false if the connection has no further valid request.
+  Task<bool> ReadHeader() {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(std::numeric_limits<uint64_t>::max());
+    request_ = {};
+    has_sent_response_ = false;
+    transfer_allowance_ = limits_.transfer_timeout;
+    GetTcpStream().expires_after(limits_.idle_timeout);
+    ErrorCode error;
+    co_await http::async_read_header(stream_, input_, *parser_, CaptureError(error));
+    if (error) {
+      co_await RejectHeader(error);
+      co_return false;
+    }
+    parser_->eager(true);
+    request_ = ConvertRequest(*parser_);
+    keep_alive_ = parser_->keep_alive();
+    expects_continue_ = absl::EqualsIgnoreCase(request_.headers.Get("expect"), "100-continue");
+    co_return true;
+  }
+
+  // Answers a malformed header. A client that has gone or timed out gets no response.
+  Task<void> RejectHeader(ErrorCode error) {
+    const ErrorCode end_of_stream = http::error::end_of_stream;
+    if (error.category() != end_of_stream.category() || error == end_of_stream) co_return;
+    const bool is_too_large = error == http::error::header_limit;
+    HttpResponse response{
+        .status_code = 400,
+        .headers = {{"Content-Type", "application/xml"}},
+        .body = absl::StrCat("<Error><Code>",
+                             is_too_large ? "RequestHeaderSectionTooLarge" : "BadRequest",
+                             "</Code><Message>invalid HTTP header: ", error.message(),
+                             " (max_header_bytes=", kMaxHeaderBytes, ")</Message></Error>")};
+    (co_await SendResponse(std::move(response))).IgnoreError();
+  }
+
+  Task<absl::Status> SendContinue() {
+    if (!std::exchange(expects_continue_, false)) co_return absl::OkStatus();
+    co_return co_await Write("HTTP/1.1 100 Continue\r\n\r\n", {});
+  }
+
+  Task<absl::Status> Write(absl::string_view header, absl::string_view body) {
+    while (!header.empty() || !body.empty()) {
+      const std::array buffers = {asio::buffer(header.data(), header.size()),
+                                  asio::buffer(body.data(), std::min(body.size(), kMaxWriteBytes))};
+      const TimePoint start = StartTransfer();
+      ErrorCode error;
+      const size_t byte_count = co_await stream_.async_write_some(buffers, CaptureError(error));
+      CO_RETURN_IF_ERROR(FinishTransfer(start, byte_count, error));
+      const size_t header_byte_count = std::min(byte_count, header.size());
+      header.remove_prefix(header_byte_count);
+      body.remove_prefix(byte_count - header_byte_count);
+    }
+    co_return absl::OkStatus();
+  }
+
+  TimePoint StartTransfer() {
+    const TimePoint now = Clock::now();
+    GetTcpStream().expires_at(now + transfer_allowance_);
+    return now;
+  }
+
+  // Waiting for the client uses the allowance up, and transferred bytes restore it.
+  absl::Status FinishTransfer(TimePoint start, size_t byte_count, const ErrorCode& error) {
+    const Duration earned = FromSeconds(static_cast<double>(byte_count) / limits_.min_bytes_per_s);
+    transfer_allowance_ =
+        std::min(limits_.transfer_timeout, transfer_allowance_ - (Clock::now() - start) + earned);
+    if (!error) return absl::OkStatus();
+    keep_alive_ = false;
+    return absl::CancelledError(absl::StrCat("client connection failed: ", error.message()));
+  }
+
+  Task<void> DiscardInput() {
+    ErrorCode error;
+    GetTcpStream().socket().shutdown(Socket::shutdown_send, error);
+    GetTcpStream().expires_after(kLingerTimeout);
+    input_.clear();
+    while (!error) {
+      co_await GetTcpStream().async_read_some(input_.prepare(kMaxHeaderBytes), CaptureError(error));
+    }
+  }
+
+  Stream& stream_;
+  const HttpLimits& limits_;
+  beast::flat_buffer input_{2 * kReadBufferBytes};
+  std::optional<Parser> parser_;
+  HttpRequest request_;
+  Duration transfer_allowance_{};
+  uint64_t unsent_bytes_ = 0;
+  bool expects_continue_ = false;
+  bool has_sent_response_ = false;
+  bool keep_alive_ = false;
+};
+
+}  // namespace
+
+HttpServer::HttpServer(HttpLimits limits, TlsContext tls, HttpHandler handler)
+    : limits_(limits),
+      tls_(std::move(tls)),
+      handler_(std::move(handler)),
+      connections_(limits.max_connections) {}
+
+Task<void> HttpServer::Serve(Socket socket) {
+  if (!connections_.MakeRoom()) co_return;
+  beast::tcp_stream stream(std::move(socket));
+  ConnectionTable::Entry entry(connections_, [&stream] { stream.close(); });
+  if (tls_ == nullptr) {
+    co_await Connection(stream, limits_).Run(entry, handler_);
+    co_return;
+  }
+  beast::ssl_stream<beast::tcp_stream&> tls_stream(stream, *tls_);
+  stream.expires_after(limits_.idle_timeout);
+  ErrorCode error;
+  co_await tls_stream.async_handshake(asio::ssl::stream_base::server, CaptureError(error));
+  if (!error) co_await Connection(tls_stream, limits_).Run(entry, handler_);
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <string>
+
+#include "base/clock.h"
+
+namespace stripeline::gateway {
+
+// The gateway's Prometheus metrics. Thread-safe.
+struct GatewayMetrics {
+  explicit GatewayMetrics(prometheus::Registry& registry);
+
+  void RecordRequest(const std::string& operation, int status_code, Duration duration);
+
+  prometheus::Family<prometheus::Counter>& requests;
+  prometheus::Family<prometheus::Histogram>& request_durations;
+  prometheus::Gauge& connections;
+  prometheus::Counter& read_bytes;
+  prometheus::Counter& written_bytes;
+  prometheus::Counter& hedged_reads;
+  prometheus::Counter& decoded_reads;
+  prometheus::Counter& bad_copies;
+  prometheus::Counter& replaced_replicas;
+};
+
+}  // namespace stripeline::gateway

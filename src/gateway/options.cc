@@ -1,0 +1,43 @@
+#include "gateway/options.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace stripeline::gateway {
+namespace {
+
+constexpr int kMaxThreadCount = 256;
+constexpr int kMaxDefaultThreadCount = 8;
+constexpr int64_t kMaxConnectionCount = 1'000'000;
+
+Duration ReadTimeout(const TomlValue& value) {
+  const Duration timeout = value.AsDuration();
+  if (timeout <= Duration::zero()) value.Fail("must be above zero");
+  return timeout;
+}
+
+}  // namespace
+
+absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) {
+  const TomlTable table = config.GetSection("gateway");
+  const int core_count = static_cast<int>(std::thread::hardware_concurrency());
+  GatewayOptions options{.thread_count = std::clamp(core_count / 4, 1, kMaxDefaultThreadCount)};
+  if (auto value = table.Find("threads")) {
+    options.thread_count = static_cast<int>(value->AsInteger(1, kMaxThreadCount));
+  }
+  HttpLimits& limits = options.http_limits;
+  if (auto value = table.Find("max_connections")) {
+    limits.max_connections = value->AsInteger(1, kMaxConnectionCount);
+  }
+  if (auto value = table.Find("idle_timeout")) limits.idle_timeout = ReadTimeout(*value);
+  if (auto value = table.Find("transfer_timeout")) limits.transfer_timeout = ReadTimeout(*value);
+  if (auto value = table.Find("buffer_memory")) options.buffer_memory_bytes = value->AsByteSize();
+  if (table.Find("tls_certificate") || table.Find("tls_private_key")) {
+    options.tls_certificate = config.directory / table.Get("tls_certificate").AsString();
+    options.tls_private_key = config.directory / table.Get("tls_private_key").AsString();
+  }
+  RETURN_IF_ERROR(table.Finish());
+  return options;
+}
+
+}  // namespace stripeline::gateway

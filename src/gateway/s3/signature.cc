@@ -1,0 +1,232 @@
+#include "gateway/s3/signature.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "gateway/http/date.h"
+#include "gateway/s3/digest.h"
+#include "gateway/s3/error.h"
+#include "gateway/s3/signature_v2.h"
+
+namespace stripeline::gateway {
+namespace {
+
+constexpr absl::string_view kAlgorithm = "AWS4-HMAC-SHA256";
+constexpr absl::Duration kMaxClockSkew = absl::Minutes(15);
+constexpr uint64_t kMaxPresignedLifetimeSeconds = uint64_t{7} * 24 * 3600;
+constexpr size_t kScopeDateLength = 8;
+
+// What the client states about its signature.
+struct SignatureFields {
+  std::string credential;  // "access_key/scope"
+  std::string signed_headers;
+  std::string signature;
+  std::string timestamp;
+  std::string payload_hash;
+};
+
+std::string ComputeSha256Hex(absl::string_view bytes) {
+  return absl::BytesToHexString(kSha256.Compute(bytes));
+}
+
+absl::StatusOr<SignatureFields> ReadHeaderFields(const FieldMap& headers, absl::Time now) {
+  const std::string authorization = headers.Get("authorization");
+  FieldMap parameters;
+  for (const absl::string_view parameter :
+       absl::StrSplit(absl::StripPrefix(authorization, kAlgorithm), ',')) {
+    std::pair<std::string, std::string> field =
+        absl::StrSplit(absl::StripAsciiWhitespace(parameter), absl::MaxSplits('=', 1));
+    parameters.Set(std::move(field.first), std::move(field.second));
+  }
+  SignatureFields fields{.credential = parameters.Get("Credential"),
+                         .signed_headers = parameters.Get("SignedHeaders"),
+                         .signature = parameters.Get("Signature"),
+                         .timestamp = headers.Get("x-amz-date"),
+                         .payload_hash = headers.Get("x-amz-content-sha256")};
+  if (const auto date = ParseHttpDate(headers.Get("date")); date && fields.timestamp.empty()) {
+    fields.timestamp = FormatCompactDate(*date);
+  }
+  RETURN_IF_ERROR(CheckClockSkew(ParseCompactDate(fields.timestamp), now));
+  if (fields.payload_hash.empty()) {
+    return MakeS3Error(kInvalidRequest, "missing required header: x-amz-content-sha256");
+  }
+  return fields;
+}
+
+absl::StatusOr<SignatureFields> ReadQueryFields(const FieldMap& query, absl::Time now) {
+  SignatureFields fields{.credential = query.Get("X-Amz-Credential"),
+                         .signed_headers = query.Get("X-Amz-SignedHeaders"),
+                         .signature = query.Get("X-Amz-Signature"),
+                         .timestamp = query.Get("X-Amz-Date"),
+                         .payload_hash = "UNSIGNED-PAYLOAD"};
+  const std::optional<absl::Time> time = ParseCompactDate(fields.timestamp);
+  const std::optional<uint64_t> lifetime_seconds = ParseDecimal(query.Get("X-Amz-Expires"));
+  if (query.Get("X-Amz-Algorithm") != kAlgorithm || !time || !lifetime_seconds ||
+      *lifetime_seconds > kMaxPresignedLifetimeSeconds) {
+    return MakeS3Error(
+        kAccessDenied,
+        absl::StrCat("a presigned URL needs X-Amz-Algorithm=", kAlgorithm,
+                     ", X-Amz-Date and X-Amz-Expires<=", kMaxPresignedLifetimeSeconds));
+  }
+  if (*time > now) RETURN_IF_ERROR(CheckClockSkew(time, now));
+  RETURN_IF_ERROR(CheckExpiry(*time + absl::Seconds(*lifetime_seconds), now));
+  return fields;
+}
+
+absl::Status ValidateScope(absl::string_view scope, absl::string_view timestamp) {
+  const std::vector<absl::string_view> parts = absl::StrSplit(scope, '/');
+  if (parts.size() == 4 && parts[0] == timestamp.substr(0, kScopeDateLength) && parts[2] == "s3" &&
+      parts[3] == "aws4_request") {
+    return absl::OkStatus();
+  }
+  return MakeS3Error(kAuthorizationHeaderMalformed,
+                     "the credential must be ACCESS_KEY/DATE/REGION/s3/aws4_request, with the "
+                     "date of the request");
+}
+
+// An unsigned x-amz-* header would let the holder of a presigned URL change what it does, for
+// example turn an upload into a copy of another object.
+absl::Status CheckHeadersAreSigned(const FieldMap& headers,
+                                   const std::vector<absl::string_view>& signed_names) {
+  for (const auto& [name, value] : headers) {
+    const bool needs_signature =
+        name == "host" || (absl::StartsWith(name, "x-amz-") && name != "x-amz-content-sha256");
+    if (needs_signature && std::ranges::find(signed_names, name) == signed_names.end()) {
+      return MakeS3Error(kAccessDenied, absl::StrCat("the header is not signed: ", name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::string FormatCanonicalQuery(const FieldMap& query) {
+  std::map<std::string, std::string> encoded;
+  for (const auto& [name, value] : query) {
+    if (name != "X-Amz-Signature") encoded[EncodeUriComponent(name)] = EncodeUriComponent(value);
+  }
+  return absl::StrJoin(encoded, "&", absl::PairFormatter("="));
+}
+
+absl::StatusOr<std::string> FormatCanonicalRequest(const HttpRequest& request, const Target& target,
+                                                   const SignatureFields& fields) {
+  const std::vector<absl::string_view> signed_names = absl::StrSplit(fields.signed_headers, ';');
+  RETURN_IF_ERROR(CheckHeadersAreSigned(request.headers, signed_names));
+  std::string text = absl::StrCat(request.method, "\n", EncodeUriPath(target.path), "\n",
+                                  FormatCanonicalQuery(target.query), "\n");
+  for (const absl::string_view name : signed_names) {
+    const std::string value = request.headers.Get(name);
+    const auto words = absl::StrSplit(value, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    absl::StrAppend(&text, name, ":", absl::StrJoin(words, " "), "\n");
+  }
+  absl::StrAppend(&text, "\n", fields.signed_headers, "\n", fields.payload_hash);
+  return text;
+}
+
+}  // namespace
+
+SignatureChain::SignatureChain(std::string signing_key, std::string scope, std::string timestamp)
+    : signing_key_(std::move(signing_key)),
+      scope_(std::move(scope)),
+      timestamp_(std::move(timestamp)) {}
+
+const std::string& SignatureChain::SignRequest(absl::string_view canonical_request) {
+  return Sign(kAlgorithm, ComputeSha256Hex(canonical_request));
+}
+
+const std::string& SignatureChain::SignChunk(absl::string_view chunk_sha256) {
+  return Sign("AWS4-HMAC-SHA256-PAYLOAD", absl::StrCat(signature_, "\n", ComputeSha256Hex(""), "\n",
+                                                       absl::BytesToHexString(chunk_sha256)));
+}
+
+const std::string& SignatureChain::SignTrailer(absl::string_view canonical_trailer) {
+  return Sign("AWS4-HMAC-SHA256-TRAILER",
+              absl::StrCat(signature_, "\n", ComputeSha256Hex(canonical_trailer)));
+}
+
+const std::string& SignatureChain::Sign(absl::string_view algorithm, absl::string_view content) {
+  const std::string text = absl::StrCat(algorithm, "\n", timestamp_, "\n", scope_, "\n", content);
+  signature_ = absl::BytesToHexString(ComputeHmacSha256(signing_key_, text));
+  return signature_;
+}
+
+absl::Status CompareSignatures(absl::string_view expected, absl::string_view actual) {
+  if (expected.size() == actual.size() &&
+      CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0) {
+    return absl::OkStatus();
+  }
+  return MakeS3Error(kSignatureDoesNotMatch,
+                     "the signature does not match; check the secret key and the signing method");
+}
+
+absl::Status CheckAccessKey(const Credentials& credentials, absl::string_view access_key) {
+  if (access_key == credentials.access_key) return absl::OkStatus();
+  return MakeS3Error(kInvalidAccessKeyId, "the access key is unknown");
+}
+
+absl::Status CheckClockSkew(std::optional<absl::Time> request_time, absl::Time now) {
+  if (!request_time || *request_time < absl::UnixEpoch()) {
+    return MakeS3Error(kAccessDenied, "a signed request needs a valid x-amz-date or Date header");
+  }
+  if (absl::AbsDuration(now - *request_time) <= kMaxClockSkew) return absl::OkStatus();
+  return MakeS3Error(
+      kRequestTimeTooSkewed,
+      absl::StrCat("the clocks differ by more than 15 minutes: request_time=",
+                   FormatIsoDate(*request_time), " server_time=", FormatIsoDate(now)));
+}
+
+absl::Status CheckExpiry(absl::Time expiry_time, absl::Time now) {
+  if (now <= expiry_time) return absl::OkStatus();
+  return MakeS3Error(kAccessDenied, absl::StrCat("the presigned URL has expired: expiry_time=",
+                                                 FormatIsoDate(expiry_time)));
+}
+
+absl::StatusOr<std::optional<SignatureChain>> Authenticator::Authenticate(
+    const HttpRequest& request, const Target& target, absl::Time now) {
+  const std::string authorization = request.headers.Get("authorization");
+  if (absl::StartsWith(authorization, kAlgorithm) || target.query.Contains("X-Amz-Signature")) {
+    return AuthenticateVersion4(request, target, now);
+  }
+  if (authorization.empty() && !target.query.Contains("Signature")) {
+    return MakeS3Error(kAccessDenied, "the request is not signed");
+  }
+  RETURN_IF_ERROR(AuthenticateVersion2(credentials_, request, target, now));
+  return std::nullopt;
+}
+
+absl::StatusOr<SignatureChain> Authenticator::AuthenticateVersion4(const HttpRequest& request,
+                                                                   const Target& target,
+                                                                   absl::Time now) {
+  ASSIGN_OR_RETURN(const SignatureFields fields, target.query.Contains("X-Amz-Signature")
+                                                     ? ReadQueryFields(target.query, now)
+                                                     : ReadHeaderFields(request.headers, now));
+  const std::pair<std::string, std::string> credential =
+      absl::StrSplit(fields.credential, absl::MaxSplits('/', 1));
+  const auto& [access_key, scope] = credential;
+  RETURN_IF_ERROR(ValidateScope(scope, fields.timestamp));
+  RETURN_IF_ERROR(CheckAccessKey(credentials_, access_key));
+  ASSIGN_OR_RETURN(const std::string canonical, FormatCanonicalRequest(request, target, fields));
+  SignatureChain chain(GetSigningKey(scope), scope, fields.timestamp);
+  RETURN_IF_ERROR(CompareSignatures(chain.SignRequest(canonical), fields.signature));
+  return chain;
+}
+
+const std::string& Authenticator::GetSigningKey(const std::string& scope) {
+  if (scope != cached_scope_) {
+    cached_scope_ = scope;
+    cached_signing_key_ = "AWS4" + credentials_.secret_key;
+    for (const absl::string_view part : absl::StrSplit(scope, '/')) {
+      cached_signing_key_ = ComputeHmacSha256(cached_signing_key_, part);
+    }
+  }
+  return cached_signing_key_;
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "gateway/http/message.h"
+#include "gateway/s3/target.h"
+
+namespace stripeline::gateway {
+
+// Signs a Signature Version 4 request and then the chunks of its body. Each signature covers the
+// previous one, so chunks cannot be reordered or dropped.
+class SignatureChain {
+ public:
+  // `scope` is "date/region/s3/aws4_request" and `timestamp` the value of x-amz-date.
+  SignatureChain(std::string signing_key, std::string scope, std::string timestamp);
+
+  // Each returns the next signature, in hexadecimal.
+  const std::string& SignRequest(absl::string_view canonical_request);
+  const std::string& SignChunk(absl::string_view chunk_sha256);
+  const std::string& SignTrailer(absl::string_view canonical_trailer);
+
+ private:
+  const std::string& Sign(absl::string_view algorithm, absl::string_view content);
+
+  std::string signing_key_;
+  std::string scope_;
+  std::string timestamp_;
+  std::string signature_;
+};
+
+// Returns SignatureDoesNotMatch unless the two are equal. Compares in constant time.
+absl::Status CompareSignatures(absl::string_view expected, absl::string_view actual);
+
+// Checks Signature Version 4 and Version 2, each in the Authorization header or in a presigned URL.
+// Version 2 is what boto3 uses for presigned URLs by default. Any region is accepted.
+//
+// Not thread-safe: it caches the last signing key.
+class Authenticator {
+ public:
+  explicit Authenticator(Credentials credentials) : credentials_(std::move(credentials)) {}
+
+  // Returns the chain that a signed aws-chunked body continues, which Version 2 does not have.
+  // Anonymous requests are denied. The caller checks the body against x-amz-content-sha256.
+  absl::StatusOr<std::optional<SignatureChain>> Authenticate(const HttpRequest& request,
+                                                             const Target& target, absl::Time now);
+
+ private:
+  absl::StatusOr<SignatureChain> AuthenticateVersion4(const HttpRequest& request,
+                                                      const Target& target, absl::Time now);
+  const std::string& GetSigningKey(const std::string& scope);
+
+  const Credentials credentials_;
+  std::string cached_scope_;
+  std::string cached_signing_key_;
+};
+
+// The parts that both versions share.
+absl::Status CheckAccessKey(const Credentials& credentials, absl::string_view access_key);
+absl::Status CheckClockSkew(std::optional<absl::Time> request_time, absl::Time now);
+absl::Status CheckExpiry(absl::Time expiry_time, absl::Time now);
+
+}  // namespace stripeline::gateway

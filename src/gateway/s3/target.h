@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/strings/string_view.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "gateway/http/message.h"
+
+namespace stripeline::gateway {
+
+// A path-style request target, "/bucket/key?query". All fields but `encoded_path` are decoded.
+struct Target {
+  std::string encoded_path;
+  std::string path;
+  std::string bucket;  // Empty for the service itself.
+  std::string key;     // Empty for the bucket itself.
+  FieldMap query;
+};
+
+// Rejects invalid percent-encoding, repeated query parameters and invalid keys.
+absl::StatusOr<Target> ParseTarget(absl::string_view text);
+
+// Moves the x-amz-* query parameters, which presigned URLs use in place of headers, to `headers`.
+void MoveQueryToHeaders(Target& target, FieldMap& headers);
+
+// Percent-encodes everything but the unreserved characters of RFC 3986, and "/" in a path.
+std::string EncodeUriComponent(absl::string_view text);
+std::string EncodeUriPath(absl::string_view text);
+
+absl::Status ValidateBucketName(absl::string_view name);
+absl::Status ValidateKey(absl::string_view key);
+
+// Parses decimal digits only: no sign, no white space.
+std::optional<uint64_t> ParseDecimal(absl::string_view text);
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,49 @@
+#include "gateway/s3/target.h"
+
+#include <gtest/gtest.h>
+
+#include "gateway/s3/error_test_support.h"
+
+namespace stripeline::gateway {
+namespace {
+
+TEST(TargetTest, DecodesPlusAsSpaceOnlyInTheQuery) {
+  const auto target = ParseTarget("/bucket/a+b%20c//%25?prefix=x+y%2Bz&uploads");
+  ASSERT_TRUE(target.ok()) << target.status();
+  EXPECT_EQ(target->bucket, "bucket");
+  EXPECT_EQ(target->key, "a+b c//%");
+  EXPECT_EQ(target->query.Get("prefix"), "x y+z");
+  EXPECT_TRUE(target->query.Contains("uploads"));
+}
+
+TEST(TargetTest, RejectsMalformedTargets) {
+  for (const char* text : {"", "bucket", "/b/%", "/b/%4", "/b/%zz", "/b/%-1", "/b/%00", "/b/%ff",
+                           "/b/%ED%A0%80", "//key"}) {
+    EXPECT_EQ(GetErrorCode(ParseTarget(text).status()), "InvalidURI") << text;
+  }
+  EXPECT_EQ(GetErrorCode(ParseTarget("/b?a=1&a=2").status()), "InvalidArgument");
+}
+
+TEST(TargetTest, LimitsKeyLength) {
+  EXPECT_TRUE(ParseTarget("/b/" + std::string(1024, 'k')).ok());
+  EXPECT_EQ(GetErrorCode(ParseTarget("/b/" + std::string(1025, 'k')).status()), "KeyTooLongError");
+}
+
+TEST(TargetTest, ValidatesBucketNames) {
+  for (const char* name : {"abc", "a.b-c.9", "1.2.3"}) EXPECT_TRUE(ValidateBucketName(name).ok());
+  for (const char* name : {"ab", "Abc", "a_c", "-ab", "ab-", "a..b", "a.-b", "192.168.5.4"}) {
+    EXPECT_EQ(GetErrorCode(ValidateBucketName(name)), "InvalidBucketName") << name;
+  }
+}
+
+TEST(TargetTest, MovesAmzParametersToHeaders) {
+  Target target = *ParseTarget("/b/k?x-amz-meta-Color=red&X-Amz-Date=1&x-amz-meta-a%0Ab=1");
+  FieldMap headers;
+  MoveQueryToHeaders(target, headers);
+  EXPECT_EQ(headers.Get("x-amz-meta-color"), "red");
+  EXPECT_EQ(std::distance(headers.begin(), headers.end()), 1);
+  EXPECT_TRUE(target.query.Contains("X-Amz-Date"));
+}
+
+}  // namespace
+}  // namespace stripeline::gateway

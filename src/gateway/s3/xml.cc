@@ -1,0 +1,156 @@
+#include "gateway/s3/xml.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <pugixml.hpp>
+#include <utility>
+
+#include "gateway/s3/conditions.h"
+#include "gateway/s3/digest.h"
+#include "gateway/s3/error.h"
+#include "gateway/s3/limits.h"
+#include "gateway/s3/target.h"
+
+namespace stripeline::gateway {
+namespace {
+
+void AppendEscaped(absl::string_view text, std::string& output) {
+  for (const char character : text) {
+    if (character == '&') {
+      output += "&amp;";
+    } else if (character == '<') {
+      output += "&lt;";
+    } else if (character == '>') {
+      output += "&gt;";
+    } else if (static_cast<uint8_t>(character) < ' ') {
+      absl::StrAppend(&output, "&#", static_cast<int>(character), ";");
+    } else {
+      output += character;
+    }
+  }
+}
+
+// pugixml ends a value at NUL, so the key "a&#0;b" would be read as "a".
+bool ContainsNul(absl::string_view text) {
+  for (size_t index = text.find("&#"); index != absl::string_view::npos;
+       index = text.find("&#", index + 1)) {
+    const absl::string_view digits = absl::StripPrefix(text.substr(index + 2), "x");
+    const size_t end_index = digits.find_first_not_of('0');
+    if (end_index != absl::string_view::npos && digits[end_index] == ';') return true;
+  }
+  return absl::StrContains(text, '\0');
+}
+
+absl::StatusOr<pugi::xml_node> ParseRoot(pugi::xml_document& document, absl::string_view text,
+                                         const char* root_name) {
+  // Keys keep their white space and line ends.
+  constexpr unsigned kOptions = pugi::parse_escapes | pugi::parse_cdata | pugi::parse_ws_pcdata;
+  const pugi::xml_parse_result result =
+      document.load_buffer(text.data(), text.size(), kOptions, pugi::encoding_utf8);
+  if (!result) {
+    return MakeS3Error(kMalformedXml,
+                       absl::StrCat(result.description(), " at byte offset ", result.offset));
+  }
+  if (ContainsNul(text)) return MakeS3Error(kMalformedXml, "the document contains NUL");
+  const pugi::xml_node root = document.child(root_name);
+  if (!root)
+    return MakeS3Error(kMalformedXml, absl::StrCat("expected a <", root_name, "> document"));
+  return root;
+}
+
+// Comments and CDATA sections split an element's text into several nodes.
+std::string GetChildText(const pugi::xml_node& parent, const char* name) {
+  std::string text;
+  for (const pugi::xml_node& part : parent.child(name).children()) text += part.value();
+  return text;
+}
+
+absl::StatusOr<CompletedPart> ParseCompletedPart(const pugi::xml_node& element) {
+  const std::optional<uint64_t> number =
+      ParseDecimal(absl::StripAsciiWhitespace(GetChildText(element, "PartNumber")));
+  if (!number || !element.child("ETag")) {
+    return MakeS3Error(kMalformedXml, "a <Part> needs a <PartNumber> and an <ETag>");
+  }
+  if (*number < 1 || *number > kMaxPartCount) {
+    return MakeS3Error(
+        kInvalidPart, absl::StrCat("part_number=", *number, " is not in [1, ", kMaxPartCount, "]"));
+  }
+  CompletedPart part{.part_number = static_cast<uint32_t>(*number),
+                     .etag = UnquoteEtag(GetChildText(element, "ETag"))};
+  for (const DigestAlgorithm* algorithm : kChecksumAlgorithms) {
+    std::string value = GetChildText(element, algorithm->GetElementName().c_str());
+    if (!value.empty()) part.checksums.Set(algorithm->GetHeaderName(), std::move(value));
+  }
+  return part;
+}
+
+}  // namespace
+
+XmlWriter::XmlWriter(absl::string_view root_name)
+    : text_(R"(<?xml version="1.0" encoding="UTF-8"?>)") {
+  // Clients do not recognize an error document that has a namespace.
+  Open(root_name, root_name == "Error" ? "" : R"(xmlns="http://s3.amazonaws.com/doc/2006-03-01/")");
+}
+
+void XmlWriter::Open(absl::string_view name, absl::string_view attributes) {
+  absl::StrAppend(&text_, "<", name, attributes.empty() ? "" : " ", attributes, ">");
+  open_names_.push_back(name);
+}
+
+void XmlWriter::Close() {
+  absl::StrAppend(&text_, "</", open_names_.back(), ">");
+  open_names_.pop_back();
+}
+
+void XmlWriter::Add(absl::string_view name, const absl::AlphaNum& text) {
+  Open(name);
+  AppendEscaped(text.Piece(), text_);
+  Close();
+}
+
+HttpResponse XmlWriter::Finish(int status_code) {
+  while (!open_names_.empty()) Close();
+  return {.status_code = status_code,
+          .headers = {{"Content-Type", "application/xml"}},
+          .body = std::move(text_)};
+}
+
+absl::StatusOr<DeleteDocument> ParseDeleteDocument(absl::string_view text) {
+  pugi::xml_document document;
+  ASSIGN_OR_RETURN(const pugi::xml_node root, ParseRoot(document, text, "Delete"));
+  DeleteDocument result{.is_quiet = absl::EqualsIgnoreCase(GetChildText(root, "Quiet"), "true")};
+  for (const pugi::xml_node& element : root.children("Object")) {
+    if (element.child("LastModifiedTime") || element.child("Size")) {
+      return MakeS3Error(kNotImplemented, "the only supported delete condition is <ETag>");
+    }
+    result.objects.push_back({.key = GetChildText(element, "Key"),
+                              .version_id = GetChildText(element, "VersionId"),
+                              .etag = UnquoteEtag(GetChildText(element, "ETag"))});
+  }
+  if (result.objects.empty() || result.objects.size() > kMaxDeleteKeyCount) {
+    return MakeS3Error(kMalformedXml, absl::StrCat("object_count=", result.objects.size(),
+                                                   " is not in [1, ", kMaxDeleteKeyCount, "]"));
+  }
+  return result;
+}
+
+absl::StatusOr<std::vector<CompletedPart>> ParseCompleteDocument(absl::string_view text) {
+  pugi::xml_document document;
+  ASSIGN_OR_RETURN(const pugi::xml_node root, ParseRoot(document, text, "CompleteMultipartUpload"));
+  std::vector<CompletedPart> parts;
+  for (const pugi::xml_node& element : root.children("Part")) {
+    ASSIGN_OR_RETURN(CompletedPart part, ParseCompletedPart(element));
+    if (!parts.empty() && part.part_number <= parts.back().part_number) {
+      return MakeS3Error(kInvalidPartOrder,
+                         absl::StrCat("part_number=", part.part_number,
+                                      " follows part_number=", parts.back().part_number));
+    }
+    parts.push_back(std::move(part));
+  }
+  if (parts.empty()) return MakeS3Error(kMalformedXml, "the document lists no <Part>");
+  return parts;
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,150 @@
+#include "gateway/storage/backend.h"
+
+#include <utility>
+
+#include "client/node_client.h"
+
+namespace stripeline::gateway {
+namespace {
+
+constexpr Duration kMinCopyReadTimeout = 5s;
+// Covers a full transfer window on a slow link and the sync of a large block.
+constexpr Duration kCopyWriteTimeout = 30s;
+constexpr Duration kWriteFailurePeriod = 3s;
+// When a whole cluster starts, the first writes should not all go to the nodes that came up first.
+constexpr Duration kNodeStartTimeout = 3s;
+// Decoding gets this fraction of the buffer memory, and read-ahead and write-behind the rest.
+constexpr uint64_t kDecodeMemoryDivisor = 2;
+
+}  // namespace
+
+proto::CopyLocation GenerateCopyLocation(NodeId node) {
+  proto::CopyLocation location;
+  location.set_copy_id(CopyId::Generate().ToBytes());
+  location.set_node_id(node);
+  return location;
+}
+
+Backend::Backend(const Executor& executor, SharedResources& shared, uint64_t buffer_memory_bytes)
+    : executor_(executor),
+      shared_(shared),
+      meta_(executor, shared.cluster_tls, shared.config),
+      cluster_(executor, meta_),
+      reporter_(meta_),
+      read_client_(executor, shared.cluster_tls),
+      write_client_(executor, shared.cluster_tls),
+      transfer_budget_(buffer_memory_bytes - (buffer_memory_bytes / kDecodeMemoryDivisor)),
+      decode_budget_(buffer_memory_bytes / kDecodeMemoryDivisor) {}
+
+Task<void> Backend::Start() {
+  cluster_.Start();
+  co_await cluster_.WaitUntilLoaded();
+  const TimePoint deadline = Clock::now() + kNodeStartTimeout;
+  while (CountAliveNodes() < config().nodes.size() && Clock::now() < deadline) {
+    co_await cluster_.WaitForUpdate();
+  }
+  reporter_.Start(executor_);
+  Spawn(executor_, MaintainConnections());
+}
+
+ReadEstimate Backend::EstimateRead(NodeId node, uint64_t byte_count, TimePoint now) {
+  return shared_.read_costs.EstimateRead(cluster_.topology(), node, byte_count, now);
+}
+
+Task<absl::StatusOr<std::string>> Backend::StartCopyRead(std::string block_id,
+                                                         proto::BlockCopy copy, uint64_t offset,
+                                                         uint64_t length, Duration expected_time) {
+  const ReadCostModel::Ticket ticket =
+      shared_.read_costs.StartRead(cluster_.topology(), copy.node_id(), length, Clock::now());
+  return ReadCopy(ticket, std::move(block_id), std::move(copy), offset,
+                  kMinCopyReadTimeout + expected_time);
+}
+
+Task<absl::StatusOr<std::string>> Backend::ReadCopy(ReadCostModel::Ticket ticket,
+                                                    std::string block_id, proto::BlockCopy copy,
+                                                    uint64_t offset, Duration timeout) {
+  // `meta` validates the IDs that it stores.
+  const PieceRange range{.copy_id = CopyId::FromBytes(copy.copy_id()).value(),
+                         .block_id = BlockId::FromBytes(block_id).value(),
+                         .offset = offset,
+                         .length = ticket.byte_count};
+  absl::StatusOr<std::string> bytes = co_await ReadPieceRange(
+      read_client_, cluster_.GetAddress(ticket.node), range, {.timeout = timeout});
+  const bool is_bad_copy = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
+  shared_.read_costs.FinishRead(ticket, bytes.ok() || is_bad_copy, Clock::now());
+  if (is_bad_copy) {
+    metrics().bad_copies.Increment();
+    reporter_.RecordBadCopy(copy, bytes.status());
+  }
+  co_return bytes;
+}
+
+Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length) {
+  const auto nodes = GetPlacer().ChooseReplicas(seed, length, ListRecentlyFailedNodes());
+  if (nodes.ok()) co_return nodes;
+  CO_RETURN_IF_ERROR(co_await cluster_.Refresh());
+  co_return GetPlacer().ChooseReplicas(seed, length);
+}
+
+absl::StatusOr<NodeId> Backend::ChooseReplacement(uint64_t seed, uint64_t length,
+                                                  std::span<const NodeId> holders,
+                                                  std::span<const NodeId> excluded) {
+  std::vector<NodeId> avoided = ListRecentlyFailedNodes();
+  avoided.insert(avoided.end(), excluded.begin(), excluded.end());
+  const auto node = GetPlacer().ChooseReplacement(seed, length, holders, avoided);
+  return node.ok() ? node : GetPlacer().ChooseReplacement(seed, length, holders, excluded);
+}
+
+Task<absl::StatusOr<proto::WritePieceResponse>> Backend::WriteCopySlice(
+    NodeId node, proto::WritePieceRequest request, SharedBytes bytes) {
+  auto response = co_await write_client_.Call<proto::WritePieceResponse>(
+      cluster_.GetAddress(node), std::move(request),
+      {.timeout = kCopyWriteTimeout, .payload = bytes});
+  // FailedPrecondition means that the write was aborted, which says nothing about the node.
+  if (!response.ok() && !absl::IsFailedPrecondition(response.status())) {
+    write_failure_times_[node] = Clock::now();
+  }
+  co_return response;
+}
+
+size_t Backend::CountAliveNodes() const {
+  size_t count = 0;
+  for (NodeId node = 0; node < cluster_.topology().node_count(); ++node) {
+    if (cluster_.topology().node_state(node).alive) ++count;
+  }
+  return count;
+}
+
+const ReplicaPlacer& Backend::GetPlacer() {
+  const uint64_t version = cluster_.view().cluster().topology_version();
+  if (!placer_ || placer_topology_version_ != version) {
+    placer_.emplace(cluster_.topology(), shared_.placement);
+    placer_topology_version_ = version;
+  }
+  return *placer_;
+}
+
+std::vector<NodeId> Backend::ListRecentlyFailedNodes() {
+  const TimePoint cutoff = Clock::now() - kWriteFailurePeriod;
+  absl::erase_if(write_failure_times_, [&](const auto& entry) { return entry.second < cutoff; });
+  std::vector<NodeId> nodes;
+  for (const auto& [node, time] : write_failure_times_) nodes.push_back(node);
+  return nodes;
+}
+
+// Keeps a read connection to each live node, because a TLS handshake on a slow link takes as long
+// as a read, and fails the writes that are pending on dead ones.
+Task<void> Backend::MaintainConnections() {
+  while (true) {
+    for (NodeId node = 0; node < cluster_.topology().node_count(); ++node) {
+      if (cluster_.topology().node_state(node).alive) {
+        read_client_.Preconnect(cluster_.GetAddress(node));
+      } else {
+        write_client_.Disconnect(cluster_.GetAddress(node));
+      }
+    }
+    co_await cluster_.WaitForUpdate();
+  }
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/cluster_view.h"
+#include "client/meta_client.h"
+#include "gateway/metrics.h"
+#include "gateway/storage/read_cost_model.h"
+#include "gateway/storage/read_reporter.h"
+#include "net/async.h"
+#include "net/rpc.h"
+#include "placement/placement.h"
+#include "proto/node.pb.h"
+
+namespace stripeline::gateway {
+
+// What all event loops of a gateway share. Every member is thread-safe or constant.
+struct SharedResources {
+  const ClusterConfig& config;
+  TlsContext cluster_tls;
+  PlacementOptions placement;
+  GatewayMetrics metrics;
+  ReadCostModel read_costs;
+  BlockingPool digest_pool;
+};
+
+// Returns a location on `node` with a fresh copy ID.
+proto::CopyLocation GenerateCopyLocation(NodeId node);
+
+// One event loop's access to the cluster: `meta`, the nodes, and the memory budgets for transfers.
+// It must outlive the event loop.
+class Backend {
+ public:
+  Backend(const Executor& executor, SharedResources& shared, uint64_t buffer_memory_bytes);
+
+  // Returns once the cluster view is loaded. Call it before anything else.
+  Task<void> Start();
+
+  const Executor& executor() const { return executor_; }
+  const ClusterConfig& config() const { return shared_.config; }
+  GatewayMetrics& metrics() { return shared_.metrics; }
+  BlockingPool& digest_pool() { return shared_.digest_pool; }
+  MetaClient& meta() { return meta_; }
+  ReadReporter& reporter() { return reporter_; }
+  Semaphore& transfer_budget() { return transfer_budget_; }
+  Semaphore& decode_budget() { return decode_budget_; }
+
+  // False for a node that registered after the last poll of the cluster view.
+  bool IsNodeKnown(NodeId node) const { return node < cluster_.topology().node_count(); }
+
+  ReadEstimate EstimateRead(NodeId node, uint64_t byte_count, TimePoint now);
+
+  // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as
+  // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`.
+  Task<absl::StatusOr<std::string>> StartCopyRead(std::string block_id, proto::BlockCopy copy,
+                                                  uint64_t offset, uint64_t length,
+                                                  Duration expected_time);
+
+  // As ReplicaPlacer, but avoiding nodes on which a write has recently failed.
+  Task<absl::StatusOr<ReplicaNodes>> ChooseReplicas(uint64_t seed, uint64_t length);
+  absl::StatusOr<NodeId> ChooseReplacement(uint64_t seed, uint64_t length,
+                                           std::span<const NodeId> holders,
+                                           std::span<const NodeId> excluded);
+
+  // Fails before its timeout if `node` stops sending heartbeats.
+  Task<absl::StatusOr<proto::WritePieceResponse>> WriteCopySlice(NodeId node,
+                                                                 proto::WritePieceRequest request,
+                                                                 SharedBytes bytes);
+
+ private:
+  size_t CountAliveNodes() const;
+  const ReplicaPlacer& GetPlacer();
+  std::vector<NodeId> ListRecentlyFailedNodes();
+  Task<absl::StatusOr<std::string>> ReadCopy(ReadCostModel::Ticket ticket, std::string block_id,
+                                             proto::BlockCopy copy, uint64_t offset,
+                                             Duration timeout);
+  Task<void> MaintainConnections();
+
+  const Executor executor_;
+  SharedResources& shared_;
+  MetaClient meta_;
+  ClusterViewWatcher cluster_;
+  ReadReporter reporter_;
+  // Separate connections, so that a read never queues behind a write's payload.
+  RpcClient read_client_;
+  RpcClient write_client_;
+  Semaphore transfer_budget_;
+  Semaphore decode_budget_;
+  std::optional<ReplicaPlacer> placer_;
+  uint64_t placer_topology_version_ = 0;
+  absl::flat_hash_map<NodeId, TimePoint> write_failure_times_;
+};
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,87 @@
+#include "gateway/storage/object_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline::gateway {
+
+ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& lookup,
+                           uint64_t offset, uint64_t length)
+    : backend_(backend),
+      object_(lookup.object()),
+      window_(backend.transfer_budget()),
+      offset_in_extent_(offset),
+      unrequested_bytes_(length) {
+  AddLocations(lookup.blocks());
+  SkipFinishedExtents();
+}
+
+Task<absl::StatusOr<std::string>> ObjectReader::ReadNextSlice() {
+  while (unrequested_bytes_ > 0) {
+    TransferWindow::Slot slot = slices_.empty() ? co_await window_.Acquire(GetNextSliceLength())
+                                                : window_.TryAcquire(GetNextSliceLength());
+    if (slot == nullptr) break;
+    CO_RETURN_IF_ERROR(co_await RequestSlice(std::move(slot)));
+  }
+  const std::shared_ptr<PendingSlice> slice = std::move(slices_.front());
+  slices_.pop_front();
+  co_await slice->finished.Wait();
+  co_return std::move(slice->bytes);
+}
+
+uint64_t ObjectReader::GetNextSliceLength() const {
+  return std::min(
+      {kSliceBytes, unrequested_bytes_, GetCurrentExtent().length() - offset_in_extent_});
+}
+
+void ObjectReader::SkipFinishedExtents() {
+  while (unrequested_bytes_ > 0 && offset_in_extent_ >= GetCurrentExtent().length()) {
+    offset_in_extent_ -= GetCurrentExtent().length();
+    locations_.erase(GetCurrentExtent().block_id());
+    STRIPELINE_CHECK(++extent_index_ < object_.extents_size());
+  }
+}
+
+void ObjectReader::AddLocations(
+    const google::protobuf::RepeatedPtrField<proto::BlockRecord>& blocks) {
+  for (const proto::BlockRecord& block : blocks) {
+    locations_[block.block_id()] = std::make_shared<BlockLocation>(BlockLocation{.block = block});
+  }
+}
+
+Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
+  const proto::Extent& extent = GetCurrentExtent();
+  if (!locations_.contains(extent.block_id())) CO_RETURN_IF_ERROR(co_await LookUpBlocks());
+  const uint64_t length = GetNextSliceLength();
+  const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
+  slice->slot = std::move(slot);
+  Spawn(backend_.executor(),
+        [slice,
+         read = ReadSlice(backend_, locations_.at(extent.block_id()),
+                          extent.offset() + offset_in_extent_, length)]() mutable -> Task<void> {
+          slice->bytes = co_await std::move(read);
+          slice->finished.Set();
+        });
+  backend_.reporter().RecordRead(extent.block_id(), length);
+  backend_.metrics().read_bytes.Increment(static_cast<double>(length));
+  offset_in_extent_ += length;
+  unrequested_bytes_ -= length;
+  SkipFinishedExtents();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ObjectReader::LookUpBlocks() {
+  proto::LookupBlocksRequest request;
+  const int end_index = std::min(object_.extents_size(), extent_index_ + kBlockLookupCount);
+  for (int index = extent_index_; index < end_index; ++index) {
+    request.add_block_ids(object_.extents(index).block_id());
+  }
+  CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));
+  AddLocations(found.blocks());
+  const std::string& block_id = GetCurrentExtent().block_id();
+  if (locations_.contains(block_id)) co_return absl::OkStatus();
+  co_return absl::NotFoundError(
+      absl::StrCat("LookUpBlocks: block is deleted: block_id=", EncodeHex(block_id)));
+}
+
+}  // namespace stripeline::gateway

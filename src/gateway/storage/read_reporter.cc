@@ -1,0 +1,69 @@
+#include "gateway/storage/read_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline::gateway {
+namespace {
+
+constexpr Duration kReadReportInterval = 3s;
+constexpr size_t kMaxReportedBlockCount = 10000;
+constexpr Duration kBadCopyReportInterval = 200ms;
+constexpr int kMaxReportedCopyCount = 256;
+
+void LogFailure(const absl::Status& status) {
+  if (!status.ok()) spdlog::warn("dropping a report to meta: {}", status.ToString());
+}
+
+}  // namespace
+
+void ReadReporter::Start(const Executor& executor) {
+  Spawn(executor, SendReads());
+  Spawn(executor, SendBadCopies());
+}
+
+void ReadReporter::RecordRead(const std::string& block_id, uint64_t byte_count) {
+  if (read_bytes_by_block_.size() >= kMaxReportedBlockCount) return;
+  read_bytes_by_block_[block_id] += byte_count;
+  if (read_bytes_by_block_.size() >= kMaxReportedBlockCount / 2) reads_full_.Set();
+}
+
+void ReadReporter::RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause) {
+  const auto& copies = bad_copies_.copies();
+  if (copies.size() >= kMaxReportedCopyCount ||
+      std::ranges::find(copies, copy.copy_id(), &proto::CopyLocation::copy_id) != copies.end()) {
+    return;
+  }
+  proto::CopyLocation& location = *bad_copies_.add_copies();
+  location.set_copy_id(copy.copy_id());
+  location.set_node_id(copy.node_id());
+  bad_copies_.set_cause(absl::StrCat("a customer read failed: ", cause.message()));
+  has_bad_copies_.Set();
+}
+
+Task<void> ReadReporter::SendReads() {
+  while (true) {
+    co_await reads_full_.WaitFor(kReadReportInterval);
+    reads_full_.Reset();
+    proto::ReportReadsRequest request;
+    for (const auto& [block_id, byte_count] : std::exchange(read_bytes_by_block_, {})) {
+      proto::ReportReadsRequest::Read& read = *request.add_reads();
+      read.set_block_id(block_id);
+      read.set_read_bytes(byte_count);
+    }
+    if (!request.reads().empty()) LogFailure((co_await meta_.Call(std::move(request))).status());
+  }
+}
+
+Task<void> ReadReporter::SendBadCopies() {
+  while (true) {
+    co_await has_bad_copies_.Wait();
+    has_bad_copies_.Reset();
+    LogFailure((co_await meta_.Call(std::exchange(bad_copies_, {}))).status());
+    co_await Sleep(kBadCopyReportInterval);
+  }
+}
+
+}  // namespace stripeline::gateway

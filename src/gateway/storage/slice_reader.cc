@@ -1,0 +1,289 @@
+#include "gateway/storage/slice_reader.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+#include <vector>
+
+#include "coding/reed_solomon.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// A request is late after this multiple of its estimate plus the margin.
+constexpr int kLateFactor = 2;
+constexpr Duration kLateMargin = 10ms;
+// A copy that is cheaper than this is read without considering the stripe.
+constexpr Duration kDecodeThreshold = 25ms;
+// A damaged copy may still be intact in this range, so it is the last choice.
+constexpr Duration kDamagedCopyCost = 3s;
+constexpr Duration kMinRefreshInterval = 20ms;
+constexpr Duration kMaxRefreshInterval = 1s;
+constexpr Duration kDecodeMemoryRetryDelay = 5ms;
+// The read fails once this has passed and no request is pending that is still on time.
+constexpr Duration kReadTimeout = 15s;
+
+// A request that could be sent to one copy of a piece.
+struct Source {
+  const proto::BlockRecord* piece = nullptr;
+  const proto::BlockCopy* copy = nullptr;
+  ReadEstimate estimate;
+};
+
+// The requests that would complete the read: one to a copy of the block, or some to other pieces.
+struct Alternative {
+  std::vector<Source> sources;
+  Duration cost{};  // The sum over `sources`, since decoding takes link time from other reads.
+  bool is_decode = false;
+};
+
+// Shared with the requests that are still pending after the read has returned.
+class SliceRead : public std::enable_shared_from_this<SliceRead> {
+ public:
+  SliceRead(Backend& backend, std::shared_ptr<BlockLocation> location, uint64_t offset,
+            uint64_t length)
+      : backend_(backend), location_(std::move(location)), offset_(offset), length_(length) {}
+
+  Task<absl::StatusOr<std::string>> Run() {
+    while (true) {
+      if (const auto own = received_.find(block().block_id()); own != received_.end()) {
+        co_return std::move(own->second);
+      }
+      if (auto decoded = Decode()) co_return *std::move(decoded);
+      if (is_block_deleted_) co_return absl::NotFoundError(DescribeRead() + ": block is deleted");
+      const TimePoint now = Clock::now();
+      TimePoint wake_time = GetLateTime();
+      if (wake_time <= now) {
+        if (now - start_time_ > kReadTimeout) co_return MakeTimeoutError();
+        wake_time = std::min(StartAlternative(now), now + kMaxRefreshInterval);
+      }
+      if (wake_time > now) co_await changed_.WaitUntil(wake_time);
+    }
+  }
+
+ private:
+  struct Request {
+    std::string block_id;
+    TimePoint late_time;
+    bool is_pending = true;
+  };
+
+  const proto::BlockRecord& block() const { return location_->block; }
+
+  std::string DescribeRead() const {
+    return absl::StrCat("ReadSlice: block_id=", EncodeHex(block().block_id()), " offset=", offset_,
+                        " length=", length_);
+  }
+
+  absl::Status MakeTimeoutError() const {
+    return absl::UnavailableError(absl::StrCat(
+        DescribeRead(), ": neither a copy nor ten pieces are readable: ", last_error_.message()));
+  }
+
+  // Pieces that end before the range does count as zero-padded.
+  uint64_t GetLengthIn(const proto::BlockRecord& piece) const {
+    return std::min(length_, piece.length() - std::min(piece.length(), offset_));
+  }
+
+  std::vector<const proto::BlockRecord*> ListOtherPieces() const {
+    std::vector<const proto::BlockRecord*> pieces;
+    if (!location_->stripe) return pieces;
+    for (const proto::BlockRecord& piece : location_->stripe->pieces()) {
+      if (piece.block_id() != block().block_id()) pieces.push_back(&piece);
+    }
+    return pieces;
+  }
+
+  bool HasBytesOf(const proto::BlockRecord& piece) const {
+    return GetLengthIn(piece) == 0 || received_.contains(piece.block_id());
+  }
+
+  // Returns until when the bytes of `piece` are present or on time.
+  TimePoint GetLateTimeOf(const proto::BlockRecord& piece) const {
+    if (HasBytesOf(piece)) return TimePoint::max();
+    TimePoint late_time;
+    for (const auto& [copy_id, request] : requests_) {
+      if (request.is_pending && request.block_id == piece.block_id()) {
+        late_time = std::max(late_time, request.late_time);
+      }
+    }
+    return late_time;
+  }
+
+  // Returns until when the pending requests are expected to complete the read.
+  TimePoint GetLateTime() const {
+    std::vector<TimePoint> piece_times;
+    for (const auto* piece : ListOtherPieces()) piece_times.push_back(GetLateTimeOf(*piece));
+    if (piece_times.size() < kDataPieceCount) return GetLateTimeOf(block());
+    std::ranges::sort(piece_times, std::greater<>());
+    return std::max(GetLateTimeOf(block()), piece_times[kDataPieceCount - 1]);
+  }
+
+  std::optional<absl::StatusOr<std::string>> Decode() {
+    std::vector<int> indexes;
+    std::vector<std::string_view> sources;
+    for (const proto::BlockRecord* piece : ListOtherPieces()) {
+      if (indexes.size() == kDataPieceCount || !HasBytesOf(*piece)) continue;
+      indexes.push_back(static_cast<int>(piece->piece_index()));
+      sources.emplace_back(GetLengthIn(*piece) == 0 ? std::string_view()
+                                                    : received_.at(piece->block_id()));
+    }
+    if (indexes.size() < kDataPieceCount) return std::nullopt;
+    backend_.metrics().decoded_reads.Increment();
+    return DecodePiece(indexes, sources, static_cast<int>(block().piece_index()), length_);
+  }
+
+  // Returns the cheapest copy of `piece` that has not been asked yet.
+  std::optional<Source> ChooseCopy(const proto::BlockRecord& piece, TimePoint now) const {
+    std::optional<Source> best;
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (requests_.contains(copy.copy_id()) || !backend_.IsNodeKnown(copy.node_id())) continue;
+      ReadEstimate estimate = backend_.EstimateRead(copy.node_id(), GetLengthIn(piece), now);
+      if (copy.state() == proto::COPY_DAMAGED) estimate.cost += kDamagedCopyCost;
+      if (!best || estimate.cost < best->estimate.cost) best = Source{&piece, &copy, estimate};
+    }
+    return best;
+  }
+
+  std::optional<Alternative> PlanDecode(TimePoint now) const {
+    std::vector<Source> sources;
+    size_t covered_count = 0;
+    for (const proto::BlockRecord* piece : ListOtherPieces()) {
+      if (GetLateTimeOf(*piece) > now) {
+        ++covered_count;
+      } else if (const std::optional<Source> source = ChooseCopy(*piece, now)) {
+        sources.push_back(*source);
+      }
+    }
+    if (covered_count + sources.size() < kDataPieceCount) return std::nullopt;
+    std::ranges::sort(sources, {}, [](const Source& source) { return source.estimate.cost; });
+    sources.resize(kDataPieceCount - covered_count);
+    Alternative decode{.sources = std::move(sources), .is_decode = true};
+    for (const Source& source : decode.sources) decode.cost += source.estimate.cost;
+    return decode;
+  }
+
+  std::optional<Alternative> ChooseAlternative(TimePoint now) const {
+    const std::optional<Source> direct = ChooseCopy(block(), now);
+    std::optional<Alternative> decode = PlanDecode(now);
+    if (!direct || (decode && decode->cost < direct->estimate.cost)) return decode;
+    return Alternative{.sources = {*direct}, .cost = direct->estimate.cost};
+  }
+
+  // Sends more requests if they are due, and returns when to decide again.
+  TimePoint StartAlternative(TimePoint now) {
+    const std::optional<Alternative> alternative = ChooseAlternative(now);
+    const bool lacks_stripe = !block().stripe_id().empty() && !location_->stripe;
+    if (lacks_stripe && (!alternative || alternative->cost > kDecodeThreshold)) {
+      StartRefresh(now, false);
+      if (now < refresh_late_time_) return refresh_late_time_;
+    }
+    if (!alternative) return StartRefresh(now, true);
+    const bool is_hedge =
+        std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_pending; });
+    const TimePoint due_time = start_time_ + alternative->cost;
+    if (is_hedge && now < due_time) return due_time;
+    if (alternative->is_decode && !decode_memory_) {
+      decode_memory_ = backend_.decode_budget().TryAcquire(kStripePieceCount * length_);
+      if (!decode_memory_) return now + kDecodeMemoryRetryDelay;
+    }
+    if (is_hedge) backend_.metrics().hedged_reads.Increment();
+    for (const Source& source : alternative->sources) StartRequest(source, now);
+    return now;
+  }
+
+  void StartRequest(const Source& source, TimePoint now) {
+    const std::string& block_id = source.piece->block_id();
+    const Duration late_delay = (kLateFactor * source.estimate.transfer_time) + kLateMargin;
+    requests_[source.copy->copy_id()] = {.block_id = block_id, .late_time = now + late_delay};
+    Spawn(backend_.executor(),
+          AwaitRequest(shared_from_this(), source.copy->copy_id(),
+                       backend_.StartCopyRead(block_id, *source.copy, offset_,
+                                              GetLengthIn(*source.piece), late_delay)));
+  }
+
+  static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
+                                 Task<absl::StatusOr<std::string>> read) {
+    absl::StatusOr<std::string> bytes = co_await std::move(read);
+    Request& request = self->requests_.at(copy_id);
+    request.is_pending = false;
+    if (bytes.ok()) {
+      self->received_.try_emplace(request.block_id, *std::move(bytes));
+    } else {
+      self->last_error_ = bytes.status();
+    }
+    self->changed_.NotifyAll();
+  }
+
+  // Looks the location up in the background, with backoff. Returns when it may do so again.
+  TimePoint StartRefresh(TimePoint now, bool with_block) {
+    if (is_refreshing_) return TimePoint::max();
+    if (now < next_refresh_time_) return next_refresh_time_;
+    is_refreshing_ = true;
+    refresh_late_time_ = now + kDecodeThreshold;
+    Spawn(backend_.executor(), [self = shared_from_this(), with_block]() -> Task<void> {
+      const absl::Status status = co_await self->RefreshLocation(with_block);
+      if (!status.ok()) self->last_error_ = status;
+      self->is_refreshing_ = false;
+      self->refresh_late_time_ = {};
+      self->next_refresh_time_ = Clock::now() + self->refresh_interval_;
+      self->refresh_interval_ =
+          std::clamp(2 * self->refresh_interval_, kMinRefreshInterval, kMaxRefreshInterval);
+      self->changed_.NotifyAll();
+    });
+    return TimePoint::max();
+  }
+
+  Task<absl::Status> RefreshLocation(bool with_block) {
+    BlockLocation fresh{.block = block()};
+    if (with_block) {
+      proto::LookupBlocksRequest request;
+      request.add_block_ids(block().block_id());
+      CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));
+      is_block_deleted_ = found.blocks().empty();
+      if (is_block_deleted_) co_return absl::OkStatus();
+      fresh.block = found.blocks(0);
+    }
+    if (!fresh.block.stripe_id().empty()) {
+      proto::LookupStripesRequest request;
+      request.add_stripe_ids(fresh.block.stripe_id());
+      CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));
+      if (!found.stripes().empty()) fresh.stripe = found.stripes(0);
+    }
+    *location_ = std::move(fresh);
+    // Failed copies get another try, since nodes come back.
+    if (with_block) absl::erase_if(requests_, [](auto& entry) { return !entry.second.is_pending; });
+    co_return absl::OkStatus();
+  }
+
+  Backend& backend_;
+  const std::shared_ptr<BlockLocation> location_;
+  const uint64_t offset_;
+  const uint64_t length_;
+  const TimePoint start_time_ = Clock::now();
+
+  absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
+  absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
+  std::optional<Semaphore::Permit> decode_memory_;
+  absl::Status last_error_ = absl::UnavailableError("no holder has answered");
+  Condition changed_;
+
+  bool is_refreshing_ = false;
+  bool is_block_deleted_ = false;
+  TimePoint refresh_late_time_;
+  TimePoint next_refresh_time_;
+  Duration refresh_interval_{};
+};
+
+}  // namespace
+
+Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
+                                            std::shared_ptr<BlockLocation> location,
+                                            uint64_t offset, uint64_t length) {
+  const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
+  co_return co_await read->Run();
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "gateway/storage/backend.h"
+#include "proto/meta.pb.h"
+
+namespace stripeline::gateway {
+
+// Where a block's bytes are, as last looked up. The reads of one block share it and refresh it.
+struct BlockLocation {
+  proto::BlockRecord block;
+  std::optional<proto::StripeDetail> stripe;  // Looked up only once a read may have to decode.
+};
+
+// Returns exactly the written bytes of a non-empty range of a block, at most kSliceBytes.
+//
+// Reads from the copy that is expected to answer first, or decodes from ten other pieces if that is
+// cheaper. A source that fails is replaced at once. A late one is hedged, but only after the read
+// has waited as long as the alternative takes, so hedges at most double the load on a slow link.
+// When the known sources are exhausted, it looks the block up again. See journal/read-path.md.
+//
+// Returns NotFound if the block has been deleted, and Unavailable after a timeout.
+Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
+                                            std::shared_ptr<BlockLocation> location,
+                                            uint64_t offset, uint64_t length);
+
+}  // namespace stripeline::gateway
