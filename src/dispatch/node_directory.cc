@@ -5,11 +5,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/cluster_view.h"
+
 namespace stripeline {
 namespace {
 
 // A node learns of a new leader from its next heartbeat to `meta`, within a second.
-constexpr Duration kSettleTimeout = 2500ms;
+constexpr Duration kMinSettleTimeout = 2500ms;
+// After a restart of the whole cluster, the wait goes on while nodes keep joining.
+constexpr Duration kJoinInterval = 1s;
+constexpr Duration kMaxSettleTimeout = 30s;
 constexpr Duration kLoadRefreshInterval = 1s;
 constexpr double kNewLoadSampleWeight = 0.4;
 
@@ -59,10 +64,7 @@ absl::StatusOr<proto::RenewLeaseResponse> NodeDirectory::RenewLease(
 void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology& view_topology) {
   topology_version_ = view.cluster().topology_version();
   addresses_.clear();
-  for (const proto::NodeRecord& node : view.nodes()) {
-    addresses_.push_back({.host = node.declaration().host(),
-                          .port = static_cast<uint16_t>(node.declaration().port())});
-  }
+  for (const proto::NodeRecord& node : view.nodes()) addresses_.push_back(GetNodeAddress(node));
   // The version also grows when a node restarts, which changes no link.
   if (view_topology.links() == declared_topology_.links() &&
       view_topology.GetLinkCaps() == declared_topology_.GetLinkCaps()) {
@@ -92,7 +94,7 @@ void NodeDirectory::RebuildTopology() {
 bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology& view_topology,
                                  TimePoint now) {
   bool has_changed = false;
-  bool is_any_lease_missing = false;
+  bool is_any_node_down = false;
   for (NodeId node = 0; node < topology_.node_count(); ++node) {
     const NodeSession session = issuer_.FindSession(node, now).value_or(NodeSession{});
     if (const uint64_t known = std::exchange(known_sessions_[node], session.session);
@@ -104,16 +106,21 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     }
     const proto::NodeRecord& record = view.nodes(static_cast<int>(node));
     NodeState state = view_topology.node_state(node);
-    const bool is_running = state.alive;
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
-    is_any_lease_missing |= is_running && !state.alive;
-    has_changed |= state.alive != topology_.node_state(node).alive;
+    is_any_node_down |= !state.alive && !state.draining;
+    if (state.alive != topology_.node_state(node).alive) {
+      has_changed = true;
+      if (state.alive) last_node_join_ = now;
+    }
     topology_.SetNodeState(node, state);
   }
+  const TimePoint settle_deadline =
+      std::clamp(last_node_join_ + kJoinInterval, leases_available_since_ + kMinSettleTimeout,
+                 leases_available_since_ + kMaxSettleTimeout);
+  const bool are_all_nodes_up = topology_.node_count() > 0 && !is_any_node_down;
   const bool is_settled =
-      now < leadership_end_ &&
-      (is_settled_ || !is_any_lease_missing || now >= leases_available_since_ + kSettleTimeout);
+      now < leadership_end_ && (is_settled_ || are_all_nodes_up || now >= settle_deadline);
   return std::exchange(is_settled_, is_settled) != is_settled || has_changed;
 }
 

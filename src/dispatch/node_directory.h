@@ -81,6 +81,7 @@ class NodeDirectory {
   LeaseIssuer issuer_;
   TimePoint leadership_end_;
   TimePoint leases_available_since_;
+  TimePoint last_node_join_;
   bool is_settled_ = false;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;

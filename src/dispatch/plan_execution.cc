@@ -23,7 +23,8 @@ constexpr ControlOptions kAcknowledgedCall = {.priority = ControlPriority::kUrge
 // Returns whether the node has answered that it does not run the task.
 bool IsRefusal(const absl::Status& status) {
   return absl::IsFailedPrecondition(status) || absl::IsAborted(status) ||
-         absl::IsInvalidArgument(status) || absl::IsNotFound(status);
+         absl::IsInvalidArgument(status) || absl::IsNotFound(status) ||
+         absl::IsResourceExhausted(status);
 }
 
 size_t EstimateResponseBytes(const proto::NodeTask& task) {

@@ -9,6 +9,12 @@ namespace {
 
 using Kind = PlanFailure::Kind;
 
+Kind GetKindWithoutCulprit(const absl::Status& status) {
+  const bool is_interruption = absl::IsCancelled(status) || absl::IsAborted(status) ||
+                               absl::IsFailedPrecondition(status) || absl::IsNotFound(status);
+  return is_interruption ? Kind::kInterrupted : Kind::kTaskError;
+}
+
 PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
   const auto code = static_cast<absl::StatusCode>(failure.code());
   const absl::Status status(code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code,
@@ -23,11 +29,7 @@ PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
     case proto::TaskFailure::CULPRIT_NOT_SET:
       break;
   }
-  const bool is_interruption =
-      absl::IsCancelled(status) || absl::IsAborted(status) || absl::IsFailedPrecondition(status);
-  return {.status = status,
-          .kind = is_interruption ? Kind::kInterrupted : Kind::kTaskError,
-          .node = node};
+  return {.status = status, .kind = GetKindWithoutCulprit(status), .node = node};
 }
 
 absl::Status CollectReport(NodeId node, const std::string& copy_id, const std::string& block_id,
@@ -76,9 +78,7 @@ PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause) {
 }
 
 PlanFailure MakeRefusalFailure(NodeId node, const absl::Status& refusal) {
-  return {.status = refusal,
-          .kind = absl::IsInvalidArgument(refusal) ? Kind::kTaskError : Kind::kInterrupted,
-          .node = node};
+  return {.status = refusal, .kind = GetKindWithoutCulprit(refusal), .node = node};
 }
 
 PlanFailure MakeTimeoutFailure(NodeId node) {

@@ -1,0 +1,313 @@
+#include "archiver/archive_job.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "archiver/meta_retry.h"
+#include "planning/plan_validator.h"
+
+namespace stripeline {
+namespace {
+
+// The first segment is small, so that stripes start within seconds whatever the size of the batch.
+// The rest is listed and priced meanwhile, as one segment unless it would exceed about 5 GB.
+constexpr size_t kFirstSegmentBlocks = 250'000;
+constexpr size_t kSegmentBlocks = 32'000'000;
+
+// Blocks that failed or were unreachable get further passes, this far apart.
+constexpr int kMaxPassCount = 4;
+constexpr Duration kPassRetryDelay = 5s;
+// How long a job waits for enough nodes to come back.
+constexpr Duration kClusterFitTimeout = 2min;
+constexpr Duration kClusterFitPollInterval = 20ms;
+// A job ends without the deletes that make no progress for this long, such as those on a dead node.
+constexpr Duration kReclaimStallTimeout = 30s;
+constexpr Duration kReclaimPollInterval = 20ms;
+constexpr Duration kReclaimIdleTimeout = 500ms;
+
+constexpr Duration kProgressInterval = 1s;
+// Spaces out the writes of a record with a long stripe list.
+constexpr double kPersistBytesPerSecond = 100e3;
+constexpr size_t kRateSampleCount = 8;
+constexpr size_t kMaxReservedAttempts = 2000;
+constexpr size_t kReportedBottleneckCount = 5;
+
+bool IsTransient(const SkipSummary& summary) {
+  return summary.reason == "failed" ||
+         summary.reason == GetSkipReasonName(SkipReason::kNoLiveReplica);
+}
+
+}  // namespace
+
+ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
+                       proto::JobCounters counters)
+    : services_(services),
+      id_(id),
+      record_(std::move(record)),
+      selection_(record_.selection()),
+      counters_(std::move(counters)) {
+  record_.mutable_selection()->clear_stripes();
+  if (has_ended()) has_ended_.Set();
+}
+
+Task<void> ArchiveJob::Run() {
+  if (has_ended()) co_return;
+  Event has_monitor_ended;
+  Spawn(services_.executor, [&]() -> Task<void> {
+    co_await MonitorProgress();
+    has_monitor_ended.Set();
+  });
+  const absl::Status outcome = co_await ArchiveSelection();
+  SetPhase(proto::JOB_STATE_RECLAIMING);
+  services_.reclaimer.SetFlushing(true);
+  co_await services_.attempts.ResizePool(0);
+  co_await WaitForReclaim();
+  services_.reclaimer.SetFlushing(false);
+  End(outcome);
+  co_await has_monitor_ended.Wait();
+  if (const absl::Status status = co_await Persist(); !status.ok()) {
+    spdlog::error("Storing the job's final state failed: {}", status.ToString());
+  }
+}
+
+Task<absl::Status> ArchiveJob::Persist() {
+  const Semaphore::Permit lock = co_await persist_lock_.Acquire();
+  proto::JobRecord record = GetCurrentRecord();
+  *record.mutable_selection() = selection_;
+  proto::PutJobRequest request;
+  request.set_epoch(services_.directory.epoch());
+  request.set_job_id(id_.ToBytes());
+  request.set_description(record.SerializeAsString());
+  co_return (co_await CallUntilAnswered(services_.meta, std::move(request))).status();
+}
+
+Task<absl::Status> ArchiveJob::ApplyAction(proto::ControlJobRequest::Action action) {
+  CO_ASSIGN_OR_RETURN(const proto::JobState state, GetStateAfter(action, record_.state(), phase_));
+  record_.set_state(state);
+  spdlog::info("Job state set: job_id={} state={}", id_.ToHex(), GetJobStateName(state));
+  if (run_) run_->SetPaused(state == proto::JOB_STATE_PAUSED);
+  if (state == proto::JOB_STATE_CANCELLED) {
+    if (record_.finished_ms() == 0) record_.set_finished_ms(GetUnixMilliseconds());
+    Stop();
+  }
+  co_return co_await Persist();
+}
+
+Task<void> ArchiveJob::WaitUntilEnded(TimePoint deadline) {
+  co_await has_ended_.WaitUntil(deadline);
+}
+
+proto::JobStatus ArchiveJob::GetStatus() const {
+  proto::JobStatus status = MakeJobStatus(GetCurrentRecord(), counters_, GetUnixMilliseconds());
+  if (!has_ended()) AddLiveFigures(status);
+  return status;
+}
+
+Task<absl::Status> ArchiveJob::ArchiveSelection() {
+  SetPhase(proto::JOB_STATE_SELECTING);
+  for (int pass = 1;; ++pass) {
+    CO_ASSIGN_OR_RETURN(const bool may_archive_more, co_await RunPass());
+    if (!may_archive_more || pass == kMaxPassCount || is_stopping_.is_set()) break;
+    if (std::ranges::any_of(skipped_, IsTransient) &&
+        co_await is_stopping_.WaitFor(kPassRetryDelay)) {
+      break;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
+  co_await RefreshCounters();
+  pass_selected_blocks_ = counters_.stripe_count() * kStripeBlockCount;
+  pass_selected_bytes_ = counters_.archived_bytes();
+  skipped_.clear();
+  SelectionLoader loader(services_.meta, selection_, record_.started_ms(),
+                         record_.last_write_sequence());
+  PreparedRun next;
+  co_await PrepareRun(loader, kFirstSegmentBlocks, next);
+  const bool has_several_segments = !loader.is_finished();
+  while (!is_stopping_.is_set()) {
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<BatchRun> run, std::move(next.run));
+    const bool is_last = loader.is_finished();
+    if (!is_last) {
+      next.is_ready.Reset();
+      Spawn(services_.executor, PrepareRun(loader, kSegmentBlocks, next));
+    }
+    if (run) co_await ExecuteRun(std::move(run));
+    if (is_last) break;
+    co_await next.is_ready.Wait();
+  }
+  // The remainders of several segments may add up to further stripes.
+  co_return has_several_segments || std::ranges::any_of(skipped_, IsTransient);
+}
+
+Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_count,
+                                  PreparedRun& prepared) {
+  const auto prepare = [&]() -> Task<absl::StatusOr<std::unique_ptr<BatchRun>>> {
+    CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSegment(min_block_count));
+    record_.set_last_write_sequence(loader.last_write_sequence());
+    pass_selected_blocks_ += segment.selected_blocks;
+    pass_selected_bytes_ += segment.selected_bytes;
+    record_.set_selected_blocks(std::max(record_.selected_blocks(), pass_selected_blocks_));
+    record_.set_selected_bytes(std::max(record_.selected_bytes(), pass_selected_bytes_));
+    for (const SkipSummary& summary : segment.skipped) AddSkipSummary(summary, skipped_);
+    if (segment.blocks.empty()) co_return nullptr;
+    CO_RETURN_IF_ERROR(co_await WaitUntilClusterFits());
+    if (is_stopping_.is_set()) co_return nullptr;
+    co_return co_await BatchRun::Create(services_, id_, selection_, std::move(segment));
+  };
+  prepared.run = co_await prepare();
+  prepared.is_ready.Set();
+}
+
+Task<absl::Status> ArchiveJob::WaitUntilClusterFits() {
+  const NodeDirectory& directory = services_.directory;
+  const int max_pieces_per_rack = services_.config.max_pieces_per_rack;
+  const TimePoint deadline = Clock::now() + kClusterFitTimeout;
+  do {
+    if (!directory.is_settled()) continue;
+    const absl::Status fit = CheckClusterFitsStripe(directory.topology(), max_pieces_per_rack);
+    stall_cause_ = std::string(fit.message());
+    if (fit.ok() || Clock::now() >= deadline) co_return fit;
+    Topology recovered = directory.topology();
+    for (NodeId node = 0; node < recovered.node_count(); ++node) {
+      recovered.SetNodeState(node, {.draining = recovered.node_state(node).draining});
+    }
+    if (!CheckClusterFitsStripe(recovered, max_pieces_per_rack).ok()) co_return fit;
+  } while (!co_await is_stopping_.WaitFor(kClusterFitPollInterval));
+  co_return absl::OkStatus();
+}
+
+Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
+  const size_t stripe_count = run->segment().table.block_count() / kStripeBlockCount;
+  co_await services_.attempts.ResizePool(std::min(
+      {stripe_count, 2 * services_.directory.topology().node_count(), kMaxReservedAttempts}));
+  if (is_stopping_.is_set()) co_return;
+  spdlog::info("Archiving: job_id={} block_count={}", id_.ToHex(),
+               run->segment().table.block_count());
+  run_ = std::move(run);
+  SetPhase(proto::JOB_STATE_RUNNING);
+  run_->SetPaused(record_.state() == proto::JOB_STATE_PAUSED);
+  co_await run_->Run();
+
+  const BatchProgress progress = run_->engine().GetProgress();
+  if (!progress.skipped.empty()) co_await run_->LogSkippedBlocks();
+  AddAttemptCounts(progress, record_);
+  for (const SkipSummary& summary : progress.skipped) AddSkipSummary(summary, skipped_);
+  run_.reset();
+}
+
+Task<void> ArchiveJob::WaitForReclaim() {
+  uint64_t previous_count = 0;
+  TimePoint deadline;
+  while (true) {
+    co_await services_.reclaimer.WaitUntilIdle(Clock::now() + kReclaimIdleTimeout);
+    co_await RefreshCounters();
+    const uint64_t count = counters_.unreclaimed_copy_count();
+    if (count == 0 || has_ended()) co_return;
+    if (std::exchange(previous_count, count) != count) {
+      deadline = Clock::now() + kReclaimStallTimeout;
+    } else if (Clock::now() >= deadline) {
+      spdlog::warn("Spare replicas wait for unavailable nodes: job_id={} copy_count={}",
+                   id_.ToHex(), count);
+      co_return;
+    }
+    co_await Sleep(kReclaimPollInterval);
+  }
+}
+
+Task<void> ArchiveJob::MonitorProgress() {
+  const auto selection_bytes = static_cast<double>(selection_.ByteSizeLong());
+  const Duration persist_interval = FromSeconds(selection_bytes / kPersistBytesPerSecond);
+  TimePoint next_persist_at;
+  while (!co_await has_ended_.WaitFor(kProgressInterval)) {
+    if (record_.deadline_ms() != 0 && GetUnixMilliseconds() >= record_.deadline_ms()) Stop();
+    co_await RefreshCounters();
+    rate_samples_.push_back({.time = Clock::now(), .archived_bytes = counters_.archived_bytes()});
+    if (rate_samples_.size() > kRateSampleCount) rate_samples_.pop_front();
+    if (Clock::now() < next_persist_at) continue;
+    next_persist_at = Clock::now() + persist_interval;
+    if (const absl::Status status = co_await Persist(); !status.ok()) {
+      spdlog::error("Storing the job's progress failed: {}", status.ToString());
+    }
+  }
+}
+
+Task<void> ArchiveJob::RefreshCounters() {
+  // In turn with other calls, so that an older answer never replaces a newer one.
+  const Semaphore::Permit lock = co_await refresh_lock_.Acquire();
+  proto::ListJobsRequest request;
+  request.set_job_id(id_.ToBytes());
+  const auto response = co_await CallUntilAnswered(services_.meta, std::move(request));
+  if (response.ok() && response->jobs_size() == 1) counters_ = response->jobs(0).counters();
+}
+
+void ArchiveJob::SetPhase(proto::JobState phase) {
+  phase_ = phase;
+  if (!has_ended() && record_.state() != proto::JOB_STATE_PAUSED) record_.set_state(phase);
+}
+
+void ArchiveJob::Stop() {
+  is_stopping_.Set();
+  if (run_) run_->Stop();
+}
+
+void ArchiveJob::End(const absl::Status& outcome) {
+  if (!has_ended()) {
+    record_.set_state(outcome.ok() ? proto::JOB_STATE_DONE : proto::JOB_STATE_FAILED);
+    record_.set_error(std::string(outcome.message()));
+    record_.set_finished_ms(GetUnixMilliseconds());
+  }
+  if (const auto rest =
+          ExplainRemainingBlocks(record_, counters_, skipped_, is_stopping_.is_set())) {
+    AddSkipSummary(*rest, skipped_);
+  }
+  SetSkippedBlocks(skipped_, *record_.mutable_skipped());
+  spdlog::info("Job ended: job_id={} state={} archived_bytes={} error={}", id_.ToHex(),
+               GetJobStateName(record_.state()), counters_.archived_bytes(), record_.error());
+  has_ended_.Set();
+}
+
+proto::JobRecord ArchiveJob::GetCurrentRecord() const {
+  proto::JobRecord record = record_;
+  if (has_ended_.is_set()) return record;
+  std::vector<SkipSummary> skipped = skipped_;
+  if (run_) {
+    const BatchProgress progress = run_->engine().GetProgress();
+    AddAttemptCounts(progress, record);
+    for (const SkipSummary& summary : progress.skipped) AddSkipSummary(summary, skipped);
+  }
+  SetSkippedBlocks(skipped, *record.mutable_skipped());
+  return record;
+}
+
+void ArchiveJob::AddLiveFigures(proto::JobStatus& status) const {
+  status.set_stall_cause(stall_cause_);
+  if (rate_samples_.size() > 1) {
+    const RateSample& first = rate_samples_.front();
+    const RateSample& last = rate_samples_.back();
+    status.set_rate_bytes_s(static_cast<double>(last.archived_bytes - first.archived_bytes) /
+                            ToSeconds(last.time - first.time));
+  }
+  if (!run_) return;
+  const BatchEngine& engine = run_->engine();
+  const BatchProgress progress = engine.GetProgress();
+  status.set_stripes_in_flight(progress.stripes_in_flight);
+  status.set_stall_cause(progress.stall_cause);
+  for (const LinkId link : engine.GetBottleneckLinks(kReportedBottleneckCount)) {
+    status.add_bottleneck_links(engine.topology().GetLinkName(link));
+  }
+  if (progress.remaining_time && progress.remaining_bytes > 0) {
+    // Later segments are assumed to go at the pace of this one.
+    const uint64_t remaining_bytes =
+        std::max(progress.remaining_bytes, GetUnaccountedBytes(status.record(), counters_));
+    const double factor =
+        static_cast<double>(remaining_bytes) / static_cast<double>(progress.remaining_bytes);
+    const bool has_later_segments = run_->segment().table.block_count() >= kFirstSegmentBlocks;
+    status.set_eta_s(ToSeconds(*progress.remaining_time) * (has_later_segments ? factor : 1));
+  }
+}
+
+}  // namespace stripeline

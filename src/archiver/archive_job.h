@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archiver/batch_run.h"
+#include "archiver/leader_services.h"
+#include "archiver/selection.h"
+#include "proto/archiver.pb.h"
+#include "protocol/archival/job_state.h"
+
+namespace stripeline {
+
+// One job on the leader, from its start or its recovery until its spare replicas are deleted.
+//
+// The durable state is the JobRecord and the counters that the metadata service keeps. Archived
+// blocks drop out of the selection, so a new leader continues by selecting again.
+//
+// Used from one event loop. It must outlive Run and every other pending call.
+class ArchiveJob {
+ public:
+  ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
+             proto::JobCounters counters);
+
+  // Returns once the job has ended, its final state is durable and none of its flows is running.
+  Task<void> Run();
+
+  // Makes the record durable.
+  Task<absl::Status> Persist();
+
+  // Returns FailedPrecondition if the job has ended in another way than `action` asks for.
+  Task<absl::Status> ApplyAction(proto::ControlJobRequest::Action action);
+
+  // Returns when the job has ended, or at `deadline`.
+  Task<void> WaitUntilEnded(TimePoint deadline);
+
+  // Sets every field that concerns the job.
+  proto::JobStatus GetStatus() const;
+
+  JobId id() const { return id_; }
+  bool has_ended() const { return HasEnded(record_.state()); }
+  // Null unless stripes are being archived.
+  const BatchRun* current_run() const { return run_.get(); }
+
+ private:
+  struct RateSample {
+    TimePoint time;
+    uint64_t archived_bytes = 0;
+  };
+  struct PreparedRun {
+    absl::StatusOr<std::unique_ptr<BatchRun>> run;
+    Event is_ready;
+  };
+
+  Task<absl::Status> ArchiveSelection();
+  // Returns whether another pass may archive more.
+  Task<absl::StatusOr<bool>> RunPass();
+  Task<void> PrepareRun(SelectionLoader& loader, size_t min_block_count, PreparedRun& prepared);
+  Task<absl::Status> WaitUntilClusterFits();
+  Task<void> ExecuteRun(std::unique_ptr<BatchRun> run);
+  Task<void> WaitForReclaim();
+  Task<void> MonitorProgress();
+  Task<void> RefreshCounters();
+  void SetPhase(proto::JobState phase);
+  void Stop();
+  void End(const absl::Status& outcome);
+  // Returns the record with the progress of the current run.
+  proto::JobRecord GetCurrentRecord() const;
+  void AddLiveFigures(proto::JobStatus& status) const;
+
+  LeaderServices& services_;
+  JobId id_;
+  proto::JobRecord record_;  // Without the stripe list and the progress of `run_`.
+  proto::ArchiveSelection selection_;
+  proto::JobCounters counters_;
+  proto::JobState phase_ = proto::JOB_STATE_SELECTING;  // The state unless paused or ended.
+  std::unique_ptr<BatchRun> run_;
+  // Of the current pass: what was archived before it plus what it has listed, and what its finished
+  // runs have skipped.
+  uint64_t pass_selected_blocks_ = 0;
+  uint64_t pass_selected_bytes_ = 0;
+  std::vector<SkipSummary> skipped_;
+  std::string stall_cause_;
+  std::deque<RateSample> rate_samples_;
+  Semaphore persist_lock_{1};
+  Semaphore refresh_lock_{1};
+  Event is_stopping_;
+  Event has_ended_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,122 @@
+#include "archiver/archiver.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <limits>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "archiver/leader.h"
+#include "client/cluster_view.h"
+#include "client/meta_client.h"
+#include "config/files.h"
+#include "net/rpc.h"
+#include "protocol/archival/lease_timing.h"
+
+namespace stripeline {
+namespace {
+
+// Short, because a lease counts from when its request was first sent.
+constexpr Duration kLeaseCallTimeout = 1500ms;
+
+// Replaces the process with a fresh start of the same command. Returns only on failure.
+absl::Status RestartProcess() {
+  ASSIGN_OR_RETURN(const std::string command_line, ReadWholeFile("/proc/self/cmdline", kMiB));
+  std::vector<std::string> arguments = absl::StrSplit(command_line, absl::ByChar('\0'));
+  arguments.pop_back();  // The text after the last terminator.
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  if (close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), CLOSE_RANGE_CLOEXEC) != 0) {
+    return MakeErrnoStatus("close_range");
+  }
+  execv("/proc/self/exe", pointers.data());
+  return MakeErrnoStatus("execv /proc/self/exe");
+}
+
+class Archiver {
+ public:
+  Archiver(RoleContext& context, std::optional<NightlySchedule> nightly)
+      : context_(context),
+        nightly_(std::move(nightly)),
+        meta_(context.executor, context.tls, context.config),
+        watcher_(context.executor, meta_),
+        server_(context.executor, context.tls),
+        election_(RawId::Generate().ToBytes(), context.process.name, context.process.address) {}
+
+  Task<absl::Status> Run() {
+    RegisterHandler(&Leader::RenewLease);
+    RegisterHandler(&Leader::StartJob);
+    RegisterHandler(&Leader::GetJobStatus);
+    RegisterHandler(&Leader::ControlJob);
+    RegisterHandler(&Leader::SetShare);
+    RegisterHandler(&Leader::PlanJob);
+    CO_RETURN_IF_ERROR(server_.Listen(context_.process.address).status());
+    watcher_.Start();
+    co_await watcher_.WaitUntilLoaded();
+    context_.check_health = [this] { return last_lease_call_; };
+
+    while (election_.state() != LeaderElection::State::kDeposed) {
+      CO_RETURN_IF_ERROR(start_status_);
+      const TimePoint sent_at = Clock::now();
+      co_await AcquireLease(sent_at);
+      co_await SleepUntil(sent_at + kLeadershipRenewalInterval);
+    }
+    spdlog::warn("Deposed; restarting as a standby: epoch={} new_leader={}", election_.epoch(),
+                 election_.observed_lease().name());
+    co_return RestartProcess();
+  }
+
+ private:
+  template <typename Request, typename Response>
+  void RegisterHandler(Task<absl::StatusOr<Response>> (Leader::*handler)(Request)) {
+    server_.Register<Request>([this, handler](Request request) -> Task<absl::StatusOr<Response>> {
+      const bool is_lease_request = std::is_same_v<Request, proto::RenewLeaseRequest>;
+      if (!leader_ || (!leader_->is_started() && !is_lease_request)) {
+        co_return absl::UnavailableError(context_.process.name + " is not the leader");
+      }
+      co_return co_await ((*leader_).*handler)(std::move(request));
+    });
+  }
+
+  Task<void> AcquireLease(TimePoint sent_at) {
+    const auto response = co_await meta_.Call(election_.MakeRequest(sent_at), kLeaseCallTimeout);
+    last_lease_call_ = AddContext(response.status(), "AcquireLease");
+    if (!response.ok()) co_return;
+    election_.OnResponse(*response, sent_at, Clock::now());
+    if (election_.state() != LeaderElection::State::kLeader) co_return;
+    if (leader_) {
+      leader_->ExtendLeadership(election_.valid_until());
+      co_return;
+    }
+    spdlog::info("Leading: epoch={}", election_.epoch());
+    leader_ = std::make_unique<Leader>(context_, meta_, watcher_, election_, nightly_);
+    Spawn(context_.executor, [this]() -> Task<void> { start_status_ = co_await leader_->Start(); });
+  }
+
+  RoleContext& context_;
+  std::optional<NightlySchedule> nightly_;
+  MetaClient meta_;
+  ClusterViewWatcher watcher_;
+  RpcServer server_;
+  LeaderElection election_;
+  std::unique_ptr<Leader> leader_;
+  absl::Status last_lease_call_ = absl::UnavailableError("starting");
+  absl::Status start_status_;
+};
+
+}  // namespace
+
+Task<absl::Status> RunArchiver(RoleContext& context) {
+  CO_ASSIGN_OR_RETURN(std::optional<NightlySchedule> nightly, ParseNightlySchedule(context.config));
+  Archiver archiver(context, std::move(nightly));
+  co_return co_await archiver.Run();
+}
+
+}  // namespace stripeline

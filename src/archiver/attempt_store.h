@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "archiver/attempt_batcher.h"
+#include "archiver/reclaimer.h"
+#include "client/meta_client.h"
+#include "protocol/archival/stripe_attempt.h"
+
+namespace stripeline {
+
+// The attempt records in the metadata service. Requests are batched and wait through outages. The
+// tombstones in their results go to the reclaimer.
+//
+// It keeps a pool of attempts that are already open, so that links do not idle for a metadata
+// transaction between one stripe and the next.
+class AttemptStore {
+ public:
+  using Result = absl::StatusOr<proto::AttemptResult>;
+
+  AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer& reclaimer, uint64_t epoch,
+               int max_pieces_per_rack);
+
+  // Keeps `size` attempts reserved from now on, and returns once the missing ones are. Aborts any
+  // surplus.
+  Task<void> ResizePool(size_t size);
+  // Returns nothing if the pool is empty.
+  std::optional<AttemptIds> TakeReservation();
+
+  Task<Result> OpenAttempt(proto::OpenAttemptsRequest::Attempt entry);
+  // Also tombstones the stripe's spare replicas if all 14 pieces are available.
+  Task<Result> CommitStripe(proto::StripeCommit commit);
+  Task<Result> AbortAttempt(StripeId stripe_id);
+
+ private:
+  // The caller has counted the reservation in `reserving_count_`.
+  Task<void> ReserveAttempt();
+  Task<void> DiscardAttempt(StripeId stripe_id);
+  Result ForwardTombstones(Result result);
+
+  Executor executor_;
+  Reclaimer& reclaimer_;
+  uint64_t epoch_;
+  int max_pieces_per_rack_;
+  AttemptBatcher<proto::OpenAttemptsRequest> opens_;
+  AttemptBatcher<proto::CommitStripesRequest> commits_;
+  AttemptBatcher<proto::AbortAttemptsRequest> aborts_;
+  std::vector<AttemptIds> pool_;
+  size_t pool_size_ = 0;
+  size_t reserving_count_ = 0;
+};
+
+}  // namespace stripeline

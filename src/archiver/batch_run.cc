@@ -1,0 +1,240 @@
+#include "archiver/batch_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "archiver/meta_retry.h"
+
+namespace stripeline {
+namespace {
+
+using Step = StripeAttempt::Step;
+
+// Bounds the time until the engine hears of a dead node or a new share.
+constexpr Duration kMaxPollInterval = 50ms;
+constexpr Duration kRetryInterval = 1s;
+constexpr BlockIndex kBlocksPerLogStep = 100'000;
+
+std::vector<GrantedFlow> ListGrantedFlows(const Admission& admission) {
+  std::vector<GrantedFlow> flows;
+  flows.reserve(admission.flows.size());
+  for (size_t index = 0; index < admission.flows.size(); ++index) {
+    flows.push_back({.flow = admission.flows[index],
+                     .rate = admission.flow_rates[index],
+                     .frame_segments = admission.flow_frame_segments[index]});
+  }
+  return flows;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
+    LeaderServices& services, JobId job_id, const proto::ArchiveSelection& selection,
+    Segment segment) {
+  auto run = std::make_unique<BatchRun>(services, job_id, std::move(segment));
+  const EngineOptions options =
+      MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
+  Topology topology = services.directory.topology();
+  run->topology_revision_ = services.directory.topology_revision();
+  CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {
+    for (Block& block : run->segment_.blocks) ExcludeUnknownHolders(topology, block);
+    return BatchEngine::Create(std::move(topology), std::move(run->segment_.blocks), options);
+  }));
+  co_return run;
+}
+
+BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
+    : services_(services), job_id_(job_id), segment_(std::move(segment)) {}
+
+Task<void> BatchRun::Run() {
+  while (true) {
+    has_events_.Reset();
+    SynchronizeEngine();
+    const TimePoint now = Clock::now();
+    engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
+                       now < services_.links_idle_at);
+    Decisions decisions = engine_->Poll(now);
+    for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
+    for (RateChange& change : decisions.rate_changes) {
+      const auto execution = executions_.find(change.attempt);
+      if (execution == executions_.end()) continue;
+      ++pending_rate_change_count_;
+      Spawn(services_.executor, ChangeRates(std::move(change), execution->second));
+    }
+    const bool is_idle = executions_.empty() && pending_rate_change_count_ == 0;
+    if (is_idle && (is_stopping_ || engine_->is_finished())) co_return;
+    co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
+  }
+}
+
+void BatchRun::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  has_events_.Set();
+}
+
+void BatchRun::Stop() {
+  is_stopping_ = true;
+  for (const auto& [attempt, execution] : executions_) {
+    execution->Cancel(absl::CancelledError("the job was stopped"));
+  }
+  has_events_.Set();
+}
+
+Task<void> BatchRun::LogSkippedBlocks() const {
+  for (BlockIndex index = 0; index < segment_.table.block_count(); ++index) {
+    if (const auto reason = engine_->GetSkipReason(index)) {
+      spdlog::info("Block stays replicated: job_id={} block_id={} reason={}", job_id_.ToHex(),
+                   segment_.table.GetBlockId(index).ToHex(), *reason);
+    }
+    if ((index + 1) % kBlocksPerLogStep == 0) co_await Sleep(1ms);
+  }
+}
+
+void BatchRun::SynchronizeEngine() {
+  const NodeDirectory& directory = services_.directory;
+  // Missing leases would look like dead nodes, and their blocks would be skipped.
+  if (!directory.is_settled()) return;
+  const Topology& topology = directory.topology();
+  if (std::exchange(topology_revision_, directory.topology_revision()) != topology_revision_) {
+    engine_->UpdateTopology(topology);
+  }
+  if (std::exchange(state_revision_, directory.state_revision()) == state_revision_) return;
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    engine_->SetNodeState(node, topology.node_state(node));
+  }
+  for (const LinkId link : topology.links()) {
+    engine_->SetCustomerLoad(link,
+                             directory.customer_rates()[link] + directory.repair_rates()[link]);
+  }
+}
+
+void BatchRun::StartAttempt(Admission admission) {
+  const std::optional<AttemptIds> reservation = services_.attempts.TakeReservation();
+  latest_plan_ = admission.plan;
+  std::vector<InputBinding> inputs = segment_.table.BindInputs(admission.stripe, admission.plan);
+  StripeAttempt protocol(reservation ? *reservation : AttemptIds::Generate(), job_id_,
+                         std::move(admission.plan), std::move(inputs));
+
+  PlanBindings bindings = protocol.bindings();
+  bindings.get_address = [this](NodeId node) { return services_.directory.GetAddress(node); };
+  auto execution = std::make_shared<PlanExecution>(
+      services_.channel, CompilePlan(protocol.plan(), bindings), ListGrantedFlows(admission),
+      [this, id = admission.attempt](size_t flow_index) {
+        engine_->ReleaseFlow(id, flow_index);
+        has_events_.Set();
+      });
+  executions_.emplace(admission.attempt, execution);
+  Spawn(services_.executor, RunAttempt({.id = admission.attempt,
+                                        .stripe = admission.stripe,
+                                        .protocol = std::move(protocol),
+                                        .is_reserved = reservation.has_value(),
+                                        .execution = std::move(execution)}));
+}
+
+Task<void> BatchRun::RunAttempt(Attempt attempt) {
+  co_await OpenAndExecute(attempt);
+  co_await ResolveAttempt(attempt);
+  if (attempt.protocol.step() == Step::kCommitted) {
+    engine_->CommitAttempt(attempt.id);
+  } else {
+    co_await HandleFailure(attempt);
+  }
+  executions_.erase(attempt.id);
+  has_events_.Set();
+}
+
+Task<void> BatchRun::OpenAttempt(Attempt& attempt) {
+  StripeAttempt& protocol = attempt.protocol;
+  protocol.OnOpenResult(co_await services_.attempts.OpenAttempt(protocol.MakeOpenEntry()));
+  if (protocol.step() != Step::kRun) attempt.execution->Cancel(protocol.GetFailure().status);
+}
+
+Task<void> BatchRun::OpenAndExecute(Attempt& attempt) {
+  Event is_open;
+  Spawn(services_.executor, [&]() -> Task<void> {
+    co_await OpenAttempt(attempt);
+    is_open.Set();
+  });
+  if (!attempt.is_reserved || !attempt.protocol.IsCoveredByReservation()) co_await is_open.Wait();
+  PlanResult result = co_await attempt.execution->Run();
+  engine_->ReleaseFlows(attempt.id);
+  has_events_.Set();
+  co_await is_open.Wait();
+  attempt.protocol.OnRunResult(std::move(result));
+}
+
+Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
+  StripeAttempt& protocol = attempt.protocol;
+  if (protocol.step() == Step::kCommit) {
+    proto::StripeCommit commit = protocol.MakeCommit(co_await LookUpBlocks(attempt.stripe));
+    protocol.OnResolution(co_await services_.attempts.CommitStripe(std::move(commit)));
+  }
+  while (protocol.step() == Step::kAbort) {
+    protocol.OnResolution(co_await services_.attempts.AbortAttempt(protocol.stripe_id()));
+    if (protocol.step() == Step::kAbort) co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<proto::LookupBlocksResponse> BatchRun::LookUpBlocks(const StripeGroup& stripe) {
+  proto::LookupBlocksRequest request;
+  for (const BlockIndex index : stripe.blocks) {
+    request.add_block_ids(segment_.table.GetBlockId(index).ToBytes());
+  }
+  while (true) {
+    auto response = co_await CallUntilAnswered(services_.meta, request);
+    if (response.ok()) co_return *std::move(response);
+    spdlog::error("LookupBlocks failed: {}", response.status().ToString());
+    co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
+  const PlanFailure failure = attempt.protocol.GetFailure();
+  const std::string cause(failure.status.message());
+  if (!is_stopping_) {
+    spdlog::warn("Attempt aborted: stripe_id={} cause={}", attempt.protocol.stripe_id().ToHex(),
+                 cause);
+  }
+  if (const auto& bad_copies = attempt.protocol.bad_copies(); !bad_copies.empty()) {
+    proto::ReportBadCopiesRequest report;
+    report.mutable_copies()->Assign(bad_copies.begin(), bad_copies.end());
+    report.set_cause(cause);
+    const auto response = co_await CallUntilAnswered(services_.meta, std::move(report));
+    if (!response.ok()) spdlog::error("ReportBadCopies failed: {}", response.status().ToString());
+  }
+  const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe);
+  SynchronizeEngine();
+  for (const BlockIndex index : attempt.stripe.blocks) RefreshBlock(index, records);
+  engine_->FailAttempt(
+      attempt.id,
+      {.cause = cause, .culprit = failure.GetCulprit(), .counts_toward_limit = failure.CanRecur()},
+      Clock::now());
+}
+
+void BatchRun::RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& records) {
+  const auto record = std::ranges::find(
+      records.blocks(), segment_.table.GetBlockId(index).ToBytes(), &proto::BlockRecord::block_id);
+  if (record == records.blocks().end() || !IsArchivable(*record)) {
+    engine_->RemoveBlock(index);
+    return;
+  }
+  absl::StatusOr<Block> block = segment_.table.UpdateBlock(index, *record);
+  if (!block.ok()) return;
+  block->read_rate = engine_->blocks()[index].read_rate;
+  ExcludeUnknownHolders(engine_->topology(), *block);
+  engine_->UpdateBlock(index, *block);
+}
+
+Task<void> BatchRun::ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution) {
+  const bool is_applied = co_await execution->SetRates(std::move(change.rates));
+  if (is_applied && change.is_decrease) {
+    engine_->ConfirmRateDecrease(change.attempt);
+    has_events_.Set();
+  }
+  if (--pending_rate_change_count_ == 0 && executions_.empty()) has_events_.Set();
+}
+
+}  // namespace stripeline

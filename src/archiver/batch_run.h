@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "archiver/leader_services.h"
+#include "archiver/selection.h"
+#include "dispatch/plan_execution.h"
+#include "protocol/archival/stripe_attempt.h"
+#include "scheduling/batch_engine.h"
+
+namespace stripeline {
+
+// Archives one segment: carries out the decisions of a batch engine and reports events back to it.
+//
+// A flow's capacity goes back to the engine when its sender has finished. Syncing, verifying and
+// committing the stripe overlap with the next stripe's transfer. Used from one event loop.
+class BatchRun {
+ public:
+  // Groups and prices the segment off the event loop. Returns the errors of BatchEngine::Create().
+  static Task<absl::StatusOr<std::unique_ptr<BatchRun>>> Create(
+      LeaderServices& services, JobId job_id, const proto::ArchiveSelection& selection,
+      Segment segment);
+
+  BatchRun(LeaderServices& services, JobId job_id, Segment segment);
+
+  // Returns when every block is archived or skipped, or after Stop, once every attempt has ended.
+  Task<void> Run();
+
+  // While paused no stripe starts; those in flight finish.
+  void SetPaused(bool is_paused);
+  // Aborts the stripes in flight.
+  void Stop();
+
+  // Logs the ID and the reason of each block that the engine has skipped.
+  Task<void> LogSkippedBlocks() const;
+
+  const BatchEngine& engine() const { return *engine_; }
+  // Without its `blocks`, which the engine holds.
+  const Segment& segment() const { return segment_; }
+  // The plan of the stripe that started last.
+  const std::optional<Plan>& latest_plan() const { return latest_plan_; }
+
+ private:
+  struct Attempt {
+    AttemptId id;
+    StripeGroup stripe;
+    StripeAttempt protocol;
+    bool is_reserved;
+    std::shared_ptr<PlanExecution> execution;
+  };
+
+  void SynchronizeEngine();
+  void StartAttempt(Admission admission);
+  Task<void> RunAttempt(Attempt attempt);
+  Task<void> OpenAttempt(Attempt& attempt);
+  Task<void> OpenAndExecute(Attempt& attempt);
+  Task<void> ResolveAttempt(Attempt& attempt);
+  Task<proto::LookupBlocksResponse> LookUpBlocks(const StripeGroup& stripe);
+  Task<void> HandleFailure(const Attempt& attempt);
+  void RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& records);
+  Task<void> ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution);
+
+  LeaderServices& services_;
+  JobId job_id_;
+  Segment segment_;
+  std::unique_ptr<BatchEngine> engine_;
+  absl::flat_hash_map<AttemptId, std::shared_ptr<PlanExecution>> executions_;
+  size_t pending_rate_change_count_ = 0;
+  std::optional<Plan> latest_plan_;
+  uint64_t topology_revision_ = 0;
+  uint64_t state_revision_ = 0;
+  bool is_paused_ = false;
+  bool is_stopping_ = false;
+  Event has_events_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,56 @@
+#include "archiver/block_table.h"
+
+#include <algorithm>
+
+namespace stripeline {
+
+bool IsArchivable(const proto::BlockRecord& record) {
+  return record.stripe_id().empty() && !record.deleted();
+}
+
+void ExcludeUnknownHolders(const Topology& topology, Block& block) {
+  for (NodeId& holder : block.holders) {
+    if (holder >= topology.node_count()) holder = kNoNode;
+  }
+}
+
+absl::StatusOr<Block> BlockTable::AppendBlock(const proto::BlockRecord& record) {
+  entries_.emplace_back();
+  auto block = UpdateBlock(static_cast<BlockIndex>(entries_.size() - 1), record);
+  if (!block.ok()) entries_.pop_back();
+  return block;
+}
+
+absl::StatusOr<Block> BlockTable::UpdateBlock(BlockIndex index, const proto::BlockRecord& record) {
+  Entry entry{.crc32c = record.crc32c()};
+  ASSIGN_OR_RETURN(entry.block_id, BlockId::FromBytes(record.block_id()));
+  size_t replica_count = 0;
+  for (const proto::BlockCopy& copy : record.copies()) {
+    if (copy.state() != proto::COPY_LIVE || replica_count == entry.holders.size()) continue;
+    ASSIGN_OR_RETURN(entry.copy_ids[replica_count], CopyId::FromBytes(copy.copy_id()));
+    entry.holders[replica_count++] = copy.node_id();
+  }
+  entries_[index] = entry;
+  return Block{.length = static_cast<uint32_t>(record.length()), .holders = entry.holders};
+}
+
+std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe,
+                                                 const Plan& plan) const {
+  std::vector<InputBinding> bindings;
+  bindings.reserve(stripe.blocks.size());
+  for (size_t input = 0; input < stripe.blocks.size(); ++input) {
+    const Entry& entry = entries_[stripe.blocks[input]];
+    InputBinding binding{.block_id = entry.block_id, .crc32c = entry.crc32c};
+    for (size_t replica = 0; replica < entry.holders.size(); ++replica) {
+      const auto position = static_cast<size_t>(
+          std::ranges::find(entry.holders, plan.inputs[input].holders[replica]) -
+          entry.holders.begin());
+      if (position < entry.copy_ids.size()) binding.copy_ids[replica] = entry.copy_ids[position];
+    }
+    if (plan.kept[input].is_move()) binding.move_copy_id = CopyId::Generate();
+    bindings.push_back(binding);
+  }
+  return bindings;
+}
+
+}  // namespace stripeline

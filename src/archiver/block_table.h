@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "planning/plan.h"
+#include "proto/records.pb.h"
+#include "protocol/plan_compiler.h"
+#include "striping/block.h"
+
+namespace stripeline {
+
+// Returns whether `record` is a replicated block of an existing object.
+bool IsArchivable(const proto::BlockRecord& record);
+
+// Removes the holders that registered after `topology` was taken.
+void ExcludeUnknownHolders(const Topology& topology, Block& block);
+
+// The IDs of a batch's blocks and their live replicas, by BlockIndex: 80 bytes a block.
+class BlockTable {
+ public:
+  // Both return what the batch engine needs to know of the block.
+  absl::StatusOr<Block> AppendBlock(const proto::BlockRecord& record);
+  absl::StatusOr<Block> UpdateBlock(BlockIndex index, const proto::BlockRecord& record);
+
+  BlockId GetBlockId(BlockIndex index) const { return entries_[index].block_id; }
+
+  // Returns the copies behind the inputs of `plan`, with a fresh copy ID for each move.
+  std::vector<InputBinding> BindInputs(const StripeGroup& stripe, const Plan& plan) const;
+
+  size_t block_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    BlockId block_id;
+    std::array<CopyId, std::tuple_size_v<ReplicaNodes>> copy_ids;
+    ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
+    uint32_t crc32c = 0;
+  };
+
+  std::deque<Entry> entries_;  // Grows without copying gigabytes.
+};
+
+}  // namespace stripeline

@@ -1,0 +1,65 @@
+#include "archiver/job_forecast.h"
+
+#include <limits>
+#include <utility>
+
+#include "archiver/selection.h"
+#include "protocol/archival/job_state.h"
+#include "sim/forecast.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kSettlePollInterval = 50ms;
+
+proto::PlanJobResponse MakeResponse(const Segment& segment, Forecast forecast,
+                                    std::optional<Duration> window) {
+  proto::PlanJobResponse response;
+  response.set_selected_blocks(segment.selected_blocks);
+  response.set_selected_bytes(segment.selected_bytes);
+  response.set_archived_bytes(forecast.archived_bytes);
+  response.set_freed_bytes(forecast.freed_bytes);
+  response.set_elapsed_s(ToSeconds(forecast.elapsed));
+  response.mutable_bottleneck_links()->Assign(forecast.bottleneck_links.begin(),
+                                              forecast.bottleneck_links.end());
+  for (const SkipSummary& summary : segment.skipped) AddSkipSummary(summary, forecast.skipped);
+  SetSkippedBlocks(forecast.skipped, *response.mutable_skipped());
+  if (!window) return response;
+
+  response.set_window_s(ToSeconds(*window));
+  response.set_window_met(forecast.is_window_met);
+  response.set_bytes_left_at_window_end(forecast.bytes_left_at_window_end);
+  for (const RequiredShare& required : forecast.required_shares) {
+    proto::RequiredShare& message = *response.add_required_shares();
+    message.set_link(required.link_name);
+    message.set_current_share(required.current_share);
+    message.set_required_share(required.required_share);
+  }
+  return response;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
+                                                         proto::ArchiveSelection selection,
+                                                         std::optional<Duration> window) {
+  CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
+  SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0);
+  CO_ASSIGN_OR_RETURN(Segment segment,
+                      co_await loader.LoadSegment(std::numeric_limits<BlockIndex>::max()));
+  if (segment.blocks.empty()) co_return MakeResponse(segment, {}, window);
+
+  while (!services.directory.is_settled()) co_await Sleep(kSettlePollInterval);
+  ForecastRequest request{.topology = services.directory.topology(),
+                          .blocks = std::move(segment.blocks),
+                          .engine = MakeEngineOptions(selection, segment, services.config, 0),
+                          .customer_rates = services.directory.customer_rates(),
+                          .window = window};
+  CO_ASSIGN_OR_RETURN(Forecast forecast, co_await services.planning_pool.Run([&] {
+    for (Block& block : request.blocks) ExcludeUnknownHolders(request.topology, block);
+    return ComputeForecast(std::move(request));
+  }));
+  co_return MakeResponse(segment, std::move(forecast), window);
+}
+
+}  // namespace stripeline

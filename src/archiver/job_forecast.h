@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "archiver/leader_services.h"
+#include "proto/archiver.pb.h"
+
+namespace stripeline {
+
+// Runs the blocks of `selection` through the model, on the live topology and customer load. Changes
+// nothing. Holds about 130 bytes per selected block until it returns.
+Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
+                                                         proto::ArchiveSelection selection,
+                                                         std::optional<Duration> window);
+
+}  // namespace stripeline

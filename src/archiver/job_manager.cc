@@ -1,0 +1,155 @@
+#include "archiver/job_manager.h"
+
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "archiver/meta_retry.h"
+
+namespace stripeline {
+namespace {
+
+constexpr int kRetainedJobCount = 100;
+constexpr Duration kMaxStatusWait = 2s;
+constexpr Duration kNightlyCheckInterval = 1s;
+
+}  // namespace
+
+JobManager::JobManager(LeaderServices& services, std::optional<NightlySchedule> nightly)
+    : services_(services), nightly_(std::move(nightly)) {
+  is_idle_.Set();
+}
+
+Task<absl::Status> JobManager::Recover() {
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await CallUntilAnswered(services_.meta, proto::ListJobsRequest()));
+  // A job is created only after the previous one has ended, so at most one is unfinished.
+  for (const proto::StoredJob& entry : stored.jobs()) {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<ArchiveJob> job, RestoreJob(entry));
+    if (!latest_job_ || latest_job_->has_ended() || !job->has_ended()) latest_job_ = std::move(job);
+  }
+  if (latest_job_ && !latest_job_->has_ended()) {
+    spdlog::info("Continuing a job: job_id={}", latest_job_->id().ToHex());
+    LaunchJob(latest_job_);
+  }
+  if (nightly_) Spawn(services_.executor, RunNightlyTimer(*nightly_));
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<proto::JobStatus>> JobManager::StartJob(proto::StartJobRequest request) {
+  CO_ASSIGN_OR_RETURN(const JobId id, JobId::FromBytes(request.job_id()));
+  CO_ASSIGN_OR_RETURN(const auto job, co_await CreateJob(id, request.selection(), 0));
+  co_return job->GetStatus();
+}
+
+Task<absl::StatusOr<proto::JobStatus>> JobManager::GetJobStatus(
+    proto::GetJobStatusRequest request) {
+  if (request.job_id().empty() && !latest_job_) co_return proto::JobStatus();
+  CO_ASSIGN_OR_RETURN(const auto job, co_await FindJob(request.job_id()));
+  const Duration wait =
+      std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxStatusWait);
+  co_await job->WaitUntilEnded(Clock::now() + wait);
+  co_return job->GetStatus();
+}
+
+Task<absl::StatusOr<proto::JobStatus>> JobManager::ControlJob(proto::ControlJobRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto job, co_await FindJob(request.job_id()));
+  CO_RETURN_IF_ERROR(co_await job->ApplyAction(request.action()));
+  if (job->has_ended()) co_await job->WaitUntilEnded(Clock::now() + kMaxStatusWait);
+  co_return job->GetStatus();
+}
+
+Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::CreateJob(
+    JobId id, proto::ArchiveSelection selection, int64_t deadline_ms) {
+  proto::JobRecord record;
+  CO_ASSIGN_OR_RETURN(*record.mutable_selection(),
+                      NormalizeSelection(std::move(selection), services_.config));
+  const Semaphore::Permit lock = co_await creation_lock_.Acquire();
+  if (auto existing = co_await FindJob(id.ToBytes()); !absl::IsNotFound(existing.status())) {
+    co_return existing;
+  }
+  if (latest_job_ && !latest_job_->has_ended()) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "another job is unfinished: job_id=%s; wait for it, or run `stripeline archive cancel`",
+        latest_job_->id().ToHex()));
+  }
+  co_await is_idle_.Wait();
+
+  record.set_job_id(id.ToBytes());
+  record.set_state(proto::JOB_STATE_SELECTING);
+  record.set_started_ms(GetUnixMilliseconds());
+  record.set_deadline_ms(deadline_ms);
+  auto job = std::make_shared<ArchiveJob>(services_, id, std::move(record), proto::JobCounters());
+  CO_RETURN_IF_ERROR(co_await job->Persist());
+  spdlog::info("Job started: job_id={}", id.ToHex());
+  LaunchJob(job);
+  co_return job;
+}
+
+Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::FindJob(std::string job_id) {
+  if (latest_job_ && (job_id.empty() || job_id == latest_job_->id().ToBytes())) {
+    co_return latest_job_;
+  }
+  if (job_id.empty()) co_return absl::NotFoundError("there is no job");
+  proto::ListJobsRequest request;
+  request.set_job_id(job_id);
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await services_.meta.Call(std::move(request)));
+  if (stored.jobs().empty()) {
+    co_return absl::NotFoundError("no such job: job_id=" + EncodeHex(job_id));
+  }
+  co_return RestoreJob(stored.jobs(0));
+}
+
+absl::StatusOr<std::shared_ptr<ArchiveJob>> JobManager::RestoreJob(const proto::StoredJob& stored) {
+  ASSIGN_OR_RETURN(const JobId id, JobId::FromBytes(stored.job_id()));
+  proto::JobRecord record;
+  if (!record.ParseFromString(stored.description())) {
+    return absl::DataLossError("a job record is unreadable: job_id=" + id.ToHex());
+  }
+  return std::make_shared<ArchiveJob>(services_, id, std::move(record), stored.counters());
+}
+
+void JobManager::LaunchJob(std::shared_ptr<ArchiveJob> job) {
+  latest_job_ = job;
+  is_idle_.Reset();
+  Spawn(services_.executor, [this, job = std::move(job)]() -> Task<void> {
+    co_await job->Run();
+    is_idle_.Set();
+    co_await DeleteOldJobs();
+  });
+}
+
+Task<void> JobManager::DeleteOldJobs() {
+  const auto stored = co_await services_.meta.Call(proto::ListJobsRequest());
+  absl::Status status = stored.status();
+  for (int index = 0; status.ok() && index < stored->jobs_size() - kRetainedJobCount; ++index) {
+    proto::DeleteJobRequest request;
+    request.set_epoch(services_.directory.epoch());
+    request.set_job_id(stored->jobs(index).job_id());
+    status = (co_await services_.meta.Call(std::move(request))).status();
+  }
+  if (!status.ok()) spdlog::warn("Deleting old job records failed: {}", status.ToString());
+}
+
+Task<void> JobManager::RunNightlyTimer(NightlySchedule schedule) {
+  JobId handled_id;
+  while (true) {
+    const TimeInterval window = schedule.FindWindow(absl::Now());
+    const JobId id = GetNightlyJobId(window);
+    // An operator's job delays the night's job.
+    const bool is_busy = latest_job_ && !latest_job_->has_ended();
+    if (absl::Now() >= window.start && id != handled_id && !is_busy) {
+      const auto job = co_await CreateJob(id, schedule.selection, absl::ToUnixMillis(window.end));
+      if (job.ok()) {
+        handled_id = id;
+      } else {
+        spdlog::warn("Starting the nightly job failed: {}", job.status().ToString());
+      }
+    }
+    co_await Sleep(kNightlyCheckInterval);
+  }
+}
+
+}  // namespace stripeline

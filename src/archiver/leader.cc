@@ -1,0 +1,153 @@
+#include "archiver/leader.h"
+
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "archiver/job_forecast.h"
+#include "archiver/meta_retry.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kDirectoryRefreshInterval = 100ms;
+// One for a job's next segment and one for a forecast.
+constexpr int kPlanningThreadCount = 2;
+
+LedgerOptions GetRepairLedgerOptions(const ClusterConfig& config) {
+  return {.share_override = config.repair_share};
+}
+
+}  // namespace
+
+Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
+               const LeaderElection& election, std::optional<NightlySchedule> nightly)
+    : context_(context),
+      meta_(meta),
+      watcher_(watcher),
+      directory_(election.epoch()),
+      archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset, {}),
+      repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
+                      GetRepairLedgerOptions(context.config)),
+      repair_runner_(repair_channel_, GetRepairLedgerOptions(context.config),
+                     election.links_idle_at()),
+      reclaimer_(meta, archival_channel_, repair_channel_),
+      attempts_(context.executor, meta, reclaimer_, election.epoch(),
+                context.config.max_pieces_per_rack),
+      planning_pool_(kPlanningThreadCount),
+      services_{.config = context.config,
+                .executor = context.executor,
+                .meta = meta,
+                .directory = directory_,
+                .channel = archival_channel_,
+                .attempts = attempts_,
+                .reclaimer = reclaimer_,
+                .planning_pool = planning_pool_,
+                .links_idle_at = election.links_idle_at()},
+      jobs_(services_, std::move(nightly)) {
+  directory_.Subscribe(
+      {.on_session_start = [this](NodeId node) { archival_channel_.Preconnect(node); }});
+  ExtendLeadership(election.valid_until());
+}
+
+Task<absl::Status> Leader::Start() {
+  // The watcher's view may predate the previous leader's last change.
+  CO_ASSIGN_OR_RETURN(const proto::ClusterView view,
+                      co_await CallUntilAnswered(meta_, proto::GetClusterViewRequest()));
+  ShareOverrides overrides;
+  for (const proto::ShareOverride& entry : view.cluster().share_overrides()) {
+    overrides[entry.scope()] = entry.share();
+  }
+  directory_.SetShareOverrides(std::move(overrides));
+  RefreshDirectory();
+  Spawn(context_.executor, RunDirectoryRefresh());
+  reclaimer_.Start();
+  CO_RETURN_IF_ERROR(co_await jobs_.Recover());
+  is_started_ = true;
+  co_return absl::OkStatus();
+}
+
+void Leader::ExtendLeadership(TimePoint leadership_end) {
+  directory_.ExtendLeadership(leadership_end, Clock::now());
+}
+
+Task<absl::StatusOr<proto::RenewLeaseResponse>> Leader::RenewLease(
+    proto::RenewLeaseRequest request) {
+  co_return directory_.RenewLease(request, Clock::now());
+}
+
+Task<absl::StatusOr<proto::StartJobResponse>> Leader::StartJob(proto::StartJobRequest request) {
+  co_return WrapStatus<proto::StartJobResponse>(co_await jobs_.StartJob(std::move(request)));
+}
+
+Task<absl::StatusOr<proto::GetJobStatusResponse>> Leader::GetJobStatus(
+    proto::GetJobStatusRequest request) {
+  co_return WrapStatus<proto::GetJobStatusResponse>(
+      co_await jobs_.GetJobStatus(std::move(request)));
+}
+
+Task<absl::StatusOr<proto::ControlJobResponse>> Leader::ControlJob(
+    proto::ControlJobRequest request) {
+  co_return WrapStatus<proto::ControlJobResponse>(co_await jobs_.ControlJob(std::move(request)));
+}
+
+Task<absl::StatusOr<proto::SetShareResponse>> Leader::SetShare(proto::SetShareRequest request) {
+  const Semaphore::Permit lock = co_await share_lock_.Acquire();
+  CO_ASSIGN_OR_RETURN(
+      ShareOverrides overrides,
+      UpdateShareOverrides(directory_.share_overrides(), request, directory_.topology()));
+  proto::SetShareOverridesRequest update;
+  update.set_epoch(directory_.epoch());
+  for (const auto& [scope, share] : overrides) {
+    proto::ShareOverride& entry = *update.add_overrides();
+    entry.set_scope(scope);
+    entry.set_share(share);
+  }
+  CO_RETURN_IF_ERROR((co_await CallUntilAnswered(meta_, std::move(update))).status());
+  spdlog::info("Share set: {}", request.ShortDebugString());
+  directory_.SetShareOverrides(std::move(overrides));
+  co_return proto::SetShareResponse();
+}
+
+Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobRequest request) {
+  const std::optional<Semaphore::Permit> slot = forecast_slot_.TryAcquire();
+  if (!slot) co_return absl::ResourceExhaustedError("PlanJob: another forecast is running");
+  std::optional<Duration> window;
+  if (request.window_ms() > 0) {
+    window = std::chrono::milliseconds(request.window_ms());
+  } else if (jobs_.nightly()) {
+    const absl::Time now = absl::Now();
+    const TimeInterval night = jobs_.nightly()->FindWindow(now);
+    window = absl::ToChronoNanoseconds(night.end - std::max(night.start, now));
+  }
+  co_return co_await ForecastJob(services_, request.selection(), window);
+}
+
+void Leader::RefreshDirectory() {
+  directory_.Refresh(watcher_.view(), watcher_.topology(), Clock::now());
+  reclaimer_.SetFrozen(watcher_.view().cluster().deletes_frozen());
+}
+
+Task<void> Leader::RunDirectoryRefresh() {
+  while (true) {
+    co_await Sleep(kDirectoryRefreshInterval);
+    RefreshDirectory();
+  }
+}
+
+template <typename Response>
+absl::StatusOr<Response> Leader::WrapStatus(absl::StatusOr<proto::JobStatus> status) const {
+  RETURN_IF_ERROR(status.status());
+  status->set_leader(context_.process.name);
+  status->set_epoch(directory_.epoch());
+  for (const auto& [scope, share] : directory_.share_overrides()) {
+    (*status->mutable_share_overrides())[scope] = share;
+  }
+  Response response;
+  *response.mutable_status() = *std::move(status);
+  return response;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "archiver/attempt_store.h"
+#include "archiver/job_manager.h"
+#include "archiver/leader_services.h"
+#include "archiver/reclaimer.h"
+#include "client/cluster_view.h"
+#include "dispatch/plan_runner.h"
+#include "net/role.h"
+#include "protocol/archival/leader_election.h"
+
+namespace stripeline {
+
+// Everything that runs only while this archiver leads. It is never destroyed: a deposed leader
+// restarts its process, which takes the same path as recovery from a crash.
+class Leader {
+ public:
+  // `election` has just become the leader. All references must outlive the process's event loop.
+  Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
+         const LeaderElection& election, std::optional<NightlySchedule> nightly);
+
+  // Starts the background work and continues any unfinished job. Serves leases from the start.
+  Task<absl::Status> Start();
+  bool is_started() const { return is_started_; }
+
+  void ExtendLeadership(TimePoint leadership_end);
+
+  // The handlers of proto/archiver.proto.
+  Task<absl::StatusOr<proto::RenewLeaseResponse>> RenewLease(proto::RenewLeaseRequest request);
+  Task<absl::StatusOr<proto::StartJobResponse>> StartJob(proto::StartJobRequest request);
+  Task<absl::StatusOr<proto::GetJobStatusResponse>> GetJobStatus(
+      proto::GetJobStatusRequest request);
+  Task<absl::StatusOr<proto::ControlJobResponse>> ControlJob(proto::ControlJobRequest request);
+  Task<absl::StatusOr<proto::SetShareResponse>> SetShare(proto::SetShareRequest request);
+  Task<absl::StatusOr<proto::PlanJobResponse>> PlanJob(proto::PlanJobRequest request);
+
+  // For metrics and the status page.
+  const JobManager& jobs() const { return jobs_; }
+  const NodeDirectory& directory() const { return directory_; }
+  const Reclaimer& reclaimer() const { return reclaimer_; }
+  const ControlChannel& archival_channel() const { return archival_channel_; }
+
+ private:
+  void RefreshDirectory();
+  Task<void> RunDirectoryRefresh();
+
+  // Returns `status`, completed with the leader's own fields, as a `Response`.
+  template <typename Response>
+  absl::StatusOr<Response> WrapStatus(absl::StatusOr<proto::JobStatus> status) const;
+
+  RoleContext& context_;
+  MetaClient& meta_;
+  ClusterViewWatcher& watcher_;
+  NodeDirectory directory_;
+  ControlChannel archival_channel_;
+  ControlChannel repair_channel_;
+  PlanRunner repair_runner_;
+  Reclaimer reclaimer_;
+  AttemptStore attempts_;
+  BlockingPool planning_pool_;
+  LeaderServices services_;
+  JobManager jobs_;
+  Semaphore share_lock_{1};
+  Semaphore forecast_slot_{1};
+  bool is_started_ = false;
+};
+
+}  // namespace stripeline

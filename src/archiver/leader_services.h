@@ -1,0 +1,27 @@
+#pragma once
+
+#include "archiver/attempt_store.h"
+#include "archiver/reclaimer.h"
+#include "client/meta_client.h"
+#include "config/cluster_config.h"
+#include "dispatch/control_channel.h"
+#include "dispatch/node_directory.h"
+#include "net/async.h"
+
+namespace stripeline {
+
+// What jobs use of the leader. Everything in it lives until the process ends.
+struct LeaderServices {
+  const ClusterConfig& config;
+  Executor executor;
+  MetaClient& meta;
+  NodeDirectory& directory;
+  ControlChannel& channel;  // The archival traffic class.
+  AttemptStore& attempts;
+  Reclaimer& reclaimer;
+  BlockingPool& planning_pool;
+  // Until then the links may still carry flows that the previous leader granted.
+  TimePoint links_idle_at;
+};
+
+}  // namespace stripeline

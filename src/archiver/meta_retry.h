@@ -1,0 +1,28 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "client/meta_client.h"
+#include "net/async.h"
+
+namespace stripeline {
+
+// Repeats a request that is safe to repeat until the metadata service answers it, so an outage
+// costs the leader time and nothing else. PermissionDenied is repeated too: it means that another
+// archiver leads, and this process is about to restart as a standby.
+template <typename Request>
+Task<absl::StatusOr<MetaResponseOf<Request>>> CallUntilAnswered(MetaClient& meta, Request request) {
+  constexpr Duration kRetryInterval = 200ms;
+  while (true) {
+    auto response = co_await meta.Call(request);
+    const absl::Status& status = response.status();
+    if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) &&
+        !absl::IsPermissionDenied(status)) {
+      co_return response;
+    }
+    spdlog::warn("Repeating {}: {}", Request::descriptor()->name(), status.ToString());
+    co_await Sleep(kRetryInterval);
+  }
+}
+
+}  // namespace stripeline

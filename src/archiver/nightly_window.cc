@@ -1,0 +1,77 @@
+#include "archiver/nightly_window.h"
+
+#include <absl/time/civil_time.h>
+
+#include <regex>
+#include <string>
+
+namespace stripeline {
+namespace {
+
+constexpr int kMinutesPerHour = 60;
+constexpr uint64_t kNightlyJobIdPrefix = 0x6e696768746c7900;  // "nightly"
+
+absl::Time ResolveLocalTime(const absl::TimeZone& time_zone, absl::CivilDay day, int minute) {
+  const absl::TimeZone::TimeInfo resolved = time_zone.At(absl::CivilMinute(day) + minute);
+  return resolved.kind == absl::TimeZone::TimeInfo::SKIPPED ? resolved.trans : resolved.pre;
+}
+
+int ReadTimeOfDay(const TomlValue& value) {
+  const std::string text = value.AsString();
+  std::smatch match;
+  if (!std::regex_match(text, match, std::regex("([01]?[0-9]|2[0-3]):([0-5][0-9])"))) {
+    value.Fail("expected a time of day such as \"22:30\", found \"" + text + "\"");
+    return 0;
+  }
+  return (std::stoi(match[1]) * kMinutesPerHour) + std::stoi(match[2]);
+}
+
+proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
+  proto::ArchiveSelection selection;
+  selection.set_older_than_ms(ToMilliseconds(table.Get("older_than").AsDuration()));
+  if (const auto value = table.Find("unread_for")) {
+    selection.set_unread_for_ms(ToMilliseconds(value->AsDuration()));
+  }
+  if (const auto value = table.Find("bucket")) selection.set_bucket(value->AsString());
+  if (const auto value = table.Find("prefix")) {
+    selection.set_prefix(value->AsString());
+    if (selection.bucket().empty()) value->Fail("a prefix requires a bucket");
+  }
+  return selection;
+}
+
+}  // namespace
+
+TimeInterval NightlySchedule::FindWindow(absl::Time now) const {
+  const int end_day_offset = end_minute < start_minute ? 1 : 0;
+  for (absl::CivilDay day = absl::ToCivilDay(now, time_zone) - 1;; ++day) {
+    const TimeInterval window{.start = ResolveLocalTime(time_zone, day, start_minute),
+                              .end = ResolveLocalTime(time_zone, day + end_day_offset, end_minute)};
+    if (now < window.end && window.start < window.end) return window;
+  }
+}
+
+absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const ClusterConfig& config) {
+  const TomlTable table = config.GetSection("nightly");
+  if (!table.Find("start") && !table.Find("end") && !table.Find("older_than")) {
+    RETURN_IF_ERROR(table.Finish());
+    return std::nullopt;
+  }
+  NightlySchedule schedule{.start_minute = ReadTimeOfDay(table.Get("start")),
+                           .end_minute = ReadTimeOfDay(table.Get("end")),
+                           .selection = ReadColdRule(table)};
+  if (schedule.start_minute == schedule.end_minute) table.Get("end").Fail("must differ from start");
+  const TomlValue time_zone = table.Get("time_zone");
+  if (const std::string name = time_zone.AsString();
+      !absl::LoadTimeZone(name, &schedule.time_zone)) {
+    time_zone.Fail("unknown time zone \"" + name + "\"; expected a name such as \"Europe/Oslo\"");
+  }
+  RETURN_IF_ERROR(table.Finish());
+  return schedule;
+}
+
+JobId GetNightlyJobId(const TimeInterval& window) {
+  return {kNightlyJobIdPrefix, static_cast<uint64_t>(absl::ToUnixSeconds(window.start))};
+}
+
+}  // namespace stripeline

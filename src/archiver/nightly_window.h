@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "proto/archiver.pb.h"
+
+namespace stripeline {
+
+struct TimeInterval {
+  absl::Time start;
+  absl::Time end;
+};
+
+// The [nightly] section: a daily window in local time, and the rule that makes a block cold.
+struct NightlySchedule {
+  absl::TimeZone time_zone;
+  // Minutes after local midnight. A window whose end precedes its start crosses midnight.
+  int start_minute = 0;
+  int end_minute = 0;
+  proto::ArchiveSelection selection;
+
+  // Returns the window that contains `now`, or else the next one. A bound that daylight saving
+  // skips is the moment of the change, and one that occurs twice is its first occurrence.
+  TimeInterval FindWindow(absl::Time now) const;
+};
+
+// Returns nothing if the configuration has no window. Errors name the file, line and cause.
+absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const ClusterConfig& config);
+
+// Every leader derives the same ID for a window, so a night has one job even if it is cancelled.
+JobId GetNightlyJobId(const TimeInterval& window);
+
+}  // namespace stripeline

@@ -1,0 +1,139 @@
+#include "archiver/reclaimer.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "proto/node.pb.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kDispatchInterval = 100ms;
+// Bounds how often the queues of all nodes are scanned while flushing.
+constexpr Duration kMinDispatchInterval = 5ms;
+constexpr Duration kPollInterval = 1s;
+constexpr uint32_t kStripesPerPoll = 1000;
+constexpr uint32_t kTombstonesPerNodeAndPoll = 8 * ReclaimQueue::kMaxBatchSize;
+constexpr Duration kDeleteTimeout = 30s;
+
+// Returns a name such as "spare_replica".
+std::string GetCauseName(proto::TombstoneCause cause) {
+  return absl::AsciiStrToLower(absl::StripPrefix(proto::TombstoneCause_Name(cause), "TOMBSTONE_"));
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(MetaClient& meta, ControlChannel& archival_channel,
+                     ControlChannel& repair_channel)
+    : meta_(meta),
+      archival_channel_(archival_channel),
+      repair_channel_(repair_channel),
+      directory_(archival_channel.directory()) {}
+
+void Reclaimer::Start() {
+  Spawn(archival_channel_.executor(), DispatchBatches());
+  Spawn(archival_channel_.executor(), PollMetadata());
+}
+
+void Reclaimer::AddTombstones(
+    const google::protobuf::RepeatedPtrField<proto::CopyRecord>& tombstones) {
+  for (const proto::CopyRecord& record : tombstones) queue_.AddTombstone(record);
+  if (is_flushing_) has_work_.Set();
+}
+
+void Reclaimer::SetFlushing(bool is_flushing) {
+  if (std::exchange(is_flushing_, is_flushing) != is_flushing) has_work_.Set();
+}
+
+Task<void> Reclaimer::WaitUntilIdle(TimePoint deadline) {
+  if (queue_.copy_count() > 0) co_await became_idle_.WaitUntil(deadline);
+}
+
+Task<void> Reclaimer::DispatchBatches() {
+  const auto is_deletable = [this](NodeId node) { return !is_frozen_ && IsReachable(node); };
+  while (true) {
+    has_work_.Reset();
+    for (DeleteBatch& batch : queue_.TakeBatches(Clock::now(), is_flushing_, is_deletable)) {
+      Spawn(archival_channel_.executor(), ProcessBatch(std::move(batch)));
+    }
+    co_await Sleep(kMinDispatchInterval);
+    co_await has_work_.WaitFor(kDispatchInterval);
+  }
+}
+
+Task<void> Reclaimer::ProcessBatch(DeleteBatch batch) {
+  if (const absl::Status status = co_await DeleteAndPurge(batch); !status.ok()) {
+    spdlog::warn("Delete failed and will be repeated: node={} copy_count={} cause={}",
+                 directory_.topology().node(batch.node).name, batch.copy_ids.size(),
+                 status.ToString());
+  }
+  queue_.FinishBatch(batch);
+  if (queue_.copy_count() == 0) became_idle_.NotifyAll();
+  if (is_flushing_ || batch.copy_ids.size() == ReclaimQueue::kMaxBatchSize) has_work_.Set();
+}
+
+Task<absl::Status> Reclaimer::DeleteAndPurge(const DeleteBatch& batch) {
+  proto::DeleteCopiesRequest request;
+  request.set_cause(GetCauseName(batch.cause));
+  request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
+  ControlChannel& channel =
+      batch.cause == proto::TOMBSTONE_SPARE_REPLICA ? archival_channel_ : repair_channel_;
+  const auto response = co_await channel.Call<proto::DeleteCopiesResponse>(
+      batch.node, std::move(request), {.timeout = kDeleteTimeout});
+  CO_RETURN_IF_ERROR(response.status());
+  deleted_copy_count_ += batch.copy_ids.size();
+
+  proto::PurgeCopiesRequest purge;
+  for (const std::string& copy_id : batch.copy_ids) {
+    proto::CopyLocation& copy = *purge.add_copies();
+    copy.set_copy_id(copy_id);
+    copy.set_node_id(batch.node);
+  }
+  co_return (co_await meta_.Call(std::move(purge))).status();
+}
+
+Task<void> Reclaimer::PollMetadata() {
+  while (true) {
+    co_await Sleep(kPollInterval);
+    absl::Status status = co_await ReclaimDeferredSpares();
+    status.Update(co_await LoadTombstones());
+    if (!status.ok()) spdlog::warn("Polling for tombstones failed: {}", status.ToString());
+  }
+}
+
+Task<absl::Status> Reclaimer::ReclaimDeferredSpares() {
+  proto::ListSpareStripesRequest list;
+  list.set_page_token(spare_page_token_);
+  list.set_limit(kStripesPerPoll);
+  CO_ASSIGN_OR_RETURN(const auto page, co_await meta_.Call(std::move(list)));
+  spare_page_token_ = page.next_page_token();
+  if (page.stripe_ids().empty()) co_return absl::OkStatus();
+
+  proto::ReclaimSparesRequest request;
+  request.set_epoch(directory_.epoch());
+  *request.mutable_stripe_ids() = page.stripe_ids();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(request)));
+  AddTombstones(response.tombstones());
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Reclaimer::LoadTombstones() {
+  proto::ListTombstonesRequest request;
+  request.set_per_node_limit(kTombstonesPerNodeAndPoll);
+  for (NodeId node = 0; node < directory_.topology().node_count(); ++node) {
+    if (!IsReachable(node)) request.add_skipped_node_ids(node);
+  }
+  co_return co_await meta_.VisitPages(
+      std::move(request),
+      [this](const proto::ListCopiesResponse& page) { AddTombstones(page.copies()); });
+}
+
+bool Reclaimer::IsReachable(NodeId node) const {
+  return node < directory_.topology().node_count() &&
+         directory_.FindSession(node, Clock::now()).has_value();
+}
+
+}  // namespace stripeline

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "client/meta_client.h"
+#include "dispatch/control_channel.h"
+#include "net/async.h"
+#include "protocol/archival/reclaim_queue.h"
+
+namespace stripeline {
+
+// The cluster's one delete path: deletes tombstoned copies from their nodes, which log each file,
+// and then purges the tombstones. It runs on the leader whether or not there is a job.
+//
+// Spare replicas are deleted over the archival traffic class, and everything else over the repair
+// class. Used from one event loop. It lives as long as the leadership.
+class Reclaimer {
+ public:
+  Reclaimer(MetaClient& meta, ControlChannel& archival_channel, ControlChannel& repair_channel);
+
+  // Starts deleting, and polling for tombstones and for stripes whose reclaim was deferred.
+  void Start();
+
+  // Queues the tombstones that a transaction has returned, ahead of the next poll.
+  void AddTombstones(const google::protobuf::RepeatedPtrField<proto::CopyRecord>& tombstones);
+
+  // While set, deletes are sent without being collected into batches first: for the end of a job.
+  void SetFlushing(bool is_flushing);
+  // While set, nothing is deleted.
+  void SetFrozen(bool is_frozen) { is_frozen_ = is_frozen; }
+
+  // Returns once nothing is queued or in flight, or at `deadline`.
+  Task<void> WaitUntilIdle(TimePoint deadline);
+
+  size_t queued_copy_count() const { return queue_.copy_count(); }
+  uint64_t deleted_copy_count() const { return deleted_copy_count_; }
+
+ private:
+  Task<void> DispatchBatches();
+  Task<void> ProcessBatch(DeleteBatch batch);
+  Task<absl::Status> DeleteAndPurge(const DeleteBatch& batch);
+  Task<void> PollMetadata();
+  Task<absl::Status> ReclaimDeferredSpares();
+  Task<absl::Status> LoadTombstones();
+  bool IsReachable(NodeId node) const;
+
+  MetaClient& meta_;
+  ControlChannel& archival_channel_;
+  ControlChannel& repair_channel_;
+  const NodeDirectory& directory_;
+  ReclaimQueue queue_;
+  bool is_flushing_ = false;
+  bool is_frozen_ = false;
+  Event has_work_;
+  Condition became_idle_;
+  std::string spare_page_token_;
+  uint64_t deleted_copy_count_ = 0;
+};
+
+}  // namespace stripeline

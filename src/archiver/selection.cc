@@ -1,0 +1,177 @@
+#include "archiver/selection.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "archiver/meta_retry.h"
+#include "planning/strategy.h"
+#include "protocol/archival/job_state.h"
+#include "striping/stripe_policy.h"
+
+namespace stripeline {
+namespace {
+
+// A page is parsed on the event loop, which it should hold for a few milliseconds at most.
+constexpr uint32_t kBlocksPerPage = 4000;
+
+absl::Status ValidateDictatedStripes(const proto::ArchiveSelection& selection) {
+  if (selection.stripes_size() > kMaxDictatedStripes) {
+    return absl::InvalidArgumentError(absl::StrFormat("too many stripes: stripe_count=%d limit=%d",
+                                                      selection.stripes_size(),
+                                                      kMaxDictatedStripes));
+  }
+  absl::flat_hash_set<BlockId> listed_ids;
+  for (const proto::DictatedStripe& stripe : selection.stripes()) {
+    if (stripe.block_ids_size() != kStripeBlockCount) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "a stripe needs %d blocks: block_count=%d", kStripeBlockCount, stripe.block_ids_size()));
+    }
+    for (const std::string& bytes : stripe.block_ids()) {
+      ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(bytes));
+      if (!listed_ids.insert(block_id).second) {
+        return absl::InvalidArgumentError("a block is listed twice: block_id=" + block_id.ToHex());
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AppendBlock(const proto::BlockRecord& record, double read_rate, Segment& segment) {
+  ASSIGN_OR_RETURN(Block block, segment.table.AppendBlock(record));
+  block.read_rate = static_cast<float>(read_rate);
+  segment.blocks.push_back(block);
+  ++segment.selected_blocks;
+  segment.selected_bytes += block.length;
+  return absl::OkStatus();
+}
+
+void SkipBlocks(const SkipSummary& summary, Segment& segment) {
+  AddSkipSummary(summary, segment.skipped);
+  segment.selected_blocks += summary.block_count;
+  segment.selected_bytes += summary.bytes;
+}
+
+// Returns the Unix time `age_ms` before `started_ms`, or 0, which is no limit, for an age of 0.
+int64_t GetCutoff(int64_t started_ms, int64_t age_ms) {
+  return age_ms == 0 ? 0 : std::max<int64_t>(1, started_ms - age_ms);
+}
+
+}  // namespace
+
+absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelection selection,
+                                                           const ClusterConfig& config) {
+  if (selection.older_than_ms() < 0 || selection.unread_for_ms() < 0) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("durations must not be negative: older_than_ms=%d unread_for_ms=%d",
+                        selection.older_than_ms(), selection.unread_for_ms()));
+  }
+  if (!selection.prefix().empty() && selection.bucket().empty()) {
+    return absl::InvalidArgumentError("a prefix requires a bucket");
+  }
+  if (selection.strategy().empty()) selection.set_strategy(GetStrategyName(Strategy::kAuto));
+  RETURN_IF_ERROR(ParseStrategy(selection.strategy()).status());
+
+  const bool is_dictated = !selection.stripes().empty();
+  if (selection.stripe_policy().empty()) {
+    selection.set_stripe_policy(is_dictated ? GetStripePolicyName(StripePolicy::kList)
+                                            : config.stripe_policy);
+  }
+  ASSIGN_OR_RETURN(const StripePolicy policy, ParseStripePolicy(selection.stripe_policy()));
+  if ((policy == StripePolicy::kList) != is_dictated) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("a stripe list and the policy \"list\" require each other: "
+                        "stripe_policy=%s stripe_count=%d",
+                        selection.stripe_policy(), selection.stripes_size()));
+  }
+  RETURN_IF_ERROR(ValidateDictatedStripes(selection));
+  return selection;
+}
+
+EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const Segment& segment,
+                                const ClusterConfig& config, uint64_t seed) {
+  return {.batch = {.strategy = ParseStrategy(selection.strategy()).value(),
+                    .striping = {.policy = ParseStripePolicy(selection.stripe_policy()).value(),
+                                 .seed = seed,
+                                 .max_pieces_per_rack = config.max_pieces_per_rack,
+                                 .listed_stripes = segment.dictated_stripes}}};
+}
+
+SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection,
+                                 int64_t started_ms, uint64_t last_write_sequence)
+    : meta_(meta), selection_(std::move(selection)) {
+  request_.set_written_before_unix_ms(GetCutoff(started_ms, selection_.older_than_ms()));
+  request_.set_last_read_before_unix_ms(GetCutoff(started_ms, selection_.unread_for_ms()));
+  request_.set_bucket(selection_.bucket());
+  request_.set_prefix(selection_.prefix());
+  request_.set_through_write_sequence(last_write_sequence);
+  request_.set_limit(kBlocksPerPage);
+}
+
+Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_count) {
+  Segment segment;
+  for (const proto::DictatedStripe& stripe : selection_.stripes()) {
+    CO_RETURN_IF_ERROR(co_await LoadDictatedStripe(stripe, segment));
+    is_finished_ = true;
+  }
+  while (!is_finished_ && segment.blocks.size() < min_block_count) {
+    CO_RETURN_IF_ERROR(co_await LoadPage(segment));
+  }
+  co_return segment;
+}
+
+Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
+  CO_ASSIGN_OR_RETURN(const auto page, co_await CallUntilAnswered(meta_, request_));
+  for (const proto::ColdBlock& cold : page.blocks()) {
+    CO_RETURN_IF_ERROR(AppendBlock(cold.block(), cold.read_bytes_per_second(), segment));
+  }
+  if (page.recently_read_block_count() > 0) {
+    const Duration unread_for = std::chrono::milliseconds(selection_.unread_for_ms());
+    SkipBlocks({.reason = "recently-read",
+                .detail = "the block was read in the last " + FormatDuration(unread_for),
+                .block_count = page.recently_read_block_count(),
+                .bytes = page.recently_read_bytes()},
+               segment);
+  }
+  if (request_.through_write_sequence() == 0) {
+    request_.set_through_write_sequence(page.last_write_sequence());
+  }
+  request_.set_after_write_sequence(page.next_after_write_sequence());
+  is_finished_ = page.finished();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SelectionLoader::LoadDictatedStripe(const proto::DictatedStripe& stripe,
+                                                       Segment& segment) {
+  proto::LookupBlocksRequest request;
+  *request.mutable_block_ids() = stripe.block_ids();
+  CO_ASSIGN_OR_RETURN(const auto found, co_await CallUntilAnswered(meta_, std::move(request)));
+
+  const int64_t cutoff_ms = request_.written_before_unix_ms();
+  const auto is_cold = [&](const proto::BlockRecord& record) {
+    return IsArchivable(record) && (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms);
+  };
+  if (std::ranges::count_if(found.blocks(), is_cold) == kStripeBlockCount) {
+    auto& members = segment.dictated_stripes.emplace_back();
+    for (size_t index = 0; const proto::BlockRecord& record : found.blocks()) {
+      members[index++] = static_cast<BlockIndex>(segment.blocks.size());
+      CO_RETURN_IF_ERROR(AppendBlock(record, 0, segment));
+    }
+    co_return absl::OkStatus();
+  }
+  for (const proto::BlockRecord& record : found.blocks()) {
+    if (!IsArchivable(record)) continue;
+    SkipBlocks({.reason = "incomplete-stripe",
+                .detail = "a block of the listed stripe is deleted, archived or too recent: "
+                          "first_block_id=" +
+                          EncodeHex(stripe.block_ids(0)),
+                .block_count = 1,
+                .bytes = record.length()},
+               segment);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline

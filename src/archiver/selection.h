@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "archiver/block_table.h"
+#include "client/meta_client.h"
+#include "config/cluster_config.h"
+#include "proto/archiver.pb.h"
+#include "scheduling/batch_engine.h"
+
+namespace stripeline {
+
+// Bounds the size of a job's record.
+inline constexpr int kMaxDictatedStripes = 10'000;
+
+// Returns `selection` with the default strategy and stripe policy filled in, or InvalidArgument
+// with the field and the cause.
+absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelection selection,
+                                                           const ClusterConfig& config);
+
+// Consecutive blocks of a selection, in write order.
+struct Segment {
+  BlockTable table;
+  std::vector<Block> blocks;
+  std::vector<std::array<BlockIndex, kStripeBlockCount>> dictated_stripes;
+  // Blocks that are old enough and yet not among `blocks`.
+  std::vector<SkipSummary> skipped;
+  // Of `blocks` and `skipped`.
+  uint64_t selected_blocks = 0;
+  uint64_t selected_bytes = 0;
+};
+
+// `selection` is normalized. The options refer to `segment`, which must outlive their use.
+EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const Segment& segment,
+                                const ClusterConfig& config, uint64_t seed);
+
+// Lists the replicated blocks of a selection from the write-order index of the metadata service.
+// Waits through its outages.
+class SelectionLoader {
+ public:
+  // Ages count back from `started_ms`. No block newer than `last_write_sequence` is listed; 0
+  // stands for the newest block at the time of the first request.
+  SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection, int64_t started_ms,
+                  uint64_t last_write_sequence);
+
+  // Returns the next blocks: all of them, or at least `min_block_count`.
+  Task<absl::StatusOr<Segment>> LoadSegment(size_t min_block_count);
+
+  bool is_finished() const { return is_finished_; }
+  uint64_t last_write_sequence() const { return request_.through_write_sequence(); }
+
+ private:
+  Task<absl::Status> LoadPage(Segment& segment);
+  Task<absl::Status> LoadDictatedStripe(const proto::DictatedStripe& stripe, Segment& segment);
+
+  MetaClient& meta_;
+  proto::ArchiveSelection selection_;
+  proto::SelectColdBlocksRequest request_;
+  bool is_finished_ = false;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <cstddef>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "net/rpc.h"
+#include "proto/archiver.pb.h"
+
+namespace stripeline {
+
+struct ArchiverCallOptions {
+  // After this long without an answer, the next archiver is tried.
+  Duration attempt_timeout = 5s;
+  // Long enough to span a failover.
+  Duration total_timeout = 30s;
+};
+
+// Calls the archiver leader (proto/archiver.proto), trying the configured archivers in turn. Every
+// request of that service is safe to repeat. Used from one event loop.
+class ArchiverClient {
+ public:
+  ArchiverClient(const Executor& executor, TlsContext tls, const ClusterConfig& config);
+
+  // Returns the leader's answer, or Unavailable if no archiver leads within the total timeout.
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Call(Request request, ArchiverCallOptions options = {}) {
+    Response response;
+    CO_RETURN_IF_ERROR(co_await Invoke(request, response, options));
+    co_return response;
+  }
+
+ private:
+  Task<absl::Status> Invoke(const google::protobuf::Message& request,
+                            google::protobuf::Message& response, ArchiverCallOptions options);
+
+  RpcClient client_;
+  std::vector<Address> addresses_;
+  size_t leader_index_ = 0;
+};
+
+}  // namespace stripeline
