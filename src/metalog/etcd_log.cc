@@ -1,5 +1,6 @@
 #include "metalog/etcd_log.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
@@ -61,6 +62,8 @@ EtcdLog::~EtcdLog() = default;
 absl::StatusOr<std::unique_ptr<EtcdLog>> EtcdLog::Connect(const ClusterConfig& config,
                                                           const ProcessConfig& self,
                                                           uint64_t generation, BlockingPool& pool) {
+  // Debian builds Abseil with lock-order tracking, which gRPC's mutexes would pay for on each call.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::SslCredentialsOptions tls;
   ASSIGN_OR_RETURN(tls.pem_root_certs, ReadWholeFile(config.GetCaCertificatePath(), kMaxPemBytes));
   ASSIGN_OR_RETURN(tls.pem_cert_chain,

@@ -56,6 +56,10 @@ using WriteSet = std::map<std::string, std::optional<std::string>, std::less<>>;
 class BufferedTransaction final : public KeyValueTransaction {
  public:
   explicit BufferedTransaction(const KeyValueReader& base) : base_(base) {}
+  // Stacks a buffer on another. Without this overload the call would copy `base` instead.
+  explicit BufferedTransaction(const BufferedTransaction& base)
+      : KeyValueTransaction(), base_(base) {}
+  BufferedTransaction& operator=(const BufferedTransaction&) = delete;
 
   std::optional<std::string> Get(std::string_view key) const override;
   void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override;
