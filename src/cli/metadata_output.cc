@@ -1,0 +1,94 @@
+#include "cli/metadata_output.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <nlohmann/json.hpp>
+
+#include "coding/reed_solomon.h"
+#include "protocol/metadata/block_copies.h"
+
+namespace stripeline {
+namespace {
+
+using nlohmann::json;
+
+json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {
+  json piece = {{"index", block.piece_index()},
+                {"kind", block.piece_index() < kDataPieceCount ? "data" : "parity"},
+                {"block", EncodeHex(block.block_id())},
+                {"length", block.length()},
+                {"crc32c", block.crc32c()},
+                {"deleted", block.deleted()},
+                {"bucket", block.bucket()},
+                {"key", block.key()},
+                {"spares", json::array()}};
+  for (const proto::BlockCopy& copy : block.copies()) {
+    json described = DescribeCopy(cluster, copy.node_id(), copy.copy_id(), copy.state());
+    if (copy.state() == proto::COPY_SPARE) {
+      piece["spares"].push_back(std::move(described));
+    } else if (copy.state() == proto::COPY_LIVE || !piece.contains("copy")) {
+      piece["copy"] = described["id"];
+      described.erase("id");
+      piece.update(described);
+    }
+  }
+  return piece;
+}
+
+}  // namespace
+
+std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) {
+  const proto::NodeRecord& node = cluster.node(node_id);
+  if (node.mode() == proto::NODE_DRAINED) return "drained";
+  if (!cluster.status(node_id).alive() || !cluster.status(node_id).reported()) return "down";
+  if (!node.reconciled()) return "reconciling";
+  return node.mode() == proto::NODE_DRAINING ? "draining" : "up";
+}
+
+json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, const std::string& copy_id,
+                  proto::CopyState state) {
+  // A node may have registered after the view was fetched.
+  const proto::NodeDeclaration& node = node_id < cluster.topology().node_count()
+                                           ? cluster.node(node_id).declaration()
+                                           : proto::NodeDeclaration::default_instance();
+  return {
+      {"id", EncodeHex(copy_id)},
+      {"node", node.name()},
+      {"rack", node.rack_name()},
+      {"state", absl::AsciiStrToLower(absl::StripPrefix(proto::CopyState_Name(state), "COPY_"))},
+      {"file", node.data_directory() + "/pieces/" + EncodeHex(copy_id)}};
+}
+
+json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {
+  json copies = json::array();
+  for (const proto::BlockCopy& copy : block.copies()) {
+    copies.push_back(DescribeCopy(cluster, copy.node_id(), copy.copy_id(), copy.state()));
+  }
+  return {{"id", EncodeHex(block.block_id())},
+          {"length", block.length()},
+          {"crc32c", block.crc32c()},
+          {"stripe", IsStriped(block) ? json(EncodeHex(block.stripe_id())) : json()},
+          {"index", IsStriped(block) ? json(block.piece_index()) : json()},
+          {"deleted", block.deleted()},
+          {"bucket", block.bucket()},
+          {"key", block.key()},
+          {"copies", std::move(copies)}};
+}
+
+json DescribeStripe(const ClusterViewWatcher& cluster, const proto::StripeDetail& detail) {
+  json pieces = json::array();
+  for (const proto::BlockRecord& block : detail.pieces()) {
+    pieces.push_back(DescribePiece(cluster, block));
+  }
+  const proto::StripeRecord& stripe = detail.stripe();
+  return {{"id", EncodeHex(stripe.stripe_id())},
+          {"job", EncodeHex(stripe.job_id())},
+          {"committed_at_unix_ms", stripe.committed_at_unix_ms()},
+          {"data_bytes", stripe.data_bytes()},
+          {"deleted_bytes", stripe.deleted_bytes()},
+          {"compacting", stripe.compacting()},
+          {"pieces", std::move(pieces)}};
+}
+
+}  // namespace stripeline
