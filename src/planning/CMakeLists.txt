@@ -1,1 +1,1 @@
-stripeline_library(planning DEPS coding placement striping)
+stripeline_library(planning DEPS pricing striping)

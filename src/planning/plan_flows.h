@@ -33,11 +33,6 @@ struct Flow {
 // deliveries; then the moves. Omits transfers of zero bytes and deliveries of a hop to itself.
 std::vector<Flow> ListFlows(const Plan& plan);
 
-struct LinkBytes {
-  LinkId link = kNoLink;
-  uint64_t bytes = 0;
-};
-
 // Returns the payload bytes of a valid plan on each link that it uses, in LinkId order. A disk
 // counts the reads of folds, feeds and moves, the writes, and the verification of kept replicas.
 std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology);

@@ -16,7 +16,7 @@ struct StripePiece {
   uint64_t length = 0;
   NodeId node = kNoNode;  // kNoNode if the piece is lost or corrupt.
 };
-using StripePieces = std::array<StripePiece, kStripeBlockCount + kStripeParityCount>;
+using StripePieces = std::array<StripePiece, kStripePieceCount>;
 
 // Returns a node outside `excluded` for piece `piece_index` that keeps the stripe's placement valid
 // among the other pieces of `pieces`, or ResourceExhausted with the cause.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,12 @@ namespace stripeline {
 // price x bytes an estimate of the seconds that a transfer adds to the batch. A caller may multiply
 // single prices by a congestion factor between calls to the planner.
 using LinkPrices = std::vector<double>;
+
+// Returns the rate of `link`, raised to one byte per second so that a link that customers fill
+// still has a finite price.
+inline double GetPricedRate(std::span<const double> link_rates, LinkId link) {
+  return std::max(link_rates[link], 1.0);
+}
 
 // Returns prices inversely proportional to `link_rates`, for planning outside a batch.
 LinkPrices ComputeIdlePrices(const Topology& topology, std::span<const double> link_rates);

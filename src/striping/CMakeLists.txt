@@ -1,1 +1,1 @@
-stripeline_library(striping DEPS pricing)
+stripeline_library(striping DEPS coding placement)

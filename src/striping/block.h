@@ -4,13 +4,14 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "coding/reed_solomon.h"
 #include "placement/placement.h"
 #include "topology/topology.h"
 
 namespace stripeline {
 
-inline constexpr size_t kStripeBlockCount = 10;
-inline constexpr size_t kStripeParityCount = 4;
+inline constexpr size_t kStripeBlockCount = kDataPieceCount;
+inline constexpr size_t kStripeParityCount = kParityPieceCount;
 inline constexpr int kMaxPiecesPerRack = 4;
 
 // What stripe policies and planners know of a block: 20 bytes. The caller keeps its own IDs in a
@@ -22,6 +23,11 @@ struct Block {
   // Distinct nodes with a usable replica. kNoNode marks an unused entry, at any position.
   ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
 };
+
+// Returns whether an entry of Block::holders can be read.
+inline bool IsLiveHolder(const Topology& topology, NodeId holder) {
+  return holder != kNoNode && topology.node_state(holder).alive;
+}
 
 // A position in the caller's array of blocks.
 using BlockIndex = uint32_t;

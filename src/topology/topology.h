@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -46,6 +47,11 @@ constexpr bool IsUplink(LinkId link) { return GetLinkKind(link) >= LinkKind::kUp
 // Returns the other direction of the same link, which carries its acknowledgements. A disk is its
 // own reverse.
 LinkId GetReverseLink(LinkId link);
+
+struct LinkBytes {
+  LinkId link = kNoLink;
+  uint64_t bytes = 0;
+};
 
 // All rates are in bytes per second, for each direction.
 struct RackSpec {
@@ -98,6 +104,11 @@ class Topology {
   bool CanStore(NodeId node, uint64_t bytes) const {
     const NodeState& state = node_states_[node];
     return state.alive && !state.draining && state.free_bytes >= bytes;
+  }
+
+  // Returns the rate at which a client outside the rack can read from `node`.
+  double GetReadRate(NodeId node) const {
+    return std::min(link_rate(GetNodeOutLink(node)), link_rate(GetUplinkOut(rack_of(node))));
   }
 
   // Every link, and the size of an array indexed by LinkId.

@@ -1,0 +1,168 @@
+#include "placement/placement.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "placement/enum_names.h"
+
+namespace stripeline {
+namespace {
+
+// Indexed by PlacementPolicy.
+constexpr std::array kPolicyNames = {"three-rack", "two-rack", "copyset", "any-node"};
+
+// Weighted draws that may be rejected before a linear scan takes over.
+constexpr int kMaxDrawCount = 32;
+
+bool Contains(std::span<const NodeId> nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId node) {
+  return std::ranges::any_of(
+      nodes, [&](NodeId other) { return topology.rack_of(other) == topology.rack_of(node); });
+}
+
+void AppendWeight(std::vector<double>& cumulative_weights, double weight) {
+  cumulative_weights.push_back(weight +
+                               (cumulative_weights.empty() ? 0 : cumulative_weights.back()));
+}
+
+size_t DrawWeightedIndex(const std::vector<double>& cumulative_weights, SeededRandom& random) {
+  const double point = random.DrawFraction() * cumulative_weights.back();
+  const auto position = std::ranges::upper_bound(cumulative_weights, point);
+  return std::min<size_t>(position - cumulative_weights.begin(), cumulative_weights.size() - 1);
+}
+
+}  // namespace
+
+absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name) {
+  return ParseEnumName<PlacementPolicy>(kPolicyNames, name, "placement");
+}
+
+const char* GetPlacementPolicyName(PlacementPolicy policy) {
+  return kPolicyNames[static_cast<size_t>(policy)];
+}
+
+ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
+    : topology_(&topology), options_(options), rack_nodes_(topology.rack_count()) {
+  std::vector<NodeId> nodes(topology.node_count());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::tie(topology.node(node).name); });
+  for (const NodeId node : nodes) {
+    const double weight = topology.node(node).placement_weight;
+    if (weight <= 0) continue;
+    for (WeightedNodes* candidates : {&all_nodes_, &rack_nodes_[topology.rack_of(node)]}) {
+      candidates->nodes.push_back(node);
+      AppendWeight(candidates->cumulative_weights, weight);
+    }
+  }
+  if (options.policy == PlacementPolicy::kCopyset) BuildCopysets();
+}
+
+// Cuts one random permutation of the nodes into triples for each of `copysets_per_node`.
+void ReplicaPlacer::BuildCopysets() {
+  SeededRandom random(options_.copyset_seed);
+  for (int permutation = 0; permutation < options_.copysets_per_node; ++permutation) {
+    std::vector<NodeId> nodes = all_nodes_.nodes;
+    random.Shuffle(nodes);
+    while (nodes.size() >= kReplicaCount) {
+      ReplicaNodes copyset{};
+      size_t count = 0;
+      double weight = 0;
+      for (size_t index = nodes.size(); index-- > 0 && count < kReplicaCount;) {
+        if (SharesRack(*topology_, std::span(copyset).first(count), nodes[index])) continue;
+        weight += topology_->node(nodes[index]).placement_weight;
+        copyset[count++] = nodes[index];
+        nodes.erase(nodes.begin() + static_cast<ptrdiff_t>(index));
+      }
+      if (count < kReplicaCount) break;
+      copysets_.push_back(copyset);
+      AppendWeight(copyset_cumulative_weights_, weight);
+    }
+  }
+}
+
+absl::StatusOr<ReplicaNodes> ReplicaPlacer::ChooseReplicas(uint64_t seed, uint64_t length,
+                                                           std::span<const NodeId> excluded) const {
+  Request request{.random = SeededRandom(seed), .length = length, .excluded = excluded};
+  if (const ReplicaNodes* copyset = DrawCopyset(request)) return *copyset;
+  ReplicaNodes replicas{};
+  for (size_t count = 0; count < kReplicaCount; ++count) {
+    replicas[count] = DrawNextNode(request, std::span(replicas).first(count));
+    if (replicas[count] == kNoNode) return MakeExhaustedError(request);
+  }
+  return replicas;
+}
+
+absl::StatusOr<NodeId> ReplicaPlacer::ChooseReplacement(uint64_t seed, uint64_t length,
+                                                        std::span<const NodeId> holders,
+                                                        std::span<const NodeId> excluded) const {
+  Request request{.random = SeededRandom(seed), .length = length, .excluded = excluded};
+  const NodeId node = DrawNextNode(request, holders);
+  if (node == kNoNode) return MakeExhaustedError(request);
+  return node;
+}
+
+bool ReplicaPlacer::IsEligible(const Request& request, NodeId node) const {
+  return topology_->CanStore(node, request.length) && !Contains(request.excluded, node);
+}
+
+const ReplicaNodes* ReplicaPlacer::DrawCopyset(Request& request) const {
+  for (int draw = 0; draw < kMaxDrawCount && !copysets_.empty(); ++draw) {
+    const ReplicaNodes& copyset =
+        copysets_[DrawWeightedIndex(copyset_cumulative_weights_, request.random)];
+    if (std::ranges::all_of(copyset, [&](NodeId node) { return IsEligible(request, node); })) {
+      return &copyset;
+    }
+  }
+  return nullptr;
+}
+
+NodeId ReplicaPlacer::DrawNextNode(Request& request, std::span<const NodeId> holders) const {
+  NodeId node = kNoNode;
+  if (options_.policy == PlacementPolicy::kTwoRack && holders.size() == 2 &&
+      !SharesRack(*topology_, holders.first(1), holders[1])) {
+    node = DrawNode(request, rack_nodes_[topology_->rack_of(holders[1])], holders, false);
+  }
+  if (node == kNoNode && options_.policy != PlacementPolicy::kAnyNode) {
+    node = DrawNode(request, all_nodes_, holders, true);
+  }
+  return node != kNoNode ? node : DrawNode(request, all_nodes_, holders, false);
+}
+
+NodeId ReplicaPlacer::DrawNode(Request& request, const WeightedNodes& candidates,
+                               std::span<const NodeId> holders, bool require_new_rack) const {
+  const auto is_accepted = [&](NodeId node) {
+    return IsEligible(request, node) &&
+           !(require_new_rack ? SharesRack(*topology_, holders, node) : Contains(holders, node));
+  };
+  for (int draw = 0; draw < kMaxDrawCount && !candidates.nodes.empty(); ++draw) {
+    const NodeId node =
+        candidates.nodes[DrawWeightedIndex(candidates.cumulative_weights, request.random)];
+    if (is_accepted(node)) return node;
+  }
+  // Weighted reservoir sampling over the accepted nodes.
+  NodeId chosen = kNoNode;
+  double total_weight = 0;
+  for (const NodeId node : candidates.nodes) {
+    if (!is_accepted(node)) continue;
+    const double weight = topology_->node(node).placement_weight;
+    total_weight += weight;
+    if (request.random.DrawFraction() * total_weight <= weight) chosen = node;
+  }
+  return chosen;
+}
+
+absl::Status ReplicaPlacer::MakeExhaustedError(const Request& request) const {
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "too few live nodes with free space for %d replicas: length=%d eligible_nodes=%d "
+      "node_count=%d",
+      kReplicaCount, request.length,
+      std::ranges::count_if(all_nodes_.nodes,
+                            [&](NodeId node) { return IsEligible(request, node); }),
+      topology_->node_count()));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,170 @@
+#include "planning/auto_planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+#include <vector>
+
+#include "planning/chain_builder.h"
+#include "planning/encoder_ranking.h"
+#include "planning/parallel_chains.h"
+#include "planning/piece_placer.h"
+#include "planning/plan_flows.h"
+
+namespace stripeline {
+namespace {
+
+constexpr RowMask kSecondCoreRow = 1U << (kStripeParityCount - 1);
+// Parallel chains move more bytes, so they are tried only if the peak term is at least this
+// fraction of price x bytes, which happens in batches too small to keep every link busy.
+constexpr double kMinPeakFraction = 0.5;
+constexpr int kRangeSplitAttemptCount = 8;
+
+// Chains before their pieces are placed.
+struct Route {
+  std::vector<Chain> chains;
+  double byte_cost = 0;
+  double peak_cost = 0;
+
+  double GetCost() const { return byte_cost + peak_cost; }
+
+  void AddChain(const StripeProblem& problem, const ChainRequest& request) {
+    PricedChain priced = BuildChain(problem, request);
+    chains.push_back(std::move(priced.chain));
+    byte_cost += priced.byte_cost;
+    peak_cost = std::max(peak_cost, problem.costs().peak_weight() * priced.peak_s);
+  }
+};
+
+ChainRequest MakeRackRequest(const StripeProblem& problem, const EncoderCandidate& rack,
+                             RowMask rows) {
+  ChainRequest request{.rows = rows,
+                       .end = problem.max_length(),
+                       .sources = problem.ChooseSources(*rack.encoder),
+                       .hop_inputs = 0};
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    if (problem.topology().rack_of(request.sources[input]) == rack.encoder->rack) {
+      request.hop_inputs |= 1U << input;
+    }
+  }
+  return request;
+}
+
+// Returns the rack for which importing its missing blocks costs least, if that is less than
+// sending it a parity from `first`.
+const EncoderCandidate* FindSecondCore(const StripeProblem& problem,
+                                       const EncoderCandidates& candidates,
+                                       const EncoderCandidate& first) {
+  const EncoderCandidate* second = nullptr;
+  double max_cost = static_cast<double>(problem.max_length()) *
+                    (first.encoder->exit_price + problem.destinations().GetTypicalPrice());
+  for (const EncoderCandidate& candidate : candidates) {
+    if (&candidate != &first && candidate.can_store_parity && candidate.import_cost < max_cost) {
+      max_cost = candidate.import_cost;
+      second = &candidate;
+    }
+  }
+  return second;
+}
+
+Route BuildTwoCoreRoute(const StripeProblem& problem, const EncoderCandidate* sender,
+                        const EncoderCandidate* keeper) {
+  if (sender->can_store_parity && keeper->encoder->exit_price < sender->encoder->exit_price) {
+    std::swap(sender, keeper);
+  }
+  Route route;
+  route.AddChain(problem, MakeRackRequest(problem, *sender, kAllRows & ~kSecondCoreRow));
+  route.AddChain(problem, MakeRackRequest(problem, *keeper, kSecondCoreRow));
+  return route;
+}
+
+// Makes the rack that holds most of the bytes that `request` imports fold them, if they are more
+// than a partial. Returns whether there is such a rack.
+bool AddPrefix(const StripeProblem& problem, const EncoderCandidates& candidates,
+               ChainRequest& request) {
+  const InputMask imported = kAllInputs & ~request.hop_inputs;
+  const EncoderCandidate* prefix = nullptr;
+  double max_bytes = static_cast<double>(kStripeParityCount * problem.max_length());
+  for (const EncoderCandidate& candidate : candidates) {
+    const double bytes = problem.SumLengths(candidate.rack_inputs & imported);
+    if (bytes > max_bytes) {
+      max_bytes = bytes;
+      prefix = &candidate;
+    }
+  }
+  if (prefix == nullptr) return false;
+  const ChainRequest prefix_request = MakeRackRequest(problem, *prefix, kAllRows);
+  const InputMask prefix_inputs = prefix_request.hop_inputs & imported;
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    if (HasBit(prefix_inputs, input)) {
+      request.sources[input] = prefix_request.sources[input];
+    } else if (problem.topology().rack_of(request.sources[input]) == prefix->encoder->rack) {
+      return false;
+    }
+  }
+  request.prefix_inputs = prefix_inputs;
+  request.hop_inputs |= prefix_inputs;
+  return prefix_inputs != 0;
+}
+
+Route ChooseRackRoute(const StripeProblem& problem) {
+  const EncoderCandidates candidates = ListEncoderCandidates(problem, kStripeParityCount);
+  const EncoderCandidate& first = FindCheapestEncoder(candidates);
+  ChainRequest request = MakeRackRequest(problem, first, kAllRows);
+  Route best;
+  best.AddChain(problem, request);
+  const auto keep_if_cheaper = [&](Route route) {
+    if (route.GetCost() < best.GetCost()) best = std::move(route);
+  };
+  if (const EncoderCandidate* second = FindSecondCore(problem, candidates, first)) {
+    keep_if_cheaper(BuildTwoCoreRoute(problem, &first, second));
+  }
+  if (AddPrefix(problem, candidates, request)) {
+    Route route;
+    route.AddChain(problem, request);
+    keep_if_cheaper(std::move(route));
+  }
+  return best;
+}
+
+// Unlike a route's cost, counts every link exactly, and uplinks in the peak.
+double ComputePlanCost(const CostModel& costs, const Plan& plan) {
+  double byte_cost = 0;
+  double peak_s = 0;
+  for (const LinkBytes& load : ComputeLinkBytes(plan, costs.topology())) {
+    const auto bytes = static_cast<double>(load.bytes);
+    byte_cost += bytes * costs.GetPrice(load.link);
+    peak_s = std::max(peak_s, bytes * costs.GetSecondsPerByte(load.link));
+  }
+  return byte_cost + (costs.peak_weight() * peak_s);
+}
+
+Plan ImproveWithParallelChains(StripeProblem& problem, Plan best) {
+  double best_cost = ComputePlanCost(problem.costs(), best);
+  const auto keep_if_cheaper = [&](std::vector<Chain> chains) {
+    absl::StatusOr<Plan> plan = PlacePieces(problem, std::move(chains));
+    if (!plan.ok()) return;
+    if (const double cost = ComputePlanCost(problem.costs(), *plan); cost < best_cost) {
+      best_cost = cost;
+      best = *std::move(plan);
+    }
+  };
+  keep_if_cheaper(BuildRowChains(problem));
+  for (int attempt = 0; attempt < kRangeSplitAttemptCount; ++attempt) {
+    for (size_t chain_count = 1; chain_count <= kReplicaCount; ++chain_count) {
+      keep_if_cheaper(BuildRangeChains(problem, chain_count));
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
+  Route route = ChooseRackRoute(problem);
+  ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(route.chains)));
+  if (route.peak_cost <= kMinPeakFraction * route.byte_cost) return plan;
+  return ImproveWithParallelChains(problem, std::move(plan));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,202 @@
+#include "planning/batch.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "placement/random.h"
+#include "planning/plan_flows.h"
+#include "planning/plan_validator.h"
+#include "planning/planner.h"
+#include "pricing/price_solver.h"
+
+namespace stripeline {
+namespace {
+
+// The solver plans each stripe of a small batch this often, and a sample of a large one.
+constexpr size_t kMaxPassCount = 8;
+constexpr size_t kMinSampleSize = 8192;
+constexpr size_t kSampleSizePerNode = 8;
+// The first steps are planned at poor prices and are left out of the expected loads.
+constexpr size_t kWarmUpDivisor = 4;
+// One second of a stripe's peak costs as much as this many links with slack that are busy for that
+// second. It decides between hops and feeds where node links are not scarce.
+constexpr double kPeakWeightInFloorLinks = 8;
+// Stripes whose durations are within a factor of 2^(1 / this) are ordered at random.
+constexpr double kDurationClassesPerOctave = 2;
+
+StripingOptions ApplyStrategy(const BatchOptions& options) {
+  StripingOptions striping = options.striping;
+  if (striping.policy != StripePolicy::kLocality || options.strategy == Strategy::kAuto) {
+    return striping;
+  }
+  if (options.strategy == Strategy::kEar || options.strategy == Strategy::kCentralPriced) {
+    striping.max_core_racks = 1;
+    striping.link_aware = UsesPrices(options.strategy);
+  } else {
+    striping.policy = StripePolicy::kSequential;
+  }
+  return striping;
+}
+
+// Estimates, from rack rates alone, which uplink a stripe needs longest and for how long.
+class SourceEstimator {
+ public:
+  SourceEstimator(const Topology& topology, std::span<const double> link_rates,
+                  std::span<const Block> blocks)
+      : topology_(topology), link_rates_(link_rates), blocks_(blocks) {}
+
+  // Sets the source rack if the stripe has none, and returns the duration.
+  double AssignSource(StripeGroup& stripe) const {
+    const StripeBlocks members = GatherBlocks(stripe, blocks_);
+    const double max_length = std::ranges::max(members, {}, &Block::length).length;
+    if (stripe.alternate_rack != kNoRack) {
+      return 2 * max_length / std::max(GetRate(stripe.source_rack), GetRate(stripe.alternate_rack));
+    }
+    if (stripe.source_rack != kNoRack) return 3 * max_length / GetRate(stripe.source_rack);
+
+    stripe.source_rack = FindRichestRack(members);
+    double duration_s = 3 * max_length / GetRate(stripe.source_rack);
+    for (const Block& block : members) {
+      const RackId rack = FindFastestRack(block);
+      if (rack != kNoRack && block.length / GetRate(rack) > duration_s) {
+        duration_s = block.length / GetRate(rack);
+        stripe.source_rack = rack;
+      }
+    }
+    return duration_s;
+  }
+
+ private:
+  double GetRate(RackId rack) const { return GetPricedRate(link_rates_, GetUplinkOut(rack)); }
+
+  RackId FindFastestRack(const Block& block) const {
+    RackId fastest = kNoRack;
+    for (const NodeId holder : block.holders) {
+      if (!IsLiveHolder(topology_, holder)) continue;
+      const RackId rack = topology_.rack_of(holder);
+      if (fastest == kNoRack || GetRate(rack) > GetRate(fastest)) fastest = rack;
+    }
+    return fastest;
+  }
+
+  // Returns the rack with the largest product of replica count and uplink rate.
+  RackId FindRichestRack(const StripeBlocks& members) const {
+    absl::InlinedVector<RackId, kStripeBlockCount * kReplicaCount> racks;
+    RackId richest = 0;
+    double max_score = 0;
+    for (const Block& block : members) {
+      for (const NodeId holder : block.holders) {
+        if (!IsLiveHolder(topology_, holder)) continue;
+        const RackId rack = racks.emplace_back(topology_.rack_of(holder));
+        const double score = static_cast<double>(std::ranges::count(racks, rack)) * GetRate(rack);
+        if (score > max_score) {
+          max_score = score;
+          richest = rack;
+        }
+      }
+    }
+    return richest;
+  }
+
+  const Topology& topology_;
+  std::span<const double> link_rates_;
+  std::span<const Block> blocks_;
+};
+
+// Gives every stripe a source rack, and puts the longest stripes first: those that only a slow
+// uplink can send, then large ones. The batch then ends with stripes that fit anywhere.
+void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
+                  std::vector<StripeGroup>& stripes) {
+  SeededRandom random(seed);
+  std::vector<std::pair<double, size_t>> keys(stripes.size());
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    const double duration_s = estimator.AssignSource(stripes[index]);
+    const double duration_class = std::floor(kDurationClassesPerOctave * std::log2(duration_s));
+    keys[index] = {random.DrawFraction() - duration_class, index};
+  }
+  std::ranges::sort(keys);
+  std::vector<StripeGroup> ordered;
+  ordered.reserve(stripes.size());
+  for (const auto& [key, index] : keys) ordered.push_back(stripes[index]);
+  stripes = std::move(ordered);
+}
+
+// Returns the stripe to plan in each step of the solver.
+std::vector<size_t> DrawSolverSteps(size_t stripe_count, size_t sample_size, SeededRandom& random) {
+  std::vector<size_t> steps;
+  if (stripe_count > sample_size) {
+    // One from each stratum, so that the sample has its share of the stripes that are ordered first.
+    for (size_t step = 0; step < sample_size; ++step) {
+      steps.push_back(((step * stripe_count) + random.DrawIndex(stripe_count)) / sample_size);
+    }
+    random.Shuffle(steps);
+    return steps;
+  }
+  std::vector<size_t> pass(stripe_count);
+  std::iota(pass.begin(), pass.end(), 0);
+  const size_t pass_count =
+      kWarmUpDivisor * stripe_count > sample_size ? kWarmUpDivisor : kMaxPassCount;
+  for (size_t count = 0; count < pass_count; ++count) {
+    random.Shuffle(pass);
+    steps.insert(steps.end(), pass.begin(), pass.end());
+  }
+  return steps;
+}
+
+}  // namespace
+
+absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
+                                   std::span<const Block> blocks, const BatchOptions& options) {
+  RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
+  ASSIGN_OR_RETURN(Striping striping,
+                   BuildStripes(topology, link_rates, blocks, ApplyStrategy(options)));
+  Batch batch{.stripes = std::move(striping.stripes), .skipped = std::move(striping.skipped)};
+  OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed, batch.stripes);
+  batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
+  return batch;
+}
+
+BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_rates,
+                         std::span<const Block> blocks, std::span<const StripeGroup> stripes,
+                         const BatchOptions& options) {
+  SeededRandom random(options.striping.seed);
+  const std::vector<size_t> steps = DrawSolverSteps(
+      stripes.size(), std::max(kMinSampleSize, kSampleSizePerNode * topology.node_count()), random);
+  PriceSolver solver(topology, link_rates, steps.size());
+  // A stripe's own duration is the batch's if it is alone, and matters less the more run beside it.
+  BatchSolution solution{
+      .peak_weight = std::max(1.0 / static_cast<double>(std::max<size_t>(stripes.size(), 1)),
+                              kPeakWeightInFloorLinks * solver.GetFloorWeight()),
+      .link_bytes = std::vector<double>(topology.link_id_limit())};
+  const PlanningContext context{.topology = &topology,
+                                .prices = solver.prices(),
+                                .peak_weight = solution.peak_weight,
+                                .max_pieces_per_rack = options.striping.max_pieces_per_rack};
+  const size_t warm_up_count = steps.size() / kWarmUpDivisor;
+  const double stripes_per_step = static_cast<double>(stripes.size()) /
+                                  static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
+  for (size_t step = 0; step < steps.size(); ++step) {
+    const absl::StatusOr<Plan> plan = PlanStripe(
+        options.strategy, GatherBlocks(stripes[steps[step]], blocks), context, random.DrawBits());
+    // A stripe that cannot be planned now adds no load. The scheduler reports it.
+    const std::vector<LinkBytes> loads =
+        plan.ok() ? ComputeLinkBytes(*plan, topology) : std::vector<LinkBytes>();
+    solver.AddLoad(loads);
+    if (step < warm_up_count) continue;
+    for (const LinkBytes& load : loads) {
+      solution.link_bytes[load.link] += stripes_per_step * static_cast<double>(load.bytes);
+    }
+  }
+  solution.prices = solver.GetAveragePrices();
+  for (const LinkId link : topology.links()) {
+    solution.makespan_s =
+        std::max(solution.makespan_s, solution.link_bytes[link] / GetPricedRate(link_rates, link));
+  }
+  return solution;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,154 @@
+#include "planning/destination_chooser.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace stripeline {
+namespace {
+
+// The cost of a full disk over an empty one, in reference prices.
+constexpr double kDiskUsageWeight = 0.05;
+// Racks whose prices differ by less than this fraction are ranked at random.
+constexpr double kTieFraction = 1e-3;
+// A plan sends two to four parities away, so the third cheapest rack is typical.
+constexpr size_t kTypicalRank = 2;
+constexpr size_t kFirstSortCount = 6;
+
+}  // namespace
+
+void PieceOccupancy::AddPiece(NodeId node, bool is_parity) {
+  nodes_.push_back(node);
+  if (is_parity) parity_racks_.push_back(topology_->rack_of(node));
+}
+
+bool PieceOccupancy::HasPiece(NodeId node) const { return std::ranges::count(nodes_, node) > 0; }
+
+bool PieceOccupancy::HasParity(RackId rack) const {
+  return std::ranges::count(parity_racks_, rack) > 0;
+}
+
+int PieceOccupancy::CountPieces(RackId rack) const {
+  return static_cast<int>(
+      std::ranges::count(nodes_, rack, [&](NodeId node) { return topology_->rack_of(node); }));
+}
+
+DestinationChooser::DestinationChooser(const CostModel& costs, uint64_t seed)
+    : costs_(&costs), seed_(MixBits(seed)), reference_price_(costs.ComputeReferencePrice()) {
+  const Topology& topology = costs.topology();
+  SeededRandom random(seed_);
+  rack_prices_.reserve(topology.rack_count());
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
+    if (nodes.empty()) continue;
+    // One random node stands for the rack.
+    const double fraction = random.DrawFraction();
+    const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
+    const double price = costs.GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
+    rack_prices_.emplace_back(price * (1 + (kTieFraction * fraction)), rack);
+  }
+  GetRankedRack(0);
+}
+
+double DestinationChooser::GetTypicalPrice() const {
+  return rack_prices_[std::min(kTypicalRank, rack_prices_.size() - 1)].first;
+}
+
+void DestinationChooser::SetChains(const Plan& plan) {
+  hop_bytes_.clear();
+  hop_bytes_.reserve(kStripeBlockCount * plan.chains.size());
+  for (const Chain& chain : plan.chains) {
+    for (const Hop& hop : chain.hops) {
+      const size_t partial_width = &hop == &chain.hops.front() ? 0 : std::popcount(chain.rows);
+      hop_bytes_.emplace_back(hop.node,
+                              (partial_width + hop.feeds.size()) * (chain.end - chain.begin));
+    }
+  }
+}
+
+// With a `length` of zero, leaves out what the node receives as a hop.
+double DestinationChooser::GetNodePrice(NodeId node, uint64_t length) const {
+  const LinkId link = GetNodeInLink(node);
+  double price = costs_->GetPriceWithPeak(link) + costs_->GetPrice(GetDiskLink(node)) +
+                 (kDiskUsageWeight * reference_price_ * costs_->GetDiskUsage(node));
+  if (length == 0) return price;
+  for (const auto& [hop_node, bytes] : hop_bytes_) {
+    if (hop_node != node) continue;
+    price += costs_->peak_weight() * costs_->GetSecondsPerByte(link) * static_cast<double>(bytes) /
+             static_cast<double>(length);
+  }
+  return price;
+}
+
+RackId DestinationChooser::GetRankedRack(size_t rank) {
+  if (rank >= sorted_count_) {
+    const size_t count = std::min(std::max(kFirstSortCount, 4 * rank), rack_prices_.size());
+    std::partial_sort(rack_prices_.begin() + static_cast<ptrdiff_t>(sorted_count_),
+                      rack_prices_.begin() + static_cast<ptrdiff_t>(count), rack_prices_.end());
+    sorted_count_ = count;
+  }
+  return rack_prices_[rank].second;
+}
+
+DestinationChooser::PricedNodes DestinationChooser::ListNodes(
+    RackId rack, uint64_t length, const PieceOccupancy& occupancy) const {
+  const std::vector<NodeId>& nodes = costs_->topology().nodes_in_rack(rack);
+  PricedNodes sample;
+  size_t position = MixBits(seed_ + rack) % std::max<size_t>(nodes.size(), 1);
+  for (size_t count = 0; count < nodes.size() && sample.size() < kSampleNodeCount; ++count) {
+    const NodeId node = nodes[position];
+    if (++position == nodes.size()) position = 0;
+    if (!costs_->topology().CanStore(node, length) || occupancy.HasPiece(node) ||
+        std::ranges::count(excluded_, node) > 0) {
+      continue;
+    }
+    const double price = GetNodePrice(node, length);
+    sample.insert(std::ranges::upper_bound(sample, price, {}, &PricedNode::price),
+                  {.node = node, .price = price});
+  }
+  return sample;
+}
+
+NodeId DestinationChooser::ChooseInRack(RackId rack, uint64_t length, bool is_parity,
+                                        const PieceOccupancy& occupancy) const {
+  if ((is_parity && occupancy.HasParity(rack)) ||
+      occupancy.CountPieces(rack) >= costs_->max_pieces_per_rack()) {
+    return kNoNode;
+  }
+  const PricedNodes nodes = ListNodes(rack, length, occupancy);
+  return nodes.empty() ? kNoNode : nodes.front().node;
+}
+
+NodeId DestinationChooser::Choose(uint64_t length, bool is_parity, const PieceOccupancy& occupancy,
+                                  absl::FunctionRef<bool(NodeId)> is_accepted) {
+  for (size_t rank = 0; rank < rack_prices_.size(); ++rank) {
+    const NodeId node = ChooseInRack(GetRankedRack(rank), length, is_parity, occupancy);
+    if (node != kNoNode && is_accepted(node)) return node;
+  }
+  return kNoNode;
+}
+
+NodeId DestinationChooser::Choose(uint64_t length, bool is_parity,
+                                  const PieceOccupancy& occupancy) {
+  return Choose(length, is_parity, occupancy, [](NodeId) { return true; });
+}
+
+absl::Status DestinationChooser::MakeNoRoomError(uint64_t length) const {
+  const Topology& topology = costs_->topology();
+  size_t live_count = 0;
+  size_t node_count = 0;
+  size_t rack_count = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    const size_t earlier_count = node_count;
+    for (const NodeId node : topology.nodes_in_rack(rack)) {
+      if (topology.node_state(node).alive) ++live_count;
+      if (topology.CanStore(node, length)) ++node_count;
+    }
+    if (node_count > earlier_count) ++rack_count;
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "no node can store a piece with 14 distinct nodes, 4 parity racks and at most %d pieces per "
+      "rack: length=%d live_nodes=%d nodes_with_free_space=%d racks_with_free_space=%d",
+      costs_->max_pieces_per_rack(), length, live_count, node_count, rack_count));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "planning/stripe_problem.h"
+
+namespace stripeline {
+
+// A rack that could compute the parities, with its best encoder.
+struct EncoderCandidate {
+  const Holder* encoder = nullptr;
+  InputMask rack_inputs = 0;
+  bool can_store_parity = false;
+  double import_cost = 0;  // Of feeding the inputs that the rack lacks.
+  double total_cost = 0;   // Of the whole plan with one encoder.
+};
+
+using EncoderCandidates = absl::InlinedVector<EncoderCandidate, kMaxHolderCount>;
+
+// Returns one candidate for each rack that holds a block, in the order of StripeProblem::racks().
+// `max_fan_in` is the most blocks that the peak term charges to an encoder's incoming link.
+EncoderCandidates ListEncoderCandidates(const StripeProblem& problem, double max_fan_in);
+
+const EncoderCandidate& FindCheapestEncoder(const EncoderCandidates& candidates);
+
+}  // namespace stripeline

@@ -1,0 +1,228 @@
+#include "planning/piece_placer.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "planning/piece_matcher.h"
+
+namespace stripeline {
+namespace {
+
+// Costs of the matching. kSlowReadCost is that of keeping a block that has no recorded reads on a
+// far slower node than its fastest holder.
+constexpr double kSlowReadCost = 1000;
+constexpr double kFullDiskCost = 100;
+constexpr int64_t kCrowdingCost = 20;
+constexpr int64_t kTieCost = 8;
+// However cheap the links are, only read speed is worth a transfer, never the preferences above.
+constexpr double kMinRemoteParityCost = 350;
+constexpr double kMinMoveCost = 400;
+// However dear the links are, read speed is worth handing a parity to a neighbour in the rack.
+constexpr double kMaxNeighborParityCost = 300;
+constexpr double kMaxCost = 1e12;
+
+// kSlowReadCost in reference prices for each byte of the longest block. A crossing between two
+// bottleneck uplinks costs 2, so moves for read speed happen only where uplinks have slack.
+constexpr double kSlowReadPrice = 0.5;
+// A block whose reads would take this fraction of a slow holder's rate counts twice.
+constexpr double kNoticeableReadFraction = 0.002;
+
+// A stripe's other pieces take at most this many nodes of a parity's rack.
+constexpr size_t kMaxOtherPieceCount = kMaxPiecesPerRack - 1;
+
+class PiecePlacer {
+ public:
+  PiecePlacer(StripeProblem& problem, Plan& plan)
+      : problem_(problem),
+        costs_(problem.costs()),
+        plan_(plan),
+        occupancy_(problem.topology()),
+        cost_unit_(kSlowReadPrice * problem.destinations().reference_price() *
+                   static_cast<double>(std::max<uint64_t>(problem.max_length(), 1)) /
+                   kSlowReadCost) {
+    plan.kept.assign(kStripeBlockCount, {});
+    for (PlanOutput& output : plan.outputs) output.node = kNoNode;
+  }
+
+  // For clusters with so few racks that the kept replicas could leave no four for parities: gives
+  // the parities the racks that hold the fewest blocks before anything else is placed.
+  void ReserveParityRacks() {
+    const auto count_blocks = [&](NodeId node) {
+      const auto racks = problem_.racks();
+      const auto rack = std::ranges::find(racks, topology().rack_of(node), &HolderRack::rack);
+      return rack == racks.end() ? 0U : static_cast<size_t>(std::popcount(rack->inputs));
+    };
+    for (PlanOutput& output : plan_.outputs) {
+      for (size_t limit = 0; limit <= kStripeBlockCount && output.node == kNoNode; ++limit) {
+        output.node = problem_.destinations().Choose(
+            output.length, true, occupancy_, [&](NodeId node) { return count_blocks(node) <= limit; });
+      }
+      if (output.node != kNoNode) occupancy_.AddPiece(output.node, true);
+    }
+  }
+
+  // Returns false if a piece is left without a node.
+  bool PlaceAll() {
+    const std::array<RackId, kStripeBlockCount> move_racks = MatchPieces();
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      if (plan_.kept[input].node != kNoNode || move_racks[input] == kNoRack) continue;
+      AddMove(input, problem_.destinations().ChooseInRack(move_racks[input], problem_.length(input),
+                                                          false, occupancy_));
+    }
+    for (PlanOutput& output : plan_.outputs) {
+      if (output.node != kNoNode) continue;
+      output.node = problem_.destinations().Choose(output.length, true, occupancy_);
+      if (output.node == kNoNode) return false;
+      occupancy_.AddPiece(output.node, true);
+    }
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      if (plan_.kept[input].node == kNoNode) AddMove(input, ChooseMoveDestination(input));
+      if (plan_.kept[input].node == kNoNode) return false;
+    }
+    return true;
+  }
+
+ private:
+  const Topology& topology() const { return problem_.topology(); }
+
+  double ConvertPrice(double price, uint64_t length) const {
+    return std::min(price * static_cast<double>(length) / cost_unit_, kMaxCost);
+  }
+
+  // Assigns the kept replicas and the parities that stay in their chain's rack. Returns the rack
+  // that the matching reserved for each input's move, if any.
+  std::array<RackId, kStripeBlockCount> MatchPieces() {
+    const PieceOccupancy fixed = occupancy_;
+    PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(), kCrowdingCost);
+    absl::InlinedVector<size_t, kStripeParityCount> local_rows;
+    absl::InlinedVector<RackId, kStripeParityCount> local_racks;
+    for (const Chain& chain : plan_.chains) {
+      const size_t row = std::countr_zero(chain.rows);
+      const RackId rack = topology().rack_of(chain.hops.back().node);
+      if (chain.end - chain.begin < problem_.max_length() || plan_.outputs[row].node != kNoNode ||
+          std::ranges::count(local_racks, rack) > 0) {
+        continue;
+      }
+      local_rows.push_back(row);
+      local_racks.push_back(rack);
+      matcher.AddPiece(ListParityOptions(chain.hops.back().node));
+    }
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      matcher.AddPiece(ListKeptOptions(input));
+    }
+    std::array<RackId, kStripeBlockCount> move_racks{};
+    for (size_t piece = 0; piece < local_rows.size() + kStripeBlockCount; ++piece) {
+      const PieceOption& choice = matcher.GetChoice(piece);
+      const bool is_parity = piece < local_rows.size();
+      if (is_parity) {
+        plan_.outputs[local_rows[piece]].node = choice.node;
+      } else {
+        plan_.kept[piece - local_rows.size()].node = choice.node;
+        move_racks[piece - local_rows.size()] = choice.rack;
+      }
+      if (choice.node != kNoNode) occupancy_.AddPiece(choice.node, is_parity);
+    }
+    return move_racks;
+  }
+
+  PieceMatcher::Options ListParityOptions(NodeId last_hop) const {
+    const uint64_t length = problem_.max_length();
+    const RackId rack = topology().rack_of(last_hop);
+    const double send_price = costs_.GetPrice(GetNodeOutLink(last_hop));
+    const double remote_cost = ConvertPrice(
+        send_price + costs_.GetPrice(GetUplinkOut(rack)) + problem_.destinations().GetTypicalPrice(),
+        length);
+    PieceMatcher::Options options = {
+        {.cost = static_cast<int64_t>(std::max(remote_cost, kMinRemoteParityCost))}};
+    if (topology().CanStore(last_hop, length)) options.push_back({.node = last_hop, .rack = rack});
+    const size_t max_option_count = 1 + kMaxOtherPieceCount + 1;
+    for (const auto& [node, price] : problem_.destinations().ListNodes(rack, length, occupancy_)) {
+      if (node == last_hop || options.size() == max_option_count) continue;
+      const double cost = std::min(ConvertPrice(send_price + price, length), kMaxNeighborParityCost);
+      options.push_back({.node = node, .rack = rack, .cost = 1 + static_cast<int64_t>(cost)});
+    }
+    return options;
+  }
+
+  const Holder& FindFastestHolder(size_t input) const {
+    return **std::ranges::max_element(problem_.holders_of(input), {}, [&](const Holder* holder) {
+      return costs_.GetReadRate(holder->node);
+    });
+  }
+
+  PieceMatcher::Options ListKeptOptions(size_t input) {
+    const Holder& fastest = FindFastestHolder(input);
+    const double best_rate = costs_.GetReadRate(fastest.node);
+    const double typical_price = problem_.destinations().GetTypicalPrice();
+    PieceMatcher::Options options;
+    double exit_price = kUnlimitedRate;
+    for (const Holder* holder : problem_.holders_of(input)) {
+      exit_price = std::min(exit_price, holder->exit_price);
+      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node)) continue;
+      const double rate = costs_.GetReadRate(holder->node);
+      const double read_weight =
+          1 + (problem_.block(input).read_rate / (kNoticeableReadFraction * rate));
+      const double cost = std::min(kSlowReadCost * read_weight * (1 - (rate / best_rate)), kMaxCost) +
+                          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
+      options.push_back({.node = holder->node,
+                         .rack = holder->rack,
+                         .cost = static_cast<int64_t>(cost) +
+                                 static_cast<int64_t>(problem_.random().DrawIndex(kTieCost))});
+    }
+    const uint64_t length = problem_.length(input);
+    const double local_cost = kMinMoveCost + ConvertPrice(2 * fastest.send_price, length);
+    const double remote_cost = kMinMoveCost + ConvertPrice(exit_price + typical_price, length);
+    options.push_back({.rack = fastest.rack, .cost = static_cast<int64_t>(local_cost)});
+    options.push_back({.cost = static_cast<int64_t>(remote_cost) + kMaxPiecesPerRack * kCrowdingCost});
+    return options;
+  }
+
+  NodeId ChooseMoveDestination(size_t input) {
+    const double best_rate = costs_.GetReadRate(FindFastestHolder(input).node);
+    const uint64_t length = problem_.length(input);
+    const NodeId fast_node = problem_.destinations().Choose(
+        length, false, occupancy_, [&](NodeId node) { return costs_.GetReadRate(node) >= best_rate; });
+    if (fast_node != kNoNode) return fast_node;
+    // A move to a slower node gains nothing over a replica that can be kept.
+    for (const Holder* holder : problem_.holders_of(input)) {
+      if (topology().CanStore(holder->node, 0) && !occupancy_.HasPiece(holder->node) &&
+          occupancy_.CountPieces(holder->rack) < costs_.max_pieces_per_rack()) {
+        return holder->node;
+      }
+    }
+    return problem_.destinations().Choose(length, false, occupancy_);
+  }
+
+  // Keeps `input` on `node`, with a move unless the node holds it. Ignores kNoNode.
+  void AddMove(size_t input, NodeId node) {
+    if (node == kNoNode) return;
+    const Holder* source = *std::ranges::min_element(
+        problem_.holders_of(input), {}, [&](const Holder* holder) {
+          return holder->node == node ? -1 : costs_.GetPathPrice(holder->node, node);
+        });
+    plan_.kept[input] = {.node = node, .move_source = source->node == node ? kNoNode : source->node};
+    occupancy_.AddPiece(node, false);
+  }
+
+  StripeProblem& problem_;
+  const CostModel& costs_;
+  Plan& plan_;
+  PieceOccupancy occupancy_;
+  double cost_unit_;  // The price x bytes of one unit of the matching's costs.
+};
+
+}  // namespace
+
+absl::StatusOr<Plan> PlacePieces(StripeProblem& problem, std::vector<Chain> chains) {
+  Plan plan = problem.MakeEmptyPlan();
+  plan.chains = std::move(chains);
+  problem.destinations().SetChains(plan);
+  if (PiecePlacer(problem, plan).PlaceAll()) return plan;
+  PiecePlacer placer(problem, plan);
+  placer.ReserveParityRacks();
+  if (placer.PlaceAll()) return plan;
+  return problem.destinations().MakeNoRoomError(problem.max_length());
+}
+
+}  // namespace stripeline

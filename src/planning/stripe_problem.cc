@@ -1,0 +1,84 @@
+#include "planning/stripe_problem.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace stripeline {
+
+StripeProblem::StripeProblem(const StripeBlocks& blocks, const PlanningContext& context,
+                             bool link_aware, uint64_t seed)
+    : blocks_(&blocks), costs_(context, link_aware), destinations_(costs_, seed), random_(seed) {
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    max_length_ = std::max(max_length_, length(input));
+    const size_t rotation = random_.DrawIndex(kReplicaCount);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const NodeId node = blocks[input].holders[(index + rotation) % kReplicaCount];
+      if (IsLiveHolder(topology(), node)) input_holders_[input].push_back(AddReplica(input, node));
+    }
+  }
+}
+
+const Holder* StripeProblem::AddReplica(size_t input, NodeId node) {
+  const RackId rack = topology().rack_of(node);
+  auto* holder_rack = std::ranges::find(racks_, rack, &HolderRack::rack);
+  if (holder_rack == racks_.end()) holder_rack = &racks_.emplace_back(HolderRack{.rack = rack});
+  holder_rack->inputs |= 1U << input;
+
+  auto* holder = std::ranges::find(holders_, node, &Holder::node);
+  if (holder == holders_.end()) {
+    holder = &holders_.emplace_back(Holder{.node = node, .rack = rack});
+    holder->rack_index = static_cast<uint8_t>(holder_rack - racks_.begin());
+    holder->send_price =
+        costs_.GetPrice(GetDiskLink(node)) + costs_.GetPriceWithPeak(GetNodeOutLink(node));
+    holder->exit_price = holder->send_price + costs_.GetPriceWithPeak(GetUplinkOut(rack));
+  }
+  holder->inputs |= 1U << input;
+  return holder;
+}
+
+absl::Status StripeProblem::CheckReadable() const {
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    if (input_holders_[input].empty()) {
+      return absl::UnavailableError(
+          absl::StrFormat("a block has no replica on a live node: piece_index=%d", input));
+    }
+  }
+  return absl::OkStatus();
+}
+
+double StripeProblem::SumLengths(InputMask inputs) const {
+  uint64_t bytes = 0;
+  for (uint32_t mask = inputs; mask != 0; mask &= mask - 1) bytes += length(std::countr_zero(mask));
+  return static_cast<double>(bytes);
+}
+
+InputSources StripeProblem::ChooseSources(const Holder& encoder) const {
+  const double entry_price = costs_.GetPrice(GetUplinkIn(encoder.rack));
+  const auto get_price = [&](const Holder* holder) {
+    if (holder == &encoder) return -1.0;
+    if (holder->rack != encoder.rack) return holder->exit_price + entry_price;
+    // Between two replicas in the rack, a node with more blocks makes a shorter chain.
+    return holder->send_price * (1 + (1.0 / std::popcount(holder->inputs))) / 2;
+  };
+  InputSources sources{};
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    sources[input] = (*std::ranges::min_element(input_holders_[input], {}, get_price))->node;
+  }
+  return sources;
+}
+
+Plan StripeProblem::MakeEmptyPlan() const {
+  Plan plan;
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    plan.inputs.push_back({.piece_index = static_cast<uint8_t>(input),
+                           .length = length(input),
+                           .holders = block(input).holders});
+  }
+  for (size_t row = 0; row < kStripeParityCount; ++row) {
+    plan.outputs.push_back(
+        {.piece_index = static_cast<uint8_t>(kStripeBlockCount + row), .length = max_length_});
+  }
+  return plan;
+}
+
+}  // namespace stripeline

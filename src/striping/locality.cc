@@ -1,0 +1,159 @@
+#include "striping/locality.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "striping/core_grouping.h"
+
+namespace stripeline {
+namespace {
+
+// Blocks that leave the source rack for each block of a stripe with two core racks, or with one.
+constexpr double kTwoCoreWeight = 0.2;
+constexpr double kOneCoreWeight = 0.3;
+// Each pass moves every block to its least loaded rack, which converges to the smallest makespan.
+constexpr int kBalancingPassCount = 5;
+// A smaller remainder costs less as raw feeds than the three parities of a stripe of its own.
+constexpr size_t kMinRemainderForStripe = 4;
+// Limits the search for blocks to pull in from one other rack.
+constexpr size_t kMaxPullScanCount = 4096;
+
+// Assigns blocks to source racks.
+class SourceAssignment {
+ public:
+  SourceAssignment(const LocalityInput& input, std::span<const BlockIndex> indexes)
+      : input_(input),
+        loads_(input.topology().rack_count()),
+        rack_blocks_(input.topology().rack_count()),
+        is_closed_(input.topology().rack_count()) {
+    std::vector<RackId> sources(indexes.size(), kNoRack);
+    for (int pass = 0; pass < kBalancingPassCount; ++pass) {
+      for (size_t position = 0; position < indexes.size(); ++position) {
+        const BlockRacks racks = input.GetRacks(indexes[position]);
+        const double load = GetLoad(indexes[position], racks);
+        RackId& source = sources[position];
+        if (source != kNoRack) loads_[source] -= load;
+        source = FindLeastLoadedRack(racks, load);
+        loads_[source] += load;
+      }
+    }
+    for (size_t position = 0; position < indexes.size(); ++position) {
+      rack_blocks_[sources[position]].push_back(indexes[position]);
+    }
+  }
+
+  // Returns the racks that are not closed, the one that needs longest first.
+  std::vector<RackId> ListOpenRacks() const {
+    std::vector<RackId> racks;
+    for (RackId rack = 0; rack < is_closed_.size(); ++rack) {
+      if (!is_closed_[rack]) racks.push_back(rack);
+    }
+    std::ranges::sort(racks, {}, [&](RackId rack) { return std::pair(-GetTime(rack, 0), rack); });
+    return racks;
+  }
+
+  // Exchanges blocks with open racks until the rack has a multiple of ten, and returns them.
+  // Appends the remainder to `ungrouped` if that fails.
+  std::vector<BlockIndex> CloseRack(RackId rack, std::vector<BlockIndex>& ungrouped) {
+    is_closed_[rack] = true;
+    std::vector<BlockIndex>& blocks = rack_blocks_[rack];
+    input_.SortByDescendingLength(blocks);
+    const std::vector<RackId> open_racks = ListOpenRacks();
+    if (!open_racks.empty() && ShouldRoundUp(rack, open_racks.front()))
+      PullBlocks(rack, open_racks);
+    PushRemainder(rack);
+    if (GetRemainder(rack) >= kMinRemainderForStripe) PullBlocks(rack, open_racks);
+    while (GetRemainder(rack) != 0) {
+      ungrouped.push_back(blocks.back());
+      blocks.pop_back();
+    }
+    return std::move(blocks);
+  }
+
+ private:
+  double GetLoad(BlockIndex index, const BlockRacks& racks) const {
+    return input_.block(index).length *
+           (input_.AllowsTwoCores(racks) ? kTwoCoreWeight : kOneCoreWeight);
+  }
+
+  double GetTime(RackId rack, double extra_load) const {
+    return (loads_[rack] + extra_load) / input_.source_rate(rack);
+  }
+
+  size_t GetRemainder(RackId rack) const { return rack_blocks_[rack].size() % kStripeBlockCount; }
+
+  // Returns kNoRack if all of `racks` are closed.
+  RackId FindLeastLoadedRack(const BlockRacks& racks, double load) const {
+    RackId best_rack = kNoRack;
+    double best_time = kUnlimitedRate;
+    for (const RackId rack : racks) {
+      if (is_closed_[rack]) continue;
+      if (const double time = GetTime(rack, load); time < best_time) {
+        best_time = time;
+        best_rack = rack;
+      }
+    }
+    return best_rack;
+  }
+
+  // Returns whether rounding up leaves `rack` nearer to the time of `busiest_rack` than rounding
+  // down. Blocks pushed earlier raise that time, so rounding errors do not accumulate.
+  bool ShouldRoundUp(RackId rack, RackId busiest_rack) const {
+    const size_t remainder = GetRemainder(rack);
+    if (remainder == 0) return false;
+    const double mean_load = loads_[rack] / static_cast<double>(rack_blocks_[rack].size());
+    const double blocks_to_midpoint = (kStripeBlockCount / 2.0) - static_cast<double>(remainder);
+    return GetTime(rack, blocks_to_midpoint * mean_load) <= GetTime(busiest_rack, 0);
+  }
+
+  void MoveBlock(RackId from, size_t position, RackId to) {
+    std::vector<BlockIndex>& blocks = rack_blocks_[from];
+    const BlockIndex index = blocks[position];
+    const double load = GetLoad(index, input_.GetRacks(index));
+    blocks.erase(blocks.begin() + static_cast<ptrdiff_t>(position));
+    loads_[from] -= load;
+    rack_blocks_[to].push_back(index);
+    loads_[to] += load;
+  }
+
+  void PushRemainder(RackId rack) {
+    for (size_t position = rack_blocks_[rack].size(); position-- > 0 && GetRemainder(rack) != 0;) {
+      const BlockIndex index = rack_blocks_[rack][position];
+      const BlockRacks racks = input_.GetRacks(index);
+      const RackId target = FindLeastLoadedRack(racks, GetLoad(index, racks));
+      if (target != kNoRack) MoveBlock(rack, position, target);
+    }
+  }
+
+  void PullBlocks(RackId rack, std::span<const RackId> donors) {
+    for (const RackId donor : donors) {
+      const size_t count = rack_blocks_[donor].size();
+      const size_t scan_end = count - std::min(count, kMaxPullScanCount);
+      for (size_t position = count; position-- > scan_end && GetRemainder(rack) != 0;) {
+        if (input_.GetRacks(rack_blocks_[donor][position]).Contains(rack)) {
+          MoveBlock(donor, position, rack);
+        }
+      }
+    }
+  }
+
+  const LocalityInput& input_;
+  std::vector<double> loads_;
+  std::vector<std::vector<BlockIndex>> rack_blocks_;
+  std::vector<bool> is_closed_;
+};
+
+}  // namespace
+
+std::vector<BlockIndex> GroupByLocality(const LocalityInput& input,
+                                        std::span<const BlockIndex> indexes,
+                                        std::vector<StripeGroup>& stripes) {
+  SourceAssignment assignment(input, indexes);
+  std::vector<BlockIndex> ungrouped;
+  for (const RackId rack : assignment.ListOpenRacks()) {
+    GroupSourceRack(input, rack, assignment.CloseRack(rack, ungrouped), stripes);
+  }
+  return ungrouped;
+}
+
+}  // namespace stripeline

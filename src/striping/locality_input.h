@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "striping/block.h"
+#include "striping/stripe_policy.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// The distinct racks that hold a live replica of a block.
+struct BlockRacks {
+  std::array<RackId, kReplicaCount> racks{};
+  uint8_t count = 0;
+
+  const RackId* begin() const { return racks.data(); }
+  const RackId* end() const { return racks.data() + count; }
+  bool Contains(RackId rack) const { return std::find(begin(), end(), rack) != end(); }
+};
+
+// The cluster and blocks as the stages of the locality policy see them. If the options are not
+// link-aware, all racks have the same rates. Borrows its arguments.
+class LocalityInput {
+ public:
+  LocalityInput(const Topology& topology, std::span<const double> link_rates,
+                std::span<const Block> blocks, const StripingOptions& options);
+
+  const Topology& topology() const { return *topology_; }
+  const StripingOptions& options() const { return *options_; }
+  const Block& block(BlockIndex index) const { return blocks_[index]; }
+
+  // The bytes per second of parity that the rack can produce and send.
+  double source_rate(RackId rack) const { return source_rates_[rack]; }
+  // The bytes per second at which a customer can read from one of the rack's nodes.
+  double read_rate(RackId rack) const { return read_rates_[rack]; }
+
+  BlockRacks GetRacks(BlockIndex index) const {
+    BlockRacks result;
+    for (const NodeId holder : blocks_[index].holders) {
+      if (!IsLiveHolder(*topology_, holder)) continue;
+      const RackId rack = topology_->rack_of(holder);
+      if (!result.Contains(rack)) result.racks[result.count++] = rack;
+    }
+    return result;
+  }
+
+  // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
+  // rack to keep replicas in.
+  bool AllowsTwoCores(const BlockRacks& racks) const {
+    return options_->max_core_racks >= 2 && racks.count == kReplicaCount;
+  }
+
+  void SortByDescendingLength(std::vector<BlockIndex>& indexes) const;
+
+ private:
+  const Topology* topology_;
+  const StripingOptions* options_;
+  std::span<const Block> blocks_;
+  std::vector<double> source_rates_;
+  std::vector<double> read_rates_;
+};
+
+}  // namespace stripeline
