@@ -8,7 +8,8 @@
 namespace stripeline {
 
 std::vector<Chain> BuildRandomEncoderChains(StripeProblem& problem) {
-  const Holder& encoder = *problem.holders_of(problem.random().DrawIndex(kStripeBlockCount)).front();
+  const Holder& encoder =
+      *problem.holders_of(problem.random().DrawIndex(kStripeBlockCount)).front();
   return {BuildCentralChain(problem, encoder)};
 }
 
@@ -20,8 +21,8 @@ std::vector<Chain> BuildCheapestEncoderChains(const StripeProblem& problem) {
 std::vector<Chain> BuildNaiveChains(StripeProblem& problem) {
   std::vector<Chain> chains;
   for (size_t row = 0; row < kStripeParityCount; ++row) {
-    Chain& chain =
-        chains.emplace_back(Chain{.rows = static_cast<RowMask>(1U << row), .end = problem.max_length()});
+    Chain& chain = chains.emplace_back(
+        Chain{.rows = static_cast<RowMask>(1U << row), .end = problem.max_length()});
     InputMask missing = kAllInputs;
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
       if (!HasBit(missing, input)) continue;

@@ -129,7 +129,8 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
 std::vector<size_t> DrawSolverSteps(size_t stripe_count, size_t sample_size, SeededRandom& random) {
   std::vector<size_t> steps;
   if (stripe_count > sample_size) {
-    // One from each stratum, so that the sample has its share of the stripes that are ordered first.
+    // One from each stratum, so that the sample has its share of the stripes that are ordered
+    // first.
     for (size_t step = 0; step < sample_size; ++step) {
       steps.push_back(((step * stripe_count) + random.DrawIndex(stripe_count)) / sample_size);
     }
@@ -177,8 +178,9 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
                                 .peak_weight = solution.peak_weight,
                                 .max_pieces_per_rack = options.striping.max_pieces_per_rack};
   const size_t warm_up_count = steps.size() / kWarmUpDivisor;
-  const double stripes_per_step = static_cast<double>(stripes.size()) /
-                                  static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
+  const double stripes_per_step =
+      static_cast<double>(stripes.size()) /
+      static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
   for (size_t step = 0; step < steps.size(); ++step) {
     const absl::StatusOr<Plan> plan = PlanStripe(
         options.strategy, GatherBlocks(stripes[steps[step]], blocks), context, random.DrawBits());

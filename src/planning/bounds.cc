@@ -29,7 +29,8 @@ double ComputeMostHeldBytes(const StripeBlocks& members, const GetOwner& get_own
     for (const NodeId holder : block.holders) {
       if (holder == kNoNode) continue;
       double bytes = 0;
-      for (const Block& other : members) bytes += holds(get_owner(holder), other) ? other.length : 0;
+      for (const Block& other : members)
+        bytes += holds(get_owner(holder), other) ? other.length : 0;
       most_bytes = std::max(most_bytes, bytes);
     }
   }
@@ -91,7 +92,8 @@ double ComputeDictatedUplinkBound(const Topology& topology, std::span<const Bloc
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     cap_sum += topology.link_cap(GetUplinkOut(rack));
   }
-  return SumSentBytes(blocks, stripes, [&](NodeId node) { return topology.rack_of(node); }) / cap_sum;
+  return SumSentBytes(blocks, stripes, [&](NodeId node) { return topology.rack_of(node); }) /
+         cap_sum;
 }
 
 double ComputeNodeLinkBound(const Topology& topology, std::span<const Block> blocks,

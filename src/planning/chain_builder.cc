@@ -116,9 +116,11 @@ class SectionBuilder {
     const auto get_cost = [&](const Source& source, double in_bytes, double out_bytes) {
       if (!source.may_be_hop) return kUnlimitedRate;
       const double in_price = source.in_price + (costs_.peak_weight() * source.in_seconds_per_byte);
-      return ((in_bytes - source.bytes) * in_price) + ((out_bytes - source.bytes) * source.out_price);
+      return ((in_bytes - source.bytes) * in_price) +
+             ((out_bytes - source.bytes) * source.out_price);
     };
-    for (Source& source : sources_) source.hop_cost = get_cost(source, partial_bytes_, partial_bytes_);
+    for (Source& source : sources_)
+      source.hop_cost = get_cost(source, partial_bytes_, partial_bytes_);
     std::ranges::min_element(sources_, {}, [&](const Source& source) {
       return get_cost(source, total_bytes, exit_bytes_);
     })->hop_cost = -kUnlimitedRate;
@@ -139,8 +141,9 @@ class SectionBuilder {
       const bool is_last = position + 1 == hop_count;
       const double out_bytes = is_last ? exit_bytes_ : partial_bytes_;
       in_bytes[position] = position > 0 || has_predecessor_ ? partial_bytes_ : 0;
-      layout.byte_cost += out_bytes * (is_last ? hop.out_price + hop.uplink_out_price
-                                               : GetPathPrice(hop, sources_[layout.hops[position + 1]]));
+      layout.byte_cost +=
+          out_bytes * (is_last ? hop.out_price + hop.uplink_out_price
+                               : GetPathPrice(hop, sources_[layout.hops[position + 1]]));
       layout.peak_s = std::max({layout.peak_s, out_bytes * hop.out_seconds_per_byte,
                                 in_bytes[position] * hop.in_seconds_per_byte});
     }
@@ -202,8 +205,9 @@ PricedChain BuildChain(const StripeProblem& problem, const ChainRequest& request
   rest.AppendHops();
 
   const NodeId entry = result.chain.hops[prefix_hop_count].node;
-  const double entry_price = problem.costs().GetPrice(GetNodeInLink(entry)) +
-                             problem.costs().GetPrice(GetUplinkIn(problem.topology().rack_of(entry)));
+  const double entry_price =
+      problem.costs().GetPrice(GetNodeInLink(entry)) +
+      problem.costs().GetPrice(GetUplinkIn(problem.topology().rack_of(entry)));
   result.byte_cost +=
       (prefix_bytes * entry_price) + (rest.exit_bytes() * problem.destinations().GetTypicalPrice());
   return result;

@@ -112,15 +112,15 @@ class RowChainBuilder {
 
   // The last rack sends nothing if it keeps the parity, and the first receives nothing.
   void OrderVisits(std::vector<RackVisit>& visits) const {
-    std::iter_swap(visits.end() - 1, std::ranges::max_element(visits, {}, [&](const RackVisit& visit) {
-                     return is_end_rack_[visit.rack_index]
-                                ? 0
-                                : costs_.GetPrice(GetUplinkOut(GetRack(visit)));
-                   }));
-    std::iter_swap(visits.begin(), std::ranges::max_element(
-                                       visits.begin(), visits.end() - 1, {}, [&](const RackVisit& visit) {
-                                         return costs_.GetPrice(GetUplinkIn(GetRack(visit)));
-                                       }));
+    std::iter_swap(
+        visits.end() - 1, std::ranges::max_element(visits, {}, [&](const RackVisit& visit) {
+          return is_end_rack_[visit.rack_index] ? 0 : costs_.GetPrice(GetUplinkOut(GetRack(visit)));
+        }));
+    std::iter_swap(
+        visits.begin(),
+        std::ranges::max_element(visits.begin(), visits.end() - 1, {}, [&](const RackVisit& visit) {
+          return costs_.GetPrice(GetUplinkIn(GetRack(visit)));
+        }));
   }
 
   Hop ChooseHop(RackId rack, InputMask missing) {
@@ -158,11 +158,13 @@ std::vector<Chain> BuildRangeChains(StripeProblem& problem, size_t chain_count) 
   std::vector<ChainRequest> requests;
   uint64_t begin = 0;
   do {
-    requests.push_back({.begin = begin, .end = std::min(begin + range_bytes, length), .hop_inputs = 0});
+    requests.push_back(
+        {.begin = begin, .end = std::min(begin + range_bytes, length), .hop_inputs = 0});
     begin += range_bytes;
   } while (begin < length);
 
-  for (const Holder* holder : DrawHolderOrder(problem)) JoinNeediestChain(problem, *holder, requests);
+  for (const Holder* holder : DrawHolderOrder(problem))
+    JoinNeediestChain(problem, *holder, requests);
   std::vector<Chain> chains;
   for (ChainRequest& request : requests) {
     // An input whose holders are all hops of other chains arrives as a feed.
@@ -181,7 +183,8 @@ std::vector<Chain> BuildRowChains(const StripeProblem& problem) {
   RowChainBuilder builder(problem);
   std::vector<Chain> chains;
   chains.reserve(kStripeParityCount);
-  for (size_t row = 0; row < kStripeParityCount; ++row) chains.push_back(builder.BuildNextChain(row));
+  for (size_t row = 0; row < kStripeParityCount; ++row)
+    chains.push_back(builder.BuildNextChain(row));
   return chains;
 }
 

@@ -47,7 +47,8 @@ void PieceMatcher::TryOption(const Step& step, Search& search) const {
   if (node_pieces == 0 && rack_piece_count < max_pieces_per_rack_ && end_cost < search.end.cost) {
     search.end = {.cost = end_cost, .piece = step.piece, .option = &option};
   }
-  const uint32_t displaceable = (node_pieces != 0 ? node_pieces : rack_pieces) & ~(1U << step.piece);
+  const uint32_t displaceable =
+      (node_pieces != 0 ? node_pieces : rack_pieces) & ~(1U << step.piece);
   for (uint32_t mask = displaceable; mask != 0; mask &= mask - 1) {
     const size_t piece = std::countr_zero(mask);
     const int64_t cost = step.cost - choices_[piece].cost;

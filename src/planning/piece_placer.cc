@@ -56,7 +56,8 @@ class PiecePlacer {
     for (PlanOutput& output : plan_.outputs) {
       for (size_t limit = 0; limit <= kStripeBlockCount && output.node == kNoNode; ++limit) {
         output.node = problem_.destinations().Choose(
-            output.length, true, occupancy_, [&](NodeId node) { return count_blocks(node) <= limit; });
+            output.length, true, occupancy_,
+            [&](NodeId node) { return count_blocks(node) <= limit; });
       }
       if (output.node != kNoNode) occupancy_.AddPiece(output.node, true);
     }
@@ -130,16 +131,17 @@ class PiecePlacer {
     const uint64_t length = problem_.max_length();
     const RackId rack = topology().rack_of(last_hop);
     const double send_price = costs_.GetPrice(GetNodeOutLink(last_hop));
-    const double remote_cost = ConvertPrice(
-        send_price + costs_.GetPrice(GetUplinkOut(rack)) + problem_.destinations().GetTypicalPrice(),
-        length);
+    const double remote_cost = ConvertPrice(send_price + costs_.GetPrice(GetUplinkOut(rack)) +
+                                                problem_.destinations().GetTypicalPrice(),
+                                            length);
     PieceMatcher::Options options = {
         {.cost = static_cast<int64_t>(std::max(remote_cost, kMinRemoteParityCost))}};
     if (topology().CanStore(last_hop, length)) options.push_back({.node = last_hop, .rack = rack});
     const size_t max_option_count = 1 + kMaxOtherPieceCount + 1;
     for (const auto& [node, price] : problem_.destinations().ListNodes(rack, length, occupancy_)) {
       if (node == last_hop || options.size() == max_option_count) continue;
-      const double cost = std::min(ConvertPrice(send_price + price, length), kMaxNeighborParityCost);
+      const double cost =
+          std::min(ConvertPrice(send_price + price, length), kMaxNeighborParityCost);
       options.push_back({.node = node, .rack = rack, .cost = 1 + static_cast<int64_t>(cost)});
     }
     return options;
@@ -159,12 +161,14 @@ class PiecePlacer {
     double exit_price = kUnlimitedRate;
     for (const Holder* holder : problem_.holders_of(input)) {
       exit_price = std::min(exit_price, holder->exit_price);
-      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node)) continue;
+      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node))
+        continue;
       const double rate = costs_.GetReadRate(holder->node);
       const double read_weight =
           1 + (problem_.block(input).read_rate / (kNoticeableReadFraction * rate));
-      const double cost = std::min(kSlowReadCost * read_weight * (1 - (rate / best_rate)), kMaxCost) +
-                          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
+      const double cost =
+          std::min(kSlowReadCost * read_weight * (1 - (rate / best_rate)), kMaxCost) +
+          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
       options.push_back({.node = holder->node,
                          .rack = holder->rack,
                          .cost = static_cast<int64_t>(cost) +
@@ -174,7 +178,8 @@ class PiecePlacer {
     const double local_cost = kMinMoveCost + ConvertPrice(2 * fastest.send_price, length);
     const double remote_cost = kMinMoveCost + ConvertPrice(exit_price + typical_price, length);
     options.push_back({.rack = fastest.rack, .cost = static_cast<int64_t>(local_cost)});
-    options.push_back({.cost = static_cast<int64_t>(remote_cost) + kMaxPiecesPerRack * kCrowdingCost});
+    options.push_back(
+        {.cost = static_cast<int64_t>(remote_cost) + kMaxPiecesPerRack * kCrowdingCost});
     return options;
   }
 
@@ -182,7 +187,8 @@ class PiecePlacer {
     const double best_rate = costs_.GetReadRate(FindFastestHolder(input).node);
     const uint64_t length = problem_.length(input);
     const NodeId fast_node = problem_.destinations().Choose(
-        length, false, occupancy_, [&](NodeId node) { return costs_.GetReadRate(node) >= best_rate; });
+        length, false, occupancy_,
+        [&](NodeId node) { return costs_.GetReadRate(node) >= best_rate; });
     if (fast_node != kNoNode) return fast_node;
     // A move to a slower node gains nothing over a replica that can be kept.
     for (const Holder* holder : problem_.holders_of(input)) {
@@ -197,11 +203,12 @@ class PiecePlacer {
   // Keeps `input` on `node`, with a move unless the node holds it. Ignores kNoNode.
   void AddMove(size_t input, NodeId node) {
     if (node == kNoNode) return;
-    const Holder* source = *std::ranges::min_element(
-        problem_.holders_of(input), {}, [&](const Holder* holder) {
+    const Holder* source =
+        *std::ranges::min_element(problem_.holders_of(input), {}, [&](const Holder* holder) {
           return holder->node == node ? -1 : costs_.GetPathPrice(holder->node, node);
         });
-    plan_.kept[input] = {.node = node, .move_source = source->node == node ? kNoNode : source->node};
+    plan_.kept[input] = {.node = node,
+                         .move_source = source->node == node ? kNoNode : source->node};
     occupancy_.AddPiece(node, false);
   }
 

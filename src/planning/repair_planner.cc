@@ -41,8 +41,9 @@ absl::StatusOr<std::vector<uint8_t>> ChooseInputPieces(const StripePieces& piece
     indexes.push_back(static_cast<uint8_t>(index));
   }
   if (indexes.size() < kStripeBlockCount) {
-    return absl::UnavailableError(absl::StrFormat(
-        "a repair needs %d pieces on live nodes: live_pieces=%d", kStripeBlockCount, indexes.size()));
+    return absl::UnavailableError(
+        absl::StrFormat("a repair needs %d pieces on live nodes: live_pieces=%d", kStripeBlockCount,
+                        indexes.size()));
   }
   std::ranges::sort(indexes, {}, [&](uint8_t index) {
     const NodeId node = pieces[index].node;
@@ -120,7 +121,8 @@ absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const
     for (size_t row = 0; row < targets.size(); ++row) {
       const uint8_t target = targets[row];
       if (IsParity(target) != is_parity) continue;
-      ASSIGN_OR_RETURN(const NodeId node, ChoosePieceNode(placed, target, excluded, context, seed + row));
+      ASSIGN_OR_RETURN(const NodeId node,
+                       ChoosePieceNode(placed, target, excluded, context, seed + row));
       placed[target].node = node;
       plan.outputs[row] = {.piece_index = target, .length = pieces[target].length, .node = node};
     }
@@ -142,7 +144,8 @@ absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destin
   if (!IsLiveHolder(costs.topology(), source)) {
     return absl::UnavailableError("PlanCopy: the block has no replica on a live node");
   }
-  Plan plan{.kind = PlanKind::kCopy, .inputs = {{.length = block.length, .holders = block.holders}}};
+  Plan plan{.kind = PlanKind::kCopy,
+            .inputs = {{.length = block.length, .holders = block.holders}}};
   for (const NodeId destination : destinations) {
     plan.outputs.push_back({.length = block.length, .node = destination});
   }

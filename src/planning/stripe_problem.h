@@ -25,8 +25,8 @@ struct Holder {
   RackId rack = kNoRack;
   InputMask inputs = 0;
   uint8_t rack_index = 0;  // In StripeProblem::racks().
-  double send_price = 0;  // Its disk and outgoing link, with the peak term.
-  double exit_price = 0;  // `send_price` and its rack's outgoing uplink.
+  double send_price = 0;   // Its disk and outgoing link, with the peak term.
+  double exit_price = 0;   // `send_price` and its rack's outgoing uplink.
 };
 
 struct HolderRack {
