@@ -10,7 +10,7 @@ namespace {
 constexpr const char* kCulpritPayload = "stripeline/culprit";
 
 absl::Status AttachCulprit(absl::Status status, const proto::TaskFailure& culprit) {
-  status.SetPayload(kCulpritPayload, absl::Cord(culprit.SerializeAsString()));
+  status.SetPayload(kCulpritPayload, absl::Cord(ToAbsl(culprit.SerializeAsString())));
   return status;
 }
 

@@ -10,32 +10,16 @@
 namespace stripeline {
 
 absl::StatusOr<File> File::Open(std::filesystem::path path, int flags) {
-  File file(-1, std::move(path));
-  file.descriptor_ = open(file.path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (file.descriptor_ < 0) return file.MakeError("open");
+  File file(std::move(path));
+  file.descriptor_ = FileDescriptor(open(file.path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.descriptor_.is_open()) return file.MakeError("open");
   return file;
-}
-
-File::File(int descriptor, std::filesystem::path path)
-    : descriptor_(descriptor), path_(std::move(path)) {}
-
-File::File(File&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
-
-File& File::operator=(File&& other) noexcept {
-  std::swap(descriptor_, other.descriptor_);
-  std::swap(path_, other.path_);
-  return *this;
-}
-
-File::~File() {
-  if (descriptor_ >= 0) close(descriptor_);
 }
 
 absl::Status File::ReadAt(uint64_t offset, std::span<char> buffer) const {
   while (!buffer.empty()) {
     const ssize_t count =
-        pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
+        pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
     if (count < 0) return MakeError("pread");
     if (count == 0) {
       return absl::DataLossError(
@@ -50,7 +34,7 @@ absl::Status File::ReadAt(uint64_t offset, std::span<char> buffer) const {
 absl::Status File::WriteAt(uint64_t offset, std::string_view bytes) const {
   while (!bytes.empty()) {
     const ssize_t count =
-        pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+        pwrite(descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (count < 0) return MakeError("pwrite");
     bytes.remove_prefix(count);
     offset += count;
@@ -60,18 +44,18 @@ absl::Status File::WriteAt(uint64_t offset, std::string_view bytes) const {
 
 absl::StatusOr<uint64_t> File::GetSize() const {
   struct stat attributes{};
-  if (fstat(descriptor_, &attributes) != 0) return MakeError("fstat");
+  if (fstat(descriptor(), &attributes) != 0) return MakeError("fstat");
   return attributes.st_size;
 }
 
 void File::StartWriteback(uint64_t offset, uint64_t length) const {
   // Sync reports any error of these writes.
-  sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(length),
+  sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),
                   SYNC_FILE_RANGE_WRITE);
 }
 
 absl::Status File::Sync() const {
-  return fsync(descriptor_) == 0 ? absl::OkStatus() : MakeError("fsync");
+  return fsync(descriptor()) == 0 ? absl::OkStatus() : MakeError("fsync");
 }
 
 absl::Status File::MakeError(const char* operation) const {

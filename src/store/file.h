@@ -4,7 +4,9 @@
 #include <filesystem>
 #include <span>
 #include <string_view>
+#include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/status.h"
 
 namespace stripeline {
@@ -16,10 +18,6 @@ class File {
   // `flags` are those of open(2). A new file is readable by its owner only.
   static absl::StatusOr<File> Open(std::filesystem::path path, int flags);
 
-  File(File&& other) noexcept;
-  File& operator=(File&& other) noexcept;
-  ~File();
-
   // Fills `buffer`, or returns DataLoss if the file ends first.
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const;
   absl::Status WriteAt(uint64_t offset, std::string_view bytes) const;
@@ -29,15 +27,15 @@ class File {
   void StartWriteback(uint64_t offset, uint64_t length) const;
   absl::Status Sync() const;
 
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return descriptor_.get(); }
   const std::filesystem::path& path() const { return path_; }
 
  private:
-  File(int descriptor, std::filesystem::path path);
+  explicit File(std::filesystem::path path) : path_(std::move(path)) {}
 
   absl::Status MakeError(const char* operation) const;
 
-  int descriptor_;
+  FileDescriptor descriptor_;
   std::filesystem::path path_;
 };
 

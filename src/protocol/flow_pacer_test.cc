@@ -1,0 +1,162 @@
+#include "protocol/flow_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "placement/random.h"
+
+namespace stripeline {
+namespace {
+
+constexpr auto kSegmentBytes = static_cast<uint64_t>(kSegmentPayloadBytes);
+constexpr auto kHeaderBytes = static_cast<uint64_t>(kPacketHeaderBytes);
+constexpr Duration kRunTime = 5s;
+
+// A pacer with endless data on a FIFO path. Frames are counted when they leave the path, where a
+// queue may have bunched them.
+class PathModel {
+ public:
+  PathModel(double rate, Duration min_round_trip)
+      : cost_(GetFlowCost(uint64_t{1} << 30, ChooseFrameSegments(rate))), pacer_(cost_, now_) {
+    sample_ = {.peer_window_bytes = uint64_t{1} << 30,
+               .segment_bytes = kSegmentBytes,
+               .header_bytes = kHeaderBytes,
+               .min_round_trip = min_round_trip};
+    pacer_.SetRate(rate, now_);
+  }
+
+  // `draw_delay` is added to each round trip and to each timer.
+  void Run(const std::function<Duration()>& draw_delay) {
+    for (const TimePoint end = now_ + kRunTime; now_ < end;) {
+      DeliverAcknowledgements();
+      const FlowPacer::Decision decision = pacer_.Decide(sample_, uint64_t{1} << 20, now_);
+      if (decision.write_bytes > 0) {
+        Send(decision.write_bytes, draw_delay());
+      } else {
+        now_ = std::min(decision.retry_at, end) + draw_delay();
+      }
+    }
+  }
+
+  double GetPeakWindowBytes() const {
+    double peak = 0;
+    double sum = 0;
+    auto oldest = frames_.begin();
+    for (const Frame& frame : frames_) {
+      sum += frame.wire_bytes;
+      for (; oldest->leaves_at < frame.leaves_at - 1s; ++oldest) sum -= oldest->wire_bytes;
+      peak = std::max(peak, sum);
+    }
+    return peak;
+  }
+
+  double GetMeanRate() const {
+    return static_cast<double>(sample_.sent_bytes + sample_.sent_packet_count * kHeaderBytes) /
+           ToSeconds(now_ - TimePoint());
+  }
+
+  const FlowCost& cost() const { return cost_; }
+  FlowPacer& pacer() { return pacer_; }
+  TransportSample& sample() { return sample_; }
+  void set_acks_per_frame(uint64_t count) { acks_per_frame_ = count; }
+
+ private:
+  struct Frame {
+    TimePoint leaves_at;
+    uint64_t bytes;
+    double wire_bytes;
+  };
+
+  void Send(uint64_t bytes, Duration delay) {
+    pacer_.RecordWrite(sample_, bytes);
+    const uint64_t packet_count = (bytes + kSegmentBytes - 1) / kSegmentBytes;
+    sample_.unacknowledged_bytes += bytes;
+    sample_.sent_bytes += bytes;
+    sample_.sent_packet_count += packet_count;
+    const TimePoint earliest = frames_.empty() ? now_ : frames_.back().leaves_at;
+    frames_.push_back({std::max(earliest, now_ + sample_.min_round_trip + delay), bytes,
+                       static_cast<double>(bytes + packet_count * kHeaderBytes)});
+  }
+
+  void DeliverAcknowledgements() {
+    for (; acked_count_ < frames_.size() && frames_[acked_count_].leaves_at <= now_;
+         ++acked_count_) {
+      sample_.unacknowledged_bytes -= frames_[acked_count_].bytes;
+      sample_.received_packet_count += acks_per_frame_;
+    }
+  }
+
+  TimePoint now_;
+  FlowCost cost_;
+  FlowPacer pacer_;
+  TransportSample sample_;
+  std::vector<Frame> frames_;
+  size_t acked_count_ = 0;
+  uint64_t acks_per_frame_ = 1;
+};
+
+Duration DrawNoDelay() { return {}; }
+
+class FlowPacerRateTest : public testing::TestWithParam<double> {};
+INSTANTIATE_TEST_SUITE_P(Rates, FlowPacerRateTest, testing::Values(5e4, 2e6, 4e7, 3.75e8));
+
+TEST_P(FlowPacerRateTest, ReachesItsRate) {
+  for (const Duration round_trip : {50us, 2000us}) {
+    PathModel path(GetParam(), round_trip);
+    path.Run(DrawNoDelay);
+    EXPECT_NEAR(path.GetMeanRate() / GetParam(), 1, 0.01);
+  }
+}
+
+TEST_P(FlowPacerRateTest, NoWindowExceedsTheRatePlusTheAllowance) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SeededRandom random(seed);
+    PathModel path(GetParam(), 2ms);
+    path.Run([&] {
+      const bool is_stall = random.DrawFraction() < 100 / GetParam() + 0.0005;
+      return FromSeconds(random.DrawFraction() * (is_stall ? 0.5 : 0.0002));
+    });
+    EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
+  }
+}
+
+TEST(FlowPacerTest, KeepsOneFrameInAQueue) {
+  PathModel path(2e6, 50us);
+  path.Run([] { return 20ms; });
+  EXPECT_LE(path.sample().unacknowledged_bytes, path.pacer().GetFrameBytes());
+  EXPECT_LT(path.GetMeanRate(), 0.1 * 2e6);
+}
+
+TEST(FlowPacerTest, PaysForRetransmissions) {
+  PathModel path(1e5, 50us);
+  path.sample().sent_bytes = 200'000;
+  path.Run(DrawNoDelay);
+  EXPECT_NEAR(path.GetMeanRate() / 1e5, 1, 0.01);
+}
+
+TEST(FlowPacerTest, SlowsDownWhenAcknowledgementsExceedTheirReserve) {
+  PathModel path(1e5, 50us);
+  path.set_acks_per_frame(4);
+  path.Run(DrawNoDelay);
+  EXPECT_LE(static_cast<double>(path.sample().received_packet_count * kHeaderBytes),
+            1e5 * ToSeconds(kRunTime) * path.cost().reverse_ratio +
+                GetReverseAllowance(path.cost(), 1e5) + 4 * kPacketHeaderBytes);
+}
+
+TEST(FlowPacerTest, SendsNothingWithoutARateOrIntoAClosedWindow) {
+  PathModel held(0, 50us);
+  EXPECT_EQ(held.pacer().GetConnectTime(TimePoint()), TimePoint::max());
+  held.Run(DrawNoDelay);
+  EXPECT_EQ(held.sample().sent_bytes, 0);
+
+  PathModel blocked(1e6, 50us);
+  blocked.sample().peer_window_bytes = 0;
+  blocked.Run(DrawNoDelay);
+  EXPECT_EQ(blocked.sample().sent_bytes, 0);
+}
+
+}  // namespace
+}  // namespace stripeline
