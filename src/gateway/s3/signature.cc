@@ -132,6 +132,13 @@ absl::StatusOr<std::string> FormatCanonicalRequest(const HttpRequest& request, c
 
 }  // namespace
 
+std::string DeriveSigningKey(const std::string& secret_key, absl::string_view scope) {
+  std::string key = "AWS4" + secret_key;
+  for (const absl::string_view part : absl::StrSplit(scope, '/'))
+    key = ComputeHmacSha256(key, part);
+  return key;
+}
+
 SignatureChain::SignatureChain(std::string signing_key, std::string scope, std::string timestamp)
     : signing_key_(std::move(signing_key)),
       scope_(std::move(scope)),
@@ -221,10 +228,7 @@ absl::StatusOr<SignatureChain> Authenticator::AuthenticateVersion4(const HttpReq
 const std::string& Authenticator::GetSigningKey(const std::string& scope) {
   if (scope != cached_scope_) {
     cached_scope_ = scope;
-    cached_signing_key_ = "AWS4" + credentials_.secret_key;
-    for (const absl::string_view part : absl::StrSplit(scope, '/')) {
-      cached_signing_key_ = ComputeHmacSha256(cached_signing_key_, part);
-    }
+    cached_signing_key_ = DeriveSigningKey(credentials_.secret_key, scope);
   }
   return cached_signing_key_;
 }

@@ -12,11 +12,14 @@
 
 namespace stripeline::gateway {
 
+// `scope` is "date/region/s3/aws4_request".
+std::string DeriveSigningKey(const std::string& secret_key, absl::string_view scope);
+
 // Signs a Signature Version 4 request and then the chunks of its body. Each signature covers the
 // previous one, so chunks cannot be reordered or dropped.
 class SignatureChain {
  public:
-  // `scope` is "date/region/s3/aws4_request" and `timestamp` the value of x-amz-date.
+  // `timestamp` is the value of x-amz-date.
   SignatureChain(std::string signing_key, std::string scope, std::string timestamp);
 
   // Each returns the next signature, in hexadecimal.

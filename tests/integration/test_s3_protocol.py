@@ -1,0 +1,180 @@
+"""HTTP framing, limits and slow clients, on raw connections to the gateway."""
+
+import base64
+import contextlib
+import hashlib
+import http.client
+import random
+import socket
+import time
+import zlib
+from typing import Any
+
+import pytest
+
+from support.cluster import Cluster, wait_until
+from support.s3 import (
+    KIB,
+    MIB,
+    RawRequest,
+    connect_to_gateway,
+    create_bucket,
+    expect_error,
+    get_gateway_metric,
+    read_object,
+)
+
+MAX_CONNECTIONS = 16
+SETTINGS = f"""[gateway]
+threads = 2
+max_connections = {MAX_CONNECTIONS}
+idle_timeout = "10s"
+transfer_timeout = "3s"
+"""
+PAYLOAD = random.Random(1).randbytes(MIB + 100_001)
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster) -> Cluster:
+    return create_module_cluster(settings=SETTINGS)
+
+
+@pytest.fixture
+def s3(cluster: Cluster) -> Any:
+    return cluster.create_s3_client()
+
+
+@pytest.fixture
+def bucket(s3: Any) -> str:
+    return create_bucket(s3)
+
+
+def receive_response(connection: socket.socket) -> tuple[int, str]:
+    response = http.client.HTTPResponse(connection)
+    response.begin()
+    return response.status, response.read().decode()
+
+
+def send_request(cluster: Cluster, data: bytes) -> tuple[int, str]:
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(data)
+        return receive_response(connection)
+
+
+def encode_chunks(request: RawRequest | None, trailer: str) -> bytes:
+    """Returns PAYLOAD in aws-chunked framing, signed if `request` is given."""
+    body = b""
+    chunk_size = 64 * KIB
+    for offset in [*range(0, len(PAYLOAD), chunk_size), len(PAYLOAD)]:
+        chunk = PAYLOAD[offset:][:chunk_size]
+        line = f"{len(chunk):x}"
+        if request:
+            hashes = f"{hashlib.sha256().hexdigest()}\n{hashlib.sha256(chunk).hexdigest()}"
+            line += f";chunk-signature={request.sign_next('PAYLOAD', hashes)}"
+        body += line.encode() + b"\r\n" + (chunk + b"\r\n" if chunk else b"")
+    body += f"{trailer}\r\n".encode()
+    if request:
+        signature = request.sign_next(
+            "TRAILER", hashlib.sha256(f"{trailer}\n".encode()).hexdigest()
+        )
+        body += f"x-amz-trailer-signature:{signature}\r\n".encode()
+    return body + b"\r\n"
+
+
+def create_chunked_put(cluster: Cluster, target: str, is_signed: bool, crc32: int) -> bytes:
+    headers = {
+        "Content-Encoding": "aws-chunked",
+        "Transfer-Encoding": "chunked",
+        "X-Amz-Decoded-Content-Length": str(len(PAYLOAD)),
+        "X-Amz-Trailer": "x-amz-checksum-crc32",
+    }
+    kind = "AWS4-HMAC-SHA256" if is_signed else "UNSIGNED"
+    request = RawRequest(cluster, "PUT", target, headers, f"STREAMING-{kind}-PAYLOAD-TRAILER")
+    trailer = "x-amz-checksum-crc32:" + base64.b64encode(crc32.to_bytes(4, "big")).decode()
+    body = encode_chunks(request if is_signed else None, trailer)
+    return request.header + f"{len(body):x}\r\n".encode() + body + b"\r\n0\r\n\r\n"
+
+
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_aws_chunked_framing_is_not_stored(
+    cluster: Cluster, s3: Any, bucket: str, is_signed: bool
+) -> None:
+    status, body = send_request(cluster, create_chunked_put(cluster, f"/{bucket}/k", is_signed, 0))
+    assert status == 400 and "BadDigest" in body
+    with expect_error("NoSuchKey"):
+        read_object(s3, bucket, "k")
+    request = create_chunked_put(cluster, f"/{bucket}/k", is_signed, zlib.crc32(PAYLOAD))
+    assert send_request(cluster, request)[0] == 200
+    response = s3.get_object(Bucket=bucket, Key="k")
+    assert "ContentEncoding" not in response
+    assert response["Body"].read() == PAYLOAD
+
+
+def test_continue_is_sent_for_empty_and_non_empty_bodies(cluster: Cluster, bucket: str) -> None:
+    interim_response = b"HTTP/1.1 100 Continue\r\n\r\n"
+    with connect_to_gateway(cluster) as connection:
+        for body in (b"", b"data"):
+            headers = {"Expect": "100-continue", "Content-Length": str(len(body))}
+            connection.sendall(RawRequest(cluster, "PUT", f"/{bucket}/k", headers).header)
+            assert connection.recv(len(interim_response)) == interim_response
+            connection.sendall(body)
+            assert receive_response(connection)[0] == 200
+
+
+def test_body_must_match_its_signed_hash(cluster: Cluster, bucket: str) -> None:
+    payload_hash = hashlib.sha256(b"a").hexdigest()
+    request = RawRequest(cluster, "PUT", f"/{bucket}/k", {"Content-Length": "1"}, payload_hash)
+    assert "XAmzContentSHA256Mismatch" in send_request(cluster, request.header + b"b")[1]
+
+
+@pytest.mark.parametrize(
+    "method, suffix, headers, code",
+    [
+        ("PUT", "/k", {"Content-Length": str(5 * 1024 * MIB + 1)}, "EntityTooLarge"),
+        ("PUT", "/k", {}, "MissingContentLength"),
+        ("PUT", "/" + "k" * 1025, {"Content-Length": "1"}, "KeyTooLongError"),
+        ("PUT", "/k", {"Content-Length": "1", "x-amz-meta-a": "v" * 2048}, "MetadataTooLarge"),
+        ("PUT", "/k?partNumber=10001&uploadId=0", {"Content-Length": "1"}, "InvalidArgument"),
+        ("POST", "?delete=", {"Content-Length": str(2 * MIB + 1)}, "MaxMessageLengthExceeded"),
+        ("GET", "/k", {"Padding": "p" * 16 * KIB}, "RequestHeaderSectionTooLarge"),
+        ("PUT", "/k", {"Content-Length": "-1"}, "BadRequest"),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_oversized_requests_are_refused_before_their_body(
+    cluster: Cluster, bucket: str, method: str, suffix: str, headers: dict[str, str], code: str
+) -> None:
+    request = RawRequest(cluster, method, f"/{bucket}{suffix}", headers)
+    assert f"<Code>{code}</Code>" in send_request(cluster, request.header)[1]
+
+
+def test_silent_connections_do_not_lock_clients_out(cluster: Cluster, bucket: str) -> None:
+    with contextlib.ExitStack() as stack:
+        for _ in range(4 * MAX_CONNECTIONS):
+            stack.enter_context(connect_to_gateway(cluster)).sendall(b"GET / HT")
+        cluster.create_s3_client().put_object(Bucket=bucket, Key="k", Body=b"served")
+        assert get_gateway_metric(cluster, "connections") <= MAX_CONNECTIONS
+
+
+def test_trickling_upload_is_ended_and_stores_nothing(
+    cluster: Cluster, s3: Any, bucket: str
+) -> None:
+    request = RawRequest(cluster, "PUT", f"/{bucket}/k", {"Content-Length": str(2 * MIB)})
+    with connect_to_gateway(cluster) as connection, pytest.raises(ConnectionError):
+        connection.sendall(request.header + PAYLOAD)
+        for _ in range(1000):
+            connection.sendall(b"x")
+            time.sleep(0.1)
+    with expect_error("NoSuchKey"):
+        read_object(s3, bucket, "k")
+
+
+def test_client_that_stops_reading_is_disconnected(cluster: Cluster, s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="k", Body=bytes(64 * MIB))
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(RawRequest(cluster, "GET", f"/{bucket}/k", {}).header)
+        connection.recv(1, socket.MSG_PEEK)
+        wait_until(lambda: get_gateway_metric(cluster, "connections") == 0, "all time out")
+        assert get_gateway_metric(cluster, "read_bytes_total") < 32 * MIB
+        with pytest.raises(http.client.IncompleteRead):
+            receive_response(connection)
