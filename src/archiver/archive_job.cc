@@ -34,10 +34,7 @@ constexpr size_t kRateSampleCount = 8;
 constexpr size_t kMaxReservedAttempts = 2000;
 constexpr size_t kReportedBottleneckCount = 5;
 
-bool IsTransient(const SkipSummary& summary) {
-  return summary.reason == "failed" ||
-         summary.reason == GetSkipReasonName(SkipReason::kNoLiveReplica);
-}
+bool IsTransient(const SkipSummary& summary) { return IsTransientSkipReason(summary.reason); }
 
 }  // namespace
 

@@ -11,7 +11,10 @@
 #include <utility>
 #include <vector>
 
+#include "archiver/archiver_metrics.h"
 #include "archiver/leader.h"
+#include "archiver/status_html.h"
+#include "archiver/status_page.h"
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "config/files.h"
@@ -58,6 +61,8 @@ class Archiver {
     RegisterHandler(&Leader::SetShare);
     RegisterHandler(&Leader::PlanJob);
     CO_RETURN_IF_ERROR(server_.Listen(context_.process.address).status());
+    CO_RETURN_IF_ERROR(ServeStatusPage(context_, [this] { return RenderPage(); }));
+    context_.update_metrics = [this] { ExportArchiverMetrics(GetSnapshot(), context_.metrics); };
     watcher_.Start();
     co_await watcher_.WaitUntilLoaded();
     context_.check_health = [this] { return last_lease_call_; };
@@ -83,6 +88,16 @@ class Archiver {
       }
       co_return co_await ((*leader_).*handler)(std::move(request));
     });
+  }
+
+  std::optional<StatusSnapshot> GetSnapshot() const {
+    if (!leader_ || !leader_->is_started()) return std::nullopt;
+    return leader_->GetSnapshot();
+  }
+
+  std::string RenderPage() const {
+    if (const auto snapshot = GetSnapshot()) return RenderLeaderPage(*snapshot);
+    return RenderStandbyPage(context_.process.name, election_.observed_lease().name());
   }
 
   Task<void> AcquireLease(TimePoint sent_at) {

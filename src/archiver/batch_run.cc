@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "archiver/meta_retry.h"
+#include "archiver/stop_point.h"
 
 namespace stripeline {
 namespace {
@@ -123,6 +124,7 @@ void BatchRun::StartAttempt(Admission admission) {
   auto execution = std::make_shared<PlanExecution>(
       services_.channel, CompilePlan(protocol.plan(), bindings), ListGrantedFlows(admission),
       [this, id = admission.attempt](size_t flow_index) {
+        ReachStopPoint("flow-ended");
         engine_->ReleaseFlow(id, flow_index);
         has_events_.Set();
       });
@@ -149,6 +151,7 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
 Task<void> BatchRun::OpenAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
   protocol.OnOpenResult(co_await services_.attempts.OpenAttempt(protocol.MakeOpenEntry()));
+  ReachStopPoint("attempt-opened");
   if (protocol.step() != Step::kRun) attempt.execution->Cancel(protocol.GetFailure().status);
 }
 
@@ -170,7 +173,9 @@ Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
   if (protocol.step() == Step::kCommit) {
     proto::StripeCommit commit = protocol.MakeCommit(co_await LookUpBlocks(attempt.stripe));
+    ReachStopPoint("pieces-verified");
     protocol.OnResolution(co_await services_.attempts.CommitStripe(std::move(commit)));
+    ReachStopPoint("commit-answered");
   }
   while (protocol.step() == Step::kAbort) {
     protocol.OnResolution(co_await services_.attempts.AbortAttempt(protocol.stripe_id()));

@@ -20,6 +20,25 @@ LedgerOptions GetRepairLedgerOptions(const ClusterConfig& config) {
   return {.share_override = config.repair_share};
 }
 
+// `run` is null if no stripes are being archived.
+std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const BatchRun* run) {
+  const Topology& topology = directory.topology();
+  std::vector<UplinkLoad> loads;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    const bool is_scheduled = run != nullptr && rack < run->engine().topology().rack_count();
+    for (const LinkId link : {GetUplinkOut(rack), GetUplinkIn(rack)}) {
+      loads.push_back(
+          {.rack = topology.rack(rack).name,
+           .direction = link == GetUplinkOut(rack) ? "out" : "in",
+           .rate = topology.link_rate(link),
+           .cap = topology.link_cap(link),
+           .customer_rate = directory.customer_rates()[link],
+           .archival_rate = is_scheduled ? run->engine().GetLinkUsage(link).granted_rate : 0});
+    }
+  }
+  return loads;
+}
+
 }  // namespace
 
 Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
@@ -46,7 +65,8 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                 .reclaimer = reclaimer_,
                 .planning_pool = planning_pool_,
                 .links_idle_at = election.links_idle_at()},
-      jobs_(services_, std::move(nightly)) {
+      jobs_(services_, std::move(nightly)),
+      read_latency_(context.config) {
   directory_.Subscribe(
       {.on_session_start = [this](NodeId node) { archival_channel_.Preconnect(node); }});
   ExtendLeadership(election.valid_until());
@@ -63,6 +83,7 @@ Task<absl::Status> Leader::Start() {
   directory_.SetShareOverrides(std::move(overrides));
   RefreshDirectory();
   Spawn(context_.executor, RunDirectoryRefresh());
+  Spawn(context_.executor, read_latency_.Run());
   reclaimer_.Start();
   CO_RETURN_IF_ERROR(co_await jobs_.Recover());
   is_started_ = true;
@@ -125,6 +146,27 @@ Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobReque
   co_return co_await ForecastJob(services_, request.selection(), window);
 }
 
+StatusSnapshot Leader::GetSnapshot() const {
+  const Topology& topology = directory_.topology();
+  const ArchiveJob* job = jobs_.latest_job();
+  const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
+  StatusSnapshot snapshot{.now_unix_ms = GetUnixMilliseconds(),
+                          .uplinks = ListUplinkLoads(directory_, run),
+                          .read_p99_s = read_latency_.GetP99Seconds(),
+                          .queued_delete_count = reclaimer_.queued_copy_count(),
+                          .deleted_copy_count = reclaimer_.deleted_copy_count(),
+                          .control_request_count = archival_channel_.request_count(),
+                          .control_wait_s = ToSeconds(archival_channel_.urgent_wait_time()),
+                          .topology = &topology};
+  if (job != nullptr) snapshot.job = job->GetStatus();
+  if (run != nullptr) snapshot.latest_plan = run->latest_plan();
+  AddLeaderFields(snapshot.job);
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    if (topology.node_state(node).alive) ++snapshot.live_node_count;
+  }
+  return snapshot;
+}
+
 void Leader::RefreshDirectory() {
   directory_.Refresh(watcher_.view(), watcher_.topology(), Clock::now());
   reclaimer_.SetFrozen(watcher_.view().cluster().deletes_frozen());
@@ -137,14 +179,18 @@ Task<void> Leader::RunDirectoryRefresh() {
   }
 }
 
+void Leader::AddLeaderFields(proto::JobStatus& status) const {
+  status.set_leader(context_.process.name);
+  status.set_epoch(directory_.epoch());
+  for (const auto& [scope, share] : directory_.share_overrides()) {
+    (*status.mutable_share_overrides())[scope] = share;
+  }
+}
+
 template <typename Response>
 absl::StatusOr<Response> Leader::WrapStatus(absl::StatusOr<proto::JobStatus> status) const {
   RETURN_IF_ERROR(status.status());
-  status->set_leader(context_.process.name);
-  status->set_epoch(directory_.epoch());
-  for (const auto& [scope, share] : directory_.share_overrides()) {
-    (*status->mutable_share_overrides())[scope] = share;
-  }
+  AddLeaderFields(*status);
   Response response;
   *response.mutable_status() = *std::move(status);
   return response;

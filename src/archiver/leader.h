@@ -5,7 +5,9 @@
 #include "archiver/attempt_store.h"
 #include "archiver/job_manager.h"
 #include "archiver/leader_services.h"
+#include "archiver/read_latency.h"
 #include "archiver/reclaimer.h"
+#include "archiver/status_snapshot.h"
 #include "client/cluster_view.h"
 #include "dispatch/plan_runner.h"
 #include "net/role.h"
@@ -37,15 +39,13 @@ class Leader {
   Task<absl::StatusOr<proto::PlanJobResponse>> PlanJob(proto::PlanJobRequest request);
 
   // For metrics and the status page.
-  const JobManager& jobs() const { return jobs_; }
-  const NodeDirectory& directory() const { return directory_; }
-  const Reclaimer& reclaimer() const { return reclaimer_; }
-  const ControlChannel& archival_channel() const { return archival_channel_; }
+  StatusSnapshot GetSnapshot() const;
 
  private:
   void RefreshDirectory();
   Task<void> RunDirectoryRefresh();
 
+  void AddLeaderFields(proto::JobStatus& status) const;
   // Returns `status`, completed with the leader's own fields, as a `Response`.
   template <typename Response>
   absl::StatusOr<Response> WrapStatus(absl::StatusOr<proto::JobStatus> status) const;
@@ -62,6 +62,7 @@ class Leader {
   BlockingPool planning_pool_;
   LeaderServices services_;
   JobManager jobs_;
+  ReadLatencyMonitor read_latency_;
   Semaphore share_lock_{1};
   Semaphore forecast_slot_{1};
   bool is_started_ = false;

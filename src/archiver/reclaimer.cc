@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "archiver/stop_point.h"
 #include "proto/node.pb.h"
 
 namespace stripeline {
@@ -84,6 +85,7 @@ Task<absl::Status> Reclaimer::DeleteAndPurge(const DeleteBatch& batch) {
   const auto response = co_await channel.Call<proto::DeleteCopiesResponse>(
       batch.node, std::move(request), {.timeout = kDeleteTimeout});
   CO_RETURN_IF_ERROR(response.status());
+  ReachStopPoint("copies-deleted");
   deleted_copy_count_ += batch.copy_ids.size();
 
   proto::PurgeCopiesRequest purge;

@@ -7,44 +7,28 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/use_awaitable.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
 #include <csignal>
 #include <fstream>
 
 #include "cli/cluster_files.h"
 #include "config/files.h"
 #include "net/async.h"
+#include "net/http_client.h"
 #include "net/process_lock.h"
-#include "net/socket.h"
 
 namespace stripeline {
 namespace {
-
-namespace http = boost::beast::http;
 
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kHealthCheckTimeout = 2s;
 constexpr Duration kStopTimeout = 60s;
 
 Task<absl::Status> CheckHealth(const ProcessConfig& process) {
-  CO_ASSIGN_OR_RETURN(
-      Socket socket,
-      co_await Connect(process.address.WithPortOffset(kMetricsPortOffset), kHealthCheckTimeout));
-  const TimeoutGuard guard(socket.get_executor(), kHealthCheckTimeout,
-                           [&socket] { ResetSocket(socket); });
-  boost::system::error_code error;
-  auto token = asio::redirect_error(asio::use_awaitable, error);
-  const http::request<http::empty_body> request(http::verb::get, "/health", 10);
-  co_await http::async_write(socket, request, token);
-  boost::beast::flat_buffer buffer;
-  http::response<http::string_body> response;
-  if (!error) co_await http::async_read(socket, buffer, response, token);
-  CO_RETURN_IF_ERROR(ToStatus(error, "health check"));
-  if (response.result() == http::status::ok) co_return absl::OkStatus();
-  co_return absl::UnavailableError(absl::StripAsciiWhitespace(response.body()));
+  CO_ASSIGN_OR_RETURN(const PageResponse response,
+                      co_await FetchPage(process.address.WithPortOffset(kMetricsPortOffset),
+                                         "/health", kHealthCheckTimeout));
+  if (response.status_code == 200) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StripAsciiWhitespace(response.body));
 }
 
 std::string ReadLastLine(const std::filesystem::path& path) {

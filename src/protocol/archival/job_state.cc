@@ -65,6 +65,10 @@ void AddAttemptCounts(const BatchProgress& progress, proto::JobRecord& record) {
   }
 }
 
+bool IsTransientSkipReason(const std::string& reason) {
+  return reason == "failed" || reason == GetSkipReasonName(SkipReason::kNoLiveReplica);
+}
+
 void AddSkipSummary(const SkipSummary& addition, std::vector<SkipSummary>& summaries) {
   const auto summary = std::ranges::find(summaries, addition.reason, &SkipSummary::reason);
   if (summary == summaries.end()) {

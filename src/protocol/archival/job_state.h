@@ -28,6 +28,9 @@ absl::StatusOr<proto::JobState> GetStateAfter(proto::ControlJobRequest::Action a
 // Adds the plan shapes, failed attempts and peak concurrency of one batch to `record`.
 void AddAttemptCounts(const BatchProgress& progress, proto::JobRecord& record);
 
+// Returns whether blocks skipped for `reason` may be archived once a fault has passed.
+bool IsTransientSkipReason(const std::string& reason);
+
 // Adds `addition` to the summary with its reason.
 void AddSkipSummary(const SkipSummary& addition, std::vector<SkipSummary>& summaries);
 

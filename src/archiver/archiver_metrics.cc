@@ -1,0 +1,93 @@
+#include "archiver/archiver_metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+
+#include <algorithm>
+#include <string>
+
+#include "protocol/archival/job_state.h"
+
+namespace stripeline {
+namespace {
+
+constexpr const char* kPrefix = "stripeline_archiver_";
+
+// Registers each metric on first use.
+class MetricWriter {
+ public:
+  explicit MetricWriter(prometheus::Registry& registry) : registry_(registry) {}
+
+  template <typename Number>
+  void SetGauge(const std::string& name, const char* help, Number value,
+                const prometheus::Labels& labels = {}) {
+    auto& family = prometheus::BuildGauge().Name(kPrefix + name).Help(help).Register(registry_);
+    family.Add(labels).Set(static_cast<double>(value));
+  }
+
+  template <typename Number>
+  void SetCounter(const std::string& name, const char* help, Number total) {
+    auto& family = prometheus::BuildCounter().Name(kPrefix + name).Help(help).Register(registry_);
+    prometheus::Counter& counter = family.Add({});
+    counter.Increment(static_cast<double>(total) - counter.Value());
+  }
+
+ private:
+  prometheus::Registry& registry_;
+};
+
+void ExportJobMetrics(const proto::JobStatus& job, MetricWriter& writer) {
+  const proto::JobRecord& record = job.record();
+  for (int value = proto::JobState_MIN; value <= proto::JobState_MAX; ++value) {
+    const auto state = static_cast<proto::JobState>(value);
+    writer.SetGauge("job_state", "1 for the state of the latest job", state == record.state(),
+                    {{"state", GetJobStateName(state)}});
+  }
+  uint64_t skipped_bytes = 0;
+  uint64_t failed_bytes = 0;
+  for (const proto::SkippedBlocks& skipped : record.skipped()) {
+    skipped_bytes += skipped.bytes();
+    if (IsTransientSkipReason(skipped.reason())) failed_bytes += skipped.bytes();
+  }
+  writer.SetGauge("job_selected_bytes", "Logical bytes selected", record.selected_bytes());
+  writer.SetGauge("job_archived_bytes", "Logical bytes in committed stripes", job.archived_bytes());
+  writer.SetGauge("job_freed_bytes", "Stored bytes freed", job.freed_bytes());
+  writer.SetGauge("job_skipped_bytes", "Selected bytes that stay replicated", skipped_bytes);
+  writer.SetGauge("job_failed_bytes", "Bytes skipped because of failures", failed_bytes);
+  writer.SetGauge("job_failed_attempts", "Aborted attempts", record.failed_attempts());
+  writer.SetGauge("job_stripes_in_flight", "Attempts in progress", job.stripes_in_flight());
+  writer.SetGauge("job_pending_deletes", "Spare replicas still on disk", job.pending_deletes());
+  writer.SetGauge("job_eta_seconds", "Expected time to finish", std::max(0.0, job.eta_s()));
+  writer.SetGauge("job_deadline_timestamp_seconds", "End of the job's nightly window, or 0",
+                  ToSeconds(std::chrono::milliseconds(record.deadline_ms())));
+}
+
+}  // namespace
+
+void ExportArchiverMetrics(const std::optional<StatusSnapshot>& snapshot,
+                           prometheus::Registry& registry) {
+  MetricWriter writer(registry);
+  writer.SetGauge("leader", "1 if this archiver leads", snapshot.has_value());
+  if (!snapshot) return;
+  ExportJobMetrics(snapshot->job, writer);
+  writer.SetGauge("epoch", "Leadership epoch", snapshot->job.epoch());
+  writer.SetGauge("nodes", "Registered nodes", snapshot->topology->node_count());
+  writer.SetGauge("live_nodes", "Nodes that can run tasks", snapshot->live_node_count);
+  writer.SetGauge("queued_deletes", "Copies queued for deletion", snapshot->queued_delete_count);
+  writer.SetCounter("deleted_copies_total", "Copies deleted", snapshot->deleted_copy_count);
+  writer.SetCounter("control_requests_total", "Requests to nodes on the archival traffic class",
+                    snapshot->control_request_count);
+  writer.SetCounter("control_wait_seconds_total",
+                    "Time that urgent requests waited for a link's control reserve",
+                    snapshot->control_wait_s);
+  for (const UplinkLoad& uplink : snapshot->uplinks) {
+    const prometheus::Labels labels = {{"rack", uplink.rack}, {"direction", uplink.direction}};
+    writer.SetGauge("uplink_cap_bytes_per_second", "Archival cap", uplink.cap, labels);
+    writer.SetGauge("uplink_granted_bytes_per_second", "Rate granted to archival",
+                    uplink.archival_rate, labels);
+    writer.SetGauge("uplink_customer_bytes_per_second", "Customer traffic", uplink.customer_rate,
+                    labels);
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,54 @@
+#include "archiver/status_page.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
+
+#include <utility>
+
+#include "net/http_server.h"
+
+namespace stripeline {
+namespace {
+
+bool EqualsInConstantTime(const std::string& left, const std::string& right) {
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+PageResponse AnswerRequest(const PageRequest& request, const std::string& expected_authorization,
+                           const std::function<std::string()>& render_page) {
+  if (!EqualsInConstantTime(request.authorization, expected_authorization)) {
+    return {.status_code = 401,
+            .body = "log in as admin with status_page_password of credentials.toml\n",
+            .headers = {{"WWW-Authenticate", R"(Basic realm="Stripeline")"}}};
+  }
+  if (request.target != "/") return {.status_code = 404, .body = "expected /\n"};
+  return {.content_type = "text/html; charset=utf-8",
+          .body = render_page(),
+          .headers = {{"Cache-Control", "no-store"},
+                      {"Content-Security-Policy",
+                       "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'"}}};
+}
+
+}  // namespace
+
+absl::Status ServeStatusPage(const RoleContext& context, std::function<std::string()> render_page) {
+  const ClusterConfig& config = context.config;
+  ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(config));
+  if (credentials.status_page_password.empty()) {
+    return absl::InvalidArgumentError(config.GetCredentialsPath().string() +
+                                      ": status_page_password must not be empty");
+  }
+  ASSIGN_OR_RETURN(TlsContext tls, LoadServerTls(config.GetCertificatePath(context.process.name),
+                                                 config.GetPrivateKeyPath(context.process.name)));
+  std::string authorization =
+      "Basic " + absl::Base64Escape("admin:" + credentials.status_page_password);
+  return ServePages(
+      context.executor, context.process.address.WithPortOffset(kStatusPagePortOffset),
+      std::move(tls),
+      [authorization = std::move(authorization),
+       render_page = std::move(render_page)](PageRequest request) -> Task<PageResponse> {
+        co_return AnswerRequest(request, authorization, render_page);
+      });
+}
+
+}  // namespace stripeline

@@ -1,0 +1,213 @@
+#include <iostream>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <utility>
+
+#include "cli/archive_output.h"
+#include "cli/archive_selection.h"
+#include "cli/command.h"
+#include "client/archiver_client.h"
+#include "protocol/archival/job_state.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kProgressInterval = 500ms;
+// A job survives a restart of the whole cluster, and so does following it.
+constexpr ArchiverCallOptions kFollowOptions = {.total_timeout = 10min};
+constexpr ArchiverCallOptions kForecastOptions = {.attempt_timeout = 1h};
+
+struct RunFlags {
+  SelectionFlags selection;
+  bool is_detached = false;
+};
+
+struct PlanFlags {
+  SelectionFlags selection;
+  std::string window;
+};
+
+struct StatusFlags {
+  std::string job_id;
+  bool is_following = false;
+};
+
+struct ShareFlags {
+  std::string share;
+  std::string rack;
+  std::string link;
+  bool is_reset = false;
+};
+
+ArchiverClient CreateClient(const ClientContext& context) {
+  return {context.executor, context.tls, context.config};
+}
+
+void PrintJobStatus(const ClientContext& context, const proto::JobStatus& status) {
+  if (context.is_json) {
+    PrintJson(ConvertToJson(status));
+  } else {
+    std::cout << FormatJobStatus(status);
+  }
+}
+
+Task<absl::StatusOr<proto::JobStatus>> WaitForJob(ArchiverClient& client, proto::JobStatus status) {
+  ProgressDisplay display;
+  display.Show(status);
+  proto::GetJobStatusRequest request;
+  request.set_job_id(status.record().job_id());
+  request.set_wait_ms(ToMilliseconds(kProgressInterval));
+  while (!HasEnded(status.record().state())) {
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await client.Call<proto::GetJobStatusResponse>(request, kFollowOptions));
+    status = response.status();
+    display.Show(status);
+  }
+  co_return status;
+}
+
+// Prints the job's final status. Returns an error unless it is done.
+Task<absl::Status> FollowJob(ClientContext& context, ArchiverClient& client,
+                             proto::JobStatus status) {
+  CO_ASSIGN_OR_RETURN(status, co_await WaitForJob(client, std::move(status)));
+  PrintJobStatus(context, status);
+  const proto::JobRecord& record = status.record();
+  if (record.state() == proto::JOB_STATE_DONE) co_return absl::OkStatus();
+  co_return absl::AbortedError(record.state() == proto::JOB_STATE_CANCELLED
+                                   ? "the job was cancelled"
+                                   : "the job failed: " + record.error());
+}
+
+Task<absl::Status> RunJob(ClientContext& context, const RunFlags& flags) {
+  proto::StartJobRequest request;
+  request.set_job_id(JobId::Generate().ToBytes());
+  CO_ASSIGN_OR_RETURN(*request.mutable_selection(),
+                      co_await ResolveSelection(context, flags.selection));
+  ArchiverClient client = CreateClient(context);
+  CO_ASSIGN_OR_RETURN(const auto started,
+                      co_await client.Call<proto::StartJobResponse>(std::move(request)));
+  if (!flags.is_detached) co_return co_await FollowJob(context, client, started.status());
+  PrintJobStatus(context, started.status());
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> PlanJob(ClientContext& context, const PlanFlags& flags) {
+  proto::PlanJobRequest request;
+  if (!flags.window.empty()) {
+    const absl::StatusOr<Duration> window = ParseDuration(flags.window);
+    CO_RETURN_IF_ERROR(AddContext(window.status(), "--window"));
+    if (*window < 1ms) co_return absl::InvalidArgumentError("--window: must be above zero");
+    request.set_window_ms(ToMilliseconds(*window));
+  }
+  CO_ASSIGN_OR_RETURN(*request.mutable_selection(),
+                      co_await ResolveSelection(context, flags.selection));
+  ArchiverClient client = CreateClient(context);
+  CO_ASSIGN_OR_RETURN(const auto forecast, co_await client.Call<proto::PlanJobResponse>(
+                                               std::move(request), kForecastOptions));
+  if (context.is_json) {
+    PrintJson(ConvertToJson(forecast));
+  } else {
+    std::cout << FormatForecast(forecast);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ShowStatus(ClientContext& context, const StatusFlags& flags) {
+  proto::GetJobStatusRequest request;
+  if (!flags.job_id.empty()) {
+    CO_ASSIGN_OR_RETURN(const JobId job_id, JobId::FromHex(flags.job_id));
+    request.set_job_id(job_id.ToBytes());
+  }
+  ArchiverClient client = CreateClient(context);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await client.Call<proto::GetJobStatusResponse>(std::move(request)));
+  if (flags.is_following && response.status().record().state() != proto::JOB_STATE_NONE) {
+    co_return co_await FollowJob(context, client, response.status());
+  }
+  PrintJobStatus(context, response.status());
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ControlJob(ClientContext& context, proto::ControlJobRequest::Action action) {
+  proto::ControlJobRequest request;
+  request.set_action(action);
+  ArchiverClient client = CreateClient(context);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await client.Call<proto::ControlJobResponse>(std::move(request)));
+  PrintJobStatus(context, response.status());
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
+  proto::SetShareRequest request;
+  request.set_rack(flags.rack);
+  request.set_link(flags.link);
+  request.set_reset(flags.is_reset);
+  if (!flags.is_reset) {
+    CO_ASSIGN_OR_RETURN(const double share, ParseShare(flags.share));
+    request.set_share(share);
+  }
+  ArchiverClient client = CreateClient(context);
+  CO_RETURN_IF_ERROR((co_await client.Call<proto::SetShareResponse>(std::move(request))).status());
+  co_return co_await ShowStatus(context, {});
+}
+
+// Adds a subcommand whose action receives its `Flags`, and returns both.
+template <typename Flags>
+std::pair<CLI::App&, Flags&> AddCommand(CLI::App& parent, const char* name, const char* description,
+                                        Task<absl::Status> (*action)(ClientContext&,
+                                                                     const Flags&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  const auto flags = std::make_shared<Flags>();
+  SetClientAction(command,
+                  [action, flags](ClientContext& context) { return action(context, *flags); });
+  return {command, *flags};
+}
+
+void AddControlCommand(CLI::App& parent, const char* name, const char* description,
+                       proto::ControlJobRequest::Action action) {
+  SetClientAction(*parent.add_subcommand(name, description),
+                  [action](ClientContext& context) { return ControlJob(context, action); });
+}
+
+void DefineArchive(CLI::App& root) {
+  CLI::App& archive = *root.add_subcommand("archive", "Turn cold replicated blocks into stripes");
+  archive.require_subcommand(1);
+
+  auto [run, run_flags] =
+      AddCommand(archive, "run", "Start a job and follow it until its space is reclaimed", RunJob);
+  AddSelectionFlags(run, run_flags.selection);
+  run.add_flag("--detach", run_flags.is_detached, "Return once the job has started");
+
+  auto [plan, plan_flags] =
+      AddCommand(archive, "plan", "Forecast a job without starting it", PlanJob);
+  AddSelectionFlags(plan, plan_flags.selection);
+  plan.add_option("--window", plan_flags.window,
+                  "The time available, such as 6h; the default is the nightly window");
+
+  auto [status, status_flags] = AddCommand(archive, "status", "Show a job", ShowStatus);
+  status.add_option("--job", status_flags.job_id, "A job ID; the default is the latest job");
+  status.add_flag("--follow", status_flags.is_following, "Show progress until the job ends");
+
+  AddControlCommand(archive, "pause", "Start no more stripes; those in flight finish",
+                    proto::ControlJobRequest::ACTION_PAUSE);
+  AddControlCommand(archive, "resume", "Continue a paused job",
+                    proto::ControlJobRequest::ACTION_RESUME);
+  AddControlCommand(archive, "cancel", "End the job; committed stripes stay",
+                    proto::ControlJobRequest::ACTION_CANCEL);
+
+  auto [share, share_flags] =
+      AddCommand(archive, "set-share", "Override the archival share of links", SetShare);
+  CLI::Option* value = share.add_option("SHARE", share_flags.share, "Such as 0.3 or 30%");
+  CLI::Option* rack = share.add_option("--rack", share_flags.rack, "Only this rack's links");
+  share
+      .add_option("--link", share_flags.link, "Only this link, such as r3.uplink or r3n1.link.out")
+      ->excludes(rack);
+  share.add_flag("--reset", share_flags.is_reset, "Remove the override")->excludes(value);
+}
+
+const CommandRegistration kArchive(DefineArchive);
+
+}  // namespace
+}  // namespace stripeline

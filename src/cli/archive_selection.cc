@@ -1,0 +1,140 @@
+#include "cli/archive_selection.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
+
+#include <optional>
+#include <utility>
+
+#include "client/meta_client.h"
+#include "config/files.h"
+#include "striping/stripe_list.h"
+
+namespace stripeline {
+namespace {
+
+constexpr uint64_t kMaxStripeListBytes = 128 * kMiB;
+
+absl::StatusOr<int64_t> ParseAge(const char* flag, const std::string& text) {
+  const absl::StatusOr<Duration> age = ParseDuration(text);
+  RETURN_IF_ERROR(AddContext(age.status(), flag));
+  return ToMilliseconds(*age);
+}
+
+// Returns nothing if there is no such object.
+Task<absl::StatusOr<std::optional<proto::ObjectRecord>>> FindObject(MetaClient& meta,
+                                                                    const std::string& bucket,
+                                                                    const std::string& name) {
+  proto::LookupObjectRequest request;
+  request.set_bucket(bucket);
+  request.set_key(name);
+  if (bucket.empty()) {
+    const size_t slash = name.find('/');
+    if (slash == std::string::npos) co_return std::nullopt;
+    request.set_bucket(name.substr(0, slash));
+    request.set_key(name.substr(slash + 1));
+  }
+  CO_ASSIGN_OR_RETURN(auto found, co_await meta.Call(std::move(request)));
+  if (found.outcome() != proto::OBJECT_OK) co_return std::nullopt;
+  co_return std::move(*found.mutable_object());
+}
+
+// Returns the bytes of the block ID.
+Task<absl::StatusOr<std::string>> ResolveBlockName(MetaClient& meta, const std::string& bucket,
+                                                   const std::string& name) {
+  CO_ASSIGN_OR_RETURN(auto object, co_await FindObject(meta, bucket, name));
+  if (object) {
+    if (object->extents_size() == 1) co_return object->extents(0).block_id();
+    co_return absl::InvalidArgumentError(
+        absl::StrCat("the object has ", object->extents_size(), " blocks; name one with KEY@N"));
+  }
+  const size_t at = name.rfind('@');
+  if (int index = 0; at != std::string::npos && absl::SimpleAtoi(name.substr(at + 1), &index)) {
+    CO_ASSIGN_OR_RETURN(object, co_await FindObject(meta, bucket, name.substr(0, at)));
+    if (object && index >= 0 && index < object->extents_size()) {
+      co_return object->extents(index).block_id();
+    }
+  }
+  if (const auto block_id = BlockId::FromHex(name); block_id.ok()) {
+    proto::LookupBlocksRequest request;
+    request.add_block_ids(block_id->ToBytes());
+    CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
+    if (!found.blocks().empty()) co_return block_id->ToBytes();
+  }
+  co_return absl::NotFoundError("no such object or block");
+}
+
+Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlags& flags,
+                                     proto::ArchiveSelection& selection) {
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      ReadTextFile(flags.stripes_from, kMaxStripeListBytes));
+  CO_ASSIGN_OR_RETURN(const auto stripes, ParseStripeList(text, flags.stripes_from));
+  MetaClient meta(context.executor, context.tls, context.config);
+  absl::flat_hash_map<std::string, int> first_lines;
+  for (const ListedStripe& listed : stripes) {
+    proto::DictatedStripe& stripe = *selection.add_stripes();
+    for (const std::string& name : listed.block_names) {
+      const std::string location =
+          absl::StrFormat("%s:%d: \"%s\"", flags.stripes_from, listed.line_number, name);
+      const auto block_id = co_await ResolveBlockName(meta, flags.bucket, name);
+      CO_RETURN_IF_ERROR(AddContext(block_id.status(), location));
+      if (const auto [first, is_new] = first_lines.emplace(*block_id, listed.line_number);
+          !is_new) {
+        co_return absl::InvalidArgumentError(
+            absl::StrCat(location, ": the block is listed twice, first on line ", first->second));
+      }
+      stripe.add_block_ids(*block_id);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> CheckBucketExists(ClientContext& context, const std::string& bucket) {
+  MetaClient meta(context.executor, context.tls, context.config);
+  proto::ListBucketsRequest request;
+  request.set_bucket(bucket);
+  CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
+  if (!found.buckets().empty()) co_return absl::OkStatus();
+  co_return absl::NotFoundError("--bucket: no such bucket: " + bucket);
+}
+
+}  // namespace
+
+void AddSelectionFlags(CLI::App& command, SelectionFlags& flags) {
+  command
+      .add_option("--older-than", flags.older_than,
+                  "Minimum age of a block, such as 30d; 0s selects every block")
+      ->required();
+  CLI::Option* unread_for = command.add_option("--unread-for", flags.unread_for,
+                                               "Minimum time since a block was last read");
+  CLI::Option* bucket = command.add_option("--bucket", flags.bucket, "Only this bucket");
+  CLI::Option* prefix =
+      command.add_option("--prefix", flags.prefix, "Only keys with this prefix")->needs(bucket);
+  CLI::Option* policy =
+      command.add_option("--stripe-policy", flags.stripe_policy,
+                         "locality, sequential or random; the default is the configuration's");
+  command.add_option("--strategy", flags.strategy,
+                     "auto (default), central, chain-naive, archpipe, ear or central-priced");
+  command.add_option("--stripes-from", flags.stripes_from, "A file with ten block names per line")
+      ->excludes(policy, prefix, unread_for);
+}
+
+Task<absl::StatusOr<proto::ArchiveSelection>> ResolveSelection(ClientContext& context,
+                                                               const SelectionFlags& flags) {
+  proto::ArchiveSelection selection;
+  CO_ASSIGN_OR_RETURN(const int64_t older_than_ms, ParseAge("--older-than", flags.older_than));
+  CO_ASSIGN_OR_RETURN(const int64_t unread_for_ms, ParseAge("--unread-for", flags.unread_for));
+  selection.set_older_than_ms(older_than_ms);
+  selection.set_unread_for_ms(unread_for_ms);
+  selection.set_bucket(flags.bucket);
+  selection.set_prefix(flags.prefix);
+  selection.set_stripe_policy(flags.stripe_policy);
+  selection.set_strategy(flags.strategy);
+  if (!flags.bucket.empty()) CO_RETURN_IF_ERROR(co_await CheckBucketExists(context, flags.bucket));
+  if (!flags.stripes_from.empty()) {
+    CO_RETURN_IF_ERROR(co_await ResolveStripeList(context, flags, selection));
+  }
+  co_return selection;
+}
+
+}  // namespace stripeline
