@@ -102,7 +102,7 @@ class PiecePlacer {
       const size_t row = std::countr_zero(chain.rows);
       const RackId rack = topology().rack_of(chain.hops.back().node);
       if (chain.end - chain.begin < problem_.max_length() || plan_.outputs[row].node != kNoNode ||
-          std::ranges::count(local_racks, rack) > 0) {
+          fixed.HasParity(rack) || std::ranges::count(local_racks, rack) > 0) {
         continue;
       }
       local_rows.push_back(row);

@@ -1,0 +1,114 @@
+#include "placement/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace stripeline {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+constexpr uint64_t kSeedCount = 3000;
+
+Topology MakeTopology(int rack_count = 6) {
+  return BuildTopology(
+             {{.count = rack_count, .nodes_per_rack = 4, .node_rate = 1, .uplink_rate = 1}})
+      .value();
+}
+
+std::set<size_t> ListRackCounts(const Topology& topology, PlacementPolicy policy) {
+  const ReplicaPlacer placer(topology, {.policy = policy});
+  std::set<size_t> rack_counts;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const ReplicaNodes nodes = placer.ChooseReplicas(seed, 1).value();
+    EXPECT_EQ(std::set(nodes.begin(), nodes.end()).size(), kReplicaCount);
+    std::set<RackId> racks;
+    for (const NodeId node : nodes) racks.insert(topology.rack_of(node));
+    rack_counts.insert(racks.size());
+  }
+  return rack_counts;
+}
+
+TEST(PlacementTest, EachPolicyHasItsRackSpread) {
+  const Topology topology = MakeTopology();
+  EXPECT_THAT(ListRackCounts(topology, PlacementPolicy::kThreeRack), UnorderedElementsAre(3));
+  EXPECT_THAT(ListRackCounts(topology, PlacementPolicy::kTwoRack), UnorderedElementsAre(2));
+  EXPECT_THAT(ListRackCounts(topology, PlacementPolicy::kCopyset), UnorderedElementsAre(3));
+  EXPECT_THAT(ListRackCounts(topology, PlacementPolicy::kAnyNode), UnorderedElementsAre(1, 2, 3));
+  EXPECT_THAT(ListRackCounts(MakeTopology(2), PlacementPolicy::kThreeRack),
+              UnorderedElementsAre(2));
+}
+
+TEST(PlacementTest, NodeIsInAtMostTheConfiguredCopysets) {
+  const Topology topology = MakeTopology();
+  const ReplicaPlacer placer(topology,
+                             {.policy = PlacementPolicy::kCopyset, .copysets_per_node = 2});
+  std::map<NodeId, std::set<ReplicaNodes>> copysets;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const ReplicaNodes nodes = placer.ChooseReplicas(seed, 1).value();
+    for (const NodeId node : nodes) copysets[node].insert(nodes);
+  }
+  EXPECT_EQ(copysets.size(), topology.node_count());
+  for (const auto& [node, node_copysets] : copysets) EXPECT_LE(node_copysets.size(), 2) << node;
+}
+
+TEST(PlacementTest, AvoidsDeadDrainingFullAndExcludedNodes) {
+  Topology topology = MakeTopology();
+  const ReplicaPlacer placer(topology, {});
+  for (NodeId node = 4; node < topology.node_count(); ++node) {
+    topology.SetNodeState(node, {.alive = node % 3 != 0,
+                                 .draining = node % 3 == 1,
+                                 .free_bytes = node % 3 == 2 ? 99 : kUnlimitedBytes});
+  }
+  EXPECT_THAT(placer.ChooseReplicas(1, 100, std::array{2U}).value(), UnorderedElementsAre(0, 1, 3));
+  EXPECT_THAT(placer.ChooseReplicas(1, 100, std::array{2U, 3U}).status().ToString(),
+              HasSubstr("eligible_nodes=2"));
+}
+
+TEST(PlacementTest, FollowsWeightsInAnyRegistrationOrder) {
+  const auto count_first_replicas = [](const std::vector<std::string>& names) {
+    Topology topology;
+    const RackId rack = topology.AddRack({.name = "r", .uplink_rate = 1}).value();
+    for (const std::string& name : names) {
+      const double weight = name == "a" ? 3 : 1;
+      EXPECT_TRUE(
+          topology.AddNode({.name = name, .rack = rack, .link_rate = 1, .placement_weight = weight})
+              .ok());
+    }
+    const ReplicaPlacer placer(topology, {});
+    std::map<std::string, int> counts;
+    for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      ++counts[topology.node(placer.ChooseReplicas(seed, 1).value()[0]).name];
+    }
+    return counts;
+  };
+  const std::map<std::string, int> counts = count_first_replicas({"a", "b", "c", "d"});
+  EXPECT_NEAR(counts.at("a"), kSeedCount / 2.0, kSeedCount / 20.0);
+  EXPECT_EQ(counts, count_first_replicas({"d", "b", "a", "c"}));
+}
+
+TEST(PlacementTest, ReplacementKeepsThePolicy) {
+  const Topology topology = MakeTopology();
+  const ReplicaPlacer three_rack(topology, {});
+  const ReplicaPlacer two_rack(topology, {.policy = PlacementPolicy::kTwoRack});
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    EXPECT_GE(topology.rack_of(three_rack.ChooseReplacement(seed, 1, std::array{0U, 4U}).value()),
+              2);
+    EXPECT_EQ(topology.rack_of(two_rack.ChooseReplacement(seed, 1, std::array{0U, 4U}).value()), 1);
+    EXPECT_NE(topology.rack_of(two_rack.ChooseReplacement(seed, 1, std::array{0U, 1U}).value()), 0);
+  }
+}
+
+TEST(PlacementTest, UnknownPolicyNameListsTheValidOnes) {
+  EXPECT_EQ(ParsePlacementPolicy("copyset").value(), PlacementPolicy::kCopyset);
+  EXPECT_THAT(ParsePlacementPolicy("four-rack").status().ToString(),
+              HasSubstr("three-rack, two-rack"));
+}
+
+}  // namespace
+}  // namespace stripeline

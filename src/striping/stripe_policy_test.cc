@@ -1,0 +1,137 @@
+#include "striping/stripe_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "striping/test_cluster.h"
+
+namespace stripeline {
+namespace {
+
+using test_cluster::kFirstSlowRack;
+using test_cluster::PlaceBlocks;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+
+class StripePolicyTest : public ::testing::Test {
+ protected:
+  absl::StatusOr<Striping> Build(const StripingOptions& options = {}) const {
+    return BuildStripes(topology_, topology_.GetLinkCaps(), blocks_, options);
+  }
+
+  bool HoldsAll(RackId rack, const StripeGroup& stripe) const {
+    return std::ranges::all_of(stripe.blocks, [&](BlockIndex index) {
+      return std::ranges::any_of(blocks_[index].holders,
+                                 [&](NodeId node) { return topology_.rack_of(node) == rack; });
+    });
+  }
+
+  void DrawLengths() {
+    SeededRandom random(7);
+    for (Block& block : blocks_) {
+      block.length = static_cast<uint32_t>(std::exp2(14 + (7 * random.DrawFraction())));
+    }
+  }
+
+  void ExpectPartition(const StripingOptions& options) const {
+    const Striping striping = Build(options).value();
+    std::vector<int> use_counts(blocks_.size());
+    for (const StripeGroup& stripe : striping.stripes) {
+      for (const BlockIndex index : stripe.blocks) ++use_counts[index];
+      for (const RackId core : {stripe.source_rack, stripe.alternate_rack}) {
+        EXPECT_TRUE(core == kNoRack || HoldsAll(core, stripe));
+      }
+    }
+    for (const SkippedBlock& skipped : striping.skipped) ++use_counts[skipped.block];
+    EXPECT_THAT(use_counts, Each(1));
+    EXPECT_EQ(std::ranges::count(striping.skipped, SkipReason::kRemainder, &SkippedBlock::reason),
+              blocks_.size() % kStripeBlockCount);
+  }
+
+  Topology topology_ = test_cluster::MakeUnevenTopology();
+  std::vector<Block> blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 16000);
+};
+
+TEST_F(StripePolicyTest, EveryBlockIsInOneStripeOrSkipped) {
+  for (const auto placement : {PlacementPolicy::kThreeRack, PlacementPolicy::kTwoRack,
+                               PlacementPolicy::kCopyset, PlacementPolicy::kAnyNode}) {
+    for (const size_t block_count : {0, 9, 10, 57, 3001}) {
+      blocks_ = PlaceBlocks(topology_, placement, block_count);
+      ExpectPartition({});
+      DrawLengths();
+      for (const auto policy :
+           {StripePolicy::kLocality, StripePolicy::kSequential, StripePolicy::kRandom}) {
+        ExpectPartition({.policy = policy});
+      }
+    }
+  }
+}
+
+TEST_F(StripePolicyTest, LocalityFindsTwoCoresAndBalancesUplinks) {
+  const Striping striping = Build().value();
+  EXPECT_LT(std::ranges::count(striping.stripes, kNoRack, &StripeGroup::alternate_rack),
+            striping.stripes.size() / 20);
+  for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
+    const double expected_count = 1600 * (rack < kFirstSlowRack ? 10 : 1) / 164.0;
+    EXPECT_NEAR(std::ranges::count(striping.stripes, rack, &StripeGroup::source_rack),
+                expected_count, 1.5);
+  }
+}
+
+TEST_F(StripePolicyTest, ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut) {
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 16000);
+  const auto slow_only_count = std::ranges::count_if(blocks_, [&](const Block& block) {
+    return topology_.rack_of(std::ranges::min(block.holders)) >= kFirstSlowRack;
+  });
+  const auto slow_stripe_count = std::ranges::count_if(
+      Build().value().stripes,
+      [](const StripeGroup& stripe) { return stripe.source_rack >= kFirstSlowRack; });
+  EXPECT_NEAR(slow_stripe_count, slow_only_count / 10.0, 1);
+}
+
+TEST_F(StripePolicyTest, LocalityGroupsSimilarSizes) {
+  DrawLengths();
+  double data_bytes = 0;
+  double parity_bytes = 0;
+  const Striping striping = Build().value();
+  for (const StripeGroup& stripe : striping.stripes) {
+    uint32_t max_length = 0;
+    for (const BlockIndex index : stripe.blocks) {
+      data_bytes += blocks_[index].length;
+      max_length = std::max(max_length, blocks_[index].length);
+    }
+    parity_bytes += 4.0 * max_length;
+  }
+  EXPECT_LT(parity_bytes / data_bytes, 0.45);
+}
+
+TEST_F(StripePolicyTest, ReportsWhyBlocksAreSkipped) {
+  blocks_.assign(10, {.length = 1, .holders = {0, 5, 10}});
+  blocks_[3].length = 100;
+  const Striping unprofitable = Build({.policy = StripePolicy::kSequential}).value();
+  EXPECT_EQ(unprofitable.skipped.size(), 10);
+  EXPECT_THAT(unprofitable.skipped, Each(Field(&SkippedBlock::reason, SkipReason::kNoSpaceFreed)));
+
+  blocks_.assign(1, {.length = 1, .holders = {kNoNode, 5, kNoNode}});
+  topology_.SetNodeState(5, {.alive = false});
+  EXPECT_THAT(Build().value().skipped,
+              ElementsAre(Field(&SkippedBlock::reason, SkipReason::kNoLiveReplica)));
+}
+
+TEST_F(StripePolicyTest, ListKeepsItsOrderAndRejectsBadBlocks) {
+  std::vector<std::array<BlockIndex, kStripeBlockCount>> listed = {{9, 8, 7, 6, 5, 4, 3, 2, 1, 0}};
+  const StripingOptions options{.policy = StripePolicy::kList, .listed_stripes = listed};
+  EXPECT_THAT(Build(options).value().stripes, ElementsAre(Field(&StripeGroup::blocks, listed[0])));
+  listed[0][0] = 8;
+  EXPECT_THAT(Build(options).status().ToString(), HasSubstr("listed twice"));
+  listed[0][0] = 16000;
+  EXPECT_THAT(Build(options).status().ToString(), HasSubstr("unknown"));
+}
+
+}  // namespace
+}  // namespace stripeline
