@@ -11,7 +11,7 @@ namespace {
 // bottleneck's. See journal/pricing.md.
 constexpr double kTotalExponent = 48;
 // Limits one step's effect on a link that is slow compared with a single work item.
-constexpr double kMaxStepExponent = 1;
+constexpr double kMaxStepExponent = 6;
 // The sum of floor price x rate. The floor makes a plan avoid needless bytes on links with slack.
 constexpr double kFloorFraction = 0.02;
 constexpr size_t kNormalizationCount = 256;
@@ -50,12 +50,13 @@ void PriceSolver::AddLoad(std::span<const LinkBytes> loads) {
   for (const LinkBytes& load : loads) cost += prices_[load.link] * static_cast<double>(load.bytes);
   ++step_;
   const auto step_count = static_cast<double>(step_count_);
-  const double window =
-      std::clamp(step_count * kCostWindowFraction, 1.0, static_cast<double>(step_));
-  mean_step_cost_ += (cost - mean_step_cost_) / window;
-  if (mean_step_cost_ <= 0) return;
+  const double window = std::max(step_count * kCostWindowFraction, 1.0);
+  const auto step = static_cast<double>(step_);
+  mean_step_cost_ += (cost - mean_step_cost_) / std::min(window, step);
+  step_makespan_s_ = step <= window ? mean_step_cost_ : std::max(step_makespan_s_, mean_step_cost_);
+  if (step_makespan_s_ <= 0) return;
 
-  const double exponent_per_second = kTotalExponent / (step_count * mean_step_cost_);
+  const double exponent_per_second = kTotalExponent / (step_count * step_makespan_s_);
   for (const LinkBytes& load : loads) {
     const double seconds = static_cast<double>(load.bytes) / GetPricedRate(link_rates_, load.link);
     weights_[load.link] *= std::exp(std::min(exponent_per_second * seconds, kMaxStepExponent));

@@ -41,6 +41,8 @@ class PriceSolver {
   size_t step_ = 0;
   // A running mean of price x bytes per step: a lower bound on the makespan per step.
   double mean_step_cost_ = 0;
+  // The best such bound so far, which scales the steps.
+  double step_makespan_s_ = 0;
   LinkPrices floor_prices_;
   LinkPrices weights_;  // Prices without the floor.
   LinkPrices prices_;
