@@ -1,0 +1,78 @@
+#include <iostream>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+#include "cli/command.h"
+#include "config/files.h"
+#include "sim/simulation.h"
+
+namespace stripeline {
+namespace {
+
+struct SimulateOptions {
+  std::string scenario_path;
+  std::string strategy = "auto";
+  std::string report_path;
+  std::optional<uint64_t> seed;
+  bool is_json = false;
+};
+
+void PrintWindowMiss(const nlohmann::json& report) {
+  const double archived_fraction =
+      report["archived_bytes_at_window_end"].get<double>() / report["cold_bytes"].get<double>();
+  std::cout << absl::StrFormat("Window missed: %.1f%% is archived at its end\n",
+                               100 * archived_fraction);
+  const nlohmann::json& shares = report["required_shares"];
+  if (shares.empty()) return;
+  std::cout << absl::StrFormat("%d links need a higher share, up to %.0f%% on %s\n", shares.size(),
+                               100 * shares[0]["required_share"].get<double>(),
+                               shares[0]["link"].get<std::string>());
+}
+
+void PrintSummary(const nlohmann::json& report) {
+  const auto elapsed_s = report["elapsed_s"].get<double>();
+  std::cout << absl::StrFormat(
+      "Archived %s of %s in %s (uplink bound %s), %.2f crossings per stripe\n",
+      FormatByteSize(report["archived_bytes"].get<double>()),
+      FormatByteSize(report["cold_bytes"].get<double>()), FormatDuration(FromSeconds(elapsed_s)),
+      FormatDuration(FromSeconds(report["bound_s"].get<double>())),
+      report["crossings_per_stripe"].get<double>());
+  if (!report["bottleneck_links"].empty()) {
+    std::cout << "Most loaded link: " << report["bottleneck_links"][0].get<std::string>() << '\n';
+  }
+  if (!report.value("window_met", true)) PrintWindowMiss(report);
+}
+
+absl::Status Simulate(const SimulateOptions& options) {
+  ASSIGN_OR_RETURN(const Strategy strategy, ParseStrategy(options.strategy));
+  ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_path));
+  scenario.seed = options.seed.value_or(scenario.seed);
+  ASSIGN_OR_RETURN(const nlohmann::json report, SimulateScenario(scenario, strategy));
+  if (options.is_json) {
+    PrintJson(report);
+  } else {
+    PrintSummary(report);
+  }
+  if (options.report_path.empty()) return absl::OkStatus();
+  return WriteFileAtomically(options.report_path, report.dump(2) + "\n");
+}
+
+void DefineSimulate(CLI::App& root) {
+  CLI::App* command = root.add_subcommand("simulate", "Run a scenario in the flow-level model");
+  const auto options = std::make_shared<SimulateOptions>();
+  command->add_option("scenario", options->scenario_path, "Scenario file")->required();
+  command->add_option("--strategy", options->strategy,
+                      "auto, central, chain-naive, archpipe, ear or central-priced");
+  command->add_option("--report", options->report_path, "File for the JSON report");
+  command->add_option("--seed", options->seed, "Replaces the scenario's seed");
+  command->add_flag("--json", options->is_json, "Print the report");
+  SetAction(*command, [options] { return Simulate(*options); });
+}
+
+const CommandRegistration kSimulate(DefineSimulate);
+
+}  // namespace
+}  // namespace stripeline
