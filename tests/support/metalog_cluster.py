@@ -3,10 +3,14 @@
 import contextlib
 import http.client
 import os
+import random
 import shutil
 import signal
 import subprocess
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any, Self
 
 from support.cluster import BINARY_DIRECTORY, Cluster, wait_until
 
@@ -18,6 +22,7 @@ WORKLOAD_PORT_OFFSET = 1000
 # The status of a request that got no response: 503 if it was never sent, else 504.
 NOT_APPLIED = 503
 UNKNOWN_OUTCOME = 504
+REFUSAL_DURATION_S = 5
 
 
 class MetalogCluster:
@@ -31,11 +36,20 @@ class MetalogCluster:
     def get_directory(self, name: str) -> Path:
         return self.cluster.directory / name
 
+    def get_host(self, name: str) -> str:
+        return self.cluster.host
+
     def get_port(self, name: str, offset: int) -> int:
         return FIRST_META_PORT + 4 * int(name.removeprefix("meta")) + offset
 
     def get_command(self, name: str) -> list[str]:
         return [str(BENCHMARK), "--config", str(self.cluster.config_path), "--name", name]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.kill()
 
     def start(self, *names: str, wait: bool = True) -> None:
         for name in names:
@@ -83,7 +97,7 @@ class MetalogCluster:
     ) -> tuple[int, str]:
         """Returns the HTTP status and the body."""
         port = self.get_port(name, offset)
-        connection = http.client.HTTPConnection(self.cluster.host, port, timeout=timeout_s)
+        connection = http.client.HTTPConnection(self.get_host(name), port, timeout=timeout_s)
         with contextlib.closing(connection):
             try:
                 connection.request("GET", path)
@@ -134,3 +148,20 @@ class MetalogCluster:
 
     def has_key(self, name: str, key: str) -> bool:
         return self.read(name, f"/get/{key}") != ""
+
+    def assert_unavailable(self, *names: str) -> None:
+        """Asserts that `names` serve nothing, for longer than every timeout of the guard."""
+        deadline = time.monotonic() + REFUSAL_DURATION_S
+        while time.monotonic() < deadline:
+            for name in names:
+                assert self.request(name, "/append/refused/x")[0] != 200
+            assert self.request(random.choice(names), "/get/refused")[0] != 200
+
+
+@contextlib.contextmanager
+def run_metas(create_cluster: Callable[..., Cluster], **topology: Any) -> Iterator[MetalogCluster]:
+    """Starts the voters of a new cluster and writes the key "first"."""
+    with MetalogCluster(create_cluster(start=False, **topology)) as metas:
+        metas.start(*VOTERS)
+        metas.put("first")
+        yield metas

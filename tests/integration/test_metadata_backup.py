@@ -1,0 +1,51 @@
+"""Backup and restore of the metadata of a real cluster."""
+
+import shutil
+from pathlib import Path
+
+from support.cluster import Cluster, wait_until
+from support.metalog_cluster import VOTERS
+from support.objects import upload_objects, verify_objects
+
+
+def count_piece_files(cluster: Cluster) -> int:
+    return len(list(cluster.directory.glob("r*n*/pieces/*")))
+
+
+def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Path) -> None:
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket="media")
+    objects = upload_objects(s3, "media", [10_000] * 20)
+    backup = tmp_path / "backup"
+    assert cluster.run_json("metadata", "backup", "--output", backup)["size_bytes"] > 0
+    assert "exists" in cluster.run("metadata", "backup", "--output", backup, check=False).stderr
+    upload_objects(s3, "media", [10_000] * 5, prefix="after-backup-")
+    file_count = count_piece_files(cluster)
+
+    restore = ("metadata", "restore", "--name", VOTERS[2], "--from")
+    assert cluster.run(*restore, backup, check=False).returncode != 0  # It is running.
+    cluster.stop()
+    assert "holds metadata" in cluster.run(*restore, backup, check=False).stderr
+    for name in VOTERS:
+        shutil.rmtree(cluster.directory / name)
+
+    damaged = shutil.copytree(backup, tmp_path / "damaged")
+    table = max(damaged.glob("*.sst"), key=lambda path: path.stat().st_size)
+    contents = bytearray(table.read_bytes())
+    contents[100] ^= 1
+    table.write_bytes(contents)
+    assert "Corruption" in cluster.run(*restore, damaged, check=False).stderr
+
+    cluster.run(*restore, backup)
+    cluster.start(*VOTERS, wait=False)
+    wait_until(
+        lambda: "reachable_voters=5" in cluster.run("metadata", "status", check=False).stderr,
+        "the voters wait for the operator",
+    )
+    cluster.run("metadata", "force-recover", "--accept-data-loss")
+    cluster.start()
+    assert cluster.run_json("metadata", "status")["has_writer"]
+    verify_objects(s3, "media", objects)
+    assert s3.list_objects_v2(Bucket="media")["KeyCount"] == len(objects)
+    # Every node has reconciled, and the files that the backup does not know are still there.
+    assert count_piece_files(cluster) == file_count > 0

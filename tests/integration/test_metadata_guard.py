@@ -1,0 +1,142 @@
+"""Old and empty metadata disks, with and without a live quorum."""
+
+import shutil
+import signal
+from collections.abc import Iterator
+
+import pytest
+
+from conftest import ClusterFactory
+from support.cluster import wait_until
+from support.metalog_cluster import VOTERS, MetalogCluster, run_metas
+
+A, B, C, D, E = VOTERS
+FORCE_RECOVER = ("metadata", "force-recover", "--accept-data-loss")
+
+
+@pytest.fixture
+def metas(create_cluster: ClusterFactory) -> Iterator[MetalogCluster]:
+    with run_metas(create_cluster) as running:
+        yield running
+
+
+def save_old_disks(metas: MetalogCluster, *names: str) -> None:
+    metas.kill(*names)
+    for name in names:
+        metas.save_disk(name)
+    metas.start(*names)
+
+
+def assert_all_have_keys(metas: MetalogCluster, *keys: str) -> None:
+    for name in metas.processes:
+        assert all(metas.has_key(name, key) for key in keys), name
+        assert metas.read(name, "/frozen") == "0"
+
+
+def test_lost_write_schedule_keeps_the_write(metas: MetalogCluster) -> None:
+    save_old_disks(metas, E)
+    metas.kill(C, D)
+    metas.put("second")
+    metas.kill(A, B, E)
+    metas.restore_disk(E)
+    metas.start(C, D, E, wait=False)
+    metas.assert_unavailable(C, D, E)
+    metas.start(A)
+    assert_all_have_keys(metas, "first", "second")
+
+
+def test_old_disk_cannot_complete_a_quorum_of_running_members(metas: MetalogCluster) -> None:
+    save_old_disks(metas, E)
+    metas.send_signal(signal.SIGSTOP, C, D)
+    metas.put("second", A, B, E)
+    metas.kill(A, B, E)
+    metas.restore_disk(E)
+    metas.start(E, wait=False)
+    metas.send_signal(signal.SIGCONT, C, D)
+    metas.assert_unavailable(C, D, E)
+    metas.start(B)
+    assert_all_have_keys(metas, "first", "second")
+
+
+@pytest.mark.parametrize("damage", ["wiped", "rolled-back"])
+@pytest.mark.parametrize("has_live_quorum", [True, False])
+def test_two_damaged_disks_lose_nothing(
+    metas: MetalogCluster, damage: str, has_live_quorum: bool
+) -> None:
+    save_old_disks(metas, A, B)
+    if not has_live_quorum:
+        metas.kill(C, D)  # E will hold the only copy of the write.
+    metas.put("second")
+    metas.kill(*((A, B) if has_live_quorum else (A, B, E)))
+    for name in (A, B):
+        metas.wipe(name) if damage == "wiped" else metas.restore_disk(name)
+    stopped = [name for name in reversed(VOTERS) if name not in metas.processes]
+    metas.start(*stopped)
+    assert_all_have_keys(metas, "first", "second")
+
+    # The damaged members count again.
+    metas.kill(D, E)
+    metas.put("third")
+
+
+def test_two_empty_disks_wait_for_the_absent_voter(metas: MetalogCluster) -> None:
+    metas.kill(C, D)
+    metas.put("second")
+    metas.kill()
+    metas.wipe(A, B)
+    metas.start(A, B, C, D, wait=False)
+    metas.assert_unavailable(A, B, C, D)
+    metas.start(E)
+    assert_all_have_keys(metas, "first", "second")
+
+
+def test_wiped_cluster_is_not_taken_for_a_new_one(metas: MetalogCluster) -> None:
+    metas.kill()
+    metas.wipe(*VOTERS)
+    metas.start(*VOTERS, wait=False)
+    metas.assert_unavailable(*VOTERS)
+    assert "voters_with_data=0" in metas.cluster.run("metadata", "status", check=False).stderr
+
+
+def test_three_reinstalled_machines_need_a_forced_recovery(metas: MetalogCluster) -> None:
+    refused = metas.cluster.run(*FORCE_RECOVER, check=False)
+    assert refused.returncode != 0 and "refused" in refused.stderr
+    assert metas.has_key(D, "first")
+    metas.kill()
+    metas.wipe(A, B, C)
+    shutil.rmtree(metas.cluster.directory / "joined")
+    metas.start(A, B, C, D, wait=False)
+    metas.assert_unavailable(A, B, C, D)
+    assert metas.cluster.run("metadata", "force-recover", check=False).returncode != 0
+
+    assert metas.cluster.run_json(*FORCE_RECOVER)["source"] == D
+    metas.start(E)
+    metas.kill()
+    metas.start(*VOTERS)
+    for name in VOTERS:
+        assert metas.has_key(name, "first")
+        assert metas.read(name, "/frozen") == "1"
+
+
+def test_member_with_entries_lost_in_a_forced_recovery_keeps_a_copy(metas: MetalogCluster) -> None:
+    metas.kill(D, E)
+    metas.put("second")
+    metas.kill()
+    metas.wipe(C)
+    metas.start(C, D, E, wait=False)
+    wait_until(lambda: metas.cluster.run(*FORCE_RECOVER, check=False).returncode == 0, "recovery")
+    metas.put("third")
+    metas.start(A)
+    assert metas.has_key(A, "third") and not metas.has_key(A, "second")
+    assert (metas.get_directory(A) / "diverged/CURRENT").exists()
+
+
+def test_unknown_format_version_is_refused(metas: MetalogCluster) -> None:
+    metas.kill(A)
+    record_path = metas.get_directory(A) / "MEMBER"
+    record = record_path.read_bytes()
+    assert record.startswith(b"\x08\x01")  # format_version = 1
+    record_path.write_bytes(b"\x08\x63" + record[2:])
+    metas.start(A, wait=False)
+    assert metas.processes[A].wait() != 0
+    assert "format_version=99 supported_version=1" in metas.cluster.read_log(A)
