@@ -54,7 +54,7 @@ class ClusterAdmin:
             Stripe(
                 stripe["id"],
                 tuple(
-                    StripePiece(piece["node"] or "", Path(piece["file"] or "").name)
+                    StripePiece(piece.get("node", ""), Path(piece.get("file", "")).name)
                     for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))
                 ),
             )

@@ -101,7 +101,7 @@ class FileEventRecorder:
 
 
 def serve_file_events(data_directories: Mapping[str, Path], connection: Connection) -> None:
-    """Worker body for ("attach", node), ("detach", node), ("list", None) and ("ping", None)."""
+    """Worker body for ("attach", node), ("detach", node) and ("list", None)."""
     raise_priority()
     recorder = FileEventRecorder(data_directories)
     while True:

@@ -9,7 +9,7 @@ from typing import BinaryIO
 
 from .dataset import TAG_BYTES
 
-# Payload length, payload CRC32C, footer CRC32C, format version, magic.
+# Payload length, payload CRC32C, format version, footer CRC32C, magic.
 _FOOTER_END = struct.Struct("<QIII8s")
 _FORMAT = (1, b"STRPLINE")
 _FILE_NAME = re.compile("[0-9a-f]{32}")
@@ -38,7 +38,7 @@ def _read_length(file: BinaryIO) -> int:
     footer_offset = os.fstat(file.fileno()).st_size - _FOOTER_END.size
     if footer_offset < 0:
         return 0
-    length, _, _, version, magic = _FOOTER_END.unpack(
+    length, _, version, _, magic = _FOOTER_END.unpack(
         os.pread(file.fileno(), _FOOTER_END.size, footer_offset)
     )
     return int(length) if (version, magic) == _FORMAT and length <= footer_offset else 0

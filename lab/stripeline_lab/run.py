@@ -16,6 +16,7 @@ from .bulk_transfer import load_dataset
 from .checks.final_state import FinalState, FinalStateChecker
 from .dataset import create_dataset
 from .disks import Disks, choose_storage
+from .errors import LabError
 from .faults import FaultInjector, Testbed, list_possible_hosts, plan_faults
 from .file_events import serve_file_events
 from .history import Operation
@@ -191,9 +192,11 @@ class LabRun:
         file_event_worker = Worker(
             "file event recorder", functools.partial(serve_file_events, self._node_directories)
         )
-        # Both answer only once they record.
-        traffic_worker.call("recent")
-        file_event_worker.call(("ping", None))
+        traffic_worker.call("recent")  # It answers only once it records.
+        stored_tags = {event.tag for event in file_event_worker.call(("list", None))}
+        for value in self._dataset.list_values():
+            if value.tag not in stored_tags:
+                raise LabError(f"key={value.key} was loaded, but no piece file holds its bytes")
         return Testbed(
             self._hosts,
             self._admin,

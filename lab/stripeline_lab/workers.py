@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import signal
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.connection import Connection
@@ -31,13 +32,20 @@ def map_in_processes(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
         return list(executor.map(function, items, chunksize=chunk_size))
 
 
+def _run_worker(function: Callable[[Connection], None], connection: Connection) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # Sent when the parent exits.
+    function(connection)
+
+
 class Worker:
     """Runs `function(connection)` in a child process, which answers each request once."""
 
     def __init__(self, name: str, function: Callable[[Connection], None]) -> None:
         self._name = name
         self._connection, child_connection = _CONTEXT.Pipe()
-        self._process = _CONTEXT.Process(target=function, args=(child_connection,), daemon=True)
+        self._process = _CONTEXT.Process(
+            target=_run_worker, args=(function, child_connection), daemon=True
+        )
         self._process.start()
         child_connection.close()
 

@@ -63,7 +63,7 @@ class ScriptedArchival:
         piece = StripePiece(node, f"{self.file_count:032x}")
         path = self.directories[node] / "incoming" / piece.file_name
         path.write_bytes(
-            payload + bytes(36) + struct.pack("<QIII8s", len(payload), 0, 0, 1, b"STRPLINE")
+            payload + bytes(36) + struct.pack("<QIII8s", len(payload), 0, 1, 0, b"STRPLINE")
         )
         path.rename(self.get_path(piece))
         return piece
