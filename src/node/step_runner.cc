@@ -18,6 +18,10 @@ uint64_t Clip(uint64_t position, uint64_t size, uint64_t length) {
   return std::min(size, length - std::min(length, position));
 }
 
+uint64_t GetRowSegmentBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
+  return std::min(step.length(), segment_bytes / step.row_count() / kColumnBytes * kColumnBytes);
+}
+
 }  // namespace
 
 StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPool& pool,
@@ -25,7 +29,7 @@ StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPo
     : step_(step),
       ports_(ports),
       pool_(pool),
-      segment_bytes_(std::min(segment_bytes, step.length())),
+      segment_bytes_(GetRowSegmentBytes(step, segment_bytes)),
       rows_(step.row_count() * segment_bytes_, '\0') {
   for (const proto::StepInput& description : step.inputs()) {
     Input input{.description = &description};
@@ -41,7 +45,7 @@ StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPo
 }
 
 uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
-  return (step.row_count() + 1) * (std::min(segment_bytes, step.length()) + 2 * kChunkBytes);
+  return (step.row_count() + 1) * (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes);
 }
 
 Task<absl::Status> StepRunner::Run() {

@@ -36,7 +36,7 @@ struct TaskPorts {
 // own connection, and the flows of a plan form no cycle, so steps cannot deadlock.
 class StepRunner {
  public:
-  // `segment_bytes` is a multiple of the column size. The arguments must outlive the runner.
+  // `segment_bytes`, at least 16 KiB, is shared by the rows. The arguments must outlive the runner.
   StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPool& pool,
              uint64_t segment_bytes);
 
@@ -65,7 +65,7 @@ class StepRunner {
   const proto::TaskStep& step_;
   TaskPorts& ports_;
   BlockingPool& pool_;
-  const uint64_t segment_bytes_;
+  const uint64_t segment_bytes_;  // Of one row.
   std::vector<Input> source_inputs_;
   std::vector<Input> flow_inputs_;
   std::vector<const proto::StepOutput*> file_outputs_;

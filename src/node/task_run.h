@@ -12,7 +12,7 @@
 namespace stripeline {
 
 struct TaskBufferSizes {
-  uint64_t segment_bytes = 0;  // Of each row of a step.
+  uint64_t segment_bytes = 0;  // Of all rows of a step.
   uint64_t queue_bytes = 0;    // Of each flow.
 };
 

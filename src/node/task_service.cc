@@ -13,8 +13,8 @@ namespace {
 
 // Large buffers cost fewer thread switches and ride out longer stalls. Small ones are used once
 // half of the task memory is taken, so that a backlog slows tasks down before any is refused.
-constexpr TaskBufferSizes kLargeBuffers = {.segment_bytes = 128 * kKiB, .queue_bytes = 512 * kKiB};
-constexpr TaskBufferSizes kSmallBuffers = {.segment_bytes = 16 * kKiB, .queue_bytes = 32 * kKiB};
+constexpr TaskBufferSizes kLargeBuffers = {.segment_bytes = 512 * kKiB, .queue_bytes = 512 * kKiB};
+constexpr TaskBufferSizes kSmallBuffers = {.segment_bytes = 64 * kKiB, .queue_bytes = 32 * kKiB};
 
 constexpr size_t kRememberedTaskCount = 16'384;
 

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/async.h"
+#include "net/rpc.h"
+#include "node/node_server.h"
+#include "planning/plan.h"
+#include "protocol/plan_compiler.h"
+#include "tests/support/test_data.h"
+
+namespace stripeline {
+
+using TaskRequests = std::map<NodeId, proto::RunTaskRequest>;
+using TaskResponses = std::map<NodeId, proto::RunTaskResponse>;
+
+// Real node servers on loopback and one event loop, with this class in the place of the archiver.
+class NodeCluster {
+ public:
+  static constexpr GrantLease kLease{.epoch = 1, .session = 1};
+
+  NodeCluster(size_t node_count, const NodeOptions& options,
+              std::optional<uint64_t> capacity_bytes = std::nullopt);
+
+  template <typename Result>
+  Result Run(Task<Result> task) {
+    return loop_.Run(std::move(task));
+  }
+
+  // Calls the archival port of `node`.
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> Call(NodeId node, Request request) {
+    return client_.Call<Response>(GetAddress(node).WithPortOffset(kArchivalPortOffset),
+                                  std::move(request), {.timeout = 60s});
+  }
+
+  // Stores `contents` on the holders of each input, and picks IDs for the plan's new copies.
+  PlanBindings StoreInputs(const Plan& plan, const std::vector<std::string>& contents);
+
+  // Gives every flow `wire_bytes_per_s`.
+  static TaskRequests CompileRequests(const Plan& plan, const PlanBindings& bindings,
+                                      uint64_t wire_bytes_per_s);
+
+  // Returns the final response. A refusal becomes a failure with its code.
+  Task<proto::RunTaskResponse> RunTask(NodeId node, proto::RunTaskRequest request);
+  // Runs all tasks. The first failure cancels the others.
+  Task<TaskResponses> RunTasks(TaskRequests requests);
+  Task<void> Cancel(NodeId node, uint64_t task_id);
+
+  absl::StatusOr<std::string> ReadCopy(NodeId node, CopyId copy_id, BlockId block_id,
+                                       uint64_t length);
+
+  // Polls `is_met` for up to a minute.
+  static Task<bool> WaitUntil(std::function<bool()> is_met);
+
+  Address GetAddress(NodeId node) const;
+  std::filesystem::path GetDirectory(NodeId node) const;
+  NodeContext& context(NodeId node) { return nodes_[node]->context; }
+  TaskService& tasks(NodeId node) { return nodes_[node]->server.tasks(); }
+
+ private:
+  struct Node {
+    Node(const Executor& executor, const TlsContext& tls, const NodeOptions& options,
+         PieceStore& store)
+        : context(executor, tls, options, store, registry), server(context) {}
+
+    prometheus::Registry registry;
+    NodeContext context;
+    NodeServer server;
+  };
+
+  TemporaryDirectory directory_;
+  std::string host_;
+  TlsContext tls_ = CreateEphemeralTls();
+  // The loop destroys unfinished tasks, whose writers need the stores.
+  std::vector<std::unique_ptr<PieceStore>> stores_;
+  EventLoop loop_;
+  RpcClient client_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,177 @@
+// Property tests: random valid plans, compiled and run by real nodes over TLS.
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "node/node_cluster_test_support.h"
+#include "placement/random.h"
+#include "planning/random_plan.h"
+#include "tests/support/reference_encoder.h"
+
+namespace stripeline {
+namespace {
+
+constexpr uint64_t kFastRate = 1'000'000'000;
+constexpr int kRackCount = 6;
+constexpr int kNodesPerRack = 3;
+constexpr int kNodeCount = kRackCount * kNodesPerRack;
+
+class PlanExecutionTest : public testing::Test {
+ protected:
+  // Stores blocks of the given lengths on random nodes, and draws a plan for them.
+  void PrepareStripe(const std::function<uint64_t()>& draw_length, uint64_t seed) {
+    SeededRandom random(seed);
+    std::vector<NodeId> nodes(kNodeCount);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    StripeBlocks blocks;
+    std::vector<std::string> contents;
+    for (Block& block : blocks) {
+      random.Shuffle(nodes);
+      block = {.length = static_cast<uint32_t>(draw_length()),
+               .holders = {nodes[0], nodes[1], nodes[2]}};
+      contents.push_back(MakeRandomBytes(block.length, random.DrawBits()));
+    }
+    plan_ = GenerateRandomPlan(topology_, blocks, seed).value();
+    pieces_ = EncodeWithIsal(contents);
+    bindings_ = cluster_.StoreInputs(plan_, contents);
+    requests_ = NodeCluster::CompileRequests(plan_, bindings_, kFastRate);
+  }
+
+  // Returns the reported fingerprints by copy ID.
+  std::map<std::string, std::string> RunRequests() {
+    std::map<std::string, std::string> fingerprints;
+    for (const auto& [node, response] : cluster_.Run(cluster_.RunTasks(requests_))) {
+      EXPECT_FALSE(response.has_failure()) << response.DebugString();
+      for (const auto& report : response.reports()) {
+        fingerprints[report.copy_id()] = report.fingerprint();
+      }
+    }
+    return fingerprints;
+  }
+
+  CopyId GetPieceCopyId(size_t piece) const {
+    if (piece >= kDataPieceCount) return bindings_.outputs[piece - kDataPieceCount].copy_id;
+    if (plan_.kept[piece].is_move()) return bindings_.inputs[piece].move_copy_id;
+    const ReplicaNodes& holders = plan_.inputs[piece].holders;
+    return bindings_.inputs[piece]
+        .copy_ids[std::ranges::find(holders, plan_.kept[piece].node) - holders.begin()];
+  }
+
+  // Runs the tasks and applies the check that precedes a commit.
+  absl::Status RunAndVerify() {
+    std::map<std::string, std::string> reported = RunRequests();
+    EXPECT_EQ(reported.size(), kStripePieceCount);
+    std::vector<std::string_view> fingerprints;
+    for (size_t piece = 0; piece < kStripePieceCount; ++piece) {
+      fingerprints.push_back(reported[GetPieceCopyId(piece).ToBytes()]);
+    }
+    return VerifyStripeFingerprints(fingerprints);
+  }
+
+  void ExpectOutputsEqualPieces() {
+    for (size_t index = 0; index < plan_.outputs.size(); ++index) {
+      const PlanOutput& output = plan_.outputs[index];
+      const OutputBinding& binding = bindings_.outputs[index];
+      const auto stored =
+          cluster_.ReadCopy(output.node, binding.copy_id, binding.block_id, output.length);
+      ASSERT_TRUE(stored.ok()) << stored.status();
+      EXPECT_TRUE(*stored == pieces_[output.piece_index]) << FormatPlan(plan_, topology_);
+    }
+  }
+
+  // Applies `plant_fault` to one random fold of a local replica, in each of several stripes.
+  void ExpectFaultBlocksCommit(const std::function<void(proto::TaskStep&, int)>& plant_fault) {
+    for (uint64_t seed = 0; seed < 5; ++seed) {
+      PrepareStripe([] { return 20'000; }, seed);
+      std::vector<std::pair<proto::TaskStep*, int>> folds;
+      for (auto& [node, request] : requests_) {
+        for (proto::TaskStep& step : *request.mutable_task()->mutable_steps()) {
+          for (int input = 0; input < step.inputs_size(); ++input) {
+            if (!step.inputs(input).has_flow() && !step.inputs(input).coefficients().empty()) {
+              folds.emplace_back(&step, input);
+            }
+          }
+        }
+      }
+      const auto [step, input] = folds[SeededRandom(seed).DrawIndex(folds.size())];
+      plant_fault(*step, input);
+      EXPECT_TRUE(absl::IsDataLoss(RunAndVerify())) << "seed=" << seed;
+    }
+  }
+
+  const Topology topology_ =
+      BuildTopology({{kRackCount, kNodesPerRack, /*node_rate=*/1e9, /*uplink_rate=*/1e9}}).value();
+  NodeCluster cluster_{kNodeCount, {.read_threads = 1, .write_threads = 2, .task_threads = 1}};
+  Plan plan_;
+  std::vector<std::string> pieces_;
+  PlanBindings bindings_;
+  TaskRequests requests_;
+};
+
+TEST_F(PlanExecutionTest, BlocksOfOneShortLengthGiveThePlainEncoding) {
+  for (const uint64_t length : {0, 1, 63, 64, 65, 4096}) {
+    PrepareStripe([&] { return length; }, length);
+    EXPECT_TRUE(RunAndVerify().ok()) << "length=" << length;
+    ExpectOutputsEqualPieces();
+  }
+}
+
+TEST_F(PlanExecutionTest, AnyPlanOverUnequalBlocksGivesThePlainEncoding) {
+  constexpr std::array<uint64_t, 9> kLengths = {0, 1, 63, 65, 4095, 4097, 16'384, 131'073, 300'001};
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SeededRandom random(seed);
+    PrepareStripe([&] { return kLengths[random.DrawIndex(kLengths.size())]; }, seed);
+    EXPECT_TRUE(RunAndVerify().ok()) << "seed=" << seed;
+    ExpectOutputsEqualPieces();
+  }
+}
+
+TEST_F(PlanExecutionTest, BlocksLongerThanEveryBufferDoNotDeadlock) {
+  PrepareStripe([] { return 6 * kMiB + 1; }, 1);
+  EXPECT_TRUE(RunAndVerify().ok());
+  ExpectOutputsEqualPieces();
+}
+
+TEST_F(PlanExecutionTest, ASkippedFoldBlocksTheCommit) {
+  ExpectFaultBlocksCommit(
+      [](proto::TaskStep& step, int input) { step.mutable_inputs()->DeleteSubrange(input, 1); });
+}
+
+TEST_F(PlanExecutionTest, ADoubledFoldBlocksTheCommit) {
+  ExpectFaultBlocksCommit(
+      [](proto::TaskStep& step, int input) { *step.add_inputs() = step.inputs(input); });
+}
+
+TEST_F(PlanExecutionTest, AWrongCoefficientBlocksTheCommit) {
+  ExpectFaultBlocksCommit([](proto::TaskStep& step, int input) {
+    step.mutable_inputs(input)->mutable_coefficients()->back() ^= 1;
+  });
+}
+
+TEST_F(PlanExecutionTest, ADecodeChainRebuildsShortAndLongPieces) {
+  std::vector<std::string> blocks;
+  for (size_t index = 0; index < kDataPieceCount; ++index) {
+    blocks.push_back(MakeRandomBytes(index * 9001, index));
+  }
+  pieces_ = EncodeWithIsal(blocks);
+  plan_ = {.kind = PlanKind::kDecode, .chains = {{.rows = 0b1111, .end = pieces_.back().size()}}};
+  std::vector<std::string> contents;
+  for (uint8_t piece = 0; piece < kStripePieceCount; ++piece) {
+    if (piece == 0 || piece == 1 || piece == 9 || piece == 12) {
+      plan_.outputs.push_back({piece, pieces_[piece].size(), piece});
+      continue;
+    }
+    plan_.chains[0].hops.push_back(
+        {.node = piece, .local_inputs = static_cast<InputMask>(1U << plan_.inputs.size())});
+    plan_.inputs.push_back({piece, pieces_[piece].size(), {piece, kNoNode, kNoNode}});
+    contents.push_back(pieces_[piece]);
+  }
+  bindings_ = cluster_.StoreInputs(plan_, contents);
+  requests_ = NodeCluster::CompileRequests(plan_, bindings_, kFastRate);
+  EXPECT_EQ(RunRequests().size(), 4);
+  ExpectOutputsEqualPieces();
+}
+
+}  // namespace
+}  // namespace stripeline

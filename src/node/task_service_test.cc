@@ -1,0 +1,216 @@
+#include "node/task_service.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "node/node_cluster_test_support.h"
+
+namespace stripeline {
+namespace {
+
+constexpr NodeId kSender = 0;
+constexpr NodeId kReceiver = 1;
+constexpr uint64_t kFastRate = 1'000'000'000;
+// The copy would take minutes.
+constexpr uint64_t kSlowRate = 20'000;
+constexpr uint64_t kCapacityBytes = 32 * kMiB;
+constexpr uint64_t kTaskMemoryBytes = 16 * kMiB;
+
+// Every test copies one block from kSender to kReceiver.
+class TaskServiceTest : public testing::Test {
+ protected:
+  TaskServiceTest() {
+    plan_ = {
+        .kind = PlanKind::kCopy,
+        .inputs = {{.length = contents_.size(), .holders = {kSender, kNoNode, kNoNode}}},
+        .outputs = {{.length = contents_.size(), .node = kReceiver}},
+        .chains = {
+            {.rows = 1, .end = contents_.size(), .hops = {{.node = kSender, .local_inputs = 1}}}}};
+    bindings_ = cluster_.StoreInputs(plan_, {contents_});
+    SetInitialRate(kFastRate);
+  }
+
+  void SetInitialRate(uint64_t rate) {
+    requests_ = NodeCluster::CompileRequests(plan_, bindings_, rate);
+  }
+
+  // Starts the task of `node`. The response appears in `responses_`.
+  void StartTask(NodeId node) {
+    Spawn(cluster_.context(node).executor, [this, node, request = requests_[node]]() -> Task<void> {
+      proto::RunTaskResponse response = co_await cluster_.RunTask(node, request);
+      responses_[node] = std::move(response);
+    });
+  }
+
+  void StartAndWaitForPayload() {
+    StartTask(kSender);
+    StartTask(kReceiver);
+    WaitUntil(
+        [&] { return cluster_.context(kReceiver).metrics.archival.received_bytes.Value() > 0; });
+  }
+
+  void WaitUntil(const std::function<bool()>& is_met) {
+    ASSERT_TRUE(cluster_.Run(NodeCluster::WaitUntil(is_met)));
+  }
+
+  const proto::TaskFailure& WaitForFailure(NodeId node) {
+    WaitUntil([&] { return responses_.contains(node); });
+    return responses_[node].failure();
+  }
+
+  absl::StatusCode WaitForCode(NodeId node) {
+    return static_cast<absl::StatusCode>(WaitForFailure(node).code());
+  }
+
+  void SetRate(uint64_t rate) {
+    proto::SetRatesRequest request;
+    request.add_tasks()->set_task_id(requests_[kSender].task_id());
+    proto::FlowGrant& grant = *request.mutable_tasks(0)->add_grants();
+    grant.set_wire_bytes_per_s(rate);
+    grant.set_frame_segments(kMaxFrameSegments);
+    ASSERT_TRUE(cluster_.Run(cluster_.Call<proto::SetRatesResponse>(kSender, request)).ok());
+  }
+
+  void ExpectCopied() {
+    EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kOk) << responses_[kSender].DebugString();
+    ASSERT_EQ(WaitForCode(kReceiver), absl::StatusCode::kOk);
+    EXPECT_EQ(responses_[kReceiver].reports(0).fingerprint(), ComputeFingerprint(contents_));
+  }
+
+  void ExpectNothingLeft() {
+    WaitUntil([&] { return cluster_.context(kReceiver).metrics.running_tasks.Value() == 0; });
+    EXPECT_TRUE(std::filesystem::is_empty(cluster_.GetDirectory(kReceiver) / "incoming"));
+    EXPECT_EQ(cluster_.context(kReceiver).store.GetUsage()->free_bytes, kCapacityBytes);
+  }
+
+  double GetSentBytes() { return cluster_.context(kSender).metrics.archival.sent_bytes.Value(); }
+  CopyId source_id() const { return bindings_.inputs[0].copy_ids[0]; }
+  std::filesystem::path GetSourcePath() const {
+    return cluster_.GetDirectory(kSender) / "pieces" / source_id().ToHex();
+  }
+
+  NodeCluster cluster_{2, {.task_memory_bytes = kTaskMemoryBytes}, kCapacityBytes};
+  const std::string contents_ = MakeRandomBytes(16 * kMiB, 1);
+  Plan plan_;
+  PlanBindings bindings_;
+  TaskRequests requests_;
+  TaskResponses responses_;
+};
+
+TEST_F(TaskServiceTest, AHeldFlowSendsNothingUntilItGetsARate) {
+  SetInitialRate(0);
+  StartTask(kSender);
+  StartTask(kReceiver);
+  WaitUntil([&] { return cluster_.context(kSender).metrics.running_tasks.Value() == 1; });
+  cluster_.Run(Sleep(100ms));
+  EXPECT_EQ(GetSentBytes(), 0);
+  SetRate(kFastRate);
+  ExpectCopied();
+}
+
+TEST_F(TaskServiceTest, AFlowStaysUnderItsRateAndStopsAtZero) {
+  SetInitialRate(kSlowRate);
+  const TimePoint started_at = Clock::now();
+  StartAndWaitForPayload();
+  EXPECT_LE(GetSentBytes(), kSlowRate * ToSeconds(Clock::now() - started_at));
+  SetRate(0);
+  const double sent_bytes = GetSentBytes();
+  cluster_.Run(Sleep(300ms));
+  EXPECT_EQ(GetSentBytes(), sent_bytes);
+  SetRate(kFastRate);
+  ExpectCopied();
+}
+
+TEST_F(TaskServiceTest, AFlowSurvivesAClosedWindowLongerThanItsUserTimeout) {
+  StartTask(kSender);
+  cluster_.Run(Sleep(kFlowUserTimeout + 2s));
+  StartTask(kReceiver);
+  ExpectCopied();
+}
+
+TEST_F(TaskServiceTest, CancelResetsTheFlowAndThePeerIsBlamed) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  cluster_.Run(cluster_.Cancel(kReceiver, requests_[kReceiver].task_id()));
+  EXPECT_EQ(WaitForCode(kReceiver), absl::StatusCode::kCancelled);
+  EXPECT_EQ(WaitForFailure(kSender).peer_node_id(), kReceiver);
+  ExpectNothingLeft();
+}
+
+TEST_F(TaskServiceTest, ATaskThatArrivesAfterItsCancelIsRefused) {
+  cluster_.Run(cluster_.Cancel(kSender, requests_[kSender].task_id()));
+  StartTask(kSender);
+  EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kAborted);
+}
+
+TEST_F(TaskServiceTest, LeaseExpiryEndsTasksAndRefusesNewOnes) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  cluster_.tasks(kSender).ApplyRenewal(NodeCluster::kLease, Clock::now(), 10ms);
+  EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(WaitForFailure(kReceiver).has_peer_node_id());
+  ExpectNothingLeft();
+
+  SetInitialRate(kFastRate);
+  responses_.clear();
+  StartTask(kSender);
+  EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kFailedPrecondition);
+}
+
+TEST_F(TaskServiceTest, ANewSessionEndsTheTasksOfTheOldOne) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  cluster_.tasks(kSender).ApplyRenewal({.epoch = 1, .session = 2}, Clock::now(), 1h);
+  EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kFailedPrecondition);
+  ExpectNothingLeft();
+}
+
+TEST_F(TaskServiceTest, ACorruptSourceIsNamed) {
+  std::fstream(GetSourcePath()).seekp(3 * kMiB) << "corrupt";
+  responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+  EXPECT_EQ(WaitForFailure(kSender).bad_copy_id(), source_id().ToBytes());
+  ExpectNothingLeft();
+}
+
+TEST_F(TaskServiceTest, AnAbsentSourceIsNamedByTasksAndByVerification) {
+  proto::VerifyCopiesRequest request;
+  *request.add_copies() = requests_[kSender].task().sources(0);
+  const auto verify = [&] {
+    return cluster_.Run(cluster_.Call<proto::VerifyCopiesResponse>(kSender, request))->results(0);
+  };
+  EXPECT_EQ(verify().report().fingerprint(), ComputeFingerprint(contents_));
+  std::filesystem::remove(GetSourcePath());
+  EXPECT_EQ(verify().failure().bad_copy_id(), source_id().ToBytes());
+  responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+  EXPECT_EQ(WaitForFailure(kSender).bad_copy_id(), source_id().ToBytes());
+}
+
+TEST_F(TaskServiceTest, AFullDiskIsNamed) {
+  const auto reservation =
+      cluster_.context(kReceiver).store.CreatePiece({1, 1}, {1, 1}, kCapacityBytes / 2).value();
+  responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+  EXPECT_TRUE(WaitForFailure(kReceiver).disk_full());
+}
+
+TEST_F(TaskServiceTest, AnOutputThatIsDeletedMeanwhileNeverAppears) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  proto::DeleteCopiesRequest request;
+  request.add_copy_ids(bindings_.outputs[0].copy_id.ToBytes());
+  ASSERT_TRUE(cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request)).ok());
+  SetRate(kFastRate);
+  EXPECT_EQ(WaitForCode(kReceiver), absl::StatusCode::kFailedPrecondition);
+  ExpectNothingLeft();
+}
+
+TEST_F(TaskServiceTest, ABacklogIsRefusedAtTheMemoryLimit) {
+  for (int count = 0; count < 200; ++count) {
+    SetInitialRate(0);
+    StartTask(kSender);
+  }
+  EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kResourceExhausted);
+}
+
+}  // namespace
+}  // namespace stripeline
