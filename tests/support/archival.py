@@ -1,0 +1,113 @@
+"""Starts archival jobs on a test cluster and checks what they leave on its disks."""
+
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from support.cluster import Cluster, wait_until
+from support.objects import upload_objects, verify_objects
+
+KIB = 1024
+BLOCK_SIZE = 128 * KIB
+BUCKET = "cold"
+LINK_BYTES_PER_S = 10e9 / 8
+ENDED_STATES = ("done", "cancelled", "failed")
+
+JobStatus = dict[str, Any]
+
+
+def get_share(cap_bytes_per_s: float) -> str:
+    """Returns the share that gives the default 10 Gbit/s links this cap."""
+    return f"{cap_bytes_per_s / LINK_BYTES_PER_S:.8f}"
+
+
+def create_slow_topology(cap_bytes_per_s: float = 500e3, settings: str = "") -> dict[str, Any]:
+    """Returns arguments of create_topology under which a job takes seconds.
+
+    A small share of fast links, unlike slow links, leaves the test's own reads without effect on
+    the job.
+    """
+    return {"settings": f"{settings}\n[archive]\nlink_share = {get_share(cap_bytes_per_s)}"}
+
+
+def upload_blocks(
+    cluster: Cluster, sizes: Iterable[int], bucket: str = BUCKET, prefix: str = "object-"
+) -> dict[str, bytes]:
+    """Uploads one single-block object of each size, creating `bucket` if necessary."""
+    s3 = cluster.create_s3_client()
+    if bucket not in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]:
+        s3.create_bucket(Bucket=bucket)
+    return upload_objects(s3, bucket, sizes, prefix)
+
+
+def run_job(cluster: Cluster, *arguments: object) -> JobStatus:
+    status: JobStatus = cluster.run_json("archive", "run", "--older-than", "0s", *arguments)
+    return status
+
+
+def start_job(cluster: Cluster, *arguments: object) -> JobStatus:
+    return run_job(cluster, "--detach", *arguments)
+
+
+def get_job_status(cluster: Cluster) -> JobStatus:
+    status: JobStatus = cluster.run_json("archive", "status")
+    return status
+
+
+def wait_for_job(cluster: Cluster) -> JobStatus:
+    """Returns the final status of the latest job, which must succeed."""
+    status: JobStatus = cluster.run_json("archive", "status", "--follow")
+    return status
+
+
+def wait_for_stripes_in_flight(cluster: Cluster) -> JobStatus:
+    def get_busy_status() -> JobStatus | None:
+        status = get_job_status(cluster)
+        assert status["state"] not in ENDED_STATES, status
+        return status if status["stripes_in_flight"] > 0 else None
+
+    return wait_until(get_busy_status, "a stripe in flight")
+
+
+def count_skipped_blocks(status: JobStatus) -> dict[str, int]:
+    return {entry["reason"]: entry["blocks"] for entry in status["skipped"]}
+
+
+def list_stripes(cluster: Cluster) -> list[dict[str, Any]]:
+    stripes: list[dict[str, Any]] = cluster.run_json("stripe", "list")["stripes"]
+    return stripes
+
+
+def list_piece_files(cluster: Cluster) -> set[Path]:
+    """Returns every finished or partial copy on the nodes' disks."""
+    return {
+        path
+        for node in cluster.list_processes("node")
+        for pattern in ("pieces/*", "incoming/*")
+        for path in Path(node["data_directory"]).glob(pattern)
+    }
+
+
+def verify_archived_cluster(
+    cluster: Cluster, objects: dict[str, bytes], replicated_block_count: int = 0
+) -> None:
+    """Asserts exact reads, valid placement, and that no file is missing or left over.
+
+    `objects` are single blocks in BUCKET; all but `replicated_block_count` of them are archived.
+    """
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+    stripes = list_stripes(cluster)
+    assert 10 * len(stripes) == len(objects) - replicated_block_count
+    for stripe in stripes:
+        pieces = stripe["pieces"]
+        assert len({piece["node"] for piece in pieces}) == 14, stripe
+        assert len({piece["rack"] for piece in pieces[10:]}) == 4, stripe
+        assert max(Counter(piece["rack"] for piece in pieces).values()) <= 4, stripe
+
+    def has_exact_files() -> bool:
+        files = list_piece_files(cluster)
+        pieces = {Path(piece["file"]) for entry in list_stripes(cluster) for piece in entry["pieces"]}
+        return pieces <= files and len(files - pieces) == 3 * replicated_block_count
+
+    wait_until(has_exact_files, "exactly 14 files per stripe and 3 per replicated block")

@@ -1,0 +1,41 @@
+"""Crashes roles while the archiver leader is frozen at one step of the commit protocol."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support import archival
+from support.cluster import Cluster, wait_until
+from support.objects import verify_objects
+
+# From the first fold to the last delete, in order. See src/archiver/stop_point.h.
+STEPS = ["attempt-opened", "flow-ended", "pieces-verified", "commit-answered", "copies-deleted"]
+
+
+def crash_at_each_step(
+    create_cluster: Callable[..., Cluster],
+    monkeypatch: pytest.MonkeyPatch,
+    directory: Path,
+    choose_victims: Callable[[Cluster, str], list[str]],
+) -> None:
+    """Runs one job per step, killing and restarting `choose_victims(cluster, leader)` there."""
+    monkeypatch.setenv("STRIPELINE_STOP_POINT_DIRECTORY", str(directory))
+    cluster = create_cluster(**archival.create_slow_topology(2e6))
+    objects: dict[str, bytes] = {}
+    for step in STEPS:
+        objects |= archival.upload_blocks(cluster, [archival.BLOCK_SIZE] * 30, prefix=step)
+        (directory / step).touch()
+        leader = archival.start_job(cluster)["leader"]
+        wait_until(lambda: not (directory / step).exists(), f"the stop point {step}")
+
+        victims = choose_victims(cluster, leader)
+        cluster.stop(*victims)
+        if leader not in victims:
+            cluster.resume(leader)
+        cluster.start()
+
+        status = archival.wait_for_job(cluster)
+        assert (status["selected_blocks"], status["archived_blocks"]) == (30, 30), (step, status)
+        verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
+    archival.verify_archived_cluster(cluster, objects)
