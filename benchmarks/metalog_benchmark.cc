@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "benchmarks/metalog_benchmark/block_records.h"
+#include "benchmarks/metalog_benchmark/lookup_client.h"
 #include "benchmarks/metalog_benchmark/workload_server.h"
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
@@ -14,19 +15,28 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   root.require_subcommand(1);
   std::string config_path;
   std::string name;
+  stripeline::LookupOptions options;
   root.add_option("--config", config_path)->required();
   root.add_option("--name", name, "A meta of the configuration")->required();
   const CLI::App* serve = root.add_subcommand("serve", "Run the replica and its workload pages");
-  uint64_t record_count = 0;
-  root.add_subcommand("load", "Append block records to the log of a stopped replica")
-      ->add_option("--records", record_count)
-      ->required();
+  CLI::App* load = root.add_subcommand("load", "Append block records to a stopped replica's log");
+  load->add_option("--records", options.record_count)->required();
+  CLI::App* lookup = root.add_subcommand("lookup", "Query a `stripeline meta` for loaded records");
+  lookup->add_option("--records", options.record_count)->required()->check(CLI::PositiveNumber);
+  lookup->add_option("--blocks-per-request", options.blocks_per_request);
+  lookup->add_option("--clients", options.client_count);
+  lookup->add_option("--seconds", options.seconds);
   CLI11_PARSE(root, argument_count, arguments);
 
   const absl::Status status = [&]() -> absl::Status {
     ASSIGN_OR_RETURN(stripeline::ClusterConfig config, stripeline::LoadClusterConfig(config_path));
-    if (!serve->parsed()) return stripeline::LoadBlockRecords(config, name, record_count);
-    return RunRole(std::move(config), stripeline::Role::kMeta, name, stripeline::RunWorkloadServer);
+    if (serve->parsed()) {
+      return RunRole(config, stripeline::Role::kMeta, name, stripeline::RunWorkloadServer);
+    }
+    const stripeline::ProcessConfig* process = config.FindProcess(name);
+    if (process == nullptr) return absl::NotFoundError("no such process: name=" + name);
+    return load->parsed() ? LoadBlockRecords(config, *process, options.record_count)
+                          : MeasureLookups(config, process->address, options);
   }();
   if (!status.ok()) std::cerr << status.message() << '\n';
   return status.ok() ? 0 : 1;

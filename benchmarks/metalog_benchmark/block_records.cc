@@ -5,6 +5,7 @@
 #include "metalog/database.h"
 #include "net/process_lock.h"
 #include "proto/records.pb.h"
+#include "protocol/metadata/keys.h"
 
 namespace stripeline {
 namespace {
@@ -55,16 +56,15 @@ BlockRecordEntry MakeBlockRecord(uint64_t index, uint64_t record_count) {
   record.set_written_at_unix_ms(static_cast<int64_t>(1'700'000'000'000 + generator.Next() % kGiB));
   record.set_bucket("media");
   record.set_key(absl::StrFormat("video/%08x.mp4", static_cast<uint32_t>(generator.Next())));
-  return {.key = "B" + record.block_id(), .value = record.SerializeAsString()};
+  return {.key = MakeKey(metadata::Table::kBlock, record.block_id()),
+          .value = record.SerializeAsString()};
 }
 
-absl::Status LoadBlockRecords(const ClusterConfig& config, const std::string& name,
+absl::Status LoadBlockRecords(const ClusterConfig& config, const ProcessConfig& process,
                               uint64_t record_count) {
-  const ProcessConfig* process = config.FindProcess(name);
-  if (process == nullptr) return absl::NotFoundError("no such process: name=" + name);
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(*process));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
   ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(config));
-  const metalog::DataDirectory directory(process->data_directory);
+  const metalog::DataDirectory directory(process.data_directory);
   ASSIGN_OR_RETURN(const auto member, directory.Recover());
   ASSIGN_OR_RETURN(const auto database,
                    metalog::Database::Open(directory.GetDatabasePath(member), options,

@@ -17,8 +17,8 @@ struct BlockRecordEntry {
 // get IDs in random order.
 BlockRecordEntry MakeBlockRecord(uint64_t index, uint64_t record_count);
 
-// Appends the first `record_count` records to the log of the stopped replica `name`.
-absl::Status LoadBlockRecords(const ClusterConfig& config, const std::string& name,
+// Appends the first `record_count` records to the log of the stopped replica `process`.
+absl::Status LoadBlockRecords(const ClusterConfig& config, const ProcessConfig& process,
                               uint64_t record_count);
 
 }  // namespace stripeline

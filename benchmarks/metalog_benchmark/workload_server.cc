@@ -3,10 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
 #include <random>
 
 #include "benchmarks/metalog_benchmark/block_records.h"
+#include "benchmarks/metalog_benchmark/closed_loop.h"
 #include "metalog/replicated_store.h"
 #include "net/http_server.h"
 #include "net/rpc.h"
@@ -16,41 +16,7 @@ namespace {
 
 constexpr int kWorkloadPortOffset = 1000;
 
-using Operation = std::function<Task<absl::Status>()>;
 using Text = absl::StatusOr<std::string>;
-
-Task<void> RunClient(const Operation* operation, TimePoint deadline,
-                     std::vector<Duration>* latencies, absl::Status* first_error) {
-  for (TimePoint start = Clock::now(); start < deadline; start = Clock::now()) {
-    const absl::Status status = co_await (*operation)();
-    first_error->Update(status);
-    if (!status.ok()) break;
-    latencies->push_back(Clock::now() - start);
-  }
-}
-
-// Runs `operation` in closed loops and returns its rate and latency.
-Task<Text> Measure(Operation operation, uint64_t client_count, uint64_t seconds) {
-  const TimePoint start = Clock::now();
-  std::vector<Duration> latencies;
-  absl::Status first_error;
-  std::vector<Task<void>> clients;
-  clients.reserve(client_count);
-  for (uint64_t index = 0; index < client_count; ++index) {
-    clients.push_back(
-        RunClient(&operation, start + std::chrono::seconds(seconds), &latencies, &first_error));
-  }
-  co_await WhenAll(std::move(clients));
-  CO_RETURN_IF_ERROR(first_error);
-  if (latencies.empty()) co_return absl::InvalidArgumentError("no operation ran");
-  const double rate = static_cast<double>(latencies.size()) / ToSeconds(Clock::now() - start);
-  std::ranges::sort(latencies);
-  const auto get_ms = [&](size_t percent) {
-    return ToSeconds(latencies[latencies.size() * percent / 100]) * 1000;
-  };
-  co_return absl::StrFormat(R"({"per_s": %.0f, "p50_ms": %.2f, "p99_ms": %.2f})", rate, get_ms(50),
-                            get_ms(99));
-}
 
 class Workload {
  public:
@@ -77,14 +43,13 @@ class Workload {
     uint64_t client_count = 0;
     uint64_t seconds = 0;
     uint64_t record_count = 0;
-    if ((path[0] != "commit" && path[0] != "lookup") || !absl::SimpleAtoi(path[1], &client_count) ||
+    if (path[0] != "commit" || !absl::SimpleAtoi(path[1], &client_count) ||
         !absl::SimpleAtoi(path[2], &seconds) || !absl::SimpleAtoi(path[3], &record_count) ||
         record_count == 0) {
       co_return absl::NotFoundError("unknown page: " + path[0]);
     }
-    co_return co_await Measure(
-        [&] { return path[0] == "commit" ? Insert(record_count) : LookUp(record_count); },
-        client_count, seconds);
+    co_return co_await MeasureClosedLoop([&] { return Insert(record_count); }, client_count,
+                                         seconds);
   }
 
   Task<Text> Append(std::string key, std::string text) {
@@ -106,14 +71,6 @@ class Workload {
       }
       return absl::OkStatus();
     });
-  }
-
-  Task<absl::Status> LookUp(uint64_t record_count) {
-    const uint64_t index = random_() % record_count;
-    const BlockRecordEntry expected = MakeBlockRecord(index, record_count);
-    CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-    if (snapshot->Get(expected.key) == expected.value) co_return absl::OkStatus();
-    co_return absl::DataLossError(absl::StrCat("wrong block record: index=", index));
   }
 
   ReplicatedStore& store_;

@@ -9,8 +9,7 @@ namespace stripeline {
 //   /append/KEY/TEXT                  appends TEXT to the value and returns the new value
 //   /frozen                           "1" while deletes are frozen, else "0"
 //   /commit/CLIENTS/SECONDS/RECORDS   transactions that each insert RECORDS new block records
-//   /lookup/CLIENTS/SECONDS/RECORDS   checked, uniform lookups among RECORDS loaded records
-// Status 503 means "not applied" and 504 "unknown outcome". The last two pages return JSON.
+// Status 503 means "not applied" and 504 "unknown outcome". /commit returns JSON.
 Task<absl::Status> RunWorkloadServer(RoleContext& context);
 
 }  // namespace stripeline

@@ -1,0 +1,140 @@
+"""Measures the metadata store with many block records.
+
+    PYTHONPATH=tests python3 benchmarks/metadata_scale.py --records 10000000 --directory DIRECTORY
+
+One replica is loaded through its log and the others get hard links to its tables, so the run needs
+disk space for two copies (about 170 bytes per record each). The directory is deleted at the end.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.metalog_cluster import VOTERS, MetalogCluster
+
+READ_REPLICAS = ("meta5", "meta6", "meta7")
+SETTINGS = '[meta]\nlog_retention = "64MiB"\n'
+CLIENT_PROCESSES_PER_REPLICA = 2
+DURATION_S = 5
+
+
+def report(name: str, value: object) -> None:
+    print(f"{name}: {value}", flush=True)
+
+
+def report_duration(name: str, action: Callable[[], object]) -> None:
+    start_time = time.monotonic()
+    action()
+    report(f"{name}_s", round(time.monotonic() - start_time, 2))
+
+
+def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) -> None:
+    def copy_file(source_path: str, target_path: str) -> None:
+        (os.link if source_path.endswith(".sst") else shutil.copy)(source_path, target_path)
+
+    for target in targets:
+        shutil.rmtree(metas.get_directory(target), ignore_errors=True)
+        shutil.copytree(
+            metas.get_directory(source),
+            metas.get_directory(target),
+            copy_function=copy_file,
+            ignore=shutil.ignore_patterns("etcd"),
+        )
+
+
+def load_records(metas: MetalogCluster, record_count: int) -> None:
+    metas.start(*VOTERS)
+    metas.kill()
+    command = [*metas.get_command(VOTERS[0]), "load", "--records", str(record_count)]
+    report_duration("load", lambda: subprocess.run(command, check=True))
+    tables = metas.get_directory(VOTERS[0]).glob("database-*/*.sst")
+    report("table_bytes", sum(path.stat().st_size for path in tables))
+    clone_replica(metas, VOTERS[0], VOTERS[1:] + READ_REPLICAS)
+
+
+def measure_lookups(
+    metas: MetalogCluster, names: Sequence[str], record_count: int, blocks_per_request: int
+) -> None:
+    options = [f"--records={record_count}", f"--blocks-per-request={blocks_per_request}"]
+    clients = [
+        subprocess.Popen(
+            [*metas.get_command(name), "lookup", f"--seconds={DURATION_S}", *options],
+            stdout=subprocess.PIPE,
+        )
+        for name in list(names) * CLIENT_PROCESSES_PER_REPLICA
+    ]
+    results = [json.loads(client.communicate()[0]) for client in clients]
+    report(
+        f"lookups replicas={len(names)} blocks_per_request={blocks_per_request}",
+        {
+            "blocks_per_s": blocks_per_request * sum(result["per_s"] for result in results),
+            "p99_ms": max(result["p99_ms"] for result in results),
+        },
+    )
+
+
+def measure_meta_role(metas: MetalogCluster, record_count: int) -> None:
+    """Runs the product's own `meta` processes."""
+    cluster = metas.cluster
+    names = VOTERS + READ_REPLICAS
+    report_duration("first_start", lambda: cluster.start(*names))
+    for count in (1, 2, 4, 8):
+        measure_lookups(metas, names[-count:], record_count, 1)
+    measure_lookups(metas, names[-1:], record_count, 16)
+    cluster.stop(*READ_REPLICAS)
+    metas.wipe(*READ_REPLICAS)
+
+    cluster.stop(*VOTERS)
+    report_duration("cluster_restart", lambda: cluster.start(*VOTERS))
+    cluster.stop(VOTERS[-1])
+    report_duration("member_restart", lambda: cluster.start(VOTERS[-1]))
+    cluster.stop(VOTERS[-1])
+    metas.wipe(VOTERS[-1])
+    report_duration("emptied_member_catch_up", lambda: start_without_timeout(metas, VOTERS[-1]))
+    measure_lookups(metas, VOTERS[-1:], record_count, 1)
+    cluster.stop()
+
+
+def start_without_timeout(metas: MetalogCluster, name: str) -> None:
+    metas.cluster.start(name, wait=False)
+    while not metas.get_metric(name, "ready"):
+        time.sleep(0.1)
+
+
+def measure_commits(metas: MetalogCluster) -> None:
+    clone_replica(metas, VOTERS[0], VOTERS[1:])
+    metas.start(*VOTERS)
+    writer = metas.find_writer()
+    for client_count, record_count in ((1, 1), (64, 15), (256, 15), (1024, 1)):
+        path = f"/commit/{client_count}/{DURATION_S}/{record_count}"
+        name = f"commits clients={client_count} records_per_transaction={record_count}"
+        report(name, metas.request(writer, path, timeout_s=60)[1])
+    metas.kill(writer)
+    report_duration("writer_failover", lambda: metas.put("failover"))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--records", type=int, required=True)
+    parser.add_argument("--directory", type=Path, required=True, help="must not exist")
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    cluster = Cluster(arguments.directory, read_replica_count=len(READ_REPLICAS), settings=SETTINGS)
+    try:
+        with MetalogCluster(cluster) as metas:
+            load_records(metas, arguments.records)
+            measure_meta_role(metas, arguments.records)
+            measure_commits(metas)
+    finally:
+        cluster.stop()
+        shutil.rmtree(arguments.directory)
+
+
+if __name__ == "__main__":
+    main()
