@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.s3 import KIB, MIB, create_bucket, expect_error, read_object
 
 BLOCK_SIZE = 2 * MIB + 512 * KIB
@@ -198,7 +198,8 @@ def test_presigned_urls(cluster: Cluster, bucket: str, signature_version: str) -
     assert fetch_url(url) == (200, b"secret")
     assert fetch_url(url, "DELETE")[0] == 403
     assert fetch_url(url.partition("?")[0])[0] == 403
-    assert fetch_url(s3.generate_presigned_url("get_object", target, ExpiresIn=-5))[0] == 403
+    expiring_url = s3.generate_presigned_url("get_object", target, ExpiresIn=1)
+    wait_until(lambda: b"has expired" in fetch_url(expiring_url)[1], "the URL expires")
     other_url = s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "other"})
     assert fetch_url(other_url, "PUT", headers={"x-amz-copy-source": f"{bucket}/a"})[0] == 403
 
