@@ -15,8 +15,9 @@ namespace stripeline {
 namespace {
 
 constexpr RowMask kSecondCoreRow = 1U << (kStripeParityCount - 1);
-// Parallel chains move more bytes, so they are tried only if the peak term is at least this
-// fraction of price x bytes, which happens in batches too small to keep every link busy.
+// Parallel chains move more bytes, so they are tried only in batches too small to keep every link
+// busy, and if the peak term is a large enough fraction of price x bytes.
+constexpr double kMinParallelPeakWeight = 1.0 / 128;
 constexpr double kMinPeakFraction = 0.5;
 constexpr int kRangeSplitAttemptCount = 8;
 
@@ -163,7 +164,10 @@ Plan ImproveWithParallelChains(StripeProblem& problem, Plan best) {
 absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
   Route route = ChooseRackRoute(problem);
   ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(route.chains)));
-  if (route.peak_cost <= kMinPeakFraction * route.byte_cost) return plan;
+  if (problem.costs().peak_weight() < kMinParallelPeakWeight ||
+      route.peak_cost <= kMinPeakFraction * route.byte_cost) {
+    return plan;
+  }
   return ImproveWithParallelChains(problem, std::move(plan));
 }
 

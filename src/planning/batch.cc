@@ -4,20 +4,20 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "placement/random.h"
 #include "planning/plan_flows.h"
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
+#include "planning/stripe_sample.h"
 #include "pricing/price_solver.h"
 
 namespace stripeline {
 namespace {
 
 // The solver plans each stripe of a small batch this often, and a sample of a large one.
-constexpr size_t kMaxPassCount = 8;
+constexpr size_t kMaxPassCount = 16;
 constexpr size_t kMinSampleSize = 8192;
 constexpr size_t kSampleSizePerNode = 8;
 // The first steps are planned at poor prices and are left out of the expected loads.
@@ -125,29 +125,6 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
   stripes = std::move(ordered);
 }
 
-// Returns the stripe to plan in each step of the solver.
-std::vector<size_t> DrawSolverSteps(size_t stripe_count, size_t sample_size, SeededRandom& random) {
-  std::vector<size_t> steps;
-  if (stripe_count > sample_size) {
-    // One from each stratum, so that the sample has its share of the stripes that are ordered
-    // first.
-    for (size_t step = 0; step < sample_size; ++step) {
-      steps.push_back(((step * stripe_count) + random.DrawIndex(stripe_count)) / sample_size);
-    }
-    random.Shuffle(steps);
-    return steps;
-  }
-  std::vector<size_t> pass(stripe_count);
-  std::iota(pass.begin(), pass.end(), 0);
-  const size_t pass_count =
-      kWarmUpDivisor * stripe_count > sample_size ? kWarmUpDivisor : kMaxPassCount;
-  for (size_t count = 0; count < pass_count; ++count) {
-    random.Shuffle(pass);
-    steps.insert(steps.end(), pass.begin(), pass.end());
-  }
-  return steps;
-}
-
 }  // namespace
 
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
@@ -165,8 +142,10 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
                          std::span<const Block> blocks, std::span<const StripeGroup> stripes,
                          const BatchOptions& options) {
   SeededRandom random(options.striping.seed);
-  const std::vector<size_t> steps = DrawSolverSteps(
-      stripes.size(), std::max(kMinSampleSize, kSampleSizePerNode * topology.node_count()), random);
+  const std::vector<SampledStripe> steps =
+      SampleStripes(stripes, link_rates,
+                    std::min(kMaxPassCount * stripes.size(),
+                             std::max(kMinSampleSize, kSampleSizePerNode * topology.node_count())));
   PriceSolver solver(topology, link_rates, steps.size());
   // A stripe's own duration is the batch's if it is alone, and matters less the more run beside it.
   BatchSolution solution{
@@ -178,19 +157,21 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
                                 .peak_weight = solution.peak_weight,
                                 .max_pieces_per_rack = options.striping.max_pieces_per_rack};
   const size_t warm_up_count = steps.size() / kWarmUpDivisor;
-  const double stripes_per_step =
-      static_cast<double>(stripes.size()) /
+  const double warm_up_factor =
+      static_cast<double>(steps.size()) /
       static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
   for (size_t step = 0; step < steps.size(); ++step) {
-    const absl::StatusOr<Plan> plan = PlanStripe(
-        options.strategy, GatherBlocks(stripes[steps[step]], blocks), context, random.DrawBits());
+    const absl::StatusOr<Plan> plan =
+        PlanStripe(options.strategy, GatherBlocks(stripes[steps[step].index], blocks), context,
+                   random.DrawBits());
     // A stripe that cannot be planned now adds no load. The scheduler reports it.
     const std::vector<LinkBytes> loads =
         plan.ok() ? ComputeLinkBytes(*plan, topology) : std::vector<LinkBytes>();
-    solver.AddLoad(loads);
+    solver.AddLoad(loads, steps[step].weight);
     if (step < warm_up_count) continue;
     for (const LinkBytes& load : loads) {
-      solution.link_bytes[load.link] += stripes_per_step * static_cast<double>(load.bytes);
+      solution.link_bytes[load.link] +=
+          warm_up_factor * steps[step].weight * static_cast<double>(load.bytes);
     }
   }
   solution.prices = solver.GetAveragePrices();

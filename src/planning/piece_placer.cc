@@ -28,6 +28,19 @@ constexpr double kSlowReadPrice = 0.5;
 // A block whose reads would take this fraction of a slow holder's rate counts twice.
 constexpr double kNoticeableReadFraction = 0.002;
 
+// A block without recorded reads may never be read. Only this fraction of the stripes spend a
+// transfer on such a block; in the others its weight is too low to pay for one.
+constexpr double kUnreadMoveFraction = 2.0 / 3;
+constexpr double kLowUnreadWeight = 0.3;
+
+// Returns the weight of a block without reads. Planning a stripe again gives the same weight.
+double GetUnreadWeight(const StripeProblem& problem) {
+  uint64_t hash = 0;
+  for (size_t input = 0; input < kStripeBlockCount; ++input)
+    hash = MixBits(hash + problem.block(input).holders[0]);
+  return SeededRandom(hash).DrawFraction() < kUnreadMoveFraction ? 1 : kLowUnreadWeight;
+}
+
 // A stripe's other pieces take at most this many nodes of a parity's rack.
 constexpr size_t kMaxOtherPieceCount = kMaxPiecesPerRack - 1;
 
@@ -38,6 +51,7 @@ class PiecePlacer {
         costs_(problem.costs()),
         plan_(plan),
         occupancy_(problem.topology()),
+        unread_weight_(GetUnreadWeight(problem)),
         cost_unit_(kSlowReadPrice * problem.destinations().reference_price() *
                    static_cast<double>(std::max<uint64_t>(problem.max_length(), 1)) /
                    kSlowReadCost) {
@@ -165,7 +179,7 @@ class PiecePlacer {
         continue;
       const double rate = costs_.GetReadRate(holder->node);
       const double read_weight =
-          1 + (problem_.block(input).read_rate / (kNoticeableReadFraction * rate));
+          unread_weight_ + (problem_.block(input).read_rate / (kNoticeableReadFraction * rate));
       const double cost =
           std::min(kSlowReadCost * read_weight * (1 - (rate / best_rate)), kMaxCost) +
           (kFullDiskCost * costs_.GetDiskUsage(holder->node));
@@ -216,6 +230,7 @@ class PiecePlacer {
   const CostModel& costs_;
   Plan& plan_;
   PieceOccupancy occupancy_;
+  double unread_weight_;
   double cost_unit_;  // The price x bytes of one unit of the matching's costs.
 };
 

@@ -170,6 +170,7 @@ TEST_F(PlannerTest, MostReadBlocksStayOnFastRacksAndSlackPaysForMoves) {
   for (RackId rack = 0; rack < kFirstSlowRack; ++rack) {
     prices_[GetUplinkOut(rack)] = prices_[GetUplinkIn(rack)] = prices_[GetNodeOutLink(0)];
   }
+  for (Block& block : blocks) block.read_rate = 1000;
   EXPECT_EQ(CountSlowKept(MakePlan(blocks)), 0);
 }
 

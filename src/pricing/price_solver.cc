@@ -45,9 +45,10 @@ PriceSolver::PriceSolver(const Topology& topology, std::span<const double> link_
   NormalizePrices();
 }
 
-void PriceSolver::AddLoad(std::span<const LinkBytes> loads) {
+void PriceSolver::AddLoad(std::span<const LinkBytes> loads, double weight) {
   double cost = 0;
   for (const LinkBytes& load : loads) cost += prices_[load.link] * static_cast<double>(load.bytes);
+  cost *= weight;
   ++step_;
   const auto step_count = static_cast<double>(step_count_);
   const double window = std::max(step_count * kCostWindowFraction, 1.0);
@@ -56,7 +57,7 @@ void PriceSolver::AddLoad(std::span<const LinkBytes> loads) {
   step_makespan_s_ = step <= window ? mean_step_cost_ : std::max(step_makespan_s_, mean_step_cost_);
   if (step_makespan_s_ <= 0) return;
 
-  const double exponent_per_second = kTotalExponent / (step_count * step_makespan_s_);
+  const double exponent_per_second = weight * kTotalExponent / (step_count * step_makespan_s_);
   for (const LinkBytes& load : loads) {
     const double seconds = static_cast<double>(load.bytes) / GetPricedRate(link_rates_, load.link);
     weights_[load.link] *= std::exp(std::min(exponent_per_second * seconds, kMaxStepExponent));

@@ -22,8 +22,8 @@ class PriceSolver {
 
   const LinkPrices& prices() const { return prices_; }
 
-  // Takes one step. Each link may appear once in `loads`.
-  void AddLoad(std::span<const LinkBytes> loads);
+  // Takes one step, in which `loads` counts `weight` times. Each link may appear once.
+  void AddLoad(std::span<const LinkBytes> loads, double weight = 1);
 
   // Returns the mean prices of the second half of the steps, which removes the noise of single
   // steps.

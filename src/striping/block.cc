@@ -5,13 +5,13 @@ namespace stripeline {
 const char* GetSkipReasonName(SkipReason reason) {
   switch (reason) {
     case SkipReason::kRemainder:
-      return "fewer than ten blocks left";
+      return "remainder";
     case SkipReason::kNoSpaceFreed:
-      return "stripe would free no space";
+      return "no-space-freed";
     case SkipReason::kNoLiveReplica:
       break;
   }
-  return "no replica on a live node";
+  return "no-live-replica";
 }
 
 }  // namespace stripeline

@@ -48,6 +48,7 @@ enum class SkipReason : uint8_t {
   kNoLiveReplica,  // Every holder is dead.
 };
 
+// Returns "remainder", "no-space-freed" or "no-live-replica".
 const char* GetSkipReasonName(SkipReason reason);
 
 struct SkippedBlock {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -156,11 +157,10 @@ std::vector<BlockIndex> RunRound(const LocalityInput& input, RackId source, cons
   return ungrouped;
 }
 
-}  // namespace
-
-void GroupSourceRack(const LocalityInput& input, RackId source, std::span<const BlockIndex> indexes,
-                     std::vector<StripeGroup>& stripes) {
-  std::vector<BlockIndex> ungrouped(indexes.begin(), indexes.end());
+void GroupAllBlocks(const LocalityInput& input, RackId source, size_t block_count,
+                    std::vector<StripeGroup>& stripes) {
+  std::vector<BlockIndex> ungrouped(block_count);
+  std::iota(ungrouped.begin(), ungrouped.end(), 0);
   input.SortByDescendingLength(ungrouped);
   for (const Round& round : kRounds) {
     ungrouped = RunRound(input, source, round, ungrouped, stripes);
@@ -170,6 +170,21 @@ void GroupSourceRack(const LocalityInput& input, RackId source, std::span<const 
     StripeGroup& stripe = stripes.emplace_back(StripeGroup{.source_rack = source});
     std::ranges::copy(std::span(ungrouped).subspan(position, kStripeBlockCount),
                       stripe.blocks.begin());
+  }
+}
+
+}  // namespace
+
+void GroupSourceRack(const LocalityInput& input, RackId source, std::span<const BlockIndex> indexes,
+                     std::vector<StripeGroup>& stripes) {
+  // Grouping reads each block many times in random order. A copy of one rack's fits the cache.
+  std::vector<Block> rack_blocks;
+  rack_blocks.reserve(indexes.size());
+  for (const BlockIndex index : indexes) rack_blocks.push_back(input.block(index));
+  const size_t first_stripe = stripes.size();
+  GroupAllBlocks(input.ReplaceBlocks(rack_blocks), source, rack_blocks.size(), stripes);
+  for (StripeGroup& stripe : std::span(stripes).subspan(first_stripe)) {
+    for (BlockIndex& index : stripe.blocks) index = indexes[index];
   }
 }
 

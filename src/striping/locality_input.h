@@ -29,6 +29,13 @@ class LocalityInput {
   LocalityInput(const Topology& topology, std::span<const double> link_rates,
                 std::span<const Block> blocks, const StripingOptions& options);
 
+  // Returns the same cluster with other blocks.
+  LocalityInput ReplaceBlocks(std::span<const Block> blocks) const {
+    LocalityInput input = *this;
+    input.blocks_ = blocks;
+    return input;
+  }
+
   const Topology& topology() const { return *topology_; }
   const StripingOptions& options() const { return *options_; }
   const Block& block(BlockIndex index) const { return blocks_[index]; }

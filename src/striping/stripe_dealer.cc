@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 
 namespace stripeline {
@@ -118,11 +119,22 @@ void DealStripes(const LocalityInput& input, const CoreRacks& cores,
     DealRoundRobin(input, cores, candidates, stripes, ungrouped);
     return;
   }
-  std::ranges::sort(candidates, {}, &Candidate::partner_node);
-  for (std::span rest(candidates); !rest.empty();) {
-    const size_t count = std::min(rest.size(), kStripesPerDeal * kStripeBlockCount);
-    DealRoundRobin(input, cores, rest.first(count), stripes, ungrouped);
-    rest = rest.subspan(count);
+  // Each deal takes the same slice of the core-bound and of the other blocks, by partner node.
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.is_core_bound, candidate.partner_node, candidate.index);
+  });
+  std::span bound(std::ranges::find(candidates, true, &Candidate::is_core_bound), candidates.end());
+  std::span others = std::span(candidates).first(candidates.size() - bound.size());
+  while (!bound.empty() || !others.empty()) {
+    const size_t total_count = bound.size() + others.size();
+    const size_t count = std::min(total_count, kStripesPerDeal * kStripeBlockCount);
+    const size_t bound_count = count * bound.size() / total_count;
+    std::vector<Candidate> deal;
+    std::ranges::copy(bound.first(bound_count), std::back_inserter(deal));
+    std::ranges::copy(others.first(count - bound_count), std::back_inserter(deal));
+    DealRoundRobin(input, cores, deal, stripes, ungrouped);
+    bound = bound.subspan(bound_count);
+    others = others.subspan(count - bound_count);
   }
 }
 
