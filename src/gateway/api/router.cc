@@ -21,6 +21,7 @@ constexpr auto kCommonParameters = std::to_array<absl::string_view>(
 // After "x-amz-".
 constexpr auto kSupportedHeaders =
     std::to_array<absl::string_view>({"api-version",
+                                      "bypass-governance-retention",
                                       "checksum-algorithm",
                                       "checksum-crc32",
                                       "checksum-crc32c",

@@ -46,13 +46,14 @@ Task<void> S3Service::Handle(HttpExchange& exchange) {
 
 Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   const HttpRequest& request = call.exchange.request();
-  CO_ASSIGN_OR_RETURN(call.target, ParseTarget(request.target));
-  CO_ASSIGN_OR_RETURN(call.signatures,
-                      authenticator_.Authenticate(request, call.target, absl::Now()));
+  CO_ASSIGN_OR_RETURN(const Target signed_target, ParseTarget(request.target));
+  call.target = signed_target;
   call.headers = request.headers;
   MoveQueryToHeaders(call.target, call.headers);
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;
+  CO_ASSIGN_OR_RETURN(call.signatures,
+                      authenticator_.Authenticate(request, signed_target, absl::Now()));
   if (route->scope != Scope::kService) CO_RETURN_IF_ERROR(ValidateBucketName(call.target.bucket));
   co_return co_await route->handler(call);
 }
