@@ -110,6 +110,14 @@ def test_aws_chunked_framing_is_not_stored(
     assert response["Body"].read() == PAYLOAD
 
 
+@pytest.mark.parametrize("size", [0, MIB, len(PAYLOAD)])
+def test_body_of_unknown_length(cluster: Cluster, s3: Any, bucket: str, size: int) -> None:
+    request = RawRequest(cluster, "PUT", f"/{bucket}/k", {"Transfer-Encoding": "chunked"})
+    chunk = f"{size:x}\r\n".encode() + PAYLOAD[:size] + b"\r\n" if size else b""
+    assert send_request(cluster, request.header + chunk + b"0\r\n\r\n")[0] == 200
+    assert read_object(s3, bucket, "k") == PAYLOAD[:size]
+
+
 def test_continue_is_sent_for_empty_and_non_empty_bodies(cluster: Cluster, bucket: str) -> None:
     interim_response = b"HTTP/1.1 100 Continue\r\n\r\n"
     with connect_to_gateway(cluster) as connection:
@@ -138,6 +146,7 @@ def test_body_must_match_its_signed_hash(cluster: Cluster, bucket: str) -> None:
         ("POST", "?delete=", {"Content-Length": str(2 * MIB + 1)}, "MaxMessageLengthExceeded"),
         ("GET", "/k", {"Padding": "p" * 16 * KIB}, "RequestHeaderSectionTooLarge"),
         ("PUT", "/k", {"Content-Length": "-1"}, "BadRequest"),
+        ("PUT", "/k", {"Transfer-Encoding": "gzip"}, "BadRequest"),
     ],
     ids=lambda value: str(value)[:30],
 )

@@ -1,5 +1,7 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -11,17 +13,27 @@
 namespace stripeline::gateway {
 namespace {
 
+bool IsXmlCharacter(char byte) {
+  return !absl::ascii_iscntrl(byte) || byte == '\t' || byte == '\n';
+}
+
 // The elements that all listings share. Keys are percent-encoded if the client asks for it.
 class ListingWriter : public XmlWriter {
  public:
-  static absl::StatusOr<ListingWriter> Create(absl::string_view root_name, const FieldMap& query) {
+  static absl::StatusOr<ListingWriter> Create(absl::string_view root_name, const FieldMap& query,
+                                              bool encodes_prefix = true) {
     const std::string* encoding = query.Find("encoding-type");
     if (encoding != nullptr && *encoding != "url") {
       return MakeS3Error(kInvalidArgument, "encoding-type must be \"url\"");
     }
     ListingWriter xml(root_name, encoding != nullptr);
     if (encoding != nullptr) xml.Add("EncodingType", *encoding);
-    xml.AddKey("Prefix", query.Get("prefix"));
+    const std::string prefix = query.Get("prefix");
+    if (encodes_prefix || !std::ranges::all_of(prefix, IsXmlCharacter)) {
+      xml.AddKey("Prefix", prefix);
+    } else {
+      xml.Add("Prefix", prefix);
+    }
     if (!query.Get("delimiter").empty()) xml.AddKey("Delimiter", query.Get("delimiter"));
     return xml;
   }
@@ -99,7 +111,9 @@ void AddUpload(const proto::UploadRecord& upload, ListingWriter& xml) {
 }  // namespace
 
 Task<absl::Status> ListObjects(Call& call) {
-  CO_ASSIGN_OR_RETURN(auto xml, ListingWriter::Create("ListBucketResult", call.target.query));
+  // botocore decodes every element of this listing but the echoed prefix.
+  CO_ASSIGN_OR_RETURN(auto xml, ListingWriter::Create("ListBucketResult", call.target.query,
+                                                      /*encodes_prefix=*/false));
   const std::string marker = call.target.query.Get("marker");
   xml.AddKey("Marker", marker);
   CO_ASSIGN_OR_RETURN(const auto page, co_await AddObjectPage(call, marker, {}, xml));

@@ -28,26 +28,23 @@ struct UploadResult {
   int64_t modified_at_unix_ms = 0;
 };
 
-absl::StatusOr<uint64_t> ValidateSize(const Call& call, std::optional<uint64_t> size) {
-  if (!size) {
-    return MakeS3Error(kMissingContentLength,
-                       "an upload needs Content-Length or x-amz-decoded-content-length");
-  }
-  const uint64_t max_size =
-      std::min(kMaxUploadBytes, kMaxWriteBlockCount * call.backend.config().max_block_size);
-  if (*size <= max_size) return *size;
-  return MakeS3Error(kEntityTooLarge, absl::StrCat("size=", *size, " exceeds ", max_size,
+absl::Status ValidateSize(const ObjectWriter& writer, uint64_t size) {
+  const uint64_t max_size = std::min(kMaxUploadBytes, writer.GetMaxSize());
+  if (size <= max_size) return absl::OkStatus();
+  return MakeS3Error(kEntityTooLarge, absl::StrCat("size=", size, " exceeds ", max_size,
                                                    " bytes; use a multipart upload"));
 }
 
-Task<absl::Status> TransferSlices(ByteSource& source, ObjectWriter& writer,
+Task<absl::Status> TransferSlices(ByteSource& source, bool has_size, ObjectWriter& writer,
                                   DigestPipeline& digests) {
   while (!writer.is_finished()) {
     const std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
     CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await source.Read(*slice));
-    if (byte_count < slice->size()) {
+    if (has_size && byte_count < slice->size()) {
       co_return MakeS3Error(kIncompleteBody, "the body is shorter than its declared length");
     }
+    slice->resize(byte_count);
+    CO_RETURN_IF_ERROR(ValidateSize(writer, writer.written_bytes() + byte_count));
     digests.Update(slice);
     CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
   }
@@ -57,16 +54,16 @@ Task<absl::Status> TransferSlices(ByteSource& source, ObjectWriter& writer,
 // Streams `source` to the nodes and commits it, but only if it matches all of `spec`.
 Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& source,
                                          PayloadSpec spec) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, ValidateSize(call, spec.size));
   const bool is_part = upload.destination.part_number() != 0;
+  ObjectWriter writer(call.backend, std::move(upload.destination), spec.size);
+  CO_RETURN_IF_ERROR(ValidateSize(writer, spec.size.value_or(0)));
   // The commit checks this too, but a large body should be refused before it is sent.
-  if (!is_part && size > kSliceBytes) CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  if (!is_part && spec.size > kSliceBytes) CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
   if (spec.checksum_algorithm == nullptr) spec.checksum_algorithm = upload.checksum_algorithm;
 
-  ObjectWriter writer(call.backend, std::move(upload.destination), size);
   DigestPipeline pipeline(call.backend.executor(), call.backend.digest_pool(),
                           spec.ListAlgorithms());
-  CO_RETURN_IF_ERROR(co_await TransferSlices(source, writer, pipeline));
+  CO_RETURN_IF_ERROR(co_await TransferSlices(source, spec.size.has_value(), writer, pipeline));
   CO_ASSIGN_OR_RETURN(const FieldMap trailer, co_await source.Finish());
   const DigestValues digests = co_await pipeline.Finish();
   CO_RETURN_IF_ERROR(spec.Verify(digests, trailer));
@@ -110,6 +107,10 @@ Task<absl::StatusOr<Upload>> DescribePartUpload(Call& call) {
 
 Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
   CO_ASSIGN_OR_RETURN(RequestBody body, RequestBody::Open(call));
+  if (!body.spec().size && !call.headers.Contains("transfer-encoding")) {
+    co_return MakeS3Error(kMissingContentLength,
+                          "an upload needs Content-Length or chunked encoding");
+  }
   const DigestAlgorithm* declared = body.spec().checksum_algorithm;
   const DigestAlgorithm* required = upload.checksum_algorithm;
   if (declared != nullptr && required != nullptr && declared != required) {

@@ -129,13 +129,18 @@ class Connection final : public HttpExchange {
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(std::numeric_limits<uint64_t>::max());
     request_ = {};
-    has_sent_response_ = false;
+    has_sent_response_ = keep_alive_ = expects_continue_ = false;
     transfer_allowance_ = limits_.transfer_timeout;
     GetTcpStream().expires_after(limits_.idle_timeout);
     ErrorCode error;
     co_await http::async_read_header(stream_, input_, *parser_, CaptureError(error));
     if (error) {
       co_await RejectHeader(error);
+      co_return false;
+    }
+    // Without this, the body of a request with another transfer coding would count as empty.
+    if (parser_->get().count(http::field::transfer_encoding) > 0 && !parser_->chunked()) {
+      co_await RejectHeader(http::error::bad_transfer_encoding);
       co_return false;
     }
     parser_->eager(true);

@@ -81,6 +81,9 @@ absl::StatusOr<PayloadSpec> ParsePayloadSpec(const FieldMap& headers,
   RETURN_IF_ERROR(ReadContentSha256(headers, spec));
   if (spec.is_aws_chunked) {
     spec.size = ParseDecimal(headers.Get("x-amz-decoded-content-length"));
+    if (!spec.size && headers.Contains("x-amz-decoded-content-length")) {
+      return MakeS3Error(kInvalidArgument, "x-amz-decoded-content-length must be a byte count");
+    }
   } else if (headers.Contains("x-amz-decoded-content-length")) {
     return MakeS3Error(kInvalidRequest,
                        "an aws-chunked body needs x-amz-content-sha256: STREAMING-*");

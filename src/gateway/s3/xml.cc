@@ -142,7 +142,9 @@ absl::StatusOr<std::vector<CompletedPart>> ParseCompleteDocument(absl::string_vi
   std::vector<CompletedPart> parts;
   for (const pugi::xml_node& element : root.children("Part")) {
     ASSIGN_OR_RETURN(CompletedPart part, ParseCompletedPart(element));
-    if (!parts.empty() && part.part_number <= parts.back().part_number) {
+    // A client that uploaded a part again may list both uploads; the later one counts.
+    if (!parts.empty() && part.part_number == parts.back().part_number) parts.pop_back();
+    if (!parts.empty() && part.part_number < parts.back().part_number) {
       return MakeS3Error(kInvalidPartOrder,
                          absl::StrCat("part_number=", part.part_number,
                                       " follows part_number=", parts.back().part_number));

@@ -39,7 +39,7 @@ TEST(XmlTest, NeverShortensAKeyToDelete) {
 
 TEST(XmlTest, ValidatesCompletedParts) {
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(1) + FormatPart(10000)), "OK");
-  EXPECT_EQ(GetCompleteErrorCode(FormatPart(2) + FormatPart(2)), "InvalidPartOrder");
+  EXPECT_EQ(GetCompleteErrorCode(FormatPart(2) + FormatPart(1)), "InvalidPartOrder");
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(10001)), "InvalidPart");
   EXPECT_EQ(GetCompleteErrorCode(""), "MalformedXML");
   EXPECT_EQ(GetCompleteErrorCode("<Part>"), "MalformedXML");

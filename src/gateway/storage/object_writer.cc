@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "coding/checksum.h"
+#include "coding/piece_limits.h"
 #include "placement/random.h"
 
 namespace stripeline::gateway {
 namespace {
 
+constexpr uint64_t kMaxBlockCount = 4096;
 // `meta` aborts a write that has not been touched for ten minutes.
 constexpr Duration kRenewInterval = 1min;
 
@@ -21,9 +22,11 @@ uint64_t HashName(std::string_view name) {
 
 }  // namespace
 
-ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destination, uint64_t size)
+ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
+                           std::optional<uint64_t> size)
     : backend_(backend),
       commit_(std::move(destination)),
+      block_size_(std::min(backend.config().max_block_size, size ? kMaxPieceBytes : kSliceBytes)),
       size_(size),
       window_(backend.transfer_budget()) {}
 
@@ -37,14 +40,19 @@ ObjectWriter::~ObjectWriter() {
   });
 }
 
+uint64_t ObjectWriter::GetMaxSize() const { return kMaxBlockCount * block_size_; }
+
+uint64_t ObjectWriter::GetRemainingBlockBytes() const {
+  const uint64_t remaining_bytes = block_size_ - (written_bytes_ % block_size_);
+  return size_ ? std::min(remaining_bytes, *size_ - written_bytes_) : remaining_bytes;
+}
+
 Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {
   struct Buffer {
     TransferWindow::Slot slot;
     std::string bytes;
   };
-  const uint64_t block_size = backend_.config().max_block_size;
-  const uint64_t length =
-      std::min({kSliceBytes, size_ - written_bytes_, block_size - (written_bytes_ % block_size)});
+  const uint64_t length = std::min(kSliceBytes, GetRemainingBlockBytes());
   auto buffer = std::make_shared<Buffer>(co_await window_.Acquire(length));
   buffer->bytes.resize(length);
   co_return std::shared_ptr<std::string>(buffer, &buffer->bytes);
@@ -52,6 +60,8 @@ Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {
 
 Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
   CO_RETURN_IF_ERROR(progress_->status);
+  if (!size_ && slice->size() < block_size_) size_ = written_bytes_ + slice->size();
+  if (slice->empty()) co_return absl::OkStatus();
   if (block_ == nullptr) CO_RETURN_IF_ERROR(co_await StartBlock());
   if (Clock::now() - last_open_time_ > kRenewInterval) CO_RETURN_IF_ERROR(co_await OpenCopies({}));
   CO_RETURN_IF_ERROR(block_->AppendSlice(slice));
@@ -71,7 +81,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
   for (proto::WrittenBlock& block : progress_->blocks) *commit_.add_blocks() = std::move(block);
   CO_ASSIGN_OR_RETURN(auto response, co_await backend_.meta().Call(std::move(commit_)));
   needs_abort_ = false;
-  backend_.metrics().written_bytes.Increment(static_cast<double>(size_));
+  backend_.metrics().written_bytes.Increment(static_cast<double>(written_bytes_));
   co_return response;
 }
 
@@ -83,7 +93,7 @@ uint64_t ObjectWriter::GetPlacementSeed(uint64_t block_index) const {
 }
 
 Task<absl::Status> ObjectWriter::StartBlock() {
-  const uint64_t length = std::min(backend_.config().max_block_size, size_ - written_bytes_);
+  const uint64_t length = GetRemainingBlockBytes();
   const uint64_t seed = GetPlacementSeed(progress_->blocks.size());
   CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes, co_await backend_.ChooseReplicas(seed, length));
   std::vector<proto::CopyLocation> copies;

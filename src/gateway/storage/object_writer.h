@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,10 +13,7 @@
 
 namespace stripeline::gateway {
 
-// The most blocks that one commit can name.
-inline constexpr uint64_t kMaxWriteBlockCount = 4096;
-
-// Streams an object or part of known size into blocks and commits them. Nothing is visible before
+// Streams an object or part into blocks and commits them. Nothing is visible before
 // Commit, and destroying the writer earlier aborts the write.
 //
 //   while (!writer.is_finished()) {
@@ -27,17 +24,25 @@ inline constexpr uint64_t kMaxWriteBlockCount = 4096;
 //   co_await writer.Commit(etag, attributes);
 class ObjectWriter {
  public:
-  // `destination` names the bucket, key, upload and part, and holds the precondition.
-  ObjectWriter(Backend& backend, proto::CommitWriteRequest destination, uint64_t size);
+  // `destination` names the bucket, key, upload and part, and holds the precondition. A node
+  // needs a block's length in advance, so without a `size` each slice becomes a block of its own.
+  ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
+               std::optional<uint64_t> size);
   ObjectWriter(const ObjectWriter&) = delete;
   ObjectWriter& operator=(const ObjectWriter&) = delete;
   ~ObjectWriter();
 
+  // The largest object that one commit can name.
+  uint64_t GetMaxSize() const;
+
+  uint64_t written_bytes() const { return written_bytes_; }
   bool is_finished() const { return written_bytes_ == size_; }
 
   // Returns a buffer of the next slice's size, once the transfer window has room. The buffer
   // occupies the window until it is destroyed, which must be on the event loop.
   Task<std::shared_ptr<std::string>> AllocateSlice();
+
+  // If the size is unknown, a slice that is shorter than its buffer was, or empty, is the last.
   Task<absl::Status> AppendSlice(SharedBytes slice);
 
   // Waits until every block is synced on three nodes and publishes the object. After Unavailable or
@@ -54,6 +59,7 @@ class ObjectWriter {
     Condition changed;
   };
 
+  uint64_t GetRemainingBlockBytes() const;
   uint64_t GetPlacementSeed(uint64_t block_index) const;
   Task<absl::Status> StartBlock();
   void FinishBlockInBackground();
@@ -61,7 +67,8 @@ class ObjectWriter {
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
-  const uint64_t size_;
+  const uint64_t block_size_;
+  std::optional<uint64_t> size_;
   const WriteId write_id_ = WriteId::Generate();
   TransferWindow window_;
   uint64_t written_bytes_ = 0;
