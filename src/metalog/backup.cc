@@ -28,17 +28,11 @@ absl::StatusOr<pb::Position> VerifyDatabase(const fs::path& directory, Database:
   return database->GetSnapshot().position;
 }
 
-absl::StatusOr<pb::BackupRecord> FinishBackup(const fs::path& directory,
-                                              const pb::ReadIndex& index) {
+absl::StatusOr<pb::BackupRecord> FinishBackup(const fs::path& directory) {
   pb::BackupRecord record;
   record.set_format_version(kFormatVersion);
   ASSIGN_OR_RETURN(*record.mutable_position(),
                    VerifyDatabase(directory, Database::OpenMode::kExisting));
-  if (record.position().index() < index.commit_index()) {
-    return absl::UnavailableError(
-        absl::StrFormat("backup is behind: position=%s commit_index=%d; retry",
-                        FormatPosition(record.position()), index.commit_index()));
-  }
   ASSIGN_OR_RETURN(*record.mutable_files(), ListFiles(directory));
   RETURN_IF_ERROR(WriteFileAtomically(directory / kBackupRecordName, record.SerializeAsString()));
   return record;
@@ -71,17 +65,23 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
   }
   const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
   const auto writer = std::ranges::find_if(voters, &pb::MemberStatus::has_local_writer);
-  if (writer == voters.end()) {
+  const auto member_count = std::ranges::count_if(voters, [&](const pb::MemberStatus& voter) {
+    return writer != voters.end() && voter.member_generation() == writer->member_generation();
+  });
+  if (member_count < kCommitQuorum) {
     co_return absl::UnavailableError(
-        absl::StrCat("backup: no metadata writer: reachable_voters=", voters.size()));
+        absl::StrCat("backup: no metadata writer with a quorum: reachable_voters=", voters.size()));
   }
   const Address address = config.FindProcess(writer->name())->address;
-  // The backup must reach this index.
-  CO_ASSIGN_OR_RETURN(const pb::ReadIndex index,
-                      co_await client.Call<pb::ReadIndex>(address, pb::ReadIndexRequest()));
+  // One of any three members has synced each acknowledged entry.
+  const pb::Position required =
+      std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position)->position();
+  pb::SyncedIndexRequest request;
+  *request.mutable_minimum() = MakeLogIndex(required.generation(), required.index());
+  CO_RETURN_IF_ERROR((co_await client.Call<pb::LogIndex>(address, request)).status());
   BlockingPool pool(kDownloadThreadCount);
   CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, output_directory, pool));
-  co_return co_await pool.Run([&] { return FinishBackup(output_directory, index); });
+  co_return co_await pool.Run([&] { return FinishBackup(output_directory); });
 }
 
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,

@@ -18,7 +18,7 @@ bool IsSameWriter(const pb::WriterId& left, const pb::WriterId& right) {
 void WriterTracker::NoteAlive(const pb::WriterId& writer) {
   const bool was_alive = FindLiveWriter() != nullptr;
   if (was_alive && GetTenure(writer) < GetTenure(writer_)) return;
-  alive_until_ = Clock::now() + kWriterTimeout;
+  alive_time_ = Clock::now();
   if (was_alive && IsSameWriter(writer, writer_)) return;
   if (process_ != nullptr && process_->name != writer.name()) client_.Disconnect(process_->address);
   writer_ = writer;
@@ -27,7 +27,7 @@ void WriterTracker::NoteAlive(const pb::WriterId& writer) {
 }
 
 const ProcessConfig* WriterTracker::FindLiveWriter() const {
-  return Clock::now() < alive_until_ ? process_ : nullptr;
+  return GetTimeSinceAlive() < kWriterTimeout ? process_ : nullptr;
 }
 
 void Environment::Fail(const absl::Status& status) {

@@ -10,7 +10,7 @@
 
 namespace stripeline::metalog {
 
-// A writer that shows no sign of life for this long is replaced.
+// A writer that shows no sign of life for this long no longer counts as known.
 inline constexpr Duration kWriterTimeout = 1s;
 
 // Tracks the newest writer that this process has heard of.
@@ -26,6 +26,8 @@ class WriterTracker {
   // Returns the writer's entry in the configuration, or null if no writer is alive.
   const ProcessConfig* FindLiveWriter() const;
 
+  Duration GetTimeSinceAlive() const { return Clock::now() - alive_time_; }
+
   // Waits until NoteAlive reports another writer. Returns false on timeout.
   Task<bool> WaitForChange(Duration timeout) { return changed_.WaitFor(timeout); }
 
@@ -36,7 +38,7 @@ class WriterTracker {
   RpcClient& client_;
   pb::WriterId writer_;
   const ProcessConfig* process_ = nullptr;
-  TimePoint alive_until_;
+  TimePoint alive_time_;
   Condition changed_;
 };
 

@@ -48,10 +48,7 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
         writer, generation,
         request.position().index() >= response.commit_index() && request.position().index() != 0);
   }
-  pb::ReadIndex committed;
-  committed.set_generation(generation);
-  committed.set_commit_index(response.commit_index());
-  replica.NoteCommitted(committed);
+  replica.NoteCommitted(MakeLogIndex(generation, response.commit_index()));
 
   if (!response.entries().empty()) {
     auto& entries = *response.mutable_entries();

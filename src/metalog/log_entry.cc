@@ -14,8 +14,15 @@ bool IsSamePosition(const pb::Position& left, const pb::Position& right) {
          left.hash() == right.hash();
 }
 
+pb::LogIndex MakeLogIndex(uint64_t generation, uint64_t index) {
+  pb::LogIndex log_index;
+  log_index.set_generation(generation);
+  log_index.set_index(index);
+  return log_index;
+}
+
 bool IsBefore(const pb::Position& left, const pb::Position& right) {
-  return std::pair(left.generation(), left.index()) < std::pair(right.generation(), right.index());
+  return GetOrder(left) < GetOrder(right);
 }
 
 std::string FormatPosition(const pb::Position& position) {

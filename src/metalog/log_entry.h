@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "base/status.h"
 #include "proto/metalog.pb.h"
@@ -19,7 +20,14 @@ inline constexpr int kCommitQuorum = 3;
 
 bool IsSamePosition(const pb::Position& left, const pb::Position& right);
 
-// Orders positions by generation, then index.
+pb::LogIndex MakeLogIndex(uint64_t generation, uint64_t index);
+
+// Returns the sort key of a Position or LogIndex.
+template <typename Message>
+std::pair<uint64_t, uint64_t> GetOrder(const Message& message) {
+  return {message.generation(), message.index()};
+}
+
 bool IsBefore(const pb::Position& left, const pb::Position& right);
 
 std::string FormatPosition(const pb::Position& position);

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kHeadPollInterval = 100ms;
 constexpr Duration kElectionPollInterval = 10ms;
+// While the writer answers fetches at least this often, the head is read only as a health check.
+constexpr Duration kMaxWriterSilence = 350ms;
+constexpr Duration kHealthCheckInterval = 1s;
+// Three of the writer's heartbeats.
+constexpr Duration kTakeoverDelay = 600ms;
 // Added per rank in the generation, so that members rarely compete.
 constexpr Duration kTakeoverStagger = 50ms;
 
@@ -56,7 +61,11 @@ Task<void> Membership::RunElection() {
       spdlog::info("not the metadata writer: {}", cause.ToString());
       unchanged_since = Clock::now();
     }
-    co_await Sleep(revision > 0 ? kHeadPollInterval : kElectionPollInterval);
+    const TimePoint health_check_time = Clock::now() + kHealthCheckInterval;
+    do {
+      co_await Sleep(revision > 0 ? kHeadPollInterval : kElectionPollInterval);
+    } while (revision > 0 && environment_.tracker.GetTimeSinceAlive() < kMaxWriterSilence &&
+             Clock::now() < health_check_time);
   }
 }
 
@@ -66,7 +75,7 @@ Duration Membership::GetTakeoverDelay(bool has_head) const {
   const auto& members = generation_.members();
   const auto rank =
       std::ranges::find(members, name, &pb::Generation::Member::name) - members.begin();
-  return kWriterTimeout + rank * kTakeoverStagger;
+  return kTakeoverDelay + rank * kTakeoverStagger;
 }
 
 Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {

@@ -11,8 +11,8 @@ namespace stripeline::metalog {
 
 // This process's part in one generation: its etcd member, and the writer election.
 //
-// The election needs no lease. Every member watches the log head and takes over with a
-// compare-and-swap once it has not changed for kWriterTimeout. A mistaken takeover only costs time.
+// The election needs no lease. When the writer falls silent, members watch the log head and take
+// over with a compare-and-swap once it has stopped changing. A mistaken takeover only costs time.
 class Membership : public std::enable_shared_from_this<Membership> {
  public:
   Membership(Environment& environment, pb::Generation generation)

@@ -113,22 +113,22 @@ absl::Status Replica::Join(uint64_t generation) {
   return absl::OkStatus();
 }
 
-void Replica::NoteCommitted(const pb::ReadIndex& index) {
-  if (index.commit_index() == 0 || std::pair(index.generation(), index.commit_index()) <=
-                                       std::pair(commit_.generation(), commit_.commit_index())) {
-    return;
-  }
+void Replica::NoteCommitted(const pb::LogIndex& index) {
+  if (index.index() == 0 || GetOrder(index) <= GetOrder(commit_)) return;
   commit_ = index;
   AdvanceCommitted();
 }
 
-Task<bool> Replica::WaitForCommitted(pb::ReadIndex index, TimePoint deadline) {
-  NoteCommitted(index);
-  pb::Position required;
-  required.set_generation(index.generation());
-  required.set_index(index.commit_index());
-  while (IsBefore(committed_.position, required)) {
-    if (!co_await committed_changed_.WaitUntil(deadline)) co_return false;
+Task<bool> Replica::WaitForCommitted(pb::LogIndex index, TimePoint deadline) {
+  while (!HasCommitted(index)) {
+    if (!co_await advanced_.WaitUntil(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Replica::WaitForSynced(pb::LogIndex index, TimePoint deadline) {
+  while (GetOrder(position_) < GetOrder(index)) {
+    if (!co_await advanced_.WaitUntil(deadline)) co_return false;
   }
   co_return true;
 }
@@ -189,14 +189,11 @@ Task<absl::Status> Replica::TrimLogIfDue() {
 void Replica::AdvanceCommitted() {
   while (!uncommitted_.empty()) {
     const pb::Position& next = uncommitted_.front().position;
-    if (std::pair(next.generation(), next.index()) >
-        std::pair(commit_.generation(), commit_.commit_index())) {
-      break;
-    }
+    if (GetOrder(next) > GetOrder(commit_)) break;
     if (next.generation() == commit_.generation()) committed_ = std::move(uncommitted_.front());
     uncommitted_.pop_front();
   }
-  committed_changed_.NotifyAll();
+  advanced_.NotifyAll();
 }
 
 }  // namespace stripeline::metalog

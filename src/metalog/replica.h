@@ -42,11 +42,17 @@ class Replica {
   absl::Status Join(uint64_t generation);
   void Leave() { member_generation_ = 0; }
 
-  // Records that the entries of `index.generation()` are acknowledged up to its commit index.
-  void NoteCommitted(const pb::ReadIndex& index);
+  // Records that three members have synced `index`. Ignores index zero.
+  void NoteCommitted(const pb::LogIndex& index);
 
-  // Waits until committed_snapshot() contains `index`. Returns false at `deadline`.
-  Task<bool> WaitForCommitted(pb::ReadIndex index, TimePoint deadline);
+  // True if committed_snapshot() contains `index`.
+  bool HasCommitted(const pb::LogIndex& index) const {
+    return GetOrder(index) <= GetOrder(committed_.position);
+  }
+
+  // Return false at `deadline`.
+  Task<bool> WaitForCommitted(pb::LogIndex index, TimePoint deadline);
+  Task<bool> WaitForSynced(pb::LogIndex index, TimePoint deadline);
 
   // The last synced entry.
   const pb::Position& position() const { return position_; }
@@ -89,10 +95,10 @@ class Replica {
   uint64_t member_generation_ = 0;
   TimePoint fence_deadline_;
 
-  pb::ReadIndex commit_;
+  pb::LogIndex commit_;
   PositionedSnapshot committed_;
   std::deque<PositionedSnapshot> uncommitted_;
-  Condition committed_changed_;
+  Condition advanced_;  // position_ or committed_.
 };
 
 }  // namespace stripeline::metalog

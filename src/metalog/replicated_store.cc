@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "metalog/call_coalescer.h"
 #include "metalog/checkpoint_transfer.h"
 #include "metalog/follower.h"
 #include "metalog/guard.h"
+#include "metalog/read_barrier.h"
 #include "net/role.h"
 
 namespace stripeline::metalog {
@@ -13,11 +13,7 @@ namespace {
 
 constexpr int kPoolThreadCount = 16;
 constexpr Duration kSnapshotTimeout = 2s;
-constexpr Duration kReadIndexTimeout = 1s;
-constexpr Duration kReadRetryDelay = 20ms;
 constexpr Duration kHousekeepingInterval = 250ms;
-// Read indexes use a connection of their own, so that they do not queue behind log entries.
-constexpr int kReadIndexLane = 1;
 
 class EtcdStore final : public ReplicatedStore {
  public:
@@ -37,23 +33,15 @@ class EtcdStore final : public ReplicatedStore {
                      .metrics = metrics_},
         follower_(environment_, writer_client_, context.tls),
         guard_(environment_, follower_, context.tls, server),
-        checkpoint_server_(*replica_, *pool_, server,
-                           [this] {
-                             if (const auto writer = GetLocalWriter())
-                               writer->NoteFollowerProgress();
-                           }),
-        read_index_coalescer_([this] { return FetchReadIndex(); }) {
+        read_barrier_(environment_, context.tls, server),
+        checkpoint_server_(*replica_, *pool_, server, [this] {
+          if (const auto writer = GetLocalWriter()) writer->NoteFollowerProgress();
+        }) {
     server.Register<pb::FetchLogRequest>(
         [this](pb::FetchLogRequest request) -> Task<absl::StatusOr<pb::FetchLogResponse>> {
           const std::shared_ptr<Writer> writer = GetLocalWriter();
           if (writer == nullptr) co_return MakeNotWriterError();
           co_return co_await writer->ServeFetch(std::move(request));
-        });
-    server.Register<pb::ReadIndexRequest>(
-        [this](pb::ReadIndexRequest /*request*/) -> Task<absl::StatusOr<pb::ReadIndex>> {
-          const std::shared_ptr<Writer> writer = GetLocalWriter();
-          if (writer == nullptr) co_return MakeNotWriterError();
-          co_return co_await writer->GetReadIndex();
         });
   }
 
@@ -81,18 +69,7 @@ class EtcdStore final : public ReplicatedStore {
 
   Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override {
     const TimePoint start = Clock::now();
-    const TimePoint deadline = start + kSnapshotTimeout;
-    absl::StatusOr<pb::ReadIndex> index = co_await GetReadIndex();
-    while (!index.ok() && Clock::now() < deadline) {
-      co_await tracker_.WaitForChange(kReadRetryDelay);
-      index = co_await GetReadIndex();
-    }
-    if (!index.ok()) co_return absl::UnavailableError(index.status().message());
-    if (follower_.is_downloading() || !co_await replica_->WaitForCommitted(*index, deadline)) {
-      co_return absl::UnavailableError(
-          absl::StrFormat("metadata replica is catching up: index=%d commit_index=%d",
-                          replica_->position().index(), index->commit_index()));
-    }
+    CO_RETURN_IF_ERROR(co_await read_barrier_.Wait(start + kSnapshotTimeout));
     metrics_.snapshot_seconds.Observe(ToSeconds(Clock::now() - start));
     co_return replica_->committed_snapshot();
   }
@@ -128,19 +105,6 @@ class EtcdStore final : public ReplicatedStore {
             .is_local = writer.name() == environment_.self.name};
   }
 
-  Task<absl::StatusOr<pb::ReadIndex>> GetReadIndex() {
-    if (const auto writer = GetLocalWriter()) co_return co_await writer->GetReadIndex();
-    co_return co_await read_index_coalescer_.Call();
-  }
-
-  Task<absl::StatusOr<pb::ReadIndex>> FetchReadIndex() {
-    const ProcessConfig* writer = tracker_.FindLiveWriter();
-    if (writer == nullptr) co_return absl::UnavailableError("no metadata writer is known");
-    co_return co_await writer_client_.Call<pb::ReadIndex>(
-        writer->address, pb::ReadIndexRequest(),
-        {.timeout = kReadIndexTimeout, .lane = kReadIndexLane});
-  }
-
   void UpdateMetrics() {
     const std::shared_ptr<Membership>& membership = guard_.membership();
     const std::optional<WriterInfo> writer = GetWriter();
@@ -161,8 +125,8 @@ class EtcdStore final : public ReplicatedStore {
   Environment environment_;
   Follower follower_;
   Guard guard_;
+  ReadBarrier read_barrier_;
   CheckpointServer checkpoint_server_;
-  CallCoalescer<absl::StatusOr<pb::ReadIndex>> read_index_coalescer_;
 };
 
 }  // namespace

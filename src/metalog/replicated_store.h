@@ -57,7 +57,7 @@ class ReplicatedStore {
   virtual Task<absl::Status> Execute(TransactionFunction function) = 0;
 
   // Returns a snapshot that contains every transaction acknowledged before the call and only
-  // durable ones. Works on any replica; concurrent calls share one read of the log head. Returns
+  // durable ones. Works on any replica; concurrent calls share one query of three voters. Returns
   // Unavailable within about two seconds if the replica has no quorum or is catching up.
   virtual Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() = 0;
 

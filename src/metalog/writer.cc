@@ -49,8 +49,7 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
       revision_(tail.revision),
       database_(environment.replica.database()),
       compacted_revision_(tail.revision),
-      compacted_log_bytes_(environment.replica.position().log_bytes()),
-      read_index_coalescer_([this] { return ConfirmTenure(); }) {
+      compacted_log_bytes_(environment.replica.position().log_bytes()) {
   *head_.mutable_position() = environment.replica.position();
   pb::WriterId& writer = *head_.mutable_writer();
   writer.set_name(environment.self.name);
@@ -198,6 +197,7 @@ Task<absl::Status> Writer::UpdateHead(const pb::Position& position, const std::s
     if (is_stopped_) break;
     if (revision.ok()) {
       revision_ = *revision;
+      last_update_time_ = Clock::now();
       head_ = std::move(update.head);
       environment_.tracker.NoteAlive(id());
       environment_.metrics.etcd_append_seconds.Observe(ToSeconds(Clock::now() - start));
@@ -238,10 +238,7 @@ void Writer::NoteSynced(const std::string& name, uint64_t index) {
   if (commit_index_ == 0) capacity_available_.NotifyAll();
   commit_index_ = quorum_index;
   NoteFollowerProgress();
-  pb::ReadIndex committed;
-  committed.set_generation(id().generation());
-  committed.set_commit_index(commit_index_);
-  environment_.replica.NoteCommitted(committed);
+  environment_.replica.NoteCommitted(MakeLogIndex(id().generation(), commit_index_));
   CompleteBatches();
   if (open_batch_ != nullptr) work_available_.NotifyAll();
 }
@@ -251,16 +248,6 @@ void Writer::CompleteBatches() {
     sealed_batches_.front()->done.Set();
     sealed_batches_.pop_front();
   }
-}
-
-Task<absl::StatusOr<pb::ReadIndex>> Writer::ConfirmTenure() {
-  if (!is_serving()) co_return MakeNotWriterError();
-  pb::ReadIndex index;
-  index.set_generation(id().generation());
-  index.set_commit_index(commit_index_);
-  CO_ASSIGN_OR_RETURN(const EtcdLog::Tail tail, co_await log_->ReadHead());
-  if (!IsSameWriter(tail.head.writer(), id())) co_return MakeNotWriterError();
-  co_return index;
 }
 
 Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogRequest request) {
@@ -273,7 +260,11 @@ Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogReques
   if (!is_stopped_ && (!is_elected() || !IsBefore(position, head_.position()))) {
     co_await entry_appended_.WaitFor(kLongPollTimeout);
   }
-  if (!is_elected() || IsBefore(head_.position(), position)) co_return MakeNotWriterError();
+  // An answer is a sign of life, which a writer with a stalled disk or etcd must not give.
+  if (!is_elected() || Clock::now() - last_update_time_ > kWriterTimeout ||
+      IsBefore(head_.position(), position)) {
+    co_return MakeNotWriterError();
+  }
 
   pb::FetchLogResponse response;
   if (IsBefore(position, head_.position())) {

@@ -6,7 +6,6 @@
 #include <memory>
 #include <string>
 
-#include "metalog/call_coalescer.h"
 #include "metalog/environment.h"
 #include "metalog/etcd_log.h"
 #include "metalog/replicated_store.h"
@@ -32,9 +31,6 @@ class Writer {
 
   // See ReplicatedStore::Execute.
   Task<absl::Status> Execute(TransactionFunction function);
-
-  // Returns an index that covers every transaction acknowledged before the call.
-  Task<absl::StatusOr<pb::ReadIndex>> GetReadIndex() { return read_index_coalescer_.Call(); }
 
   Task<absl::StatusOr<pb::FetchLogResponse>> ServeFetch(pb::FetchLogRequest request);
 
@@ -66,13 +62,14 @@ class Writer {
   void CompactIfDue();
   void NoteSynced(const std::string& name, uint64_t index);
   void CompleteBatches();
-  Task<absl::StatusOr<pb::ReadIndex>> ConfirmTenure();
+
   Task<std::vector<std::string>> ReadEntries(uint64_t first_index);
 
   Environment& environment_;
   std::shared_ptr<EtcdLog> log_;
   pb::Head head_;
   int64_t revision_;
+  TimePoint last_update_time_;
   bool is_stopped_ = false;
 
   // Transactions read open_writes_, then appending_writes_, then the database.
@@ -93,7 +90,6 @@ class Writer {
   Condition work_available_;
   Condition capacity_available_;
   Condition entry_appended_;
-  CallCoalescer<absl::StatusOr<pb::ReadIndex>> read_index_coalescer_;
 };
 
 // The error of a call that needs the writer, on a replica that is not.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "metalog/call_coalescer.h"
+#include "metalog/environment.h"
+
+namespace stripeline::metalog {
+
+// Makes local reads linearizable without etcd, the writer or clocks.
+//
+// Any three members that are still in a generation prove that no later one has started, and include
+// one that has synced each acknowledged entry. So the highest of their indexes covers every
+// acknowledged entry, and the lowest is itself acknowledged. A member needs one round trip to two
+// others, or a second one while an entry is in flight. Concurrent calls share rounds.
+class ReadBarrier {
+ public:
+  ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server);
+
+  // Returns OK once the replica's committed snapshot contains every entry that was acknowledged
+  // before the call, or Unavailable around `deadline`.
+  Task<absl::Status> Wait(TimePoint deadline);
+
+ private:
+  struct Round;
+
+  Task<absl::Status> WaitOnce(TimePoint deadline);
+  Task<absl::StatusOr<pb::LogIndex>> QueryQuorum(pb::LogIndex minimum);
+  Task<void> QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter);
+  Task<absl::StatusOr<pb::LogIndex>> GetSyncedIndex(pb::SyncedIndexRequest request);
+
+  Environment& environment_;
+  RpcClient client_;
+  std::vector<const ProcessConfig*> voters_;  // The last to answer come first.
+  pb::LogIndex required_;                     // The highest index that a caller waits for.
+  CallCoalescer<absl::StatusOr<pb::LogIndex>> head_query_;
+  CallCoalescer<absl::StatusOr<pb::LogIndex>> commit_query_;
+};
+
+}  // namespace stripeline::metalog
