@@ -27,7 +27,7 @@ def sum_windows(series: npt.NDArray[np.uint32]) -> npt.NDArray[np.int64]:
     """Returns, for each interval, the sum over the second that starts with it."""
     totals = series.astype(np.int64)
     for shift in range(1, INTERVALS_PER_S):
-        totals[:-shift] += series[shift:]
+        totals[:-shift] += series[shift:].astype(np.int64)
     return totals
 
 
