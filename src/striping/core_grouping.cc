@@ -4,8 +4,8 @@
 #include <array>
 #include <numeric>
 #include <tuple>
-#include <utility>
 
+#include "striping/core_racks.h"
 #include "striping/stripe_dealer.h"
 
 namespace stripeline {
@@ -26,135 +26,144 @@ constexpr size_t DivideRoundingUp(size_t count, size_t divisor) {
   return (count + divisor - 1) / divisor;
 }
 
+void AppendBlocks(std::span<const BlockIndex> indexes, std::vector<BlockIndex>& target) {
+  target.insert(target.end(), indexes.begin(), indexes.end());
+}
+
 // Chooses a second core rack, the partner, for each block of one band. A block has two possible
 // partners. Each partner in turn takes the blocks that have no later chance, half of the others,
 // and as many more as complete its stripes, so that only the last partners leave a remainder.
 class PartnerAssignment {
  public:
   PartnerAssignment(const LocalityInput& input, RackId source, std::span<const BlockIndex> band,
-                    std::vector<BlockIndex>& ungrouped)
+                    std::vector<bool>& is_grouped)
       : input_(input),
         source_(source),
-        partner_members_(input.topology().rack_count()),
+        partner_blocks_(input.topology().rack_count()),
         is_finished_(input.topology().rack_count()),
-        ungrouped_(ungrouped) {
+        is_grouped_(is_grouped) {
     for (const BlockIndex index : band) {
       const BlockRacks racks = input.GetRacks(index);
-      if (!input.AllowsTwoCores(racks)) {
-        ungrouped.push_back(index);
-        continue;
-      }
-      Member member{.index = index};
-      std::ranges::remove_copy(racks, member.partners.begin(), source);
-      for (const RackId partner : member.partners) {
-        partner_members_[partner].push_back(members_.size());
-      }
-      members_.push_back(member);
+      if (!input.AllowsTwoCores(racks)) continue;
+      std::array<RackId, 2> partners{};
+      std::ranges::remove_copy(racks, partners.begin(), source);
+      partner_blocks_[partners[0]].push_back({.index = index, .other_partner = partners[1]});
+      partner_blocks_[partners[1]].push_back({.index = index, .other_partner = partners[0]});
     }
   }
 
   void BuildStripes(std::vector<StripeGroup>& stripes) {
     for (const RackId partner : ListPartners()) {
-      std::vector<BlockIndex> chosen = TakeBlocks(partner);
+      const CoreRacks cores{.source = source_, .partner = partner};
+      for (const StripeGroup& stripe : FormStripes(cores, ClassifyBlocks(cores))) {
+        if (!HasEnoughNodes(input_, cores, stripe)) continue;
+        stripes.push_back(stripe);
+        for (const BlockIndex index : stripe.blocks) is_grouped_[index] = true;
+      }
       is_finished_[partner] = true;
-      DealStripes(input_, {.source = source_, .partner = partner}, chosen, stripes, ungrouped_);
-    }
-    for (const Member& member : members_) {
-      if (!member.is_taken) ungrouped_.push_back(member.index);
     }
   }
 
  private:
-  struct Member {
+  struct PartnerBlock {
     BlockIndex index = 0;
-    std::array<RackId, 2> partners{};
-    bool is_taken = false;
+    RackId other_partner = kNoRack;
+  };
 
-    RackId GetOtherPartner(RackId partner) const {
-      return partners[partners[0] == partner ? 1 : 0];
-    }
+  // The ungrouped blocks of one partner.
+  struct Supply {
+    std::vector<BlockIndex> required;  // Those without a later chance come first.
+    std::vector<BlockIndex> optional;
+    std::vector<BlockIndex> fillers;  // Their other partner is faster, so it is the better one.
+    size_t core_bound_count = 0;      // Among `required`.
   };
 
   // Slow racks go first, because they need the blocks of fast racks to complete their stripes, and
   // then racks with few blocks.
   std::vector<RackId> ListPartners() const {
     std::vector<RackId> partners;
-    for (RackId rack = 0; rack < partner_members_.size(); ++rack) {
-      if (!partner_members_[rack].empty()) partners.push_back(rack);
+    for (RackId rack = 0; rack < partner_blocks_.size(); ++rack) {
+      if (!partner_blocks_[rack].empty()) partners.push_back(rack);
     }
     std::ranges::sort(partners, {}, [&](RackId rack) {
-      return std::tuple(input_.read_rate(rack), partner_members_[rack].size(), rack);
+      return std::tuple(input_.read_rate(rack), partner_blocks_[rack].size(), rack);
     });
     return partners;
   }
 
-  std::vector<BlockIndex> TakeBlocks(RackId partner) {
-    const CoreRacks cores{.source = source_, .partner = partner};
-    // In order of preference. A block whose other partner is faster is taken only as a filler.
-    std::vector<Member*> required;
-    std::vector<Member*> fillers;
-    std::vector<Member*> optional;
-    size_t core_bound_count = 0;
-    bool is_next_required = true;
-    for (const size_t position : partner_members_[partner]) {
-      Member& member = members_[position];
-      if (member.is_taken) continue;
-      const RackId other = member.GetOtherPartner(partner);
-      if (!is_finished_[other] && IsSlowerForReads(input_, partner, other)) {
-        fillers.push_back(&member);
-      } else if (is_finished_[other] || std::exchange(is_next_required, !is_next_required)) {
-        required.push_back(&member);
-        if (IsCoreBound(input_, cores, other)) ++core_bound_count;
+  Supply ClassifyBlocks(const CoreRacks& cores) const {
+    Supply supply;
+    std::vector<BlockIndex> half_share;
+    for (const auto& [index, other_partner] : partner_blocks_[cores.partner]) {
+      if (is_grouped_[index]) continue;
+      const bool has_later_chance = !is_finished_[other_partner];
+      if (has_later_chance && IsSlowerForReads(input_, cores.partner, other_partner)) {
+        supply.fillers.push_back(index);
+      } else if (has_later_chance && half_share.size() > supply.optional.size()) {
+        supply.optional.push_back(index);
       } else {
-        optional.push_back(&member);
+        (has_later_chance ? half_share : supply.required).push_back(index);
+        if (IsCoreBound(input_, cores, other_partner)) ++supply.core_bound_count;
       }
     }
+    AppendBlocks(half_share, supply.required);
+    return supply;
+  }
+
+  std::vector<StripeGroup> FormStripes(const CoreRacks& cores, Supply supply) const {
+    const size_t slot_count = CountCoreSlots(input_, cores);
+    const size_t required_count = supply.required.size();
+    const size_t filler_count = supply.fillers.size();
+    // Enough stripes to keep every core-bound block in a core rack, if the fillers suffice.
+    const size_t desired_count =
+        std::max(DivideRoundingUp(required_count, kStripeBlockCount),
+                 std::min(DivideRoundingUp(supply.core_bound_count, slot_count),
+                          DivideRoundingUp(required_count + filler_count, kStripeBlockCount)));
     const size_t stripe_count =
-        std::max(DivideRoundingUp(required.size(), kStripeBlockCount),
-                 std::min(DivideRoundingUp(core_bound_count, CountCoreSlots(input_, cores)),
-                          DivideRoundingUp(required.size() + fillers.size(), kStripeBlockCount)));
-    // If too few blocks are available, those with a later chance are the ones to leave.
-    std::ranges::partition(required, [&](const Member* member) {
-      return static_cast<bool>(is_finished_[member->GetOtherPartner(partner)]);
-    });
-    required.insert(required.end(), fillers.begin(), fillers.end());
-    required.insert(required.end(), optional.begin(), optional.end());
-    required.resize(std::min(stripe_count, required.size() / kStripeBlockCount) *
-                    kStripeBlockCount);
-    std::vector<BlockIndex> chosen;
-    for (Member* member : required) {
-      member->is_taken = true;
-      chosen.push_back(member->index);
+        std::min(desired_count,
+                 (required_count + filler_count + supply.optional.size()) / kStripeBlockCount);
+    const size_t block_count = stripe_count * kStripeBlockCount;
+
+    std::vector<BlockIndex>& chosen = supply.required;
+    if (!IsSlowerForReads(input_, cores.partner, cores.source)) {
+      AppendBlocks(supply.fillers, chosen);
+      AppendBlocks(supply.optional, chosen);
+      return DealStripes(input_, cores, std::span(chosen).first(block_count));
     }
-    return chosen;
+    // Optional blocks take the free slots, which spares a later slow partner some stripes.
+    AppendBlocks(supply.optional, chosen);
+    const size_t chosen_count = std::max({required_count, stripe_count * slot_count,
+                                          block_count - std::min(block_count, filler_count)});
+    chosen.resize(std::min({chosen_count, chosen.size(), block_count}));
+    return GatherStripesOnPartnerNodes(input_, cores, stripe_count, chosen, supply.fillers);
   }
 
   const LocalityInput& input_;
   RackId source_;
-  std::vector<Member> members_;
-  std::vector<std::vector<size_t>> partner_members_;  // Positions in `members_`, by RackId.
-  std::vector<bool> is_finished_;
-  std::vector<BlockIndex>& ungrouped_;
+  std::vector<std::vector<PartnerBlock>> partner_blocks_;  // By RackId.
+  std::vector<bool> is_finished_;                          // By RackId.
+  std::vector<bool>& is_grouped_;                          // By BlockIndex.
 };
 
-// Returns the blocks that the round leaves ungrouped.
-std::vector<BlockIndex> RunRound(const LocalityInput& input, RackId source, const Round& round,
-                                 std::span<const BlockIndex> sorted_indexes,
-                                 std::vector<StripeGroup>& stripes) {
-  std::vector<BlockIndex> ungrouped;
+void RunRound(const LocalityInput& input, RackId source, const Round& round,
+              std::span<const BlockIndex> sorted_indexes, std::vector<bool>& is_grouped,
+              std::vector<StripeGroup>& stripes) {
   while (!sorted_indexes.empty()) {
     const double min_length = input.block(sorted_indexes.front()).length / round.max_length_ratio;
     const auto band_end = std::ranges::partition_point(
         sorted_indexes, [&](BlockIndex index) { return input.block(index).length >= min_length; });
     const std::span band(sorted_indexes.begin(), band_end);
-    if (round.has_two_cores) {
-      PartnerAssignment(input, source, band, ungrouped).BuildStripes(stripes);
-    } else {
-      DealStripes(input, {.source = source}, band, stripes, ungrouped);
-    }
     sorted_indexes = sorted_indexes.subspan(band.size());
+    if (round.has_two_cores) {
+      PartnerAssignment(input, source, band, is_grouped).BuildStripes(stripes);
+      continue;
+    }
+    const std::span dealt = band.first(band.size() - (band.size() % kStripeBlockCount));
+    for (const StripeGroup& stripe : DealStripes(input, {.source = source}, dealt)) {
+      stripes.push_back(stripe);
+    }
+    for (const BlockIndex index : dealt) is_grouped[index] = true;
   }
-  return ungrouped;
 }
 
 void GroupAllBlocks(const LocalityInput& input, RackId source, size_t block_count,
@@ -162,9 +171,10 @@ void GroupAllBlocks(const LocalityInput& input, RackId source, size_t block_coun
   std::vector<BlockIndex> ungrouped(block_count);
   std::iota(ungrouped.begin(), ungrouped.end(), 0);
   input.SortByDescendingLength(ungrouped);
+  std::vector<bool> is_grouped(block_count);
   for (const Round& round : kRounds) {
-    ungrouped = RunRound(input, source, round, ungrouped, stripes);
-    input.SortByDescendingLength(ungrouped);
+    RunRound(input, source, round, ungrouped, is_grouped, stripes);
+    std::erase_if(ungrouped, [&](BlockIndex index) { return is_grouped[index]; });
   }
   for (size_t position = 0; position < ungrouped.size(); position += kStripeBlockCount) {
     StripeGroup& stripe = stripes.emplace_back(StripeGroup{.source_rack = source});

@@ -5,34 +5,24 @@
 #include <vector>
 
 #include "striping/block.h"
+#include "striping/core_racks.h"
 #include "striping/locality_input.h"
 
 namespace stripeline {
 
-// The racks that hold every block of a stripe.
-struct CoreRacks {
-  RackId source = kNoRack;
-  RackId partner = kNoRack;  // kNoRack if there is one core rack.
+// Two ways to form stripes from blocks that all have replicas in `cores`.
 
-  bool Contains(RackId rack) const { return rack == source || rack == partner; }
-};
+// Distributes `indexes`, a multiple of ten, round-robin so that blocks that would be kept on the
+// same node or rack are in different stripes.
+std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks& cores,
+                                     std::span<const BlockIndex> indexes);
 
-// Returns whether customers would notice reading from `rack` instead of `reference_rack`.
-bool IsSlowerForReads(const LocalityInput& input, RackId rack, RackId reference_rack);
-
-// A block is core-bound if its replica should be kept in a core rack, because its fastest other
-// rack, `outside_rack`, is slower or is kNoRack.
-bool IsCoreBound(const LocalityInput& input, const CoreRacks& cores, RackId outside_rack);
-
-// Returns how many core-bound blocks one stripe can keep beside its parities, at least one.
-size_t CountCoreSlots(const LocalityInput& input, const CoreRacks& cores);
-
-// Distributes `indexes`, which all have replicas in `cores`, over stripes so that blocks that would
-// be kept on the same node or rack are in different stripes. Appends to `ungrouped` the last
-// blocks beyond a multiple of ten, and the blocks of any stripe with two cores that has too few
-// distinct nodes to keep.
-void DealStripes(const LocalityInput& input, const CoreRacks& cores,
-                 std::span<const BlockIndex> indexes, std::vector<StripeGroup>& stripes,
-                 std::vector<BlockIndex>& ungrouped);
+// Forms `stripe_count` stripes that each lie on few nodes of the partner rack, which shortens the
+// chain on a slow partner's links. Spreads all of `required` evenly over the stripes, and completes
+// them with some of `fillers`, of which there must be enough.
+std::vector<StripeGroup> GatherStripesOnPartnerNodes(const LocalityInput& input,
+                                                     const CoreRacks& cores, size_t stripe_count,
+                                                     std::span<const BlockIndex> required,
+                                                     std::span<const BlockIndex> fillers);
 
 }  // namespace stripeline
