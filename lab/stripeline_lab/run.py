@@ -105,6 +105,7 @@ class LabRun:
         job, history = self._run_phases(injector)
 
         _LOGGER.info("checking the disks")
+        self._network.remove_shapers()
         history += read_final_values(self._access, self._dataset, history, all_keys=False)
         final_state = self._wait_until_quiet(
             create_final_state_checker(
@@ -121,7 +122,6 @@ class LabRun:
         resources = self._processes.measure_resources()
         if not self._options.is_quick:
             _LOGGER.info("reading every object back")
-            self._network.remove_shapers()
             history += read_final_values(self._access, self._dataset, history, all_keys=True)
 
         output_directory = self._options.output_directory

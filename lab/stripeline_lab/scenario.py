@@ -113,7 +113,7 @@ class Scenario:
 
 
 def load_scenario(path: Path, overrides: Sequence[str] = (), scale: float = 1.0) -> Scenario:
-    """Parses `path`. `scale` multiplies data sizes, link rates and customer byte rates."""
+    """Parses `path`. `scale` multiplies data sizes, link rates and customer load."""
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError) as error:
@@ -219,8 +219,8 @@ def _parse_reads(table: TomlTable, scale: float) -> Reads:
 def _parse_writes(table: TomlTable, scale: float) -> Writes:
     return Writes(
         bytes_per_s=table.get_number("mbit_s", 0) * BYTES_PER_MEGABIT * scale,
-        deletes_per_s=table.get_number("deletes_per_s", 0),
-        overwrites_per_s=table.get_number("overwrites_per_s", 0),
+        deletes_per_s=table.get_number("deletes_per_s", 0) * scale,
+        overwrites_per_s=table.get_number("overwrites_per_s", 0) * scale,
     )
 
 
