@@ -106,7 +106,8 @@ class SlowRackModel {
     for (const auto& [rack, count] : sent_counts_) max_count = std::max(max_count, count);
     // The fast node sends three blocks for a recombined stripe, as a core rack does for any other.
     const double fast_stripe_count =
-        static_cast<double>(workload.cold_blocks.size() - slow_only_count_ - (2 * recombined_count_)) /
+        static_cast<double>(workload.cold_blocks.size() - slow_only_count_ -
+                            (2 * recombined_count_)) /
         kDataPieceCount;
     const double fast_bytes = 3 * (fast_stripe_count + static_cast<double>(recombined_count_)) *
                               workload.cold_blocks.front().length;
@@ -125,7 +126,8 @@ class SlowRackModel {
     for (const auto& [other, sent_count] : sent_counts_) {
       counts.push_back(&pair_counts_[std::minmax(rack, other)]);
     }
-    std::ranges::sort(counts, [](const size_t* left, const size_t* right) { return *left > *right; });
+    std::ranges::sort(counts,
+                      [](const size_t* left, const size_t* right) { return *left > *right; });
     return counts;
   }
 
@@ -150,7 +152,8 @@ class SlowRackModel {
 absl::Status RunModel(const std::string& scenario_path) {
   SeededRandom random(1);
   for (int trial = 0; trial < 10'000; ++trial) {
-    if (!CheckRecombination(random)) return absl::InternalError("recombination gave a wrong parity");
+    if (!CheckRecombination(random))
+      return absl::InternalError("recombination gave a wrong parity");
   }
   ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_path));
   const std::vector<SizeRange>& sizes = scenario.data.block_sizes;

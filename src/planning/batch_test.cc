@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "planning/bounds.h"
-#include "striping/test_cluster.h"
+#include "striping/cluster_test_support.h"
 
 namespace stripeline {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "striping/test_cluster.h"
+#include "striping/cluster_test_support.h"
 
 namespace stripeline {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "planning/planner_fixture.h"
+#include "planning/planner_test_support.h"
 
 namespace stripeline {
 namespace {

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "planning/planner_fixture.h"
+#include "planning/planner_test_support.h"
 #include "planning/random_plan.h"
 
 namespace stripeline {

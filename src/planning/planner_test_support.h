@@ -8,7 +8,7 @@
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
 #include "pricing/link_prices.h"
-#include "striping/test_cluster.h"
+#include "striping/cluster_test_support.h"
 
 namespace stripeline {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "planning/planner_fixture.h"
+#include "planning/planner_test_support.h"
 
 namespace stripeline {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "striping/test_cluster.h"
+#include "striping/cluster_test_support.h"
 
 namespace stripeline {
 namespace {
