@@ -17,6 +17,7 @@ constexpr const char* kLogFamilyName = "log";
 constexpr const char* kPositionKey = "position";
 constexpr const char* kEntryKeyPrefix = "entry/";
 constexpr double kBloomBitsPerKey = 10;
+constexpr double kMemtableBloomRatio = 0.03;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
 constexpr uint64_t kReadaheadBytes = 2 * kMiB;
@@ -100,6 +101,9 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   rocksdb::ColumnFamilyOptions state;
   state.compression = rocksdb::kLZ4Compression;
   state.level_compaction_dynamic_level_bytes = true;
+  // Most lookups miss the memtable, whose skip list is slower to search than a table.
+  state.memtable_whole_key_filtering = true;
+  state.memtable_prefix_bloom_size_ratio = kMemtableBloomRatio;
   state.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return {{rocksdb::kDefaultColumnFamilyName, state}, {kLogFamilyName, log}};
 }

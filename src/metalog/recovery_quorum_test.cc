@@ -1,0 +1,56 @@
+#include "metalog/recovery_quorum.h"
+
+#include <gtest/gtest.h>
+
+namespace stripeline::metalog {
+namespace {
+
+// One letter for each reachable voter: verified, joined, empty or pristine.
+bool HasQuorum(std::string_view states, RecoveryMode mode) {
+  std::vector<pb::MemberStatus> voters;
+  for (const char state : states) {
+    pb::MemberStatus& voter = voters.emplace_back();
+    voter.set_is_verified(state == 'v');
+    voter.set_has_joined(state == 'v' || state == 'j');
+    voter.set_is_pristine(state == 'p');
+  }
+  return CheckRecoveryQuorum(voters, mode).ok();
+}
+
+TEST(RecoveryQuorumTest, AcceptsAtOnce) {
+  for (const char* states : {"vvv", "vvve", "jjjjj", "jjjee", "ppppp"}) {
+    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kAllVoters)) << states;
+  }
+}
+
+TEST(RecoveryQuorumTest, AcceptsAfterWaitingForTheFifthVoter) {
+  for (const char* states : {"jjjj", "vvjj", "jjje"}) {
+    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kAllVoters)) << states;
+    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
+  }
+}
+
+TEST(RecoveryQuorumTest, AcceptsOnlyWhenForced) {
+  for (const char* states : {"jjj", "vvj", "vvee", "jjeee", "jjppp", "eeeee", "ppppe", "pppp"}) {
+    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
+    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kForced)) << states;
+  }
+  EXPECT_FALSE(HasQuorum("vv", RecoveryMode::kForced));
+}
+
+TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
+  std::vector<pb::MemberStatus> voters;
+  for (const auto& [generation, index] : {std::pair(1, 90), std::pair(2, 11), std::pair(2, 10)}) {
+    pb::MemberStatus& voter = voters.emplace_back();
+    voter.set_name(absl::StrCat("meta", voters.size()));
+    voter.mutable_position()->set_generation(generation);
+    voter.mutable_position()->set_index(index);
+  }
+  const pb::Generation generation = MakeGeneration(3, voters, RecoveryMode::kAllVoters);
+  EXPECT_EQ(generation.source(), "meta2");
+  EXPECT_EQ(generation.base().index(), 11);
+  EXPECT_EQ(generation.members_size(), 3);
+}
+
+}  // namespace
+}  // namespace stripeline::metalog
