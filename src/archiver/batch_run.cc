@@ -17,6 +17,7 @@ using Step = StripeAttempt::Step;
 // Bounds the time until the engine hears of a dead node or a new share.
 constexpr Duration kMaxPollInterval = 50ms;
 constexpr Duration kRetryInterval = 1s;
+constexpr size_t kBlocksPerLookup = 200;
 constexpr BlockIndex kBlocksPerLogStep = 100'000;
 
 std::vector<GrantedFlow> ListGrantedFlows(const Admission& admission) {
@@ -28,6 +29,14 @@ std::vector<GrantedFlow> ListGrantedFlows(const Admission& admission) {
                      .frame_segments = admission.flow_frame_segments[index]});
   }
   return flows;
+}
+
+// A disk with one bad copy often has more, but a copy of a deleted block is rightly absent.
+NodeId FindCulprit(const PlanFailure& failure, const proto::LookupBlocksResponse& records) {
+  const bool is_disk_suspect =
+      failure.kind == PlanFailure::Kind::kBadCopy &&
+      std::ranges::count_if(records.blocks(), IsArchivable) == kStripeBlockCount;
+  return is_disk_suspect ? failure.node : failure.GetCulprit();
 }
 
 }  // namespace
@@ -42,6 +51,7 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
   run->topology_revision_ = services.directory.topology_revision();
   CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {
     for (Block& block : run->segment_.blocks) ExcludeUnknownHolders(topology, block);
+    run->segment_.table.BuildIndex();
     return BatchEngine::Create(std::move(topology), std::move(run->segment_.blocks), options);
   }));
   co_return run;
@@ -51,6 +61,7 @@ BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
     : services_(services), job_id_(job_id), segment_(std::move(segment)) {}
 
 Task<void> BatchRun::Run() {
+  services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
   while (true) {
     has_events_.Reset();
     SynchronizeEngine();
@@ -65,10 +76,12 @@ Task<void> BatchRun::Run() {
       ++pending_rate_change_count_;
       Spawn(services_.executor, ChangeRates(std::move(change), execution->second));
     }
-    const bool is_idle = executions_.empty() && pending_rate_change_count_ == 0;
-    if (is_idle && (is_stopping_ || engine_->is_finished())) co_return;
+    const bool is_idle =
+        executions_.empty() && pending_rate_change_count_ == 0 && !is_refreshing_blocks_;
+    if (is_idle && (is_stopping_ || engine_->is_finished())) break;
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
+  services_.reclaimer.SetObserver(nullptr);
 }
 
 void BatchRun::SetPaused(bool is_paused) {
@@ -115,6 +128,7 @@ void BatchRun::SynchronizeEngine() {
 void BatchRun::StartAttempt(Admission admission) {
   const std::optional<AttemptIds> reservation = services_.attempts.TakeReservation();
   latest_plan_ = admission.plan;
+  blocks_in_flight_.insert(admission.stripe.blocks.begin(), admission.stripe.blocks.end());
   std::vector<InputBinding> inputs = segment_.table.BindInputs(admission.stripe, admission.plan);
   StripeAttempt protocol(reservation ? *reservation : AttemptIds::Generate(), job_id_,
                          std::move(admission.plan), std::move(inputs));
@@ -144,6 +158,7 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
   } else {
     co_await HandleFailure(attempt);
   }
+  for (const BlockIndex index : attempt.stripe.blocks) blocks_in_flight_.erase(index);
   executions_.erase(attempt.id);
   has_events_.Set();
 }
@@ -172,7 +187,7 @@ Task<void> BatchRun::OpenAndExecute(Attempt& attempt) {
 Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
   if (protocol.step() == Step::kCommit) {
-    proto::StripeCommit commit = protocol.MakeCommit(co_await LookUpBlocks(attempt.stripe));
+    proto::StripeCommit commit = protocol.MakeCommit(co_await LookUpBlocks(attempt.stripe.blocks));
     ReachStopPoint("pieces-verified");
     protocol.OnResolution(co_await services_.attempts.CommitStripe(std::move(commit)));
     ReachStopPoint("commit-answered");
@@ -183,9 +198,9 @@ Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   }
 }
 
-Task<proto::LookupBlocksResponse> BatchRun::LookUpBlocks(const StripeGroup& stripe) {
+Task<proto::LookupBlocksResponse> BatchRun::LookUpBlocks(std::span<const BlockIndex> indexes) {
   proto::LookupBlocksRequest request;
-  for (const BlockIndex index : stripe.blocks) {
+  for (const BlockIndex index : indexes) {
     request.add_block_ids(segment_.table.GetBlockId(index).ToBytes());
   }
   while (true) {
@@ -210,13 +225,14 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
     const auto response = co_await CallUntilAnswered(services_.meta, std::move(report));
     if (!response.ok()) spdlog::error("ReportBadCopies failed: {}", response.status().ToString());
   }
-  const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe);
+  const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe.blocks);
   SynchronizeEngine();
   for (const BlockIndex index : attempt.stripe.blocks) RefreshBlock(index, records);
-  engine_->FailAttempt(
-      attempt.id,
-      {.cause = cause, .culprit = failure.GetCulprit(), .counts_toward_limit = failure.CanRecur()},
-      Clock::now());
+  engine_->FailAttempt(attempt.id,
+                       {.cause = cause,
+                        .culprit = FindCulprit(failure, records),
+                        .counts_toward_limit = failure.CanRecur()},
+                       Clock::now());
 }
 
 void BatchRun::RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& records) {
@@ -231,6 +247,32 @@ void BatchRun::RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse&
   block->read_rate = engine_->blocks()[index].read_rate;
   ExcludeUnknownHolders(engine_->topology(), *block);
   engine_->UpdateBlock(index, *block);
+}
+
+void BatchRun::NoteTombstone(const proto::CopyRecord& tombstone) {
+  if (tombstone.tombstone_cause() == proto::TOMBSTONE_SPARE_REPLICA) return;
+  const auto block_id = BlockId::FromBytes(tombstone.block_id());
+  const auto index = block_id.ok() ? segment_.table.FindBlock(*block_id) : std::nullopt;
+  if (!index) return;
+  changed_blocks_.insert(*index);
+  if (!std::exchange(is_refreshing_blocks_, true))
+    Spawn(services_.executor, RefreshChangedBlocks());
+}
+
+Task<void> BatchRun::RefreshChangedBlocks() {
+  while (!changed_blocks_.empty()) {
+    std::vector<BlockIndex> indexes;
+    while (!changed_blocks_.empty() && indexes.size() < kBlocksPerLookup) {
+      indexes.push_back(changed_blocks_.extract(changed_blocks_.begin()).value());
+    }
+    const proto::LookupBlocksResponse records = co_await LookUpBlocks(indexes);
+    for (const BlockIndex index : indexes) {
+      // An attempt may have committed the block; if it fails, it refreshes its blocks itself.
+      if (!blocks_in_flight_.contains(index)) RefreshBlock(index, records);
+    }
+  }
+  is_refreshing_blocks_ = false;
+  has_events_.Set();
 }
 
 Task<void> BatchRun::ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
@@ -58,9 +61,13 @@ class BatchRun {
   Task<void> OpenAttempt(Attempt& attempt);
   Task<void> OpenAndExecute(Attempt& attempt);
   Task<void> ResolveAttempt(Attempt& attempt);
-  Task<proto::LookupBlocksResponse> LookUpBlocks(const StripeGroup& stripe);
+  Task<proto::LookupBlocksResponse> LookUpBlocks(std::span<const BlockIndex> indexes);
   Task<void> HandleFailure(const Attempt& attempt);
   void RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& records);
+  // A tombstone is the earliest sign that a block was deleted or that repair replaced a replica.
+  // Acting on it saves an attempt that would fail.
+  void NoteTombstone(const proto::CopyRecord& tombstone);
+  Task<void> RefreshChangedBlocks();
   Task<void> ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution);
 
   LeaderServices& services_;
@@ -68,6 +75,9 @@ class BatchRun {
   Segment segment_;
   std::unique_ptr<BatchEngine> engine_;
   absl::flat_hash_map<AttemptId, std::shared_ptr<PlanExecution>> executions_;
+  absl::flat_hash_set<BlockIndex> blocks_in_flight_;
+  absl::btree_set<BlockIndex> changed_blocks_;
+  bool is_refreshing_blocks_ = false;
   size_t pending_rate_change_count_ = 0;
   std::optional<Plan> latest_plan_;
   uint64_t topology_revision_ = 0;

@@ -1,6 +1,7 @@
 #include "archiver/block_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripeline {
 
@@ -32,6 +33,23 @@ absl::StatusOr<Block> BlockTable::UpdateBlock(BlockIndex index, const proto::Blo
   }
   entries_[index] = entry;
   return Block{.length = static_cast<uint32_t>(record.length()), .holders = entry.holders};
+}
+
+void BlockTable::BuildIndex() {
+  // Sorting copies of the IDs avoids a cache miss per comparison.
+  std::vector<std::pair<BlockId, BlockIndex>> keys;
+  keys.reserve(entries_.size());
+  for (const Entry& entry : entries_) keys.emplace_back(entry.block_id, keys.size());
+  std::ranges::sort(keys);
+  indexes_by_id_.reserve(keys.size());
+  for (const auto& [block_id, index] : keys) indexes_by_id_.push_back(index);
+}
+
+std::optional<BlockIndex> BlockTable::FindBlock(BlockId block_id) const {
+  const auto found = std::ranges::lower_bound(
+      indexes_by_id_, block_id, {}, [this](BlockIndex index) { return GetBlockId(index); });
+  if (found == indexes_by_id_.end() || GetBlockId(*found) != block_id) return std::nullopt;
+  return *found;
 }
 
 std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe,

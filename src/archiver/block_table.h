@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,7 +21,7 @@ bool IsArchivable(const proto::BlockRecord& record);
 // Removes the holders that registered after `topology` was taken.
 void ExcludeUnknownHolders(const Topology& topology, Block& block);
 
-// The IDs of a batch's blocks and their live replicas, by BlockIndex: 80 bytes a block.
+// The IDs of a batch's blocks and their live replicas, by BlockIndex: 84 bytes a block.
 class BlockTable {
  public:
   // Both return what the batch engine needs to know of the block.
@@ -28,6 +29,10 @@ class BlockTable {
   absl::StatusOr<Block> UpdateBlock(BlockIndex index, const proto::BlockRecord& record);
 
   BlockId GetBlockId(BlockIndex index) const { return entries_[index].block_id; }
+
+  // Call BuildIndex once, after the last AppendBlock and off the event loop, to enable FindBlock.
+  void BuildIndex();
+  std::optional<BlockIndex> FindBlock(BlockId block_id) const;
 
   // Returns the copies behind the inputs of `plan`, with a fresh copy ID for each move.
   std::vector<InputBinding> BindInputs(const StripeGroup& stripe, const Plan& plan) const;
@@ -43,6 +48,7 @@ class BlockTable {
   };
 
   std::deque<Entry> entries_;  // Grows without copying gigabytes.
+  std::vector<BlockIndex> indexes_by_id_;
 };
 
 }  // namespace stripeline

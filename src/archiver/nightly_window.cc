@@ -8,22 +8,25 @@
 namespace stripeline {
 namespace {
 
-constexpr int kMinutesPerHour = 60;
 constexpr uint64_t kNightlyJobIdPrefix = 0x6e696768746c7900;  // "nightly"
 
-absl::Time ResolveLocalTime(const absl::TimeZone& time_zone, absl::CivilDay day, int minute) {
-  const absl::TimeZone::TimeInfo resolved = time_zone.At(absl::CivilMinute(day) + minute);
+absl::Time ResolveLocalTime(const absl::TimeZone& time_zone, absl::CivilDay day, int second) {
+  const absl::TimeZone::TimeInfo resolved = time_zone.At(absl::CivilSecond(day) + second);
   return resolved.kind == absl::TimeZone::TimeInfo::SKIPPED ? resolved.trans : resolved.pre;
 }
 
 int ReadTimeOfDay(const TomlValue& value) {
   const std::string text = value.AsString();
   std::smatch match;
-  if (!std::regex_match(text, match, std::regex("([01]?[0-9]|2[0-3]):([0-5][0-9])"))) {
+  if (!std::regex_match(text, match,
+                        std::regex("([01]?[0-9]|2[0-3]):([0-5][0-9])(:([0-5][0-9]))?"))) {
     value.Fail("expected a time of day such as \"22:30\", found \"" + text + "\"");
     return 0;
   }
-  return (std::stoi(match[1]) * kMinutesPerHour) + std::stoi(match[2]);
+  const auto time = std::chrono::hours(std::stoi(match[1])) +
+                    std::chrono::minutes(std::stoi(match[2])) +
+                    std::chrono::seconds(match[4].matched ? std::stoi(match[4]) : 0);
+  return static_cast<int>(time.count());
 }
 
 proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
@@ -43,10 +46,10 @@ proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
 }  // namespace
 
 TimeInterval NightlySchedule::FindWindow(absl::Time now) const {
-  const int end_day_offset = end_minute < start_minute ? 1 : 0;
+  const int end_day_offset = end_second < start_second ? 1 : 0;
   for (absl::CivilDay day = absl::ToCivilDay(now, time_zone) - 1;; ++day) {
-    const TimeInterval window{.start = ResolveLocalTime(time_zone, day, start_minute),
-                              .end = ResolveLocalTime(time_zone, day + end_day_offset, end_minute)};
+    const TimeInterval window{.start = ResolveLocalTime(time_zone, day, start_second),
+                              .end = ResolveLocalTime(time_zone, day + end_day_offset, end_second)};
     if (now < window.end && window.start < window.end) return window;
   }
 }
@@ -57,10 +60,10 @@ absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const Cluste
     RETURN_IF_ERROR(table.Finish());
     return std::nullopt;
   }
-  NightlySchedule schedule{.start_minute = ReadTimeOfDay(table.Get("start")),
-                           .end_minute = ReadTimeOfDay(table.Get("end")),
+  NightlySchedule schedule{.start_second = ReadTimeOfDay(table.Get("start")),
+                           .end_second = ReadTimeOfDay(table.Get("end")),
                            .selection = ReadColdRule(table)};
-  if (schedule.start_minute == schedule.end_minute) table.Get("end").Fail("must differ from start");
+  if (schedule.start_second == schedule.end_second) table.Get("end").Fail("must differ from start");
   const TomlValue time_zone = table.Get("time_zone");
   if (const std::string name = time_zone.AsString();
       !absl::LoadTimeZone(name, &schedule.time_zone)) {

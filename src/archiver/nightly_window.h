@@ -19,9 +19,9 @@ struct TimeInterval {
 // The [nightly] section: a daily window in local time, and the rule that makes a block cold.
 struct NightlySchedule {
   absl::TimeZone time_zone;
-  // Minutes after local midnight. A window whose end precedes its start crosses midnight.
-  int start_minute = 0;
-  int end_minute = 0;
+  // Seconds after local midnight. A window whose end precedes its start crosses midnight.
+  int start_second = 0;
+  int end_second = 0;
   proto::ArchiveSelection selection;
 
   // Returns the window that contains `now`, or else the next one. A bound that daylight saving

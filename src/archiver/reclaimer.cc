@@ -41,7 +41,10 @@ void Reclaimer::Start() {
 
 void Reclaimer::AddTombstones(
     const google::protobuf::RepeatedPtrField<proto::CopyRecord>& tombstones) {
-  for (const proto::CopyRecord& record : tombstones) queue_.AddTombstone(record);
+  for (const proto::CopyRecord& record : tombstones) {
+    queue_.AddTombstone(record);
+    if (observer_) observer_(record);
+  }
   if (is_flushing_) has_work_.Set();
 }
 

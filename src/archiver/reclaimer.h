@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include <utility>
 
 #include "client/meta_client.h"
 #include "dispatch/control_channel.h"
@@ -24,6 +26,11 @@ class Reclaimer {
 
   // Queues the tombstones that a transaction has returned, ahead of the next poll.
   void AddTombstones(const google::protobuf::RepeatedPtrField<proto::CopyRecord>& tombstones);
+
+  // `observer`, unless empty, sees every tombstone, usually within a second and maybe repeatedly.
+  void SetObserver(std::function<void(const proto::CopyRecord&)> observer) {
+    observer_ = std::move(observer);
+  }
 
   // While set, deletes are sent without being collected into batches first: for the end of a job.
   void SetFlushing(bool is_flushing);
@@ -50,6 +57,7 @@ class Reclaimer {
   ControlChannel& repair_channel_;
   const NodeDirectory& directory_;
   ReclaimQueue queue_;
+  std::function<void(const proto::CopyRecord&)> observer_;
   bool is_flushing_ = false;
   bool is_frozen_ = false;
   Event has_work_;

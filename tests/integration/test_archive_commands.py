@@ -50,7 +50,11 @@ def list_stripe_keys(cluster: Cluster, bucket: str) -> list[list[str]]:
 def test_strategy_archives_unequal_blocks_and_reports_the_remainder(cluster, strategy) -> None:
     objects = upload_blocks(cluster, range(20_000, 43_000, 1000), bucket=strategy)
     status = run_job(cluster, "--bucket", strategy, "--strategy", strategy)
-    assert (status["state"], status["strategy"], status["archived_blocks"]) == ("done", strategy, 20)
+    assert (status["state"], status["strategy"], status["archived_blocks"]) == (
+        "done",
+        strategy,
+        20,
+    )
     assert count_skipped_blocks(status) == {"remainder": 3}
     assert status["selected_bytes"] == sum(map(len, objects.values()))
     assert status["selected_bytes"] == status["archived_bytes"] + status["skipped"][0]["bytes"]

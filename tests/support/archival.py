@@ -94,11 +94,11 @@ def verify_archived_cluster(
 ) -> None:
     """Asserts exact reads, valid placement, and that no file is missing or left over.
 
-    `objects` are single blocks in BUCKET; all but `replicated_block_count` of them are archived.
+    `objects` are the archived blocks in BUCKET; the cluster has `replicated_block_count` others.
     """
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
     stripes = list_stripes(cluster)
-    assert 10 * len(stripes) == len(objects) - replicated_block_count
+    assert 10 * len(stripes) == len(objects)
     for stripe in stripes:
         pieces = stripe["pieces"]
         assert len({piece["node"] for piece in pieces}) == 14, stripe
@@ -107,7 +107,9 @@ def verify_archived_cluster(
 
     def has_exact_files() -> bool:
         files = list_piece_files(cluster)
-        pieces = {Path(piece["file"]) for entry in list_stripes(cluster) for piece in entry["pieces"]}
+        pieces = {
+            Path(piece["file"]) for entry in list_stripes(cluster) for piece in entry["pieces"]
+        }
         return pieces <= files and len(files - pieces) == 3 * replicated_block_count
 
     wait_until(has_exact_files, "exactly 14 files per stripe and 3 per replicated block")

@@ -1,0 +1,50 @@
+"""The nightly window starts and stops archival with no operator."""
+
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
+
+from support.archival import (
+    BLOCK_SIZE,
+    BUCKET,
+    ENDED_STATES,
+    count_skipped_blocks,
+    create_slow_topology,
+    get_job_status,
+    upload_blocks,
+    verify_archived_cluster,
+    wait_for_job,
+)
+from support.cluster import Cluster, wait_until
+
+TIME_ZONE = "Asia/Kathmandu"
+
+
+def open_window(cluster: Cluster, duration: timedelta, cap_bytes_per_s: float) -> None:
+    """Restarts the archivers with a window that starts now."""
+    start = datetime.now(ZoneInfo(TIME_ZONE))
+    nightly = (
+        f'[nightly]\nstart = "{start:%H:%M:%S}"\nend = "{start + duration:%H:%M:%S}"\n'
+        f'time_zone = "{TIME_ZONE}"\nolder_than = "0s"\nbucket = "{BUCKET}"'
+    )
+    cluster.initialize(**create_slow_topology(cap_bytes_per_s, nightly))
+    cluster.stop()
+    cluster.start()
+
+
+def test_job_stops_at_the_end_of_the_window_and_the_next_one_takes_the_rest(cluster) -> None:
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 1000)
+    upload_blocks(cluster, [BLOCK_SIZE] * 10, bucket="other")
+
+    open_window(cluster, timedelta(seconds=25), 50e3)
+    first = wait_until(
+        lambda: (status := get_job_status(cluster))["state"] in ENDED_STATES and status,
+        "the end of the first window",
+    )
+    left_count = 1000 - first["archived_blocks"]
+    assert (first["state"], count_skipped_blocks(first)) == ("done", {"window-ended": left_count})
+
+    open_window(cluster, timedelta(hours=2), 1e9)
+    wait_until(lambda: get_job_status(cluster)["job_id"] != first["job_id"], "the second job")
+    second = wait_for_job(cluster)
+    assert (second["selected_blocks"], second["archived_blocks"]) == (left_count, left_count)
+    verify_archived_cluster(cluster, objects, replicated_block_count=10)

@@ -1,0 +1,138 @@
+"""The archiver's status page in headless Chromium, and its metrics.
+
+Set STRIPELINE_SCREENSHOT to a path to keep a picture of the page.
+"""
+
+import base64
+import hashlib
+import os
+import re
+import ssl
+import subprocess
+import tomllib
+import urllib.error
+import urllib.request
+from html import escape
+from pathlib import Path
+
+import pytest
+
+from support.archival import (
+    BLOCK_SIZE,
+    BUCKET,
+    create_slow_topology,
+    start_job,
+    upload_blocks,
+    wait_for_stripes_in_flight,
+)
+from support.cluster import Cluster, wait_until
+from support.objects import verify_objects
+
+MARKUP_PREFIX = '<b id="injected">&'
+
+
+def get_port(cluster: Cluster, name: str, offset: int) -> int:
+    archivers = tomllib.loads(cluster.config_path.read_text())["archivers"]
+    return int(next(entry["port"] for entry in archivers if entry["name"] == name)) + offset
+
+
+def get_password(cluster: Cluster) -> str:
+    credentials = tomllib.loads((cluster.directory / "credentials.toml").read_text())
+    return str(credentials["status_page_password"])
+
+
+def fetch_text(cluster: Cluster, url: str, password: str | None = None, method: str = "GET") -> str:
+    context = ssl.create_default_context(cafile=cluster.directory / "certs/ca.crt")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    request = urllib.request.Request(url, method=method)
+    if password is not None:
+        token = base64.b64encode(f"admin:{password}".encode()).decode()
+        request.add_header("Authorization", f"Basic {token}")
+    with opener.open(request, timeout=60) as response:
+        return str(response.read().decode())
+
+
+def run_chromium(cluster: Cluster, name: str, action: str) -> str:
+    """Opens the page of archiver `name`, trusting only that archiver's key."""
+    certificate = cluster.directory / f"certs/{name}.crt"
+    pem = subprocess.check_output(["openssl", "x509", "-in", certificate, "-pubkey", "-noout"])
+    key_hash = hashlib.sha256(base64.b64decode(b"".join(pem.splitlines()[1:-1]))).digest()
+    command = [
+        "chromium",
+        "--headless",
+        "--no-sandbox",
+        "--no-proxy-server",
+        "--disable-background-networking",
+        f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {cluster.host}",
+        f"--user-data-dir={cluster.directory / 'chromium'}",
+        f"--ignore-certificate-errors-spki-list={base64.b64encode(key_hash).decode()}",
+        "--window-size=1180,900",
+        action,
+        f"https://admin:{get_password(cluster)}@{cluster.host}:{get_port(cluster, name, 1)}/",
+    ]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster) -> Cluster:
+    cluster: Cluster = create_module_cluster(**create_slow_topology(20e3))
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 500, prefix=MARKUP_PREFIX)
+    url = f"https://{cluster.host}:{get_port(cluster, get_leader(cluster), 1)}/"
+
+    def is_read_latency_shown() -> bool:
+        verify_objects(cluster.create_s3_client(), BUCKET, dict(list(objects.items())[:20]))
+        return "no reads" not in fetch_text(cluster, url, get_password(cluster))
+
+    wait_until(is_read_latency_shown, "a read latency on the page")
+    start_job(cluster, "--bucket", BUCKET, "--prefix", MARKUP_PREFIX)
+    wait_for_stripes_in_flight(cluster)
+    return cluster
+
+
+def get_leader(cluster: Cluster) -> str:
+    return str(cluster.run_json("archive", "status")["leader"])
+
+
+def test_browser_shows_the_job_the_uplinks_and_a_stripe(cluster, tmp_path: Path) -> None:
+    document = run_chromium(cluster, get_leader(cluster), "--dump-dom")
+    assert '<span id="state">running</span>' in document
+    assert "of 62.5 MiB" in document
+    assert re.search(r'id="read-p99">\d+ ms', document)
+    assert document.count('class="uplink"') == 12
+    assert document.count('class="rack"') >= 4 and document.count('class="flow"') >= 2
+    assert escape(MARKUP_PREFIX, quote=False) in document and "<b " not in document
+
+    screenshot = Path(os.environ.get("STRIPELINE_SCREENSHOT", tmp_path / "page.png"))
+    run_chromium(cluster, get_leader(cluster), f"--screenshot={screenshot}")
+    assert screenshot.read_bytes().startswith(b"\x89PNG")
+
+
+def test_page_needs_the_password_and_is_read_only(cluster) -> None:
+    url = f"https://{cluster.host}:{get_port(cluster, get_leader(cluster), 1)}/"
+    for password in (None, "", "wrong"):
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            fetch_text(cluster, url, password)
+    with pytest.raises(urllib.error.HTTPError, match="405"):
+        fetch_text(cluster, url, get_password(cluster), method="POST")
+
+
+def test_standby_names_the_leader(cluster) -> None:
+    leader = get_leader(cluster)
+    (standby,) = {"archiver0", "archiver1"} - {leader}
+    url = f"https://{cluster.host}:{get_port(cluster, standby, 1)}/"
+    assert f"The leader is {leader}" in fetch_text(cluster, url, get_password(cluster))
+
+
+def test_alert_rules_use_only_exported_metrics(cluster) -> None:
+    config = tomllib.loads(cluster.config_path.read_text())
+    processes = [*config["archivers"], config["nodes"][0], config["metas"][0], *config["gateways"]]
+    metrics = "".join(
+        fetch_text(cluster, f"http://{cluster.host}:{process['port'] + 3}/metrics")
+        for process in processes
+    )
+    assert 'stripeline_archiver_job_state{state="running"} 1' in metrics
+    rules = (Path(__file__).parents[2] / "packaging/alerts.yml").read_text()
+    names = set(re.findall(r"stripeline_\w+", rules))
+    assert names and not {name for name in names if not re.search(rf"^{name}\b", metrics, re.M)}
