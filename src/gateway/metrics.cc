@@ -16,14 +16,28 @@ prometheus::Counter& AddCounter(prometheus::Registry& registry, const std::strin
   return AddCounterFamily(registry, name, help).Add({});
 }
 
+prometheus::Family<prometheus::Histogram>& AddHistogramFamily(prometheus::Registry& registry,
+                                                              const std::string& name,
+                                                              const std::string& help) {
+  return prometheus::BuildHistogram().Name(kPrefix + name).Help(help).Register(registry);
+}
+
+const prometheus::Histogram::BucketBoundaries& GetDurationBoundaries() {
+  static const prometheus::Histogram::BucketBoundaries kBoundariesSeconds = {
+      0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.5, 1, 5, 30};
+  return kBoundariesSeconds;
+}
+
 }  // namespace
 
 GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
     : requests(AddCounterFamily(registry, "requests_total", "S3 requests by operation and status")),
-      request_durations(prometheus::BuildHistogram()
-                            .Name(std::string(kPrefix) + "request_duration_seconds")
-                            .Help("Time from a request's header to the end of its response")
-                            .Register(registry)),
+      request_durations(
+          AddHistogramFamily(registry, "request_duration_seconds",
+                             "Time from a request's header to the end of its response")),
+      lookup_durations(AddHistogramFamily(registry, "lookup_duration_seconds",
+                                          "Time that a GET or HEAD waits for meta")
+                           .Add({}, GetDurationBoundaries())),
       connections(prometheus::BuildGauge()
                       .Name(std::string(kPrefix) + "connections")
                       .Help("Open client connections")
@@ -41,10 +55,8 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
 
 void GatewayMetrics::RecordRequest(const std::string& operation, int status_code,
                                    Duration duration) {
-  static const prometheus::Histogram::BucketBoundaries kBoundariesSeconds = {
-      0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.5, 1, 5, 30};
   requests.Add({{"operation", operation}, {"status", std::to_string(status_code)}}).Increment();
-  request_durations.Add({{"operation", operation}}, kBoundariesSeconds)
+  request_durations.Add({{"operation", operation}}, GetDurationBoundaries())
       .Observe(ToSeconds(duration));
 }
 

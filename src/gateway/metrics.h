@@ -19,6 +19,7 @@ struct GatewayMetrics {
 
   prometheus::Family<prometheus::Counter>& requests;
   prometheus::Family<prometheus::Histogram>& request_durations;
+  prometheus::Histogram& lookup_durations;
   prometheus::Gauge& connections;
   prometheus::Counter& read_bytes;
   prometheus::Counter& written_bytes;

@@ -106,7 +106,9 @@ Task<absl::Status> LookUpAndSend(Call& call) {
     request.set_offset(*range_spec->first);
     if (range_spec->last) request.set_length(*range_spec->last - *range_spec->first + 1);
   }
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
+  call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();
   switch (EvaluateConditions(call.headers, "", GetValidators(object))) {
     case ConditionResult::kPreconditionFailed:

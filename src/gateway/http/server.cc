@@ -172,8 +172,10 @@ class Connection final : public HttpExchange {
 
   Task<absl::Status> Write(absl::string_view header, absl::string_view body) {
     while (!header.empty() || !body.empty()) {
-      const std::array buffers = {asio::buffer(header.data(), header.size()),
-                                  asio::buffer(body.data(), std::min(body.size(), kMaxWriteBytes))};
+      std::array buffers = {asio::buffer(header.data(), header.size()),
+                            asio::buffer(body.data(), std::min(body.size(), kMaxWriteBytes))};
+      // Beast's TLS stream writes nothing if the first buffer is empty and the second is large.
+      if (header.empty()) std::swap(buffers[0], buffers[1]);
       const TimePoint start = StartTransfer();
       ErrorCode error;
       const size_t byte_count = co_await stream_.async_write_some(buffers, CaptureError(error));
