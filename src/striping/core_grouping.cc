@@ -44,7 +44,7 @@ class PartnerAssignment {
         is_grouped_(is_grouped) {
     for (const BlockIndex index : band) {
       const BlockRacks racks = input.GetRacks(index);
-      if (!input.AllowsTwoCores(racks)) continue;
+      if (!input.AllowsTwoCores(racks, source)) continue;
       std::array<RackId, 2> partners{};
       std::ranges::remove_copy(racks, partners.begin(), source);
       partner_blocks_[partners[0]].push_back({.index = index, .other_partner = partners[1]});
@@ -135,7 +135,7 @@ class PartnerAssignment {
     const size_t chosen_count = std::max({required_count, stripe_count * slot_count,
                                           block_count - std::min(block_count, filler_count)});
     chosen.resize(std::min({chosen_count, chosen.size(), block_count}));
-    return GatherStripesOnPartnerNodes(input_, cores, stripe_count, chosen, supply.fillers);
+    return GatherStripes(input_, cores, stripe_count, chosen, supply.fillers);
   }
 
   const LocalityInput& input_;
@@ -144,6 +144,21 @@ class PartnerAssignment {
   std::vector<bool> is_finished_;                          // By RackId.
   std::vector<bool>& is_grouped_;                          // By BlockIndex.
 };
+
+// Returns as many stripes with one core rack as `band` fills.
+std::vector<StripeGroup> FormOneCoreStripes(const LocalityInput& input, RackId source,
+                                            std::span<const BlockIndex> band) {
+  const CoreRacks cores{.source = source};
+  const size_t stripe_count = band.size() / kStripeBlockCount;
+  band = band.first(stripe_count * kStripeBlockCount);
+  if (!input.is_node_bound(source)) return DealStripes(input, cores, band);
+  std::vector<BlockIndex> core_bound;
+  std::vector<BlockIndex> others;
+  for (const BlockIndex index : band) {
+    (DescribeBlock(input, cores, index).is_core_bound ? core_bound : others).push_back(index);
+  }
+  return GatherStripes(input, cores, stripe_count, core_bound, others);
+}
 
 void RunRound(const LocalityInput& input, RackId source, const Round& round,
               std::span<const BlockIndex> sorted_indexes, std::vector<bool>& is_grouped,
@@ -158,11 +173,10 @@ void RunRound(const LocalityInput& input, RackId source, const Round& round,
       PartnerAssignment(input, source, band, is_grouped).BuildStripes(stripes);
       continue;
     }
-    const std::span dealt = band.first(band.size() - (band.size() % kStripeBlockCount));
-    for (const StripeGroup& stripe : DealStripes(input, {.source = source}, dealt)) {
+    for (const StripeGroup& stripe : FormOneCoreStripes(input, source, band)) {
       stripes.push_back(stripe);
+      for (const BlockIndex index : stripe.blocks) is_grouped[index] = true;
     }
-    for (const BlockIndex index : dealt) is_grouped[index] = true;
   }
 }
 

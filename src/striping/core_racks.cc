@@ -20,7 +20,7 @@ CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, Bloc
   for (const NodeId holder : input.block(index).holders) {
     if (!IsLiveHolder(topology, holder)) continue;
     const RackId rack = topology.rack_of(holder);
-    if (rack == cores.partner) block.partner_node = holder;
+    if (rack == cores.GetGatherRack()) block.gather_node = holder;
     NodeId& fastest = cores.Contains(rack) ? fastest_core_node : fastest_outside_node;
     if (fastest == kNoNode || input.read_rate(rack) > input.read_rate(topology.rack_of(fastest))) {
       fastest = holder;
@@ -30,6 +30,7 @@ CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, Bloc
       input, cores,
       fastest_outside_node == kNoNode ? kNoRack : topology.rack_of(fastest_outside_node));
   block.kept_node = block.is_core_bound ? fastest_core_node : fastest_outside_node;
+  block.kept_rack = topology.rack_of(block.kept_node);
   return block;
 }
 

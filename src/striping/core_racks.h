@@ -13,6 +13,8 @@ struct CoreRacks {
   RackId partner = kNoRack;  // kNoRack if there is one core rack.
 
   bool Contains(RackId rack) const { return rack == source || rack == partner; }
+  // Returns the rack in which GatherStripes() shortens the chain.
+  RackId GetGatherRack() const { return partner != kNoRack ? partner : source; }
 };
 
 // A block with replicas in some core racks.
@@ -20,7 +22,8 @@ struct CoreBlock {
   BlockIndex index = 0;
   bool is_core_bound = false;
   NodeId kept_node = kNoNode;  // The replica that is likely to be kept.
-  NodeId partner_node = kNoNode;
+  RackId kept_rack = kNoRack;
+  NodeId gather_node = kNoNode;  // A replica in CoreRacks::GetGatherRack().
 };
 
 CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, BlockIndex index);

@@ -30,11 +30,10 @@ class SourceAssignment {
     for (int pass = 0; pass < kBalancingPassCount; ++pass) {
       for (size_t position = 0; position < indexes.size(); ++position) {
         const BlockRacks racks = input.GetRacks(indexes[position]);
-        const double load = GetLoad(indexes[position], racks);
         RackId& source = sources[position];
-        if (source != kNoRack) loads_[source] -= load;
-        source = FindLeastLoadedRack(racks, load);
-        loads_[source] += load;
+        if (source != kNoRack) loads_[source] -= GetLoad(indexes[position], racks, source);
+        source = FindLeastLoadedRack(indexes[position], racks);
+        loads_[source] += GetLoad(indexes[position], racks, source);
       }
     }
     for (size_t position = 0; position < indexes.size(); ++position) {
@@ -71,9 +70,9 @@ class SourceAssignment {
   }
 
  private:
-  double GetLoad(BlockIndex index, const BlockRacks& racks) const {
+  double GetLoad(BlockIndex index, const BlockRacks& racks, RackId source) const {
     return input_.block(index).length *
-           (input_.AllowsTwoCores(racks) ? kTwoCoreWeight : kOneCoreWeight);
+           (input_.AllowsTwoCores(racks, source) ? kTwoCoreWeight : kOneCoreWeight);
   }
 
   double GetTime(RackId rack, double extra_load) const {
@@ -83,12 +82,12 @@ class SourceAssignment {
   size_t GetRemainder(RackId rack) const { return rack_blocks_[rack].size() % kStripeBlockCount; }
 
   // Returns kNoRack if all of `racks` are closed.
-  RackId FindLeastLoadedRack(const BlockRacks& racks, double load) const {
+  RackId FindLeastLoadedRack(BlockIndex index, const BlockRacks& racks) const {
     RackId best_rack = kNoRack;
     double best_time = kUnlimitedRate;
     for (const RackId rack : racks) {
       if (is_closed_[rack]) continue;
-      if (const double time = GetTime(rack, load); time < best_time) {
+      if (const double time = GetTime(rack, GetLoad(index, racks, rack)); time < best_time) {
         best_time = time;
         best_rack = rack;
       }
@@ -109,18 +108,17 @@ class SourceAssignment {
   void MoveBlock(RackId from, size_t position, RackId to) {
     std::vector<BlockIndex>& blocks = rack_blocks_[from];
     const BlockIndex index = blocks[position];
-    const double load = GetLoad(index, input_.GetRacks(index));
+    const BlockRacks racks = input_.GetRacks(index);
     blocks.erase(blocks.begin() + static_cast<ptrdiff_t>(position));
-    loads_[from] -= load;
+    loads_[from] -= GetLoad(index, racks, from);
     rack_blocks_[to].push_back(index);
-    loads_[to] += load;
+    loads_[to] += GetLoad(index, racks, to);
   }
 
   void PushRemainder(RackId rack) {
     for (size_t position = rack_blocks_[rack].size(); position-- > 0 && GetRemainder(rack) != 0;) {
       const BlockIndex index = rack_blocks_[rack][position];
-      const BlockRacks racks = input_.GetRacks(index);
-      const RackId target = FindLeastLoadedRack(racks, GetLoad(index, racks));
+      const RackId target = FindLeastLoadedRack(index, input_.GetRacks(index));
       if (target != kNoRack) MoveBlock(rack, position, target);
     }
   }

@@ -3,8 +3,11 @@
 namespace stripeline {
 namespace {
 
-// A core rack's nodes send about 11 blocks for a stripe of which its uplink sends 2 or 3.
-constexpr double kNodeBytesPerUplinkByte = 4;
+// Node links send about 12 blocks for a stripe with two core racks, which saves the uplink one of
+// three blocks. So a rack is node-bound if its nodes together are under four times its uplink.
+constexpr double kNodeBoundRatio = 4;
+// A stripe that is gathered on few nodes takes about six blocks from them for the uplink's three.
+constexpr double kNodeBytesPerUplinkByte = 2;
 
 }  // namespace
 
@@ -14,7 +17,8 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
       options_(&options),
       blocks_(blocks),
       source_rates_(topology.rack_count(), 1.0),
-      read_rates_(topology.rack_count(), 1.0) {
+      read_rates_(topology.rack_count(), 1.0),
+      is_node_bound_(topology.rack_count()) {
   if (!options.link_aware) return;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     double node_rate_sum = 0;
@@ -25,6 +29,7 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
     const double rate =
         std::min(link_rates[GetUplinkOut(rack)], node_rate_sum / kNodeBytesPerUplinkByte);
     source_rates_[rack] = std::max(source_rates_[rack], rate);
+    is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * link_rates[GetUplinkOut(rack)];
   }
 }
 

@@ -55,10 +55,13 @@ class LocalityInput {
     return result;
   }
 
+  // Returns whether the rack's node links limit it more than its uplink.
+  bool is_node_bound(RackId rack) const { return is_node_bound_[rack]; }
+
   // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
-  // rack to keep replicas in.
-  bool AllowsTwoCores(const BlockRacks& racks) const {
-    return options_->max_core_racks >= 2 && racks.count == kReplicaCount;
+  // rack to keep replicas in, and node links with slack.
+  bool AllowsTwoCores(const BlockRacks& racks, RackId source) const {
+    return options_->max_core_racks >= 2 && racks.count == kReplicaCount && !is_node_bound_[source];
   }
 
   void SortByDescendingLength(std::vector<BlockIndex>& indexes) const;
@@ -69,6 +72,7 @@ class LocalityInput {
   std::span<const Block> blocks_;
   std::vector<double> source_rates_;
   std::vector<double> read_rates_;
+  std::vector<bool> is_node_bound_;
 };
 
 }  // namespace stripeline

@@ -10,31 +10,30 @@
 namespace stripeline {
 namespace {
 
-// How many of a node's blocks are examined for one whose kept node is still unused.
+// How many of a node's blocks are examined for one that can be kept.
 constexpr size_t kLookaheadCount = 16;
 
 using Members = absl::InlinedVector<CoreBlock, kStripeBlockCount>;
 
-// Blocks that are not yet in a stripe, by their node in the partner rack.
-class PartnerNodePool {
+// Blocks that are not yet in a stripe, by their node in the gather rack.
+class NodePool {
  public:
-  PartnerNodePool(const LocalityInput& input, const CoreRacks& cores,
-                  std::span<const BlockIndex> indexes)
-      : size_(indexes.size()) {
+  NodePool(const LocalityInput& input, const CoreRacks& cores, std::span<const BlockIndex> indexes)
+      : size_(indexes.size()), max_pieces_per_rack_(input.options().max_pieces_per_rack) {
     for (const BlockIndex index : indexes) {
       const CoreBlock block = DescribeBlock(input, cores, index);
-      node_blocks_[block.partner_node].push_back(block);
+      node_blocks_[block.gather_node].push_back(block);
     }
   }
 
   size_t size() const { return size_; }
 
-  // Moves one block to `members`. Prefers one whose kept node no member has, then one on a
-  // member's partner node, then one on the node with the most blocks. The pool must not be empty.
+  // Moves one block to `members`. Prefers one that can be kept beside the members, then one on a
+  // member's gather node, then one on the node with the most blocks. The pool must not be empty.
   void MoveBlockTo(Members& members) {
     --size_;
     for (const CoreBlock& member : Members(members)) {
-      const auto entry = node_blocks_.find(member.partner_node);
+      const auto entry = node_blocks_.find(member.gather_node);
       if (entry != node_blocks_.end() && MoveUnconflictedBlock(entry->second, members)) return;
     }
     std::vector<std::vector<CoreBlock>*> lists;
@@ -48,9 +47,13 @@ class PartnerNodePool {
   }
 
  private:
-  static bool MoveUnconflictedBlock(std::vector<CoreBlock>& blocks, Members& members) {
+  bool MoveUnconflictedBlock(std::vector<CoreBlock>& blocks, Members& members) const {
     for (CoreBlock& block : std::span(blocks).last(std::min(blocks.size(), kLookaheadCount))) {
-      if (std::ranges::count(members, block.kept_node, &CoreBlock::kept_node) > 0) continue;
+      if (std::ranges::count(members, block.kept_node, &CoreBlock::kept_node) > 0 ||
+          std::ranges::count(members, block.kept_rack, &CoreBlock::kept_rack) >=
+              max_pieces_per_rack_) {
+        continue;
+      }
       members.push_back(block);
       block = blocks.back();
       blocks.pop_back();
@@ -61,6 +64,7 @@ class PartnerNodePool {
 
   std::map<NodeId, std::vector<CoreBlock>> node_blocks_;
   size_t size_;
+  int max_pieces_per_rack_;
 };
 
 }  // namespace
@@ -71,8 +75,7 @@ std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks
   keys.reserve(indexes.size());
   for (const BlockIndex index : indexes) {
     const CoreBlock block = DescribeBlock(input, cores, index);
-    keys.emplace_back(block.is_core_bound, input.topology().rack_of(block.kept_node),
-                      block.kept_node, index);
+    keys.emplace_back(block.is_core_bound, block.kept_rack, block.kept_node, index);
   }
   std::ranges::sort(keys);
   std::vector<StripeGroup> stripes(indexes.size() / kStripeBlockCount,
@@ -84,12 +87,11 @@ std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks
   return stripes;
 }
 
-std::vector<StripeGroup> GatherStripesOnPartnerNodes(const LocalityInput& input,
-                                                     const CoreRacks& cores, size_t stripe_count,
-                                                     std::span<const BlockIndex> required,
-                                                     std::span<const BlockIndex> fillers) {
-  PartnerNodePool required_pool(input, cores, required);
-  PartnerNodePool filler_pool(input, cores, fillers);
+std::vector<StripeGroup> GatherStripes(const LocalityInput& input, const CoreRacks& cores,
+                                       size_t stripe_count, std::span<const BlockIndex> required,
+                                       std::span<const BlockIndex> fillers) {
+  NodePool required_pool(input, cores, required);
+  NodePool filler_pool(input, cores, fillers);
   std::vector<StripeGroup> stripes;
   for (size_t remaining_count = stripe_count; remaining_count > 0; --remaining_count) {
     const size_t required_count = required_pool.size() / remaining_count;

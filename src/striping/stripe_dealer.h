@@ -17,12 +17,11 @@ namespace stripeline {
 std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks& cores,
                                      std::span<const BlockIndex> indexes);
 
-// Forms `stripe_count` stripes that each lie on few nodes of the partner rack, which shortens the
-// chain on a slow partner's links. Spreads all of `required` evenly over the stripes, and completes
-// them with some of `fillers`, of which there must be enough.
-std::vector<StripeGroup> GatherStripesOnPartnerNodes(const LocalityInput& input,
-                                                     const CoreRacks& cores, size_t stripe_count,
-                                                     std::span<const BlockIndex> required,
-                                                     std::span<const BlockIndex> fillers);
+// Forms `stripe_count` stripes that each lie on few nodes of the gather rack, which spares its node
+// links. Spreads all of `required` evenly over the stripes, and completes them with some of
+// `fillers`, of which there must be enough.
+std::vector<StripeGroup> GatherStripes(const LocalityInput& input, const CoreRacks& cores,
+                                       size_t stripe_count, std::span<const BlockIndex> required,
+                                       std::span<const BlockIndex> fillers);
 
 }  // namespace stripeline

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "striping/cluster_test_support.h"
 
@@ -92,6 +93,30 @@ TEST_F(StripePolicyTest, ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut) {
       Build().value().stripes,
       [](const StripeGroup& stripe) { return stripe.source_rack >= kFirstSlowRack; });
   EXPECT_NEAR(slow_stripe_count, slow_only_count / 10.0, 1);
+}
+
+TEST_F(StripePolicyTest, ScarceNodeLinksGetStripesOnFewNodes) {
+  const auto count_nodes = [&](RackId rack, const StripeGroup& stripe) {
+    std::set<NodeId> nodes;
+    for (const BlockIndex index : stripe.blocks) {
+      for (const NodeId node : blocks_[index].holders) {
+        if (topology_.rack_of(node) == rack) nodes.insert(node);
+      }
+    }
+    return static_cast<double>(nodes.size());
+  };
+  // Ten random blocks lie on 4.5 of a rack's five nodes.
+  const auto get_mean_node_count = [&](RackId StripeGroup::* core, RackId rack) {
+    double node_count = 0;
+    const std::vector<StripeGroup> stripes = Build().value().stripes;
+    for (const StripeGroup& stripe : stripes) {
+      if (stripe.*core == rack) node_count += count_nodes(rack, stripe);
+    }
+    return node_count / static_cast<double>(std::ranges::count(stripes, rack, core));
+  };
+  EXPECT_LT(get_mean_node_count(&StripeGroup::alternate_rack, kFirstSlowRack), 2.5);
+  topology_ = BuildTopology({test_cluster::MakeRacks(20, 5, 10, 50)}).value();
+  EXPECT_LT(get_mean_node_count(&StripeGroup::source_rack, 0), 1.5);
 }
 
 TEST_F(StripePolicyTest, LocalityGroupsSimilarSizes) {
