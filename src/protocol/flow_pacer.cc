@@ -45,14 +45,15 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   in_flight_ = GetWireBytes(sample, sample.unacknowledged_bytes);
   if (rate_ == 0) return {.retry_at = TimePoint::max()};
 
-  const uint64_t frame_bytes = GetFrameBytes();
-  // Whole segments where possible, since a short one costs a full header.
-  const uint64_t aligned_frame_bytes = frame_bytes < sample.segment_bytes
-                                           ? frame_bytes
-                                           : frame_bytes - frame_bytes % sample.segment_bytes;
-  const uint64_t bytes = GetWritableBytes(sample, std::min(pending_bytes, aligned_frame_bytes));
-  const double price =
-      GetWireBytes(sample, bytes > 0 ? bytes : std::min(pending_bytes, aligned_frame_bytes));
+  const uint64_t frame_bytes = std::min(pending_bytes, GetAlignedFrameBytes(sample));
+  const uint64_t bytes = GetWritableBytes(sample, frame_bytes);
+  const double price = GetWireBytes(sample, bytes > 0 ? bytes : frame_bytes);
+  if (price > GetMaxBalance()) {
+    // The frame cannot be paid for until an acknowledgement is seen. Look for it before the balance
+    // stops growing.
+    const Duration time_to_limit = FromSeconds((GetMaxBalance() - forward_balance_) / rate_);
+    return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval())};
+  }
   const double wait_s =
       std::max((price - forward_balance_) / rate_,
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
@@ -72,11 +73,23 @@ Duration FlowPacer::GetPollInterval() const {
   return std::clamp(FromSeconds(frame_s / kPollsPerFrame), kMinPollInterval, kMaxPollInterval);
 }
 
+double FlowPacer::GetMaxBalance() const {
+  return std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
+}
+
+// Returns the payload of a frame in whole segments of the connection, since a short segment costs
+// a full header.
+uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
+  const auto wire_bytes = static_cast<uint64_t>(cost_.frame_segments * kSegmentWireBytes);
+  const uint64_t segment_count = wire_bytes / (sample.segment_bytes + sample.header_bytes);
+  return std::min(GetFrameBytes(), segment_count > 0 ? segment_count * sample.segment_bytes
+                                                     : wire_bytes - sample.header_bytes);
+}
+
 void FlowPacer::Refill(TimePoint now) {
   const double earned = rate_ * ToSeconds(now - updated_at_);
   updated_at_ = now;
-  const double max_balance = std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
-  forward_balance_ = std::min(forward_balance_ + earned, max_balance);
+  forward_balance_ = std::min(forward_balance_ + earned, GetMaxBalance());
   // The reverse allowance is the room to go into debt, so no surplus is kept.
   reverse_balance_ = std::min(reverse_balance_ + earned * cost_.reverse_ratio, 0.0);
 }

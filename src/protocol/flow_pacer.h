@@ -57,6 +57,8 @@ class FlowPacer {
   Duration GetPollInterval() const;
 
  private:
+  double GetMaxBalance() const;
+  uint64_t GetAlignedFrameBytes(const TransportSample& sample) const;
   void Refill(TimePoint now);
   void ChargeKernelTraffic(const TransportSample& sample);
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;

@@ -84,7 +84,7 @@ inline FlowCost GetFlowCost(uint64_t payload_bytes, uint32_t frame_segments) {
 
 // Bounds the bytes that a flow has paid for but that are not yet acknowledged, sent or not.
 inline double GetForwardAllowance(const FlowCost& cost, double wire_bytes_per_s) {
-  return 2 * cost.frame_segments * kSegmentWireBytes + wire_bytes_per_s * ToSeconds(kPacingSlack);
+  return cost.frame_segments * kSegmentWireBytes + wire_bytes_per_s * ToSeconds(kPacingSlack);
 }
 
 inline double GetReverseAllowance(const FlowCost& cost, double wire_bytes_per_s) {
