@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "scheduling/tuning.h"
@@ -21,14 +22,14 @@ void AttemptTable::Start(std::unique_ptr<Candidate> candidate, double speed, Tim
   context_.ledger->RaiseSpeed(candidate->grant, speed);
   RaiseUncontendedFlows(candidate->grant);
   context_.nodes->ReserveSpace(candidate->plan);
-  typical_duration_s_ += kDurationSmoothing * ((1 / speed) - typical_duration_s_);
+  typical_duration_s_ += kDurationSmoothing * ((1 / candidate->target_speed) - typical_duration_s_);
   const AttemptId id = next_id_++;
   Attempt& attempt = attempts_[id];
   attempt.unreleased_count = candidate->grant.flows.size();
   attempt.candidate = std::move(candidate);
   attempt.progress_time = now;
   if (attempt.unreleased_count > 0) ++transferring_count_;
-  MarkChanged(id, attempt);
+  if (speed > 0) MarkChanged(id, attempt);
 }
 
 void AttemptTable::ReleaseFlow(AttemptId id, size_t flow_index) {
@@ -110,7 +111,8 @@ void AttemptTable::IncreaseRates(TimePoint now) {
   };
   const auto make_entry = [](AttemptId id, Attempt& attempt) {
     const double speed = std::max(attempt.candidate->grant.speed, kMinSpeed);
-    return Entry{.remaining_s = attempt.remaining_fraction / speed, .id = id, .attempt = &attempt};
+    return Entry{
+        .remaining_s = std::abs(attempt.remaining_fraction) / speed, .id = id, .attempt = &attempt};
   };
   std::vector<Entry> heap;
   for (auto& [id, attempt] : attempts_) {
@@ -126,18 +128,85 @@ void AttemptTable::IncreaseRates(TimePoint now) {
     // A message for an attempt that is about to end would gain nothing.
     const bool is_ending =
         entry.remaining_s < TUNE("ENDING", 0.05) && entry.attempt->candidate->grant.speed > 0;
-    if (is_ending || !IncreaseSpeed(*entry.attempt)) continue;
+    const double speed = entry.attempt->candidate->grant.speed;
+    const double max_speed =
+        speed > 0 ? kMaxIncreaseStep * speed : entry.attempt->candidate->target_speed;
+    if (is_ending || !IncreaseSpeed(*entry.attempt, max_speed, now)) continue;
     MarkChanged(entry.id, *entry.attempt);
     heap.push_back(make_entry(entry.id, *entry.attempt));
     std::ranges::push_heap(heap, {}, &Entry::remaining_s);
   }
 }
 
+void AttemptTable::SolveSpeeds(TimePoint now) {
+  std::vector<SpeedRequest> requests;
+  std::vector<Attempt*> solved_attempts;
+  const double batch_s = std::max(context_.pricer->reference_backlog_s(), 1e-3);
+  for (auto& [id, attempt] : attempts_) {
+    attempt.solved_speed = 0;
+    if (attempt.unreleased_count == 0 || attempt.is_decrease_pending) continue;
+    UpdateProgress(attempt, now);
+    const Candidate& candidate = *attempt.candidate;
+    const double speed = candidate.grant.speed;
+    if (std::abs(attempt.remaining_fraction) < TUNE("FROZEN", 0.1) * speed ||
+        candidate.target_speed <= 0)
+      continue;
+    const double remaining_s =
+        std::abs(attempt.remaining_fraction) / std::max(speed, 0.5 * candidate.target_speed);
+    const double urgency = std::clamp(TUNE("URG", 1.3) * remaining_s / batch_s, 1.0, 100.0);
+    requests.push_back({.demand = GetOpenDemand(attempt),
+                        .weight = candidate.cost * std::pow(urgency, TUNE("URGP", 1)),
+                        .current_speed = speed,
+                        .max_speed = TUNE("MAXS", 12) * std::max(speed, candidate.target_speed)});
+    solved_attempts.push_back(&attempt);
+  }
+  const std::vector<double> speeds = context_.solver->Solve(requests);
+  for (size_t index = 0; index < speeds.size(); ++index)
+    solved_attempts[index]->solved_speed = std::max(
+        speeds[index], TUNE("FLOOR", 0.2) * solved_attempts[index]->candidate->target_speed);
+}
+
+void AttemptTable::DecreaseToSolvedSpeeds() {
+  attempts_below_solved_speed_.clear();
+  for (auto& [id, attempt] : attempts_) {
+    Grant& grant = attempt.candidate->grant;
+    if (attempt.solved_speed > grant.speed) attempts_below_solved_speed_.push_back(id);
+    if (attempt.solved_speed == 0 || attempt.solved_speed > TUNE("HYST", 0.93) * grant.speed)
+      continue;
+    grant.speed = attempt.solved_speed;
+    for (FlowGrant& flow : grant.flows) {
+      bool is_saturated = false;
+      context_.ledger->VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+        is_saturated |= ratio == 1 && context_.solver->IsSaturated(link);
+      });
+      if (is_saturated) flow.rate = std::min(flow.rate, grant.speed * flow.cost.wire_bytes);
+    }
+    // Rates that nobody has heard of yet are free at once.
+    attempt.is_decrease_pending = attempt.is_announced;
+    if (!attempt.is_announced) context_.ledger->ConfirmDecrease(grant);
+    MarkChanged(id, attempt);
+  }
+}
+
+void AttemptTable::IncreaseToSolvedSpeeds(TimePoint now) {
+  std::erase_if(attempts_below_solved_speed_, [&](AttemptId id) {
+    const auto entry = attempts_.find(id);
+    if (entry == attempts_.end()) return true;
+    Attempt& attempt = entry->second;
+    if (attempt.unreleased_count == 0 || attempt.is_decrease_pending ||
+        attempt.solved_speed < TUNE("MININC", 1.08) * attempt.candidate->grant.speed) {
+      return true;
+    }
+    if (IncreaseSpeed(attempt, attempt.solved_speed, now)) MarkChanged(id, attempt);
+    return false;
+  });
+}
+
 void AttemptTable::UpdateBacklog(TimePoint now) {
   for (auto& [id, attempt] : attempts_) {
     if (attempt.unreleased_count == 0) continue;
     UpdateProgress(attempt, now);
-    SetBacklogFraction(attempt, attempt.remaining_fraction);
+    SetBacklogFraction(attempt, std::max(0.0, attempt.remaining_fraction));
   }
 }
 
@@ -146,7 +215,7 @@ Decisions AttemptTable::TakeDecisions() {
   for (const AttemptId id : changed_attempts_) {
     Attempt& attempt = attempts_.at(id);
     attempt.is_changed = false;
-    if (attempt.announced_rates.empty()) {
+    if (!std::exchange(attempt.is_announced, true)) {
       decisions.admissions.push_back(MakeAdmission(id, attempt));
       continue;
     }
@@ -170,7 +239,7 @@ Decisions AttemptTable::TakeDecisions() {
 void AttemptTable::UpdateProgress(Attempt& attempt, TimePoint now) {
   const double sent_fraction =
       attempt.candidate->grant.speed * ToSeconds(now - attempt.progress_time);
-  attempt.remaining_fraction = std::max(0.0, attempt.remaining_fraction - sent_fraction);
+  attempt.remaining_fraction -= sent_fraction;
   attempt.progress_time = now;
 }
 
@@ -184,23 +253,36 @@ void AttemptTable::ReleaseFlow(Attempt& attempt, size_t flow_index) {
   Grant& grant = attempt.candidate->grant;
   if (grant.flows.at(flow_index).is_released) return;
   context_.ledger->ReleaseFlow(grant, flow_index);
+  attempt.open_demand.clear();
   if (--attempt.unreleased_count == 0) --transferring_count_;
 }
 
-bool AttemptTable::IncreaseSpeed(Attempt& attempt) const {
+bool AttemptTable::IncreaseSpeed(Attempt& attempt, double max_speed, TimePoint now) const {
   LinkLedger& ledger = *context_.ledger;
   Grant& grant = attempt.candidate->grant;
   double speed = 0;
   if (grant.speed > 0) {
-    speed = ledger.GetReachableSpeed(grant, kMaxIncreaseStep * grant.speed);
+    speed = ledger.GetReachableSpeed(grant, max_speed);
   } else {
-    const std::vector<LinkDemand> demand = ledger.ComputeDemand(grant);
-    speed = ledger.GetAvailableSpeed(demand, ledger.GetIdleSpeed(demand) / 4);
+    const std::span<const LinkDemand> demand = GetOpenDemand(attempt);
+    max_speed = std::min(max_speed, ledger.GetIdleSpeed(demand));
+    speed = std::min(max_speed, ledger.GetAvailableSpeed(demand, TUNE("STARTF", 0.3) * max_speed));
   }
   // A further increase in the same poll needs no further message.
   if (speed <= grant.speed * (attempt.is_changed ? 1.01 : TUNE("MININC", 1.08))) return false;
+  UpdateProgress(attempt, now);
+  const bool was_held = grant.speed == 0;
   ledger.RaiseSpeed(grant, speed);
+  if (was_held) RaiseUncontendedFlows(grant);
   return true;
+}
+
+std::span<const LinkDemand> AttemptTable::GetOpenDemand(Attempt& attempt) const {
+  const Candidate& candidate = *attempt.candidate;
+  if (attempt.unreleased_count == candidate.grant.flows.size()) return candidate.demand;
+  if (attempt.open_demand.empty())
+    attempt.open_demand = context_.ledger->ComputeDemand(candidate.grant);
+  return attempt.open_demand;
 }
 
 // A flow on links with little backlog gets several times the rate that it needs. That fills the

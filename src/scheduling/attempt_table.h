@@ -30,6 +30,12 @@ class AttemptTable {
   void DecreaseRates(TimePoint now);
   // Gives free capacity to the attempts that would finish last.
   void IncreaseRates(TimePoint now);
+  // Runs the solver on the attempts that are not about to end.
+  void SolveSpeeds(TimePoint now);
+  // Lowers the rates of the attempts that are well above the speed that the solver gave them.
+  void DecreaseToSolvedSpeeds();
+  // Raises the others toward it as capacity becomes free.
+  void IncreaseToSolvedSpeeds(TimePoint now);
   // Removes the bytes sent since the last call from the pricer's backlog.
   void UpdateBacklog(TimePoint now);
 
@@ -44,12 +50,15 @@ class AttemptTable {
  private:
   struct Attempt {
     std::unique_ptr<Candidate> candidate;
-    std::vector<double> announced_rates;  // Empty until the admission is taken.
+    std::vector<double> announced_rates;
     size_t unreleased_count = 0;
     // The fraction of the plan that is left at `progress_time`, if flows reach their rates.
     double remaining_fraction = 1;
     TimePoint progress_time;
     double backlog_fraction = 1;  // The fraction of the demand that is in the pricer's backlog.
+    double solved_speed = 0;      // Zero if the solver left the attempt out.
+    std::vector<LinkDemand> open_demand;  // Of the unreleased flows, if some are released.
+    bool is_announced = false;
     bool is_decrease_pending = false;
     bool is_changed = false;
   };
@@ -57,7 +66,8 @@ class AttemptTable {
   static void UpdateProgress(Attempt& attempt, TimePoint now);
   void SetBacklogFraction(Attempt& attempt, double fraction) const;
   void ReleaseFlow(Attempt& attempt, size_t flow_index);
-  bool IncreaseSpeed(Attempt& attempt) const;
+  bool IncreaseSpeed(Attempt& attempt, double max_speed, TimePoint now) const;
+  std::span<const LinkDemand> GetOpenDemand(Attempt& attempt) const;
   void RaiseUncontendedFlows(Grant& grant) const;
   void MarkChanged(AttemptId id, Attempt& attempt);
   Admission MakeAdmission(AttemptId id, Attempt& attempt) const;
@@ -65,6 +75,7 @@ class AttemptTable {
   BatchContext context_;
   absl::btree_map<AttemptId, Attempt> attempts_;
   std::vector<AttemptId> changed_attempts_;
+  std::vector<AttemptId> attempts_below_solved_speed_;
   AttemptId next_id_ = 1;
   size_t transferring_count_ = 0;
   double typical_duration_s_ = 1;

@@ -39,6 +39,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
       ledger_(topology_, options.ledger),
       queue_(topology_, std::move(blocks), batch, options.batch),
       pricer_(topology_, ledger_, queue_),
+      solver_(ledger_),
       pool_(GetContext()),
       attempts_(GetContext()),
       completed_bytes_(topology_.link_id_limit()),
@@ -59,9 +60,17 @@ Decisions BatchEngine::Poll(TimePoint now) {
       kMaxPollInterval * 40, FromSeconds(attempts_.typical_duration_s() / TUNE("TICKS", 16)));
   next_poll_time_ = now + std::min(kMaxPollInterval, increase_interval);
   const bool was_idle = attempts_.transferring_count() == 0;
+  attempts_.IncreaseToSolvedSpeeds(now);
   if (!is_paused_) AdmitStripes(now);
+  if (now >= next_redistribution_time_ && TUNE("NUM", 8) > 0) {
+    RedistributeRates(now);
+    next_redistribution_time_ =
+        now + FromSeconds(std::min(attempts_.typical_duration_s() / TUNE("NUM", 8),
+                                   std::max(0.1, pricer_.reference_backlog_s() / 8)));
+    next_increase_time_ = now + (next_redistribution_time_ - now) / 4;
+  }
   // Between two increases, freed capacity accumulates for stripes that wait.
-  if (now >= next_increase_time_ || pool_.size() == 0 || was_idle) {
+  if (now >= next_increase_time_ || was_idle) {
     attempts_.IncreaseRates(now);
     next_increase_time_ = now + increase_interval;
   }
@@ -177,7 +186,8 @@ BatchContext BatchEngine::GetContext() {
           .ledger = &ledger_,
           .queue = &queue_,
           .pricer = &pricer_,
-          .nodes = &nodes_};
+          .nodes = &nodes_,
+          .solver = &solver_};
 }
 
 void BatchEngine::RefreshPrices(TimePoint now) {
@@ -223,16 +233,33 @@ void BatchEngine::AdmitStripes(TimePoint now) {
   if (pool_.Refill(now, attempts_.size() > 0)) next_poll_time_ = now;
   if (attempts_.size() >= options_.max_attempts_in_flight) return;
   pool_.AdmitCandidates(now, [&](std::unique_ptr<Candidate> candidate, double speed) {
-    const absl::Status validity =
-        ValidatePlan(candidate->plan, topology_, options_.batch.striping.max_pieces_per_rack);
-    if (validity.ok()) {
-      attempts_.Start(std::move(candidate), speed, now);
-    } else {
-      pricer_.AddBacklog(candidate->demand, -1);
-      queue_.RetryLater(candidate->stripe, validity.ToString(), true, now);
-    }
-    return attempts_.size() < options_.max_attempts_in_flight;
+    return StartAttempt(std::move(candidate), speed, now);
   });
+}
+
+bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now) {
+  const absl::Status validity =
+      ValidatePlan(candidate->plan, topology_, options_.batch.striping.max_pieces_per_rack);
+  if (validity.ok()) {
+    attempts_.Start(std::move(candidate), speed, now);
+  } else {
+    pricer_.AddBacklog(candidate->demand, -1);
+    queue_.RetryLater(candidate->stripe, validity.ToString(), true, now);
+  }
+  return attempts_.size() < options_.max_attempts_in_flight;
+}
+
+void BatchEngine::RedistributeRates(TimePoint now) {
+  attempts_.SolveSpeeds(now);
+  const size_t attempt_count = attempts_.size();
+  if (!is_paused_ && attempt_count < options_.max_attempts_in_flight && TUNE("QUOTE", 1)) {
+    pool_.AdmitByQuote([&](std::unique_ptr<Candidate> candidate, double speed) {
+      return StartAttempt(std::move(candidate), speed, now);
+    });
+  }
+  if (attempts_.size() > attempt_count) attempts_.SolveSpeeds(now);
+  attempts_.DecreaseToSolvedSpeeds();
+  attempts_.IncreaseToSolvedSpeeds(now);
 }
 
 }  // namespace stripeline

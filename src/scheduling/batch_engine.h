@@ -104,6 +104,8 @@ class BatchEngine {
   void SolveRemainingBatch();
   void DecreaseRatesIfOverloaded(TimePoint now);
   void AdmitStripes(TimePoint now);
+  bool StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now);
+  void RedistributeRates(TimePoint now);
 
   EngineOptions options_;
   Topology topology_;
@@ -111,6 +113,7 @@ class BatchEngine {
   LinkLedger ledger_;
   StripeQueue queue_;
   LinkPricer pricer_;
+  SpeedSolver solver_;
   CandidatePool pool_;
   AttemptTable attempts_;
 
@@ -122,6 +125,7 @@ class BatchEngine {
   bool may_be_overloaded_ = false;
   TimePoint next_poll_time_;
   TimePoint next_increase_time_;
+  TimePoint next_redistribution_time_;
   TimePoint next_refresh_time_;
   TimePoint next_budget_check_time_;
   TimePoint next_solve_time_;

@@ -81,6 +81,56 @@ void CandidatePool::AdmitCandidates(TimePoint now, AdmitFunction admit) {
   RebalanceCandidates();
 }
 
+void CandidatePool::AdmitByQuote(AdmitFunction admit) {
+  std::vector<std::pair<double, WaitList*>> lists;
+  for (const auto& [link, list] : list_order_) {
+    if (!list->candidates.empty())
+      lists.emplace_back(context_.pricer->GetBacklogSeconds(link), list);
+  }
+  std::ranges::sort(lists, std::greater(), [](const auto& entry) { return entry.first; });
+  bool is_open = true;
+  while (is_open && !lists.empty()) {
+    std::erase_if(lists, [&](const auto& entry) {
+      std::unique_ptr<Candidate> candidate = is_open ? FindByQuote(*entry.second) : nullptr;
+      if (candidate == nullptr) return true;
+      context_.solver->AddQuotedAttempt(candidate->demand, candidate->cost,
+                                        TUNE("THETA", 0.9) * candidate->target_speed);
+      context_.pricer->AddBacklog(candidate->demand, 1);
+      is_open = admit(std::move(candidate), 0);
+      return false;
+    });
+  }
+}
+
+std::unique_ptr<Candidate> CandidatePool::FindByQuote(WaitList& list) {
+  const size_t count = std::min<size_t>(list.candidates.size(), TUNE("QSCAN", 16));
+  size_t best_index = count;
+  double best_cost = 1;
+  for (size_t index = 0; index < count; ++index) {
+    const Candidate& candidate = *list.candidates[index];
+    if (candidate.target_speed <= 0) continue;
+    const double cost = context_.solver->QuoteCost(candidate.demand, candidate.cost,
+                                                   TUNE("THETA", 0.9) * candidate.target_speed);
+    if (cost >= best_cost) continue;
+    best_cost = cost;
+    best_index = index;
+  }
+  if (best_index == count) return nullptr;
+  std::unique_ptr<Candidate> found = Extract(list, best_index);
+  if (context_.nodes->CanRunPlan(found->plan)) return found;
+  context_.queue->Requeue(found->stripe);
+  return nullptr;
+}
+
+double CandidatePool::ComputeCost(const Candidate& candidate) const {
+  double duration_s = 0;
+  for (const LinkDemand& entry : candidate.demand) {
+    duration_s = std::max(duration_s, entry.wire_bytes / context_.ledger->GetBudget(entry.link));
+  }
+  return context_.pricer->GetCost(candidate.demand) +
+         (context_.pricer->peak_weight() * duration_s) + 1e-12;
+}
+
 void CandidatePool::DropStripe(StripeIndex stripe) {
   const auto entry = dominant_links_.find(stripe);
   if (entry == dominant_links_.end()) return;
@@ -148,6 +198,7 @@ absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(
   candidate->grant = context_.ledger->CreateGrant(candidate->flows, disks);
   candidate->demand = context_.ledger->ComputeDemand(candidate->grant);
   candidate->target_speed = ComputeTargetSpeed(candidate->demand);
+  candidate->cost = ComputeCost(*candidate);
   return candidate;
 }
 
@@ -259,8 +310,7 @@ std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
     const Candidate& waiting = *list.candidates.front();
     auto candidate = PlanCandidate(waiting.stripe, context_.pricer->GetCongestedPrices());
     if (candidate.ok() && GetAdmissionSpeed(**candidate) > 0 &&
-        context_.pricer->GetCost((*candidate)->demand) <=
-            TUNE("TOL", 1.2) * context_.pricer->GetCost(waiting.demand)) {
+        IsAffordable(**candidate, waiting)) {
       Extract(list, 0);
       return *std::move(candidate);
     }
@@ -268,6 +318,14 @@ std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
     list.candidates.pop_front();
   }
   return nullptr;
+}
+
+bool CandidatePool::IsAffordable(const Candidate& replacement, const Candidate& waiting) const {
+  LinkPricer& pricer = *context_.pricer;
+  pricer.AddBacklog(waiting.demand, -1);
+  const bool is_affordable = ComputeCost(replacement) <= TUNE("TOL", 1.2) * ComputeCost(waiting);
+  pricer.AddBacklog(waiting.demand, 1);
+  return is_affordable;
 }
 
 void CandidatePool::EarnPlannerCalls(TimePoint now) {
@@ -295,8 +353,8 @@ void CandidatePool::RebalanceCandidates() {
     --planner_call_balance_;
     std::unique_ptr<Candidate> waiting = Extract(list, 0);
     auto candidate = PlanCandidate(waiting->stripe, context_.pricer->GetBalancedPrices());
-    const bool is_better = candidate.ok() && (context_.pricer->GetCost((*candidate)->demand) <
-                                                  context_.pricer->GetCost(waiting->demand) ||
+    waiting->cost = ComputeCost(*waiting);
+    const bool is_better = candidate.ok() && ((*candidate)->cost < waiting->cost ||
                                               !context_.nodes->CanRunPlan(waiting->plan));
     Insert(is_better ? *std::move(candidate) : std::move(waiting));
   }

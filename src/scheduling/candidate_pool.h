@@ -16,6 +16,7 @@
 #include "scheduling/link_ledger.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
+#include "scheduling/speed_solver.h"
 #include "scheduling/stripe_queue.h"
 
 namespace stripeline {
@@ -27,6 +28,7 @@ struct Candidate {
   std::vector<Flow> flows;
   Grant grant;
   std::vector<LinkDemand> demand;
+  double cost = 0;  // At the balanced prices when it was planned. Its weight for SpeedSolver.
   double target_speed = 0;  // The speed at which it takes a fair part of its busiest link.
 };
 
@@ -38,6 +40,7 @@ struct BatchContext {
   StripeQueue* queue = nullptr;
   LinkPricer* pricer = nullptr;
   NodeTracker* nodes = nullptr;
+  SpeedSolver* solver = nullptr;
 };
 
 // Holds a bounded number of planned stripes for each source rack, and chooses which to admit.
@@ -57,6 +60,8 @@ class CandidatePool {
   // Plans a bounded number of queued stripes. Returns true if the pool is still not full.
   bool Refill(TimePoint now, bool has_attempts_in_flight);
   void AdmitCandidates(TimePoint now, AdmitFunction admit);
+  // Admits, at speed zero, the candidates to which the solver would give their target speed.
+  void AdmitByQuote(AdmitFunction admit);
   // Returns `stripe` to the queue if it is a candidate.
   void DropStripe(StripeIndex stripe);
   // Call after budgets have changed.
@@ -85,7 +90,10 @@ class CandidatePool {
   std::unique_ptr<Candidate> Extract(WaitList& list, size_t index);
   std::vector<LinkId> ListLinksToServe();
   std::unique_ptr<Candidate> FindFittingCandidate(LinkId link);
+  std::unique_ptr<Candidate> FindByQuote(WaitList& list);
+  double ComputeCost(const Candidate& candidate) const;
   std::unique_ptr<Candidate> ReplanToFit(WaitList& list);
+  bool IsAffordable(const Candidate& replacement, const Candidate& waiting) const;
   void EarnPlannerCalls(TimePoint now);
   void RebalanceCandidates();
 

@@ -95,6 +95,7 @@ class LinkLedger {
   // Frees the difference between each flow's charged rate and its lowered rate.
   void ConfirmDecrease(Grant& grant);
 
+  size_t link_id_limit() const { return links_.size(); }
   double GetCap(LinkId link) const;
   double GetBudget(LinkId link) const { return links_[link].budget; }
   double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }

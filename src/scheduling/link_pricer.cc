@@ -96,8 +96,17 @@ std::span<const double> LinkPricer::GetCongestedPrices() {
 
 double LinkPricer::GetCost(std::span<const LinkDemand> demand) const {
   double cost = 0;
-  for (const LinkDemand& entry : demand) cost += balanced_prices_[entry.link] * entry.wire_bytes;
+  for (const LinkDemand& entry : demand) {
+    cost += entry.wire_bytes *
+            ComputePrice(entry.link, std::max<double>(entry.wire_bytes * TUNE("LUMPC", 1.5),
+                                                      TUNE("LUMP", 2) * block_bytes_));
+  }
   return cost;
+}
+
+double LinkPricer::peak_weight() const {
+  return std::max(solution_.peak_weight,
+                  TUNE("PEAK", 1) / static_cast<double>(queue_->open_count() + 1));
 }
 
 double LinkPricer::GetBacklogBytes(LinkId link) const {
@@ -113,16 +122,20 @@ void LinkPricer::UpdateChangedPrices() {
   ledger_->changed_links().Clear();
 }
 
+double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
+  const double price = solution_.prices[link];
+  const double backlog_s = (GetBacklogBytes(link) + added_bytes) / ledger_->GetBudget(link);
+  const double excess = (backlog_s / std::max(reference_backlog_s_, 1e-3)) - TUNE("KNEE", 1);
+  return price + (std::max(price, mean_price_) * TUNE("GAIN", 4) *
+                  std::min(1.0, (queue_->blocks().size() - 10.0) / 1000) *
+                  std::clamp(excess, 0.0, TUNE("EXMAX", 20)));
+}
+
 void LinkPricer::UpdatePrices(LinkId link) {
   const double budget = ledger_->GetBudget(link);
   if (std::isinf(budget)) return;
-  double price = solution_.prices[link];
-  // Counting the next block keeps new work off a slow link near the end of the batch.
-  const double backlog_s = (GetBacklogBytes(link) + TUNE("LUMP", 1) * block_bytes_) / budget;
-  if (backlog_s > reference_backlog_s_ && reference_backlog_s_ > 0) {
-    const double excess = std::min((backlog_s / reference_backlog_s_) - 1, TUNE("EXMAX", 2));
-    price += std::max(price, mean_price_) * TUNE("GAIN", 10) * excess;
-  }
+  // Counting the next blocks keeps new work off a slow link near the end of the batch.
+  const double price = ComputePrice(link, TUNE("LUMP", 2) * block_bytes_);
   balanced_prices_[link] = price;
   const double fullness = 1 - std::clamp(ledger_->GetFreeRate(link) * GetTargetConcurrency(budget) *
                                              TUNE("FULL", 2) / budget,

@@ -41,9 +41,11 @@ class LinkPricer {
   }
   // As of the last Refresh().
   double longest_backlog_s() const { return longest_backlog_s_; }
-  double peak_weight() const { return solution_.peak_weight; }
+  double reference_backlog_s() const { return reference_backlog_s_; }
+  double peak_weight() const;
 
  private:
+  double ComputePrice(LinkId link, double added_bytes) const;
   void UpdateChangedPrices();
   void UpdatePrices(LinkId link);
 

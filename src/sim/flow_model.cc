@@ -71,6 +71,35 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
+    if (TUNE("TRACE", 0) > 0) {  // TRACE
+      static double next = 0;
+      if (ToSeconds(now_) > next) {
+        next += TUNE("TRACE", 0);
+        double u[4] = {}, b[4] = {}, mx = 0, mn = 1e9, nm = 0;
+        for (LinkId l : topology_.links()) {
+          auto x = engine_->GetLinkUsage(l);
+          if (!IsUplink(l)) {
+            nm = std::max(nm, x.remaining_bytes / x.budget);
+            continue;
+          }
+          int k = (GetLinkKind(l) == LinkKind::kUplinkIn) +
+                  2 * (topology_.link_rate(l) < topology_.link_rate(GetUplinkOut(0)));
+          u[k] += meter_.GetRate(l);
+          b[k] += x.budget;
+          if (k == 0) {
+            mx = std::max(mx, x.remaining_bytes / x.budget);
+            mn = std::min(mn, x.remaining_bytes / x.budget);
+          }
+        }
+        fprintf(stderr, "[msgs %d] ", dbg[1]);
+        for (auto& d : dbg) d = 0;
+        fprintf(
+            stderr,
+            "t=%.1f n=%zu out %.2f in %.2f slow %.2f %.2f backlog %.1f..%.1f node %.1f all %.1f\n",
+            ToSeconds(now_), attempts_.size(), u[0] / b[0], u[1] / b[1], u[2] / b[2], u[3] / b[3],
+            mn, mx, nm, ToSeconds(*engine_->GetProgress().remaining_time));
+      }
+    }  // TRACE
     if (!link_slowdowns_.empty()) {
       for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
     }
@@ -199,7 +228,11 @@ void FlowModel::ChangeRates(const RateChange& change) {
     meter_.ChangeRate(attempt.admission.flows[index], attempt.costs[index],
                       std::exchange(attempt.admission.flow_rates[index], rate), rate);
   }
-  if (change.is_decrease) engine_->ConfirmRateDecrease(change.attempt);
+  dbg[1] += change.rates.size();
+  if (change.is_decrease) {
+    Schedule(now_ + FromSeconds(TUNE("ACK", 0.005)),
+             [this, id = change.attempt] { engine_->ConfirmRateDecrease(id); });
+  }
   UpdateSpeed(attempt);
 }
 

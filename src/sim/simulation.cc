@@ -41,6 +41,7 @@ void AddRunFigures(const ModelResult& result, json& report) {
   report["cap_peak_ratio"] = result.cap_peak_ratio;
   report["footprint_ratio"] = get_ratio(progress.archived_bytes + result.parity_bytes);
   report["max_stripes_in_flight"] = progress.max_stripes_in_flight;
+  report["msgs"] = dbg[1];
   report["failed_attempts"] = progress.failed_attempts;
   report["promise_violations"] = result.promise_violations;
   json& shapes = report["plan_shapes"] = json::array();

@@ -1,0 +1,307 @@
+#include "scheduling/batch_engine.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/units.h"
+#include "placement/placement.h"
+
+namespace stripeline {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kStep = 50ms;
+constexpr size_t kStepsPerWindow = 20;
+constexpr uint32_t kBlockLength = 256 * kKiB;
+
+// Carries out an engine's decisions in fixed steps, and checks the bytes that wire_cost.h allows
+// the senders against the cap in every 1 s window.
+class EngineDriver {
+ public:
+  EngineDriver(size_t block_count, const EngineOptions& options = {},
+               uint64_t free_bytes = kUnlimitedBytes) {
+    const ReplicaPlacer placer(topology, {});
+    std::vector<Block> blocks;
+    for (uint64_t seed = 0; seed < block_count; ++seed) {
+      blocks.push_back({.length = kBlockLength, .holders = *placer.ChooseReplicas(seed, 1)});
+    }
+    for (NodeId node = 0; node < topology.node_count(); ++node) {
+      topology.SetNodeState(node, {.free_bytes = free_bytes});
+    }
+    engine = *BatchEngine::Create(topology, blocks, options);
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end = now + duration; now < end && !engine->is_finished(); now += kStep) {
+      ApplyDecisions(engine->Poll(now));
+      CheckCaps();
+      AdvanceAttempts();
+    }
+  }
+
+  // The new share must hold in every window that starts a quarter of a second later.
+  void SetShare(double share) {
+    ASSERT_TRUE(topology.SetClusterShare(share).ok());
+    engine->UpdateTopology(topology);
+    samples_.clear();
+    first_checked_time_ = now + 250ms;
+  }
+
+  uint64_t CountSkipped(const std::string& reason) const {
+    for (const SkipSummary& summary : engine->GetProgress().skipped) {
+      if (summary.reason == reason) return summary.block_count;
+    }
+    return 0;
+  }
+
+  Topology topology =
+      *BuildTopology({{.count = 6, .nodes_per_rack = 5, .node_rate = 100e6, .uplink_rate = 6e6},
+                      {.count = 2, .nodes_per_rack = 5, .node_rate = 5e6, .uplink_rate = 0.6e6}});
+  std::unique_ptr<BatchEngine> engine;
+  TimePoint now;
+  std::function<bool(const Admission&)> should_fail = [](const Admission&) { return false; };
+  std::vector<Admission> admissions;
+  std::multiset<BlockIndex> archived_blocks;
+  double peak_cap_ratio = 0;
+
+ private:
+  struct Running {
+    Admission admission;
+    double remaining_fraction = 1;
+  };
+  struct Sample {
+    std::vector<double> rates;
+    std::vector<double> allowances;
+  };
+
+  static FlowCost GetCost(const Admission& admission, size_t index) {
+    return GetFlowCost(admission.flows[index].bytes, admission.flow_frame_segments[index]);
+  }
+
+  void ApplyRateChange(const RateChange& change) {
+    const auto entry = running_.find(change.attempt);
+    if (entry == running_.end()) return;
+    for (const auto& [index, rate] : change.rates) entry->second.admission.flow_rates[index] = rate;
+    if (change.is_decrease) engine->ConfirmRateDecrease(change.attempt);
+  }
+
+  // A decrease takes effect one step late.
+  void ApplyDecisions(const Decisions& decisions) {
+    for (const RateChange& change : std::exchange(decreases_, {})) ApplyRateChange(change);
+    for (const Admission& admission : decisions.admissions) {
+      running_[admission.attempt] = {.admission = admission};
+      admissions.push_back(admission);
+    }
+    for (const RateChange& change : decisions.rate_changes) {
+      change.is_decrease ? decreases_.push_back(change) : ApplyRateChange(change);
+    }
+  }
+
+  Sample TakeSample() const {
+    Sample sample = {.rates = std::vector<double>(topology.link_id_limit()),
+                     .allowances = std::vector<double>(topology.link_id_limit())};
+    for (const auto& [id, running] : running_) {
+      for (size_t index = 0; index < running.admission.flows.size(); ++index) {
+        const Flow& flow = running.admission.flows[index];
+        const double rate = running.admission.flow_rates[index];
+        const FlowCost cost = GetCost(running.admission, index);
+        if (rate == 0) continue;
+        topology.VisitPath(flow.source, flow.destination, [&](LinkId link) {
+          sample.rates[link] += rate;
+          sample.rates[GetReverseLink(link)] += rate * cost.reverse_ratio;
+          sample.allowances[link] += GetForwardAllowance(cost, rate);
+          sample.allowances[GetReverseLink(link)] += GetReverseAllowance(cost, rate);
+        });
+      }
+    }
+    return sample;
+  }
+
+  void CheckCaps() {
+    if (now < first_checked_time_) return;
+    samples_.push_back(TakeSample());
+    if (samples_.size() > kStepsPerWindow) samples_.pop_front();
+    for (const LinkId link : topology.links()) {
+      double bytes = samples_.front().allowances[link] + engine->ledger().GetControlRate(link);
+      for (const Sample& sample : samples_) bytes += sample.rates[link] * ToSeconds(kStep);
+      peak_cap_ratio = std::max(peak_cap_ratio, bytes / topology.link_cap(link));
+    }
+  }
+
+  void AdvanceAttempts() {
+    for (auto& [id, running] : running_) {
+      auto& [admission, remaining_fraction] = running;
+      double speed = kUnlimitedRate;
+      for (size_t index = 0; index < admission.flows.size(); ++index) {
+        speed = std::min(speed, admission.flow_rates[index] / GetCost(admission, index).wire_bytes);
+      }
+      remaining_fraction -= speed * ToSeconds(kStep);
+      if (remaining_fraction > 0) continue;
+      if (should_fail(admission)) {
+        engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
+      } else {
+        engine->CommitAttempt(admission.attempt);
+        archived_blocks.insert(admission.stripe.blocks.begin(), admission.stripe.blocks.end());
+      }
+    }
+    std::erase_if(running_, [](const auto& entry) { return entry.second.remaining_fraction <= 0; });
+  }
+
+  std::map<AttemptId, Running> running_;
+  std::vector<RateChange> decreases_;
+  std::deque<Sample> samples_;
+  TimePoint first_checked_time_;
+};
+
+bool UsesNode(const Admission& admission, NodeId node) {
+  return std::ranges::any_of(
+             admission.flows,
+             [&](const Flow& flow) { return flow.source == node || flow.destination == node; }) ||
+         std::ranges::count(admission.plan.kept, node, &KeptReplica::node) > 0;
+}
+
+class StrategyTest : public testing::TestWithParam<Strategy> {};
+
+TEST_P(StrategyTest, ArchivesEachBlockOnceWithinTheCaps) {
+  EngineDriver driver(303, {.batch = {.strategy = GetParam()}});
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.archived_blocks.size(), 300);
+  EXPECT_EQ(std::ranges::adjacent_find(driver.archived_blocks), driver.archived_blocks.end());
+  EXPECT_EQ(driver.CountSkipped("remainder"), 3);
+  EXPECT_EQ(driver.engine->GetProgress().remaining_bytes, 0);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+  EXPECT_GT(driver.peak_cap_ratio, 0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(BatchEngine, StrategyTest, testing::ValuesIn(kAllStrategies));
+
+TEST(BatchEngineTest, FinishesAnEmptyBatchAtOnce) {
+  EXPECT_TRUE(EngineDriver(0).engine->is_finished());
+  EXPECT_TRUE(EngineDriver(9).engine->is_finished());
+}
+
+TEST(BatchEngineTest, KeepsTheCapsWhileTheShareChanges) {
+  EngineDriver driver(3000);
+  for (const double share : {0.1, 0.9, 0.02, 0.3, 0.0001, 0.5}) {
+    driver.RunFor(2s);
+    ASSERT_FALSE(driver.engine->is_finished());
+    driver.SetShare(share);
+  }
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 3000);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {
+  EngineDriver driver(100);
+  driver.SetShare(0.0001);
+  driver.RunFor(5s);
+  EXPECT_TRUE(driver.admissions.empty());
+  EXPECT_THAT(driver.engine->GetProgress().stall_cause, HasSubstr("raise its share"));
+}
+
+TEST(BatchEngineTest, AdmitsNothingWhilePaused) {
+  EngineDriver driver(100);
+  driver.engine->SetPaused(true);
+  driver.RunFor(5s);
+  EXPECT_TRUE(driver.admissions.empty());
+  driver.engine->SetPaused(false);
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 100);
+}
+
+TEST(BatchEngineTest, SkipsOnlyTheStripeThatAlwaysFails) {
+  EngineDriver driver(200);
+  driver.should_fail = [](const Admission& admission) {
+    return std::ranges::count(admission.stripe.blocks, 7) > 0;
+  };
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.archived_blocks.size(), 190);
+  EXPECT_EQ(driver.engine->GetSkipReason(7), "failed");
+  EXPECT_EQ(driver.engine->GetProgress().skipped.at(0).detail, "injected failure");
+}
+
+TEST(BatchEngineTest, RegroupsTheOtherBlocksOfRemovedOnes) {
+  EngineDriver driver(500);
+  driver.engine->SetPaused(true);
+  for (BlockIndex index = 0; index < 10; ++index) driver.engine->RemoveBlock(index);
+  driver.engine->SetPaused(false);
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.archived_blocks.size(), 490);
+  EXPECT_EQ(*driver.archived_blocks.begin(), 10);
+  EXPECT_EQ(driver.CountSkipped("deleted"), 10);
+}
+
+TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {
+  EngineDriver driver(2000);
+  driver.RunFor(1s);
+  driver.admissions.clear();
+  driver.engine->SetNodeState(3, {.alive = false});
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 2000);
+  ASSERT_FALSE(driver.admissions.empty());
+  for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
+}
+
+TEST(BatchEngineTest, SkipsOnlyTheBlocksWithoutALiveReplica) {
+  EngineDriver driver(201);
+  for (const NodeId node : driver.engine->blocks()[0].holders) {
+    driver.engine->SetNodeState(node, {.alive = false});
+  }
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.archived_blocks.size(), 200);
+  EXPECT_EQ(driver.engine->GetSkipReason(0), GetSkipReasonName(SkipReason::kNoLiveReplica));
+}
+
+TEST(BatchEngineTest, ReservesDiskSpaceForTheAttemptsInFlight) {
+  EngineDriver driver(1000, {}, kBlockLength);
+  std::set<NodeId> parity_nodes;
+  const Decisions decisions = driver.engine->Poll(driver.now);
+  ASSERT_GT(decisions.admissions.size(), 1);
+  for (const Admission& admission : decisions.admissions) {
+    for (const PlanOutput& output : admission.plan.outputs) {
+      EXPECT_TRUE(parity_nodes.insert(output.node).second);
+    }
+  }
+}
+
+TEST(BatchEngineTest, ReportsWhyFullDisksStopTheBatch) {
+  EngineDriver driver(100, {}, 0);
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.CountSkipped("failed"), 100);
+  EXPECT_THAT(driver.engine->GetProgress().skipped.at(0).detail, HasSubstr("space"));
+}
+
+TEST(BatchEngineTest, BoundsTheAttemptsInFlight) {
+  EngineDriver driver(300, {.max_attempts_in_flight = 2});
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 300);
+  EXPECT_EQ(driver.engine->GetProgress().max_stripes_in_flight, 2);
+}
+
+TEST(BatchEngineTest, SendsParitiesToARackThatIsAddedWhileRunning) {
+  EngineDriver driver(3000);
+  driver.RunFor(1s);
+  const RackId rack = *driver.topology.AddRack({.name = "new", .uplink_rate = 6e6});
+  const NodeId node = *driver.topology.AddNode({.name = "new0", .rack = rack, .link_rate = 100e6});
+  driver.SetShare(kDefaultLinkShare);
+  driver.RunFor(1h);
+  EXPECT_TRUE(std::ranges::any_of(
+      driver.admissions, [&](const Admission& admission) { return UsesNode(admission, node); }));
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+}  // namespace
+}  // namespace stripeline

@@ -1,0 +1,82 @@
+#include "scheduling/link_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "base/units.h"
+
+namespace stripeline {
+namespace {
+
+constexpr double kUplinkRate = 10e6;
+
+class LinkLedgerTest : public testing::Test {
+ protected:
+  // Rack r has the nodes 2r and 2r + 1.
+  Topology topology_ = *BuildTopology(
+      {{.count = 3, .nodes_per_rack = 2, .node_rate = 100e6, .uplink_rate = kUplinkRate}});
+  LinkLedger ledger_{topology_, {}};
+  const std::vector<Flow> crossing_ = {{.source = 0, .destination = 2, .bytes = kMiB}};
+  const LinkId uplink_ = GetUplinkOut(0);
+};
+
+TEST_F(LinkLedgerTest, GrantsMostOfTheCapAndNoMore) {
+  const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  const FlowGrant& flow = grant.flows.at(0);
+  EXPECT_GT(flow.rate, 0.9 * topology_.link_cap(uplink_));
+  EXPECT_LE(flow.rate + GetForwardAllowance(flow.cost, flow.rate) + ledger_.GetControlRate(uplink_),
+            topology_.link_cap(uplink_));
+  EXPECT_FALSE(ledger_.Acquire(crossing_, 0.01).has_value());
+}
+
+TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
+  const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  const FlowGrant& flow = grant.flows.at(0);
+  EXPECT_GT(ledger_.GetCharge(GetUplinkIn(0)), flow.cost.reverse_ratio * flow.rate);
+  EXPECT_EQ(ledger_.GetCharge(GetUplinkIn(2)), 0);
+}
+
+TEST_F(LinkLedgerTest, HoldsAnAllowanceForOneWindowAfterRelease) {
+  const TimePoint start = TimePoint() + 10s;
+  ledger_.AdvanceTime(start);
+  Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  const double allowance = ledger_.GetAllowance(uplink_);
+  ASSERT_GT(allowance, 0);
+  ledger_.Release(grant);
+  ledger_.Release(grant);
+  ledger_.AdvanceTime(start + 1s);
+  EXPECT_DOUBLE_EQ(ledger_.GetCharge(uplink_), allowance);
+  ledger_.AdvanceTime(start + 2s);
+  EXPECT_EQ(ledger_.GetCharge(uplink_), 0);
+}
+
+TEST_F(LinkLedgerTest, KeepsALoweredRateChargedUntilConfirmed) {
+  Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  ASSERT_TRUE(topology_.SetClusterShare(0.1).ok());
+  ledger_.RefreshBudgets();
+  grant.flows.at(0).rate /= 4;
+  EXPECT_TRUE(ledger_.IsOverloaded(uplink_));
+  ledger_.ConfirmDecrease(grant);
+  EXPECT_FALSE(ledger_.IsOverloaded(uplink_));
+}
+
+TEST_F(LinkLedgerTest, YieldsToCustomersWithoutStopping) {
+  const double idle_budget = ledger_.GetBudget(uplink_);
+  ledger_.SetCustomerLoad(uplink_, 0.4 * kUplinkRate);
+  EXPECT_EQ(ledger_.GetBudget(uplink_), idle_budget);
+  ledger_.SetCustomerLoad(uplink_, 0.7 * kUplinkRate);
+  EXPECT_NEAR(ledger_.GetBudget(uplink_), 0.1 * kUplinkRate, 1);
+  ledger_.SetCustomerLoad(uplink_, kUplinkRate);
+  EXPECT_GT(ledger_.GetBudget(uplink_), 0);
+  EXPECT_LT(ledger_.GetBudget(uplink_), 0.1 * idle_budget);
+}
+
+TEST_F(LinkLedgerTest, UsesTheOverridingShare) {
+  const LinkLedger repair_ledger(topology_, {.share_override = 0.1});
+  EXPECT_DOUBLE_EQ(repair_ledger.GetCap(uplink_), 0.1 * kUplinkRate);
+  EXPECT_LT(repair_ledger.GetBudget(uplink_), 0.1 * kUplinkRate);
+}
+
+}  // namespace
+}  // namespace stripeline

@@ -1,0 +1,142 @@
+#include "scheduling/speed_solver.h"
+
+#include <algorithm>
+
+#include "scheduling/tuning.h"
+
+namespace stripeline {
+namespace {
+
+constexpr double kSaturatedFraction = 0.9;
+// Keeps a link that has no capacity left from getting an infinite price.
+constexpr double kMinCapacity = 1;
+
+}  // namespace
+
+std::vector<double> SpeedSolver::Solve(std::span<const SpeedRequest> requests) {
+  CollectLinks(requests);
+  CollectTerms(requests);
+  for (int sweep = 0; sweep < TUNE("SWEEPS", 6); ++sweep) {
+    for (const LinkId link : scarce_links_) AdjustPrice(links_[link]);
+  }
+  std::vector<double> speeds(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    speeds[index] = weights_[index] / path_prices_[index];
+  }
+  return speeds;
+}
+
+double SpeedSolver::QuoteCost(std::span<const LinkDemand> demand, double weight,
+                              double speed) const {
+  double cost = 0;
+  for (const LinkDemand& entry : demand) {
+    cost += (GetPrice(entry.link) + GetPriceIncrease(entry, speed)) * entry.wire_bytes * speed;
+    if (cost > weight) break;
+  }
+  return cost / weight;
+}
+
+void SpeedSolver::AddQuotedAttempt(std::span<const LinkDemand> demand, double weight,
+                                   double speed) {
+  for (const LinkDemand& entry : demand) {
+    LinkState& link = links_[entry.link];
+    link.price += GetPriceIncrease(entry, speed);
+    if (link.term_count == 0) {
+      used_links_.Insert(entry.link);
+      link.capacity = ledger_->GetFreeRate(entry.link);
+      link.term_count = 1;
+    }
+    const double rate = entry.wire_bytes * speed;
+    link.load = std::min(link.load + rate + entry.allowance_bytes, link.capacity);
+    link.sensitivity += rate * rate / weight;
+  }
+}
+
+bool SpeedSolver::IsSaturated(LinkId link) const {
+  const LinkState& state = links_[link];
+  return state.price > 0 || state.load > kSaturatedFraction * state.capacity;
+}
+
+void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests) {
+  links_.resize(ledger_->link_id_limit());
+  used_links_.Resize(links_.size());
+  for (const LinkId link : used_links_.members()) {
+    links_[link] = {.price = links_[link].price};
+  }
+  for (const SpeedRequest& request : requests) {
+    for (const LinkDemand& entry : request.demand) {
+      LinkState& link = links_[entry.link];
+      if (link.term_count++ == 0) {
+        used_links_.Insert(entry.link);
+        link.capacity = ledger_->GetFreeRate(entry.link);
+      }
+      link.capacity += request.current_speed > 0 ? request.current_speed * entry.wire_bytes
+                                                 : -entry.allowance_bytes;
+      link.load += request.max_speed * entry.wire_bytes;
+    }
+  }
+  scarce_links_.clear();
+  uint32_t term_count = 0;
+  used_links_.RemoveIf([&](LinkId id) {
+    LinkState& link = links_[id];
+    link.capacity = std::max(link.capacity, kMinCapacity);
+    if (link.load > link.capacity) {
+      scarce_links_.push_back(id);
+      term_count += link.term_count;
+      link.first_term = term_count;
+    } else {
+      link = {};
+    }
+    return link.term_count == 0;
+  });
+  terms_.resize(term_count);
+}
+
+void SpeedSolver::CollectTerms(std::span<const SpeedRequest> requests) {
+  weights_.clear();
+  path_prices_.clear();
+  for (const SpeedRequest& request : requests) {
+    double path_price = request.weight / request.max_speed;
+    for (const LinkDemand& entry : request.demand) {
+      LinkState& link = links_[entry.link];
+      if (link.term_count == 0) continue;
+      terms_[--link.first_term] = {.request = static_cast<uint32_t>(weights_.size()),
+                                   .wire_bytes = entry.wire_bytes};
+      path_price += link.price * entry.wire_bytes;
+    }
+    weights_.push_back(request.weight);
+    path_prices_.push_back(path_price);
+  }
+}
+
+// Takes a Newton step on 1 / load, which is exact for a link with one request.
+void SpeedSolver::AdjustPrice(LinkState& link) {
+  const std::span<const Term> terms = std::span(terms_).subspan(link.first_term, link.term_count);
+  link.load = 0;
+  link.sensitivity = 0;
+  for (const Term& term : terms) {
+    const double bytes_per_price = term.wire_bytes / path_prices_[term.request];
+    const double rate = weights_[term.request] * bytes_per_price;
+    link.load += rate;
+    link.sensitivity += rate * bytes_per_price;
+  }
+  const double change = std::max(
+      -link.price, (link.load - link.capacity) * link.load / (link.capacity * link.sensitivity));
+  if (change == 0) return;
+  link.price += change;
+  if (link.price > 0) link.load = link.capacity;
+  for (const Term& term : terms) path_prices_[term.request] += change * term.wire_bytes;
+}
+
+// Returns the price at which the other attempts would make room for `entry` at `speed`.
+double SpeedSolver::GetPriceIncrease(const LinkDemand& entry, double speed) const {
+  const LinkState& link = links_[entry.link];
+  const double rate = (entry.wire_bytes * speed) + entry.allowance_bytes;
+  const double capacity = link.term_count > 0 ? link.capacity : ledger_->GetFreeRate(entry.link);
+  const double remaining = capacity - rate;
+  if (link.load <= remaining) return 0;
+  if (remaining <= 0 || link.sensitivity <= 0) return kUnlimitedRate;
+  return (link.load - remaining) * link.load / (remaining * link.sensitivity);
+}
+
+}  // namespace stripeline
