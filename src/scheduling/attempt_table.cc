@@ -29,7 +29,11 @@ void AttemptTable::Start(std::unique_ptr<Candidate> candidate, double speed, Tim
   attempt.candidate = std::move(candidate);
   attempt.progress_time = now;
   if (attempt.unreleased_count > 0) ++transferring_count_;
-  if (speed > 0) MarkChanged(id, attempt);
+  if (speed > 0) {
+    MarkChanged(id, attempt);
+  } else {
+    unstarted_attempts_.push_back(id);
+  }
 }
 
 void AttemptTable::ReleaseFlow(AttemptId id, size_t flow_index) {
@@ -64,6 +68,17 @@ std::unique_ptr<Candidate> AttemptTable::Finish(AttemptId id) {
   if (entry.empty()) return nullptr;
   context_.nodes->ReleaseSpace(entry.mapped().candidate->plan);
   return std::move(entry.mapped().candidate);
+}
+
+void AttemptTable::WithdrawUnstarted(bool withdraw_all) {
+  std::erase_if(unstarted_attempts_, [&](AttemptId id) {
+    const auto entry = attempts_.find(id);
+    if (entry == attempts_.end() || entry->second.is_announced) return true;
+    if (!withdraw_all && context_.nodes->CanStillRunPlan(entry->second.candidate->plan))
+      return false;
+    context_.queue->Requeue(Finish(id)->stripe);
+    return true;
+  });
 }
 
 void AttemptTable::DecreaseRates(TimePoint now) {

@@ -26,6 +26,10 @@ class AttemptTable {
   // Releases everything that the attempt holds. Returns null if it has already ended.
   std::unique_ptr<Candidate> Finish(AttemptId id);
 
+  // Queues the stripes again whose attempts have no rate yet, if their plan can no longer run or if
+  // `withdraw_all`.
+  void WithdrawUnstarted(bool withdraw_all);
+
   // Lowers the rates of the flows on overloaded links, to zero where not even their allowances fit.
   void DecreaseRates(TimePoint now);
   // Gives free capacity to the attempts that would finish last.
@@ -76,6 +80,7 @@ class AttemptTable {
   absl::btree_map<AttemptId, Attempt> attempts_;
   std::vector<AttemptId> changed_attempts_;
   std::vector<AttemptId> attempts_below_solved_speed_;
+  std::vector<AttemptId> unstarted_attempts_;
   AttemptId next_id_ = 1;
   size_t transferring_count_ = 0;
   double typical_duration_s_ = 1;

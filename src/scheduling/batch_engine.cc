@@ -53,6 +53,7 @@ Decisions BatchEngine::Poll(TimePoint now) {
   ledger_.AdvanceTime(now);
   nodes_.ExpireExclusions(now);
   queue_.RequeueDueRetries(now);
+  attempts_.WithdrawUnstarted(is_paused_);
   RefreshPrices(now);
   DecreaseRatesIfOverloaded(now);
 

@@ -304,9 +304,9 @@ std::unique_ptr<Candidate> CandidatePool::FindFittingCandidate(LinkId link) {
 std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
   // One list may use a part of the balance, so that the others get their turn.
   const auto max_count =
-      static_cast<size_t>(std::min(TUNE("TRIES", 4), std::ceil(planner_call_balance_ / 8)));
+      static_cast<size_t>(std::min(TUNE("TRIES", 4), std::floor((admission_calls_ + 7) / 8)));
   for (size_t count = std::min(list.candidates.size(), max_count); count > 0; --count) {
-    planner_call_balance_ = std::max(0.0, planner_call_balance_ - 1);
+    admission_calls_ = std::max(0.0, admission_calls_ - 1);
     const Candidate& waiting = *list.candidates.front();
     auto candidate = PlanCandidate(waiting.stripe, context_.pricer->GetCongestedPrices());
     if (candidate.ok() && GetAdmissionSpeed(**candidate) > 0 &&
@@ -330,32 +330,39 @@ bool CandidatePool::IsAffordable(const Candidate& replacement, const Candidate& 
 
 void CandidatePool::EarnPlannerCalls(TimePoint now) {
   if (!UsesPrices(context_.options->strategy)) return;
-  const double call_count =
-      std::min(TUNE("CALLS", 32) * static_cast<double>(context_.queue->open_count()),
-               kMaxPlannerCallsPerBatch * static_cast<double>(context_.queue->open_count()) *
-                   kStripeBlockCount / static_cast<double>(context_.queue->blocks().size() + 1));
-  const double rate = std::min(kMaxPlannerCallsPerSecond,
-                               call_count / std::max(context_.pricer->longest_backlog_s(), 1e-3));
-  planner_call_limit_ = std::max(kMinPlannerCallBurst, rate * ToSeconds(kPlannerCallBurstTime));
-  planner_call_balance_ = std::min(
-      planner_call_limit_, planner_call_balance_ + (rate * ToSeconds(now - last_poll_time_)));
-  last_poll_time_ = now;
+  const StripeQueue& queue = *context_.queue;
+  const double calls_per_stripe =
+      std::min(TUNE("CALLS", 32), kMaxPlannerCallsPerBatch * kStripeBlockCount /
+                                      static_cast<double>(queue.blocks().size() + 1));
+  const double stripes_per_second = static_cast<double>(queue.open_count()) /
+                                    std::max(context_.pricer->reference_backlog_s(), 1e-3);
+  const double rate = std::min(kMaxPlannerCallsPerSecond, calls_per_stripe * stripes_per_second);
+  const double limit = std::max(kMinPlannerCallBurst, rate * ToSeconds(kPlannerCallBurstTime));
+  const double earned = rate * ToSeconds(now - std::exchange(last_poll_time_, now));
+  const double rebalancing_fraction = queue.queued_count() > size() ? 0.05 : TUNE("REB", 0.4);
+  admission_calls_ = std::min(limit, admission_calls_ + ((1 - rebalancing_fraction) * earned));
+  rebalancing_calls_ = std::min(limit, rebalancing_calls_ + (rebalancing_fraction * earned));
+}
+
+// Takes the list with the longer backlog of two, so that the lists that are behind get most calls.
+CandidatePool::WaitList& CandidatePool::DrawListToRebalance() {
+  const auto get_priority = [this](size_t index) {
+    const auto& [link, list] = list_order_[index];
+    return list->candidates.empty() ? -1 : context_.pricer->GetBacklogSeconds(link);
+  };
+  const size_t first = random_.DrawIndex(list_order_.size());
+  const size_t second = random_.DrawIndex(list_order_.size());
+  return *list_order_[get_priority(first) > get_priority(second) ? first : second].second;
 }
 
 void CandidatePool::RebalanceCandidates() {
-  // In a large batch the stripes that enter the pool do the balancing.
-  if (context_.queue->queued_count() > size()) return;
-  for (size_t count = size();
-       count > 0 && size() > 0 && planner_call_balance_ > TUNE("REB", 0.75) * planner_call_limit_;
-       --count) {
-    WaitList& list = *list_order_[++rebalance_cursor_ % list_order_.size()].second;
+  for (; rebalancing_calls_ >= 1 && size() > 0; rebalancing_calls_ -= 1) {
+    WaitList& list = DrawListToRebalance();
     if (list.candidates.empty()) continue;
-    --planner_call_balance_;
     std::unique_ptr<Candidate> waiting = Extract(list, 0);
     auto candidate = PlanCandidate(waiting->stripe, context_.pricer->GetBalancedPrices());
     waiting->cost = ComputeCost(*waiting);
-    const bool is_better = candidate.ok() && ((*candidate)->cost < waiting->cost ||
-                                              !context_.nodes->CanRunPlan(waiting->plan));
+    const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
     Insert(is_better ? *std::move(candidate) : std::move(waiting));
   }
 }

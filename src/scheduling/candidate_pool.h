@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "placement/random.h"
 #include "planning/batch.h"
 #include "planning/plan.h"
 #include "scheduling/link_ledger.h"
@@ -95,6 +96,7 @@ class CandidatePool {
   std::unique_ptr<Candidate> ReplanToFit(WaitList& list);
   bool IsAffordable(const Candidate& replacement, const Candidate& waiting) const;
   void EarnPlannerCalls(TimePoint now);
+  WaitList& DrawListToRebalance();
   void RebalanceCandidates();
 
   BatchContext context_;
@@ -104,11 +106,12 @@ class CandidatePool {
   absl::flat_hash_map<StripeIndex, LinkId> dominant_links_;
   std::vector<size_t> rack_candidate_counts_;
   size_t refill_cursor_ = 0;
-  size_t rebalance_cursor_ = 0;
+  SeededRandom random_{0};
   uint64_t poll_count_ = 0;
   uint64_t plan_count_ = 0;
-  double planner_call_balance_ = 0;
-  double planner_call_limit_ = 0;
+  // The planner calls that may be made now.
+  double admission_calls_ = 0;
+  double rebalancing_calls_ = 0;
   TimePoint last_poll_time_;
 };
 

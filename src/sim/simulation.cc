@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "planning/bounds.h"
+#include "scheduling/tuning.h"
 #include "sim/forecast.h"
 #include "sim/scenario_events.h"
 #include "sim/workload.h"
