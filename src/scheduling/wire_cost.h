@@ -31,8 +31,8 @@ inline constexpr uint64_t kMaxTlsRecordBytes = 16384;
 inline constexpr double kTlsRecordOverheadBytes = 22;
 
 // Opening and closing a flow's connection, with mutual TLS.
-inline constexpr double kForwardHandshakeBytes = 1500;
-inline constexpr double kReverseHandshakeBytes = 1600;
+inline constexpr double kForwardHandshakeBytes = 1300;
+inline constexpr double kReverseHandshakeBytes = 1100;
 
 // A frame, the unit that the pacer pays for and writes, takes this long at the path's lowest cap.
 inline constexpr Duration kFrameTime = 2ms;
