@@ -18,7 +18,7 @@ constexpr size_t kNormalizationCount = 256;
 // The running mean of the step cost spans this fraction of the steps.
 constexpr double kCostWindowFraction = 1.0 / 16;
 // Keeps a weight from underflowing and lets it recover within a few steps.
-constexpr double kMinWeightToFloor = 1e-3;
+constexpr double kMinWeightToFloor = 0.3;
 
 }  // namespace
 
