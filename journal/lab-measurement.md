@@ -19,12 +19,16 @@ directions (1,000 nodes) on a machine whose cores are all busy.
 These were rejected by reasoning; only the last was built. All bridges and the core share one namespace,
 so one socket sees every shaped link: a node's outgoing packets as they are received by its bridge port,
 everything else as it is transmitted, which is after the qdisc. Each 128-byte frame carries the kernel's
-timestamp, the length and the GSO segment size, and numpy bins 32,768 frames per call. The recorder can be
+timestamp, the length and the GSO segment size, and numpy bins them in bulk. The recorder can be
 seconds late without changing a figure, and the kernel reports drops, which fail the run.
 
 Check: on a 3 MB transfer the recorder's total equals `tbf`'s own byte counter, which includes segment
 headers, to the byte (3,137,024) on all four links of the path, and on the acknowledgements' path
 (`tests/lab/test_network.py`).
+
+The first version had one ring and kept every TCP packet. With 1,000 nodes, `perf` put 9.3% of the cluster's
+CPU time in `tpacket_rcv`, over half of it waiting for the ring's lock. Now there is one ring per core, and the
+filter drops other ports and the second sighting of a packet on an uplink.
 
 ## Network shape
 

@@ -37,7 +37,7 @@ def check_interface(arguments: argparse.Namespace) -> int:
         signal.signal(signal_number, lambda *_: stop_requested.set())
     recorder = TrafficRecorder(links, [(interface, True), (interface, False)], node_ports)
     while not stop_requested.wait(POLL_INTERVAL_S):
-        recorder.drain_ring()
+        recorder.count_packets()
     traffic = recorder.finish()
     result = check_cap(traffic, arguments.share, [], traffic.start_time)
     wire_bytes = traffic.wire_bytes[:, ARCHIVAL].sum(axis=0).tolist()
