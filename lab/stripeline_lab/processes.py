@@ -16,6 +16,9 @@ from .topology import Host
 
 _READY_TIMEOUT_S = 180
 _SIGNAL_POLL_S = 0.002
+# The other roles have machines of their own in a real cluster. With an equal share of the cores,
+# a thousand nodes starve them until leases and elections time out.
+_NODE_NICENESS = 10
 
 
 class ClusterProcesses:
@@ -51,6 +54,8 @@ class ClusterProcesses:
         if name in self._running:
             return
         command = self._admin.build_command(self._hosts[name].role, "--name", name)
+        if self._hosts[name].role == "node":
+            command = ["nice", f"--adjustment={_NODE_NICENESS}", *command]
         with self._namespaces[name].enter(), self._get_log_path(name).open("ab") as log:
             self._running[name] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
