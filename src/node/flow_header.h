@@ -1,7 +1,8 @@
 #pragma once
 
 // The start of a flow's connection: kFlowMarker in the clear, the TLS handshake, a FlowHeader, then
-// the payload. Nothing but the handshake and acknowledgements travels back.
+// the payload in records of ChooseRecordBytes.
+// Nothing but the handshake and acknowledgements travels back.
 
 #include <boost/endian/buffers.hpp>
 
@@ -16,6 +17,8 @@ struct FlowHeader {
   boost::endian::little_uint64_buf_t task_id;
   boost::endian::little_uint32_buf_t flow_index;
   boost::endian::little_uint64_buf_t payload_bytes;
+  // Non-zero if a frame has several segments, which the receiver's kernel acknowledges by itself.
+  boost::endian::little_uint8_buf_t has_long_frames;
 };
 
 }  // namespace stripeline

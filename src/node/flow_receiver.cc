@@ -54,7 +54,9 @@ absl::Status FlowReceiver::Attach(const FlowHeader& header,
         was_attached_, header.payload_bytes.value(), payload_bytes_));
   }
   was_attached_ = true;
+  has_long_frames_ = header.has_long_frames.value() != 0;
   connection_ = std::move(connection);
+  connection_->EnableReadAhead();
   readable_.NotifyAll();
   return absl::OkStatus();
 }
@@ -71,6 +73,7 @@ Task<absl::Status> FlowReceiver::Run() {
     CO_ASSIGN_OR_RETURN(const size_t count,
                         connection_->ReadSome({static_cast<char*>(buffer.data()), buffer.size()}));
     if (count == 0) {
+      if (has_long_frames_) connection_->DeferWakeup(GetRecordEnd(payload_bytes_ - unread_bytes));
       co_await connection_->WaitForInput();
       continue;
     }
@@ -82,6 +85,13 @@ Task<absl::Status> FlowReceiver::Run() {
   // The FIN acknowledges the last segment at once.
   connection_.reset();
   co_return absl::OkStatus();
+}
+
+uint64_t FlowReceiver::GetRecordEnd(uint64_t payload_offset) const {
+  const uint64_t record_bytes = ChooseRecordBytes(payload_bytes_);
+  const uint64_t record_count = payload_offset / record_bytes + 1;
+  return std::min(payload_bytes_, record_count * record_bytes) +
+         record_count * static_cast<uint64_t>(kTlsRecordOverheadBytes);
 }
 
 void FlowReceiver::Abort() {

@@ -16,7 +16,7 @@ namespace stripeline {
 Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection);
 
 // The receiving end of a flow: a bounded queue that Run fills from the connection. It reads even
-// while the consumer waits for another input, because reading is what triggers acknowledgements.
+// while the consumer waits for another input, because only a read acknowledges a short frame.
 // Used from one event loop.
 class FlowReceiver {
  public:
@@ -41,10 +41,14 @@ class FlowReceiver {
   void Consume(size_t size);
 
  private:
+  // Returns the ciphertext offset at which the record that holds `payload_offset` is complete.
+  uint64_t GetRecordEnd(uint64_t payload_offset) const;
+
   const uint64_t payload_bytes_;
   const uint64_t queue_bytes_;
   prometheus::Counter& received_bytes_;
   bool was_attached_ = false;
+  bool has_long_frames_ = false;
   bool is_aborted_ = false;
 
   ByteQueue plaintext_;

@@ -113,6 +113,8 @@ Task<absl::Status> FlowSender::OpenConnection() {
     }
     co_await connection.WaitForInput();
   }
+  CO_ASSIGN_OR_RETURN(const TransportSample sample, Sample());
+  options_.header.has_long_frames = pacer_.GetAlignedFrameBytes(sample) > sample.segment_bytes;
   // The header shares a packet with the last handshake message.
   co_return connection.Encrypt(
       {reinterpret_cast<const char*>(&options_.header), sizeof(options_.header)});

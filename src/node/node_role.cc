@@ -1,5 +1,7 @@
 #include "node/node_role.h"
 
+#include <malloc.h>
+
 #include <memory>
 
 #include "node/node_agent.h"
@@ -25,6 +27,8 @@ struct Node {
 }  // namespace
 
 Task<absl::Status> RunNode(RoleContext& role) {
+  // By default each disk thread gets its own arena, and each arena retains its largest buffers.
+  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet.
   CO_ASSIGN_OR_RETURN(const NodeOptions options, ParseNodeOptions(role.config));
   CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
     return PieceStore::Open(role.process.data_directory, role.process.capacity_bytes);

@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -47,7 +48,6 @@ TlsSocket::TlsSocket(Socket socket, const TlsContext& tls, Side side)
   socket_.non_blocking(true);
   SSL_set_bio(ssl_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
               CreateQueueBio(ciphertext_));
-  SSL_set_read_ahead(ssl_.get(), 1);
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
   } else {
@@ -94,6 +94,20 @@ absl::StatusOr<size_t> TlsSocket::ReadSome(std::span<char> buffer) {
   return Invoke("TLS read", [&](SSL* ssl) {
     return SSL_read(ssl, buffer.data(), static_cast<int>(buffer.size()));
   });
+}
+
+void TlsSocket::EnableReadAhead() {
+  SSL_set_read_ahead(ssl_.get(), 1);
+  read_ahead_offset_ = BIO_number_read(SSL_get_rbio(ssl_.get()));
+}
+
+void TlsSocket::DeferWakeup(uint64_t ciphertext_bytes) {
+  const uint64_t read_bytes = BIO_number_read(SSL_get_rbio(ssl_.get())) - read_ahead_offset_;
+  const auto missing_bytes =
+      static_cast<int>(ciphertext_bytes - std::min(ciphertext_bytes, read_bytes));
+  // A failure only costs wakeups.
+  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &missing_bytes,
+             sizeof(missing_bytes));
 }
 
 Task<void> TlsSocket::WaitForInput() {

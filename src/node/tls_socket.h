@@ -47,6 +47,12 @@ class TlsSocket {
   // Returns the number of bytes decrypted into `buffer`; 0 if none have arrived.
   absl::StatusOr<size_t> ReadSome(std::span<char> buffer);
 
+  // Lets reads fetch several records at once. Call it between two records.
+  void EnableReadAhead();
+
+  // Makes WaitForInput wait until `ciphertext_bytes` have arrived since EnableReadAhead.
+  void DeferWakeup(uint64_t ciphertext_bytes);
+
   // Acknowledges what has arrived and waits for more, or for the socket to be closed.
   Task<void> WaitForInput();
 
@@ -61,6 +67,7 @@ class TlsSocket {
   Socket socket_;
   ByteQueue ciphertext_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  uint64_t read_ahead_offset_ = 0;
 };
 
 }  // namespace stripeline

@@ -77,8 +77,6 @@ double FlowPacer::GetMaxBalance() const {
   return std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
 }
 
-// Returns the payload of a frame in whole segments of the connection, since a short segment costs
-// a full header.
 uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
   const auto wire_bytes = static_cast<uint64_t>(cost_.frame_segments * kSegmentWireBytes);
   const uint64_t segment_count = wire_bytes / (sample.segment_bytes + sample.header_bytes);

@@ -45,6 +45,9 @@ class FlowPacer {
     return static_cast<uint64_t>(cost_.frame_segments * kSegmentPayloadBytes);
   }
 
+  // As above, in whole segments of the connection, since a short segment costs a full header.
+  uint64_t GetAlignedFrameBytes(const TransportSample& sample) const;
+
   // Returns when the packets that open the connection are paid for.
   TimePoint GetConnectTime(TimePoint now);
 
@@ -58,7 +61,6 @@ class FlowPacer {
 
  private:
   double GetMaxBalance() const;
-  uint64_t GetAlignedFrameBytes(const TransportSample& sample) const;
   void Refill(TimePoint now);
   void ChargeKernelTraffic(const TransportSample& sample);
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
