@@ -1,0 +1,44 @@
+# Kept replicas
+
+Figures come from `planner_benchmark` with seed 1. "Slowed" counts the blocks per stripe that are kept
+on a slower node than their fastest holder.
+
+## Problem
+
+Before archival a gateway reads from the fastest of three replicas. Afterwards there is one. In the lab a
+64 KiB read takes 10 ms from a fast rack and 105 ms from a slow one, so p99 jumps once about 1% of the
+reads have only slow racks left. A core rack has three slots beside its parity.
+
+## Options
+
+| Choice of replica | lab-three-rack: slowed | lab-two-rack: slowed, crossings |
+|---|---|---|
+| Any valid one | 2.53 | 2.90, 3.00 |
+| Matching by read speed, no extra transfers | 0.015 | 0.64, 3.00 |
+| Extra transfers for well-read blocks only | | 0.50, 3.09 |
+| **Also for unread blocks, in two stripes of three** | **0.015** | **0.16, 3.42** |
+| Extra transfers wherever fast uplinks have slack | | 0.007, 3.58 |
+
+The assignment's makespan is the same in all two-rack rows, because the slow uplinks set it. But at 3.58
+crossings the fast uplinks are 96% as busy as the slow ones, which leaves no slack for customers or for
+scheduling, and the goal is at most 3.5. Two thirds is chosen to stay under that. Read rates decide which
+block is slowed, so the 0.16 are the least-read ones.
+
+The matching alone is not enough: stripe building must give it at most three such blocks per fast core.
+Without that, lab-three-rack has 0.56 slowed ([stripe building](stripe-building.md)).
+
+## One matching for kept replicas, parities and moves
+
+Placing the local parity first and the kept replicas afterwards can force a move that a different parity
+node would avoid. So all are pieces in one min-cost flow, with these options:
+
+- a kept replica: each holder, a move inside its fastest rack, or a move to another rack;
+- a local parity: the last hop, a neighbour in its rack, or another rack.
+
+I had planned to buy read speed with moves. The matching found something cheaper: it keeps a fourth block
+in the core rack and sends the fourth parity away. That is the same one crossing without the extra disk
+write, and lab-two-rack makes 0.005 moves per stripe. Moves inside a rack cost no crossing and resolve
+two blocks on one node (0.03 per stripe on lab-three-rack).
+
+Costs are integers so that the shortest-path search cannot cycle on rounding. A test compares it with
+exhaustive search on 3,000 random instances.

@@ -1,0 +1,72 @@
+# Stripe building
+
+Figures come from `planner_benchmark` with seed 1: the makespan of the assignment over the uplink bound,
+payload only. Each row switches off one thing.
+
+## Problem
+
+The bound assumes that every stripe has two core racks and that all uplinks finish together. Three
+things stand in the way: blocks left over when a rack pair's count is not a multiple of ten, racks that
+get more than their uplink's share, and stripes whose members cannot all be kept on fast racks. It also
+has to handle 18 million blocks well within a minute.
+
+## Design
+
+Two steps instead of one greedy pass over rack pairs. Blocks are first balanced over source racks, which
+fixes each uplink's load. Then each rack orients its own blocks between their two possible partners, one
+partner at a time, rounding to multiples of ten with blocks that could still go elsewhere.
+
+| Variant | lab-three-rack: ratio, crossings | lab-thousand-nodes: ratio, crossings | lab-two-rack: ratio |
+|---|---|---|---|
+| **As built** | **1.012, 2.011** | **1.097, 2.139** | **1.021** |
+| One balancing pass instead of five | 1.029, 2.012 | 1.102, 2.154 | 1.021 |
+| No exchange of remainders between source racks | 1.031, 2.040 | 1.139, 2.213 | 1.069 |
+| Partners round down instead of taking more blocks | 1.022, 2.024 | 1.141, 2.231 | |
+| A slow partner's blocks not gathered on few nodes | 1.029, 2.012 | 1.262, 2.150 | |
+| One core rack | 1.514, 3.000 | 1.531, 3.000 | |
+
+I expected the repeated balancing passes to matter most, and they matter least. In random order one
+greedy pass already sees the slow-only blocks arrive at a steady rate. The passes stay because write
+order need not be random. The 2% left in lab-two-rack is rounding: 51 stripes of 4.2 s on four uplinks.
+
+## Slow partners
+
+8.4% of the blocks in lab-three-rack are on one fast and two slow racks. For two crossings they need a
+slow rack as partner, and they can stay on a fast rack only in the three slots of the fast core.
+
+| Such blocks per stripe | Blocks kept on a slower rack than before, per stripe | Ratio |
+|---|---|---|
+| **3** | **0.015** | **1.012** |
+| 4 | 0.197 | 1.017 |
+| Up to 10 | 0.559 | 1.035 |
+
+With three per stripe, about 28% of the stripes have a slow partner. Its chain first had 4.5 hops, which
+made slow node links the bottleneck at scale and sent a task per hop through the slow uplink. Choosing
+the members by their node in the slow rack cut that to one or two hops: model-headroom went from 1.42x
+to 1.04x. The price is a few more conflicts between kept replicas (0.015 against 0.002 per stripe).
+
+The same gathering serves racks whose node links are the limit. I expected threefold gains, since ten
+blocks on one node need 3 transfers instead of 11. On five generated scenarios it gave between 12% less
+and 3% more time: small racks have too few blocks per node, and the kept replicas must still be apart.
+
+## Sizes
+
+lab-three-rack with blocks of 64 KiB to 2 MiB, log-uniform. A band is the longest-to-shortest ratio
+within which blocks are grouped.
+
+| Band | Crossings | Footprint |
+|---|---|---|
+| None | 4.95 | 1.990 |
+| 1.1 | 3.14 | 1.419 |
+| 1.35 | 2.86 | 1.454 |
+| 1.6 | 2.77 | 1.484 |
+| 2 | 2.76 | 1.523 |
+| **1.1, then 1.35 for two cores; 1.1 for one; the rest in sorted order** | **2.74** | **1.436** |
+
+Parity space is paid for years and crossings for one night, so wider bands are not worth it.
+
+## Speed
+
+For 17.9 million blocks on a busy machine, grouping first took 27 s, mostly in cache misses on the block
+array. Copying each source rack's blocks into their own array brought it to 17 s. The 16,384 blocks of
+the lab take 0.14 s, prices included.
