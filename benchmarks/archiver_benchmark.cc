@@ -1,6 +1,6 @@
 // Drives real archiver and meta processes with stub nodes, and prints one JSON object:
 //
-//   stripeline cluster up --dir D --racks 1 --nodes-per-rack 1 \
+//   stripeline cluster up --dir D --racks 3 --nodes-per-rack 1 \
 //       --only meta0 meta1 meta2 meta3 meta4 archiver0
 //   archiver_benchmark --config D/stripeline.toml --nodes 10000 --blocks 600000
 //
