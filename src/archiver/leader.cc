@@ -8,6 +8,7 @@
 
 #include "archiver/job_forecast.h"
 #include "archiver/meta_retry.h"
+#include "maintenance/maintenance.h"
 
 namespace stripeline {
 namespace {
@@ -85,6 +86,13 @@ Task<absl::Status> Leader::Start() {
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
   reclaimer_.Start();
+  CO_ASSIGN_OR_RETURN(MaintenanceOptions maintenance, ParseMaintenanceOptions(context_.config));
+  Spawn(context_.executor, RunMaintenance({.options = std::move(maintenance),
+                                           .executor = context_.executor,
+                                           .meta = meta_,
+                                           .cluster = watcher_,
+                                           .runner = repair_runner_,
+                                           .metrics = context_.metrics}));
   CO_RETURN_IF_ERROR(co_await jobs_.Recover());
   is_started_ = true;
   co_return absl::OkStatus();

@@ -39,7 +39,8 @@ class MetaClient {
     co_return response;
   }
 
-  // Calls a paged method and passes each page to `visit`, which returns void or an absl::Status.
+  // Calls a paged method and passes each page to `visit`, which returns void or a
+  // Task<absl::Status>.
   template <typename Request, typename Visitor>
   Task<absl::Status> VisitPages(Request request, Visitor visit) {
     do {
@@ -48,7 +49,7 @@ class MetaClient {
       if constexpr (std::is_void_v<decltype(visit(page))>) {
         visit(page);
       } else {
-        CO_RETURN_IF_ERROR(visit(page));
+        CO_RETURN_IF_ERROR(co_await visit(page));
       }
     } while (!request.page_token().empty());
     co_return absl::OkStatus();

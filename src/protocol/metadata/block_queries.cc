@@ -86,6 +86,14 @@ absl::StatusOr<proto::ListStripesResponse> ListSparseStripes(
   return response;
 }
 
+absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
+                                                       const proto::IsCopyKnownRequest& request) {
+  proto::IsCopyKnownResponse response;
+  response.set_known(state.FindCopy(request.node_id(), request.copy_id()) ||
+                     state.Contains(MakeKey(Table::kReservation, request.copy_id())));
+  return response;
+}
+
 absl::StatusOr<proto::ListCopiesResponse> ListNodeCopies(
     const Reader& state, const proto::ListNodeCopiesRequest& request) {
   proto::ListCopiesResponse response;

@@ -49,6 +49,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReportBadCopies,   MetaAck,                  kTransaction) \
   X(RegisterNode,      RegisterNodeResponse,     kRecorded)    \
   X(ListNodeCopies,    ListCopiesResponse,       kScan)        \
+  X(IsCopyKnown,       IsCopyKnownResponse,      kQuery)       \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(SetNodeMode,       MetaAck,                  kRecorded)    \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \

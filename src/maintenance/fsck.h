@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "client/cluster_view.h"
+#include "client/meta_client.h"
+#include "net/rpc.h"
+
+namespace stripeline {
+
+struct FsckOptions {
+  bool verify_contents = true;           // Otherwise only the presence of files is checked.
+  bool report_to_meta = true;            // Bad copies are then repaired, and orphans deleted.
+  double bytes_per_second = 200 * kMiB;  // Read from each node's disk.
+  int max_pieces_per_rack = 0;
+};
+
+struct FsckReport {
+  struct Problem {
+    std::string kind;  // Such as "corrupt_copy"; docs/repair.md lists them.
+    std::string detail;
+  };
+  static constexpr size_t kMaxListedProblems = 1000;
+
+  void AddProblem(std::string kind, std::string detail);
+
+  uint64_t node_count = 0;
+  uint64_t copy_count = 0;
+  uint64_t verified_bytes = 0;
+  uint64_t object_count = 0;
+  uint64_t block_count = 0;
+  uint64_t stripe_count = 0;
+  std::map<std::string, uint64_t> problem_counts;  // By kind.
+  std::vector<Problem> problems;                   // The first kMaxListedProblems.
+};
+
+// What the checks share. Safe on a cluster in use: a finding is confirmed against the current
+// metadata before it is reported.
+struct FsckContext {
+  MetaClient& meta;
+  ClusterViewWatcher& cluster;  // Loaded.
+  RpcClient& rpc;
+  FsckOptions options;
+  FsckReport report;
+};
+
+// Compares every node's files with the copy index and with the recorded checksums.
+Task<void> CheckDisks(FsckContext& context);
+
+// Checks each object's blocks, each block's copies, and each stripe's placement and fingerprints.
+Task<absl::Status> CheckRecords(FsckContext& context);
+
+}  // namespace stripeline

@@ -1,0 +1,175 @@
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "maintenance/fsck.h"
+#include "maintenance/group_lookup.h"
+#include "maintenance/verification.h"
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kConcurrentNodeCount = 64;
+constexpr uint64_t kBatchBytes = 16 * kMiB;
+constexpr Duration kListTimeout = 30s;
+
+class NodeCheck {
+ public:
+  NodeCheck(FsckContext& context, NodeId node)
+      : context_(context),
+        node_(node),
+        name_(context.cluster.node(node).declaration().name()),
+        address_(context.cluster.GetAddress(node).WithPortOffset(kRepairPortOffset)) {}
+
+  Task<void> Run() {
+    if (const absl::Status status = co_await CompareFiles(); !status.ok()) {
+      context_.report.AddProblem("unchecked_node", absl::StrCat(name_, ": ", status.message()));
+    }
+  }
+
+ private:
+  // A copy enters the index before its file exists, so the files are listed first.
+  Task<absl::Status> CompareFiles() {
+    if (!context_.cluster.status(node_).alive()) co_return absl::UnavailableError("is down");
+    CO_ASSIGN_OR_RETURN(file_ids_, co_await ListFiles());
+    is_indexed_.assign(file_ids_.size(), false);
+    proto::ListNodeCopiesRequest request;
+    request.set_node_id(node_);
+    request.set_limit(kGroupPageSize);
+    CO_RETURN_IF_ERROR(co_await context_.meta.VisitPages(
+        request, [this](const proto::ListCopiesResponse& page) { return CheckPage(page); }));
+    CO_RETURN_IF_ERROR(co_await ReportOrphans());
+    ++context_.report.node_count;
+    co_return absl::OkStatus();
+  }
+
+  // Returns the copy IDs of the node's files, sorted.
+  Task<absl::StatusOr<std::vector<std::string>>> ListFiles() {
+    std::vector<std::string> copy_ids;
+    proto::ListPiecesRequest request;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto page, co_await context_.rpc.Call<proto::ListPiecesResponse>(
+                                               address_, request, {.timeout = kListTimeout}));
+      copy_ids.insert(copy_ids.end(), page.copy_ids().begin(), page.copy_ids().end());
+      if (!page.truncated() || copy_ids.empty()) co_return copy_ids;
+      request.set_start_after_copy_id(copy_ids.back());
+    }
+  }
+
+  Task<absl::Status> CheckPage(const proto::ListCopiesResponse& page) {
+    for (const proto::CopyRecord& copy : page.copies()) {
+      const auto file = std::ranges::lower_bound(file_ids_, copy.copy_id());
+      if (file != file_ids_.end() && *file == copy.copy_id()) {
+        is_indexed_[file - file_ids_.begin()] = true;
+      }
+    }
+    CO_ASSIGN_OR_RETURN(std::vector<ExpectedCopy> copies,
+                        co_await LookupExpectedCopies(context_.meta, page));
+    context_.report.copy_count += copies.size();
+    if (!context_.options.verify_contents) {
+      // The others may have been written since the listing, which verifying them shows.
+      std::erase_if(copies, [&](const ExpectedCopy& copy) { return IsListed(copy.source); });
+    }
+    for (std::span remaining(copies); !remaining.empty();) {
+      uint64_t bytes = 0;
+      size_t count = 0;
+      while (count < remaining.size() && bytes < kBatchBytes) {
+        bytes += remaining[count++].source.length();
+      }
+      const TimePoint start_time = Clock::now();
+      CO_RETURN_IF_ERROR(co_await VerifyBatch(remaining.first(count)));
+      context_.report.verified_bytes += bytes;
+      co_await SleepUntil(
+          start_time + FromSeconds(static_cast<double>(bytes) / context_.options.bytes_per_second));
+      remaining = remaining.subspan(count);
+    }
+    co_return absl::OkStatus();
+  }
+
+  bool IsListed(const proto::SourceCopy& copy) const {
+    return std::ranges::binary_search(file_ids_, copy.copy_id());
+  }
+
+  Task<absl::Status> VerifyBatch(std::span<const ExpectedCopy> copies) {
+    const proto::VerifyCopiesRequest request = MakeVerifyRequest(copies);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await context_.rpc.Call<proto::VerifyCopiesResponse>(
+                            address_, request, {.timeout = GetVerifyTimeout(request)}));
+    CO_ASSIGN_OR_RETURN(std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
+    CO_RETURN_IF_ERROR(co_await RemoveDeletedCopies(context_.meta, node_, bad_copies));
+    for (const BadCopy& copy : bad_copies) {
+      context_.report.AddProblem(
+          IsListed(copy.source) ? "corrupt_copy" : "missing_copy",
+          absl::StrCat(name_, " copy_id=", EncodeHex(copy.source.copy_id()),
+                       " block_id=", EncodeHex(copy.source.block_id()), ": ", copy.cause));
+      if (!context_.options.report_to_meta) continue;
+      CO_RETURN_IF_ERROR(co_await ReportBadCopy(context_.meta, node_, copy.source.copy_id(),
+                                                "fsck: " + copy.cause));
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> ReportOrphans() {
+    if (std::ranges::find(is_indexed_, false) == is_indexed_.end()) co_return absl::OkStatus();
+    // A file that was deleted and purged after the first listing is no orphan.
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> current_ids, co_await ListFiles());
+    for (size_t index = 0; index < file_ids_.size(); ++index) {
+      const std::string& copy_id = file_ids_[index];
+      if (is_indexed_[index] || !std::ranges::binary_search(current_ids, copy_id)) continue;
+      CO_RETURN_IF_ERROR(co_await ReportOrphan(copy_id));
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> ReportOrphan(const std::string& copy_id) {
+    proto::IsCopyKnownRequest query;
+    query.set_node_id(node_);
+    query.set_copy_id(copy_id);
+    CO_ASSIGN_OR_RETURN(const auto answer, co_await context_.meta.Call(std::move(query)));
+    if (answer.known()) co_return absl::OkStatus();
+    context_.report.AddProblem("orphan_file", absl::StrCat(name_, " copy_id=", EncodeHex(copy_id)));
+    if (!context_.options.report_to_meta) co_return absl::OkStatus();
+    proto::ReconcileNodeRequest request;
+    request.set_node_id(node_);
+    request.set_incarnation(context_.cluster.node(node_).incarnation());
+    request.add_unknown_copy_ids(copy_id);
+    co_return (co_await context_.meta.Call(std::move(request))).status();
+  }
+
+  FsckContext& context_;
+  NodeId node_;
+  std::string name_;
+  Address address_;
+  std::vector<std::string> file_ids_;
+  std::vector<bool> is_indexed_;  // Parallel to `file_ids_`.
+};
+
+Task<void> CheckRemainingNodes(FsckContext& context, NodeId& next_node) {
+  while (next_node < context.cluster.topology().node_count()) {
+    const NodeId node = next_node++;
+    if (context.cluster.node(node).mode() == proto::NODE_DRAINED) continue;
+    NodeCheck check(context, node);
+    co_await check.Run();
+  }
+}
+
+}  // namespace
+
+void FsckReport::AddProblem(std::string kind, std::string detail) {
+  ++problem_counts[kind];
+  if (problems.size() < kMaxListedProblems) {
+    problems.push_back({.kind = std::move(kind), .detail = std::move(detail)});
+  }
+}
+
+Task<void> CheckDisks(FsckContext& context) {
+  NodeId next_node = 0;
+  std::vector<Task<void>> workers;
+  workers.reserve(kConcurrentNodeCount);
+  while (workers.size() < kConcurrentNodeCount) {
+    workers.push_back(CheckRemainingNodes(context, next_node));
+  }
+  co_await WhenAll(std::move(workers));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,142 @@
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/escaping.h>
+
+#include <set>
+
+#include "coding/fingerprint.h"
+#include "coding/reed_solomon.h"
+#include "maintenance/fsck.h"
+#include "maintenance/group_lookup.h"
+#include "protocol/metadata/block_copies.h"
+
+namespace stripeline {
+namespace {
+
+void CheckMargin(FsckContext& context, const ProtectionGroup& group) {
+  const int margin = GetLossMargin(group, context.cluster.topology());
+  if (margin >= (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1)) return;
+  const std::string unit = group.stripe ? "stripe" : "block";
+  std::string detail = absl::StrCat(unit, "_id=", EncodeHex(group.id()), " loss_margin=", margin);
+  if (!group.stripe) {
+    absl::StrAppend(&detail, " bucket=", group.blocks.front().bucket(), " key=\"",
+                    absl::CHexEscape(group.blocks.front().key()), "\"");
+  }
+  context.report.AddProblem((margin < 0 ? "unreadable_" : "degraded_") + unit, detail);
+}
+
+absl::Status CheckPlacement(const FsckContext& context, const ProtectionGroup& group) {
+  const Topology& topology = context.cluster.topology();
+  std::set<NodeId> nodes;
+  std::map<RackId, int> piece_counts;
+  for (const proto::BlockRecord& piece : group.blocks) {
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (copy.state() != proto::COPY_LIVE || copy.node_id() >= topology.node_count()) continue;
+      const RackId rack = topology.rack_of(copy.node_id());
+      if (!nodes.insert(copy.node_id()).second) {
+        return absl::InternalError("two pieces on node " + topology.node(copy.node_id()).name);
+      }
+      if (++piece_counts[rack] > context.options.max_pieces_per_rack) {
+        return absl::InternalError(absl::StrCat("more than ", context.options.max_pieces_per_rack,
+                                                " pieces in rack ", topology.rack(rack).name));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
+  ++context.report.stripe_count;
+  CheckMargin(context, group);
+  const auto report_error = [&](const char* kind, const absl::Status& status) {
+    if (status.ok()) return;
+    context.report.AddProblem(
+        kind, absl::StrCat("stripe_id=", EncodeHex(group.id()), ": ", status.message()));
+  };
+  std::vector<std::string_view> fingerprints;
+  fingerprints.reserve(group.blocks.size());
+  for (const auto& piece : group.blocks) fingerprints.emplace_back(piece.fingerprint());
+  report_error("wrong_parity", VerifyStripeFingerprints(fingerprints));
+  report_error("unsafe_placement", CheckPlacement(context, group));
+}
+
+// Reports a block that does not cover its extent, unless the object has changed meanwhile.
+Task<absl::Status> ConfirmBrokenObject(FsckContext& context, const std::string& bucket,
+                                       const std::string& key, const std::string& block_id) {
+  proto::LookupObjectRequest request;
+  request.set_bucket(bucket);
+  request.set_key(key);
+  CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
+  const auto& extents = found.object().extents();
+  if (std::ranges::find(extents, block_id, &proto::Extent::block_id) != extents.end()) {
+    context.report.AddProblem("broken_object",
+                              absl::StrCat("bucket=", bucket, " key=\"", absl::CHexEscape(key),
+                                           "\" block_id=", EncodeHex(block_id)));
+  }
+  co_return absl::OkStatus();
+}
+
+struct ObjectExtent {
+  const proto::ObjectRecord* object;
+  const proto::Extent* extent;
+};
+
+Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
+                                std::span<const ObjectExtent> extents) {
+  proto::LookupBlocksRequest request;
+  for (const ObjectExtent& entry : extents) request.add_block_ids(entry.extent->block_id());
+  CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
+  absl::flat_hash_map<std::string, uint64_t> lengths;
+  for (const proto::BlockRecord& block : found.blocks()) {
+    if (!block.deleted()) lengths[block.block_id()] = block.length();
+  }
+  for (const auto& [object, extent] : extents) {
+    if (lengths[extent->block_id()] >= extent->offset() + extent->length()) continue;
+    CO_RETURN_IF_ERROR(
+        co_await ConfirmBrokenObject(context, bucket, object->key(), extent->block_id()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
+                                const proto::DumpObjectsResponse& page) {
+  context.report.object_count += page.objects_size();
+  std::vector<ObjectExtent> extents;
+  for (const proto::ObjectRecord& object : page.objects()) {
+    for (const proto::Extent& extent : object.extents()) extents.push_back({&object, &extent});
+  }
+  for (std::span remaining(extents); !remaining.empty();) {
+    const size_t count = std::min<size_t>(remaining.size(), kGroupPageSize);
+    CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, remaining.first(count)));
+    remaining = remaining.subspan(count);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<absl::Status> CheckRecords(FsckContext& context) {
+  CO_RETURN_IF_ERROR(
+      co_await context.meta.VisitPages(proto::ListBlocksRequest(), [&](const auto& page) {
+        context.report.block_count += page.blocks_size();
+        for (const proto::BlockRecord& block : page.blocks()) {
+          if (!IsStriped(block)) CheckMargin(context, ProtectionGroup::FromBlock(block));
+        }
+      }));
+  proto::ListStripesRequest stripes;
+  stripes.set_with_pieces(true);
+  CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(stripes, [&](const auto& page) {
+    for (const auto& detail : page.stripes()) {
+      CheckStripe(context, ProtectionGroup::FromStripe(detail));
+    }
+  }));
+  CO_ASSIGN_OR_RETURN(const auto buckets, co_await context.meta.Call(proto::ListBucketsRequest()));
+  for (const proto::BucketRecord& bucket : buckets.buckets()) {
+    proto::DumpObjectsRequest objects;
+    objects.set_bucket(bucket.name());
+    CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(
+        objects, [&](const auto& page) { return CheckObjects(context, bucket.name(), page); }));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline

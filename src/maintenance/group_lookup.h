@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/meta_client.h"
+#include "protocol/repair/protection_group.h"
+
+namespace stripeline {
+
+// The page size of the scans that feed the lookups below.
+inline constexpr uint32_t kGroupPageSize = 1000;
+
+// These take at most kGroupPageSize entries, and leave out what no longer exists.
+Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupStripeGroups(
+    MetaClient& meta, std::vector<std::string> stripe_ids);
+// Returns each block's own group, or that of its stripe.
+Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupBlockGroups(
+    MetaClient& meta, std::vector<std::string> block_ids);
+
+// True if the copy belongs to a block: it is live, spare or damaged.
+inline bool BelongsToBlock(const proto::CopyRecord& copy) {
+  return copy.state() != proto::COPY_PENDING && copy.state() != proto::COPY_TOMBSTONED;
+}
+
+// Returns the IDs of the blocks to which the copies of `page` belong.
+std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page);
+
+}  // namespace stripeline

@@ -1,0 +1,19 @@
+#include "maintenance/maintenance.h"
+
+#include "maintenance/repair_finder.h"
+#include "maintenance/repairer.h"
+#include "maintenance/scrubber.h"
+
+namespace stripeline {
+
+Task<void> RunMaintenance(MaintenanceServices services) {
+  MaintenanceMetrics metrics(services.metrics);
+  Repairer repairer(services, metrics);
+  RepairFinder finder(services, repairer);
+  Scrubber scrubber(services, metrics);
+  finder.Start();
+  Spawn(services.executor, scrubber.RunForever());
+  co_await repairer.RunForever();
+}
+
+}  // namespace stripeline

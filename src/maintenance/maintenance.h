@@ -1,0 +1,26 @@
+#pragma once
+
+#include <prometheus/registry.h>
+
+#include "client/cluster_view.h"
+#include "client/meta_client.h"
+#include "dispatch/plan_runner.h"
+#include "maintenance/options.h"
+
+namespace stripeline {
+
+// What maintenance uses of the archiver leader. Everything in it lives until the process ends.
+struct MaintenanceServices {
+  MaintenanceOptions options;
+  Executor executor;
+  MetaClient& meta;
+  const ClusterViewWatcher& cluster;
+  PlanRunner& runner;  // On the repair port and share.
+  prometheus::Registry& metrics;
+};
+
+// Repairs, drains, compacts and scrubs for as long as the process leads. Never returns. It keeps
+// no state that a new leader needs.
+Task<void> RunMaintenance(MaintenanceServices services);
+
+}  // namespace stripeline

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+
+namespace stripeline {
+
+struct MaintenanceMetrics {
+  explicit MaintenanceMetrics(prometheus::Registry& registry);
+
+  prometheus::Family<prometheus::Counter>& steps;  // By "step" and "result".
+  prometheus::Counter& written_bytes;
+  prometheus::Counter& scrubbed_bytes;
+  prometheus::Counter& scrub_bad_copies;
+  prometheus::Gauge& queued_groups;
+  prometheus::Gauge& lost_nodes;
+};
+
+}  // namespace stripeline

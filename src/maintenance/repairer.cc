@@ -1,0 +1,206 @@
+#include "maintenance/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "maintenance/group_lookup.h"
+#include "maintenance/verification.h"
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kQueueCapacity = 200'000;
+// Enough to keep the links busy, and few enough that an urgent group soon gets a turn.
+constexpr size_t kNodesPerRepair = 2;
+constexpr size_t kMinConcurrentRepairs = 8;
+constexpr size_t kMaxConcurrentRepairs = 2048;
+// Then the group goes back to the queue, with a backoff.
+constexpr int kMaxFailedSteps = 3;
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+Repairer::Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics)
+    : services_(services), metrics_(metrics), queue_(kQueueCapacity) {}
+
+void Repairer::Enqueue(const ProtectionGroup& group) {
+  queue_.Add({.loss_margin = GetLossMargin(group, topology()),
+              .is_stripe = group.stripe.has_value(),
+              .id = group.id()},
+             Clock::now());
+  queue_changed_.NotifyAll();
+}
+
+void Repairer::EnqueueCompaction(const std::string& stripe_id) {
+  queue_.AddIfAbsent(
+      {.loss_margin = std::numeric_limits<int>::max(), .is_stripe = true, .id = stripe_id},
+      Clock::now());
+  queue_changed_.NotifyAll();
+}
+
+void Repairer::SetLostNodes(std::set<NodeId> lost_nodes) {
+  lost_nodes_ = std::move(lost_nodes);
+  metrics_.lost_nodes.Set(static_cast<double>(lost_nodes_.size()));
+}
+
+size_t Repairer::GetConcurrencyLimit() const {
+  // Until the directory has settled, running nodes look dead.
+  if (!services_.runner.directory().is_settled()) return 0;
+  return std::clamp(topology().node_count() / kNodesPerRepair, kMinConcurrentRepairs,
+                    kMaxConcurrentRepairs);
+}
+
+Task<void> Repairer::RunForever() {
+  while (true) {
+    while (queue_.running_count() < GetConcurrencyLimit()) {
+      std::optional<RepairQueue::Entry> entry = queue_.TakeNext();
+      if (!entry) break;
+      Spawn(services_.executor, ProcessEntry(*std::move(entry)));
+    }
+    metrics_.queued_groups.Set(static_cast<double>(queue_.queued_count() + queue_.running_count()));
+    co_await queue_changed_.WaitFor(kRetryInterval);
+  }
+}
+
+Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
+  const absl::Status status = co_await RepairGroup(entry);
+  if (!status.ok()) {
+    spdlog::warn("cannot repair {}_id={}: {}", entry.is_stripe ? "stripe" : "block",
+                 EncodeHex(entry.id), status.ToString());
+  }
+  queue_.Finish(entry.id, status.ok(), Clock::now());
+  queue_changed_.NotifyAll();
+}
+
+Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
+  std::vector<NodeId> excluded_nodes;
+  const auto lookup_groups = entry.is_stripe ? LookupStripeGroups : LookupBlockGroups;
+  for (int failure_count = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto groups, co_await lookup_groups(services_.meta, {entry.id}));
+    // A block that has joined a stripe is found again under the stripe's ID.
+    if (groups.empty() || groups.front().id() != entry.id) co_return absl::OkStatus();
+    const ProtectionGroup& group = groups.front();
+    const auto step = ChooseStep(group, excluded_nodes);
+    if (!step.ok()) {
+      metrics_.steps.Add({{"step", "plan"}, {"result", "failed"}}).Increment();
+      if (absl::IsResourceExhausted(step.status()) && group.stripe && group.stripe->compacting()) {
+        // Lets reclaim free the replicas that were made so far.
+        CO_RETURN_IF_ERROR(co_await SetCompacting(group.id(), false));
+      }
+      co_return step.status();
+    }
+    if (!step->has_value()) co_return absl::OkStatus();
+
+    const char* name = GetStepName((*step)->kind);
+    const int loss_margin = GetLossMargin(group, topology());
+    const absl::Status status = co_await RunStep(group, **step, excluded_nodes);
+    metrics_.steps.Add({{"step", name}, {"result", status.ok() ? "done" : "failed"}}).Increment();
+    spdlog::info("repair step={} {}_id={} loss_margin={}: {}", name,
+                 entry.is_stripe ? "stripe" : "block", EncodeHex(entry.id), loss_margin,
+                 status.ToString());
+    if (!status.ok() && ++failure_count == kMaxFailedSteps) co_return AddContext(status, name);
+  }
+}
+
+absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
+    const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
+  const uint64_t revision = services_.runner.directory().topology_revision();
+  if (std::exchange(topology_revision_, revision) != revision) {
+    placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
+    prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
+  }
+  return ChooseRepairStep(
+      group, {.planning = {.topology = &topology(),
+                           .prices = prices_,
+                           .max_pieces_per_rack = services_.options.max_pieces_per_rack},
+              .placer = placer_.get(),
+              .lost_nodes = lost_nodes_,
+              .excluded_nodes = excluded_nodes,
+              .compaction_threshold = services_.options.compaction_threshold});
+}
+
+Task<absl::Status> Repairer::RunStep(const ProtectionGroup& group, const RepairStep& step,
+                                     std::vector<NodeId>& excluded_nodes) {
+  switch (step.kind) {
+    case RepairStep::Kind::kCopy:
+    case RepairStep::Kind::kDecode: {
+      const absl::Status status = co_await RunPlan(step, excluded_nodes);
+      if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
+      co_return status;
+    }
+    case RepairStep::Kind::kAdopt:
+      co_return co_await AdoptCopy(step);
+    case RepairStep::Kind::kDrop:
+      co_return co_await Commit(step, {});
+    case RepairStep::Kind::kStartCompaction:
+      co_return co_await SetCompacting(group.id(), true);
+    case RepairStep::Kind::kRetireStripe:
+      break;
+  }
+  co_return (co_await services_.meta.Call(MakeRetireRequest(epoch(), group.id()))).status();
+}
+
+Task<absl::Status> Repairer::RunPlan(const RepairStep& step, std::vector<NodeId>& excluded_nodes) {
+  CO_RETURN_IF_ERROR((co_await services_.meta.Call(step.MakeOpenRequest(epoch()))).status());
+  PlanResult result = co_await services_.runner.RunPlan(step.plan, step.bindings);
+  if (result.failure) {
+    const std::string cause(result.failure->status.message());
+    for (const proto::CopyLocation& copy : result.bad_copies) {
+      CO_RETURN_IF_ERROR(
+          co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
+    }
+    if (result.failure->GetCulprit() != kNoNode) {
+      excluded_nodes.push_back(result.failure->GetCulprit());
+    }
+    co_return result.failure->status;
+  }
+  CO_RETURN_IF_ERROR(co_await Commit(step, std::move(result.copies)));
+  for (const PlanOutput& output : step.plan.outputs) {
+    metrics_.written_bytes.Increment(static_cast<double>(output.length));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step) {
+  const std::array copies = {step.adopted_copy};
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await VerifyCopies(services_.runner.channel(), step.adopted_node,
+                                            MakeVerifyRequest(copies)));
+  CO_ASSIGN_OR_RETURN(const std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
+  const proto::SourceCopy& source = step.adopted_copy.source;
+  if (!bad_copies.empty()) {
+    const std::string& cause = bad_copies.front().cause;
+    CO_RETURN_IF_ERROR(
+        co_await ReportBadCopy(services_.meta, step.adopted_node, source.copy_id(), cause));
+    co_return absl::DataLossError(cause);
+  }
+  co_return co_await Commit(step,
+                            {MakeVerifiedCopy(source, step.adopted_node, response.incarnation(),
+                                              response.results(0).report())});
+}
+
+// The metadata service compares the reports with the checksums recorded at write time.
+Task<absl::Status> Repairer::Commit(const RepairStep& step,
+                                    std::vector<proto::VerifiedCopy> reports) {
+  CO_ASSIGN_OR_RETURN(const proto::AttemptResult result,
+                      co_await services_.meta.Call(step.MakeCommit(epoch(), reports)));
+  if (result.state() == proto::OPERATION_COMMITTED) co_return absl::OkStatus();
+  co_return absl::AbortedError(result.cause());
+}
+
+// Only the recorded abort frees the attempt's files, so it is repeated until it is answered.
+Task<void> Repairer::AbortAttempt(std::string attempt_id) {
+  proto::AbortAttemptsRequest request;
+  request.add_attempt_ids(std::move(attempt_id));
+  while (!(co_await services_.meta.Call(request)).ok()) co_await Sleep(kRetryInterval);
+}
+
+Task<absl::Status> Repairer::SetCompacting(std::string stripe_id, bool is_compacting) {
+  const auto request = MakeCompactingRequest(epoch(), stripe_id, is_compacting);
+  co_return (co_await services_.meta.Call(request)).status();
+}
+
+}  // namespace stripeline

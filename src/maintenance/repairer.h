@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "maintenance/maintenance.h"
+#include "maintenance/metrics.h"
+#include "pricing/link_prices.h"
+#include "protocol/repair/repair_queue.h"
+#include "protocol/repair/repair_step.h"
+
+namespace stripeline {
+
+// Takes groups from the repair queue and runs their steps, a bounded number at a time. Used from
+// one event loop; it and its arguments live until the process ends.
+class Repairer {
+ public:
+  Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics);
+
+  Task<void> RunForever();
+
+  // Queues `group`. It is looked up again when its turn comes.
+  void Enqueue(const ProtectionGroup& group);
+  void EnqueueCompaction(const std::string& stripe_id);
+
+  void SetLostNodes(std::set<NodeId> lost_nodes);
+
+ private:
+  const Topology& topology() const { return services_.runner.directory().topology(); }
+  uint64_t epoch() const { return services_.runner.directory().epoch(); }
+
+  size_t GetConcurrencyLimit() const;
+  Task<void> ProcessEntry(RepairQueue::Entry entry);
+  Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
+  absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
+                                                       const std::vector<NodeId>& excluded_nodes);
+  // Adds a node that caused a failure to `excluded_nodes`.
+  Task<absl::Status> RunStep(const ProtectionGroup& group, const RepairStep& step,
+                             std::vector<NodeId>& excluded_nodes);
+  Task<absl::Status> RunPlan(const RepairStep& step, std::vector<NodeId>& excluded_nodes);
+  Task<absl::Status> AdoptCopy(const RepairStep& step);
+  Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
+  Task<void> AbortAttempt(std::string attempt_id);
+  Task<absl::Status> SetCompacting(std::string stripe_id, bool is_compacting);
+
+  const MaintenanceServices& services_;
+  MaintenanceMetrics& metrics_;
+  RepairQueue queue_;
+  Condition queue_changed_;
+  std::set<NodeId> lost_nodes_;
+  // Derived from the topology of this revision.
+  std::optional<uint64_t> topology_revision_;
+  std::unique_ptr<ReplicaPlacer> placer_;
+  LinkPrices prices_;
+};
+
+}  // namespace stripeline

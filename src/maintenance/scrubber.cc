@@ -1,0 +1,101 @@
+#include "maintenance/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace stripeline {
+namespace {
+
+constexpr uint32_t kPageCopyCount = 64;
+// Copies are verified together until their delays add up to this.
+constexpr Duration kBatchDelay = 1s;
+constexpr Duration kIdleInterval = 1s;
+// A smaller copy costs a seek all the same.
+constexpr uint64_t kMinChargedBytes = 64 * kKiB;
+
+}  // namespace
+
+Task<void> Scrubber::RunForever() {
+  for (NodeId next_node = 0;; co_await Sleep(kIdleInterval)) {
+    for (; next_node < services_.runner.directory().topology().node_count(); ++next_node) {
+      Spawn(services_.executor, ScrubNodeForever(next_node));
+    }
+  }
+}
+
+bool Scrubber::CanScrub(NodeId node) const {
+  return node < services_.cluster.topology().node_count() &&
+         services_.runner.directory().topology().node_state(node).alive;
+}
+
+Task<void> Scrubber::ScrubNodeForever(NodeId node) {
+  const RawId start = RawId::Generate();
+  proto::ListNodeCopiesRequest request;
+  request.set_node_id(node);
+  request.set_limit(kPageCopyCount);
+  request.set_page_token(start.ToBytes());
+  // The first pass starts somewhere in the interval, which spreads the nodes' lookups.
+  const Duration interval = services_.options.scrub_interval;
+  const Duration empty_node_delay = std::min<Duration>(interval, 1min);
+  co_await Sleep(Duration(start.low % empty_node_delay.count()));
+  while (true) {
+    const TimePoint page_start_time = Clock::now();
+    const bool is_first_page = request.page_token().empty();
+    if (!CanScrub(node)) {
+      co_await Sleep(kIdleInterval);
+    } else if (const absl::Status status = co_await ScrubPage(request); !status.ok()) {
+      spdlog::warn("scrub of node_id={}: {}", node, status.ToString());
+      co_await Sleep(kIdleInterval);
+    } else if (is_first_page && request.page_token().empty()) {
+      co_await SleepUntil(page_start_time + empty_node_delay);
+    }
+  }
+}
+
+Duration Scrubber::GetDelay(NodeId node, const ExpectedCopy& copy) const {
+  const uint64_t copy_count = services_.cluster.status(node).load().copy_count();
+  const uint64_t charged_bytes = std::max(copy.source.length(), kMinChargedBytes);
+  return std::max<Duration>(
+      FromSeconds(static_cast<double>(charged_bytes) / services_.options.scrub_rate),
+      services_.options.scrub_interval / std::max<int64_t>(1, static_cast<int64_t>(copy_count)));
+}
+
+Task<absl::Status> Scrubber::ScrubPage(proto::ListNodeCopiesRequest& request) {
+  const NodeId node = request.node_id();
+  CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(request));
+  CO_ASSIGN_OR_RETURN(const std::vector<ExpectedCopy> copies,
+                      co_await LookupExpectedCopies(services_.meta, page));
+  // A page that keeps failing must not stop the pass.
+  request.set_page_token(page.next_page_token());
+  for (std::span remaining(copies); !remaining.empty();) {
+    Duration delay{};
+    size_t count = 0;
+    while (count < remaining.size() && delay < kBatchDelay) {
+      delay += GetDelay(node, remaining[count++]);
+    }
+    const TimePoint start_time = Clock::now();
+    CO_RETURN_IF_ERROR(co_await ScrubBatch(node, remaining.first(count)));
+    co_await SleepUntil(start_time + delay);
+    remaining = remaining.subspan(count);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Scrubber::ScrubBatch(NodeId node, std::span<const ExpectedCopy> copies) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await VerifyCopies(services_.runner.channel(), node,
+                                                                 MakeVerifyRequest(copies)));
+  CO_ASSIGN_OR_RETURN(std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
+  for (const ExpectedCopy& copy : copies) {
+    metrics_.scrubbed_bytes.Increment(static_cast<double>(copy.source.length()));
+  }
+  CO_RETURN_IF_ERROR(co_await RemoveDeletedCopies(services_.meta, node, bad_copies));
+  for (const BadCopy& copy : bad_copies) {
+    metrics_.scrub_bad_copies.Increment();
+    CO_RETURN_IF_ERROR(co_await ReportBadCopy(services_.meta, node, copy.source.copy_id(),
+                                              "scrub: " + copy.cause));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline

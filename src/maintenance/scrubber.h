@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+
+#include "maintenance/maintenance.h"
+#include "maintenance/metrics.h"
+#include "maintenance/verification.h"
+
+namespace stripeline {
+
+// Has every node read its copies in full, evenly spread over the scrub interval and never above the
+// scrub rate, and reports those that differ from their records. No payload crosses the network.
+//
+// It stores no progress. Copy IDs are random and each leader starts at a random one, so frequent
+// failovers favor no copy. It and its arguments live until the process ends.
+class Scrubber {
+ public:
+  Scrubber(const MaintenanceServices& services, MaintenanceMetrics& metrics)
+      : services_(services), metrics_(metrics) {}
+
+  Task<void> RunForever();
+
+ private:
+  Task<void> ScrubNodeForever(NodeId node);
+  // Scrubs the page of `request` and advances its token.
+  Task<absl::Status> ScrubPage(proto::ListNodeCopiesRequest& request);
+  Task<absl::Status> ScrubBatch(NodeId node, std::span<const ExpectedCopy> copies);
+  // Returns the copy's share of a pass.
+  Duration GetDelay(NodeId node, const ExpectedCopy& copy) const;
+  bool CanScrub(NodeId node) const;
+
+  const MaintenanceServices& services_;
+  MaintenanceMetrics& metrics_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,36 @@
+#include "protocol/repair/protection_group.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coding/reed_solomon.h"
+
+namespace stripeline {
+
+ProtectionGroup ProtectionGroup::FromBlock(proto::BlockRecord block) {
+  ProtectionGroup group;
+  group.blocks.push_back(std::move(block));
+  return group;
+}
+
+ProtectionGroup ProtectionGroup::FromStripe(const proto::StripeDetail& detail) {
+  return {.stripe = detail.stripe(), .blocks = {detail.pieces().begin(), detail.pieces().end()}};
+}
+
+bool IsReadable(const proto::BlockCopy& copy, const Topology& topology) {
+  return copy.state() != proto::COPY_DAMAGED && copy.node_id() < topology.node_count() &&
+         topology.node_state(copy.node_id()).alive;
+}
+
+int GetLossMargin(const ProtectionGroup& group, const Topology& topology) {
+  const auto is_readable = [&](const proto::BlockCopy& copy) { return IsReadable(copy, topology); };
+  if (!group.stripe) {
+    return static_cast<int>(std::ranges::count_if(group.blocks.front().copies(), is_readable)) - 1;
+  }
+  const auto readable_count = std::ranges::count_if(group.blocks, [&](const auto& piece) {
+    return std::ranges::any_of(piece.copies(), is_readable);
+  });
+  return static_cast<int>(readable_count) - kDataPieceCount;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,285 @@
+#include "protocol/repair/step_chooser.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "coding/reed_solomon.h"
+#include "protocol/metadata/block_copies.h"
+
+namespace stripeline {
+namespace {
+
+InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders) {
+  InputBinding binding{.block_id = *BlockId::FromBytes(block.block_id()), .crc32c = block.crc32c()};
+  for (size_t index = 0; index < holders.size(); ++index) {
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.node_id() != holders[index] || copy.state() == proto::COPY_DAMAGED) continue;
+      binding.copy_ids[index] = *CopyId::FromBytes(copy.copy_id());
+    }
+  }
+  return binding;
+}
+
+template <typename Range, typename Value>
+bool Contains(const Range& range, const Value& value) {
+  return std::ranges::find(range, value) != std::ranges::end(range);
+}
+
+}  // namespace
+
+StepChooser::Choice StepChooser::Choose() const {
+  if (!group_.stripe) return RepairReplicas(group_.blocks.front());
+  std::vector<uint8_t> missing_indexes;
+  for (const proto::BlockRecord& piece : group_.blocks) {
+    if (ListRetainedNodes(piece).empty()) missing_indexes.push_back(piece.piece_index());
+  }
+  if (!missing_indexes.empty()) return RepairStripe(missing_indexes);
+  if (ShouldCompact(*group_.stripe, context_.compaction_threshold)) return Compact();
+  return DropObsoleteCopies();
+}
+
+StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block) const {
+  const std::vector<NodeId> holders = ListRetainedNodes(block);
+  if (holders.size() >= kLiveReplicaCount) return DropObsoleteCopies();
+  if (HasReadableCopy(block)) return AddReplicas(block, holders);
+  if (auto step = AdoptCopy(block, proto::COPY_DAMAGED)) return step;
+  return absl::UnavailableError("no replica is readable");
+}
+
+// Tries the cheapest means first. A piece that cannot be placed does not hold up the others.
+StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missing_indexes) const {
+  for (const uint8_t index : missing_indexes) {
+    if (auto step = AdoptCopy(group_.blocks[index], proto::COPY_SPARE)) return step;
+  }
+  absl::StatusOr<RepairStep> step = absl::UnavailableError("no piece can be repaired");
+  std::vector<uint8_t> unreadable_indexes;
+  for (const uint8_t index : missing_indexes) {
+    if (!HasReadableCopy(group_.blocks[index])) {
+      unreadable_indexes.push_back(index);
+    } else if (step = MovePiece(index); step.ok()) {
+      return step;
+    }
+  }
+  if (unreadable_indexes.size() > 1 && unreadable_indexes.size() <= kParityPieceCount) {
+    if (step = DecodePieces(unreadable_indexes); step.ok()) return step;
+  }
+  for (const uint8_t& index : unreadable_indexes) {
+    if (step = DecodePieces({&index, 1}); step.ok()) return step;
+  }
+  // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
+  // really is corrupt does not hide the others.
+  const size_t first = DrawSeed();
+  for (size_t offset = 0; offset < unreadable_indexes.size(); ++offset) {
+    const uint8_t index = unreadable_indexes[(first + offset) % unreadable_indexes.size()];
+    if (auto adoption = AdoptCopy(group_.blocks[index], proto::COPY_DAMAGED)) return adoption;
+  }
+  return step.status();
+}
+
+// Replicates the remaining blocks one by one, as spares, and then retires the stripe.
+StepChooser::Choice StepChooser::Compact() const {
+  if (group_.stripe && !group_.stripe->compacting()) {
+    return MakeStep(RepairStep::Kind::kStartCompaction);
+  }
+  for (const proto::BlockRecord& piece : std::span(group_.blocks).first(kDataPieceCount)) {
+    if (piece.deleted()) continue;
+    std::vector<NodeId> holders;
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (IsReadable(copy, topology_) && !Contains(holders, copy.node_id())) {
+        holders.push_back(copy.node_id());
+      }
+    }
+    if (holders.size() >= kLiveReplicaCount) continue;
+    ASSIGN_OR_RETURN(RepairStep step, AddReplicas(piece, holders));
+    step.commit.mutable_repairs(0)->set_add_as_spares(true);
+    step.commit.mutable_repairs(0)->clear_replaced();
+    return step;
+  }
+  return MakeStep(RepairStep::Kind::kRetireStripe);
+}
+
+std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block,
+                                                 proto::CopyState state) const {
+  Copies candidates;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    const NodeState& node = topology_.node_state(copy.node_id());
+    if (copy.state() != state || !node.alive) continue;
+    if (state == proto::COPY_SPARE && node.draining) continue;
+    if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id())) continue;
+    candidates.push_back(&copy);
+  }
+  if (candidates.empty()) return std::nullopt;
+  const proto::BlockCopy& adopted = *candidates[DrawSeed() % candidates.size()];
+  RepairStep step = MakeStep(RepairStep::Kind::kAdopt);
+  step.adopted_copy = MakeExpectedCopy(block, adopted.copy_id());
+  step.adopted_node = adopted.node_id();
+  // A replicated block keeps all its other copies until it has been replicated again.
+  AddRepair(block, group_.stripe ? 1 : 0, step);
+  auto& replaced = *step.commit.mutable_repairs(0)->mutable_replaced();
+  if (!replaced.empty() && replaced[0].copy_id() == adopted.copy_id()) replaced.Clear();
+  return step;
+}
+
+std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
+  RepairStep step = MakeStep(RepairStep::Kind::kDrop);
+  for (const proto::BlockRecord& block : group_.blocks) {
+    const auto alive_count = std::ranges::count_if(
+        ListRetainedNodes(block), [&](NodeId node) { return topology_.node_state(node).alive; });
+    if (alive_count >= GetRequiredCopyCount(block) && !ListObsoleteCopies(block).empty()) {
+      AddRepair(block, SIZE_MAX, step);
+    }
+  }
+  if (step.commit.repairs().empty()) return std::nullopt;
+  return step;
+}
+
+// Adds as many of the missing replicas as there are nodes for.
+absl::StatusOr<RepairStep> StepChooser::AddReplicas(const proto::BlockRecord& block,
+                                                    std::vector<NodeId> holders) const {
+  const std::vector<NodeId> excluded = ListExcludedNodes(block);
+  std::vector<NodeId> destinations;
+  while (holders.size() < kLiveReplicaCount) {
+    const absl::StatusOr<NodeId> node =
+        context_.placer->ChooseReplacement(DrawSeed(), block.length(), holders, excluded);
+    if (!node.ok() && destinations.empty()) return node.status();
+    if (!node.ok()) break;
+    holders.push_back(*node);
+    destinations.push_back(*node);
+  }
+  return CopyBlock(block, destinations);
+}
+
+absl::StatusOr<RepairStep> StepChooser::MovePiece(uint8_t piece_index) const {
+  const proto::BlockRecord& piece = group_.blocks[piece_index];
+  ASSIGN_OR_RETURN(const NodeId node,
+                   ChoosePieceNode(GetStripePieces({&piece_index, 1}), piece_index,
+                                   ListExcludedNodes(piece), context_.planning, DrawSeed()));
+  return CopyBlock(piece, {&node, 1});
+}
+
+absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& block,
+                                                  std::span<const NodeId> destinations) const {
+  Block source{.length = static_cast<uint32_t>(block.length())};
+  size_t holder_count = 0;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (IsReadable(copy, topology_) && holder_count < source.holders.size() &&
+        !Contains(source.holders, copy.node_id())) {
+      source.holders[holder_count++] = copy.node_id();
+    }
+  }
+  RepairStep step = MakeStep(RepairStep::Kind::kCopy);
+  ASSIGN_OR_RETURN(step.plan, PlanCopy(source, destinations, context_.planning));
+  step.bindings.inputs.push_back(BindInput(block, step.plan.inputs.front().holders));
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    step.bindings.outputs.push_back(BindOutput(block));
+  }
+  AddRepair(block, destinations.size(), step);
+  return step;
+}
+
+absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> piece_indexes) const {
+  RepairStep step = MakeStep(RepairStep::Kind::kDecode);
+  ASSIGN_OR_RETURN(step.plan,
+                   PlanPieceRepair(GetStripePieces(piece_indexes), piece_indexes,
+                                   context_.excluded_nodes, context_.planning, DrawSeed()));
+  for (const PlanInput& input : step.plan.inputs) {
+    step.bindings.inputs.push_back(BindInput(group_.blocks[input.piece_index], input.holders));
+  }
+  for (const PlanOutput& output : step.plan.outputs) {
+    step.bindings.outputs.push_back(BindOutput(group_.blocks[output.piece_index]));
+    AddRepair(group_.blocks[output.piece_index], 1, step);
+  }
+  return step;
+}
+
+bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
+  return copy.state() == proto::COPY_LIVE && !context_.lost_nodes.contains(copy.node_id()) &&
+         !topology_.node_state(copy.node_id()).draining;
+}
+
+StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block) const {
+  Copies copies;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() != proto::COPY_SPARE && !IsRetained(copy)) copies.push_back(&copy);
+  }
+  // A piece has one live copy, so that is the one that its new copy must replace.
+  const proto::CopyState first_state = IsStriped(block) ? proto::COPY_LIVE : proto::COPY_DAMAGED;
+  std::ranges::sort(copies, {}, [&](const proto::BlockCopy* copy) {
+    return std::tuple(copy->state() != first_state, IsReadable(*copy, topology_), copy->node_id());
+  });
+  return copies;
+}
+
+std::vector<NodeId> StepChooser::ListRetainedNodes(const proto::BlockRecord& block) const {
+  std::vector<NodeId> nodes;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (IsRetained(copy)) nodes.push_back(copy.node_id());
+  }
+  return nodes;
+}
+
+std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& block) const {
+  std::vector<NodeId> nodes = context_.excluded_nodes;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() != proto::COPY_DAMAGED) nodes.push_back(copy.node_id());
+  }
+  return nodes;
+}
+
+bool StepChooser::HasReadableCopy(const proto::BlockRecord& block) const {
+  return std::ranges::any_of(block.copies(),
+                             [&](const auto& copy) { return IsReadable(copy, topology_); });
+}
+
+StripePieces StepChooser::GetStripePieces(std::span<const uint8_t> replaced_indexes) const {
+  StripePieces pieces;
+  for (const proto::BlockRecord& block : group_.blocks) {
+    StripePiece& piece = pieces[block.piece_index()];
+    piece.length = block.length();
+    if (Contains(replaced_indexes, block.piece_index())) continue;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.state() == proto::COPY_LIVE) piece.node = copy.node_id();
+    }
+  }
+  return pieces;
+}
+
+bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node) const {
+  int rack_piece_count = 1;
+  for (const StripePiece& piece : GetStripePieces({&piece_index, 1})) {
+    if (piece.node == kNoNode) continue;
+    if (piece.node == node) return false;
+    if (topology_.rack_of(piece.node) == topology_.rack_of(node)) ++rack_piece_count;
+  }
+  return rack_piece_count <= context_.planning.max_pieces_per_rack;
+}
+
+RepairStep StepChooser::MakeStep(RepairStep::Kind kind) const {
+  RepairStep step{.kind = kind};
+  step.commit.set_attempt_id(context_.generate_id().ToBytes());
+  step.commit.set_max_pieces_per_rack(context_.planning.max_pieces_per_rack);
+  return step;
+}
+
+void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced_count,
+                            RepairStep& step) const {
+  proto::BlockRepair& repair = *step.commit.add_repairs();
+  repair.set_block_id(block.block_id());
+  repair.set_block_version(block.version());
+  Copies obsolete = ListObsoleteCopies(block);
+  obsolete.resize(std::min(obsolete.size(), max_replaced_count));
+  for (const proto::BlockCopy* copy : obsolete) {
+    proto::CopyLocation& replaced = *repair.add_replaced();
+    replaced.set_copy_id(copy->copy_id());
+    replaced.set_node_id(copy->node_id());
+  }
+}
+
+OutputBinding StepChooser::BindOutput(const proto::BlockRecord& block) const {
+  const RawId copy_id = context_.generate_id();
+  return {.block_id = *BlockId::FromBytes(block.block_id()),
+          .copy_id = CopyId(copy_id.high, copy_id.low)};
+}
+
+}  // namespace stripeline

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "planning/repair_planner.h"
+#include "protocol/repair/repair_step.h"
+
+namespace stripeline {
+
+// The implementation of ChooseRepairStep, for one call.
+class StepChooser {
+ public:
+  using Choice = absl::StatusOr<std::optional<RepairStep>>;
+
+  StepChooser(const ProtectionGroup& group, const RepairContext& context)
+      : group_(group), context_(context), topology_(*context.planning.topology) {}
+
+  Choice Choose() const;
+
+ private:
+  using Copies = std::vector<const proto::BlockCopy*>;
+
+  // True for a live copy on a node that is neither lost nor draining. The node may be down.
+  bool IsRetained(const proto::BlockCopy& copy) const;
+  // The damaged copies and the live ones that are not retained, in the order of replacement.
+  Copies ListObsoleteCopies(const proto::BlockRecord& block) const;
+  std::vector<NodeId> ListRetainedNodes(const proto::BlockRecord& block) const;
+  // The context's excluded nodes and those with a live or spare copy of `block`.
+  std::vector<NodeId> ListExcludedNodes(const proto::BlockRecord& block) const;
+  bool HasReadableCopy(const proto::BlockRecord& block) const;
+  // The nodes of the live copies, without those of the pieces `replaced_indexes`.
+  StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
+  bool FitsInStripe(uint8_t piece_index, NodeId node) const;
+
+  Choice RepairReplicas(const proto::BlockRecord& block) const;
+  Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
+  Choice Compact() const;
+
+  std::optional<RepairStep> AdoptCopy(const proto::BlockRecord& block,
+                                      proto::CopyState state) const;
+  std::optional<RepairStep> DropObsoleteCopies() const;
+  absl::StatusOr<RepairStep> AddReplicas(const proto::BlockRecord& block,
+                                         std::vector<NodeId> holders) const;
+  absl::StatusOr<RepairStep> MovePiece(uint8_t piece_index) const;
+  absl::StatusOr<RepairStep> CopyBlock(const proto::BlockRecord& block,
+                                       std::span<const NodeId> destinations) const;
+  absl::StatusOr<RepairStep> DecodePieces(std::span<const uint8_t> piece_indexes) const;
+
+  RepairStep MakeStep(RepairStep::Kind kind) const;
+  // Adds `block` to the step's commit, replacing up to `max_replaced_count` obsolete copies.
+  void AddRepair(const proto::BlockRecord& block, size_t max_replaced_count,
+                 RepairStep& step) const;
+  OutputBinding BindOutput(const proto::BlockRecord& block) const;
+  uint64_t DrawSeed() const { return context_.generate_id().low; }
+
+  const ProtectionGroup& group_;
+  const RepairContext& context_;
+  const Topology& topology_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,76 @@
+"""Deletes and overwrites of data that is, or is being, archived."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from support.cluster import wait_until
+from support.objects import upload_objects, verify_objects
+from support.storage import get_space, list_piece_files, list_stripes, run_fsck, wait_until_settled
+
+KIB = 1024
+BUCKET = "media"
+FAST_COMPACTION = '[maintenance]\ncompaction_interval = "1s"\n'
+
+
+def test_space_of_deleted_archived_objects_comes_back(create_cluster) -> None:
+    cluster = create_cluster(settings=FAST_COMPACTION)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [64 * KIB] * 70)
+    cluster.run("archive", "run", "--older-than", "0s")
+    stripes = list_stripes(cluster)
+    for stripe, deleted_count in zip(stripes, (10, 8, 8, 8, 8, 8, 1), strict=True):
+        keys = [piece["key"] for piece in stripe["pieces"][:deleted_count]]
+        s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys]})
+        for key in keys:
+            del objects[key]
+
+    wait_until(lambda: get_space(cluster)["stripe_count"] == 1, "compaction")
+    wait_until_settled(cluster)
+    assert get_space(cluster)["deleted_archived_bytes"] == 64 * KIB
+    sparse_stripes = cluster.run_json("stripe", "list", "--with-deleted")["stripes"]
+    assert [stripe["id"] for stripe in sparse_stripes] == [stripes[-1]["id"]]
+    assert len(list_piece_files(cluster)) == 14 + 10 * 3
+    assert run_fsck(cluster)["ok"]
+    verify_objects(s3, BUCKET, objects)
+
+    # The surviving blocks are replicated again, so the next job packs them into a new stripe.
+    cluster.run("archive", "run", "--older-than", "0s")
+    assert len(list_piece_files(cluster)) == 2 * 14
+    # The deleted block is still pinned: its stripe decodes around four other pieces.
+    cluster.stop(*(piece["node"] for piece in stripes[-1]["pieces"][1:5]))
+    verify_objects(s3, BUCKET, objects)
+
+
+def test_deletes_and_overwrites_race_with_archival(create_cluster) -> None:
+    cluster = create_cluster(uplink="20Mbit/s", settings=FAST_COMPACTION)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [128 * KIB] * 400)
+    generator = random.Random(1)
+    changed_keys = generator.sample(sorted(objects), 200)
+
+    with ThreadPoolExecutor(1) as pool:
+        job = pool.submit(cluster.run, "archive", "run", "--older-than", "0s")
+        wait_until(lambda: get_space(cluster)["stripe_count"], "the first stripe")
+        for index, key in enumerate(changed_keys):
+            if index % 2:
+                objects[key] = generator.randbytes(128 * KIB)
+                s3.put_object(Bucket=BUCKET, Key=key, Body=objects[key])
+            else:
+                s3.delete_object(Bucket=BUCKET, Key=key)
+                del objects[key]
+        job.result()
+
+    verify_objects(s3, BUCKET, objects)
+    listed = s3.list_objects_v2(Bucket=BUCKET)["Contents"]
+    assert [entry["Key"] for entry in listed] == sorted(objects)
+    assert run_fsck(cluster, "--read-only")["problems"] == []
+
+    s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in objects]})
+    wait_until(lambda: not list_piece_files(cluster), "every file to be deleted")
+    wait_until_settled(cluster)
+    space = get_space(cluster)
+    # Gateways keep a few writes open ahead of time.
+    del space["pending_copy_count"]
+    assert set(space.values()) == {0}

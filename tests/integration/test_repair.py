@@ -1,0 +1,177 @@
+"""Repair and scrub after lost, wiped and rolled-back nodes and corrupt files."""
+
+import os
+import re
+import shutil
+from pathlib import Path
+
+from support.cluster import Cluster, wait_until
+from support.objects import upload_objects, verify_objects
+from support.storage import (
+    flip_byte,
+    list_blocks,
+    list_piece_files,
+    list_stripes,
+    run_fsck,
+    wait_until_evacuated,
+    wait_until_settled,
+)
+
+KIB = 1024
+BUCKET = "media"
+FAST_REPAIR = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "1000h"\n'
+# Unequal lengths, none a multiple of a chunk or of a SIMD register.
+UNEQUAL_SIZES = [60 * KIB + 997 * index + 1 for index in range(10)]
+
+
+def load_cluster(cluster: Cluster, stripe_count: int, replicated_count: int) -> dict[str, bytes]:
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, UNEQUAL_SIZES * stripe_count, prefix="cold-")
+    if stripe_count:
+        cluster.run("archive", "run", "--older-than", "0s")
+        assert len(list_stripes(cluster)) == stripe_count
+    return objects | upload_objects(s3, BUCKET, [50 * KIB] * replicated_count, prefix="hot-")
+
+
+def assert_healthy(cluster: Cluster, objects: dict[str, bytes]) -> None:
+    wait_until_settled(cluster)
+    assert run_fsck(cluster, "--read-only")["problems"] == []
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_a_lost_rack_is_rebuilt_and_survives_the_loss_of_another(create_cluster) -> None:
+    cluster = create_cluster(rack_count=7, nodes_per_rack=3, settings=FAST_REPAIR)
+    objects = load_cluster(cluster, stripe_count=6, replicated_count=30)
+    lost_nodes = {"r0n0", "r0n1", "r0n2"}
+    cluster.stop(*lost_nodes)
+    wait_until_evacuated(cluster, lost_nodes)
+    assert run_fsck(cluster)["problem_counts"] == {"unchecked_node": 3}
+
+    cluster.stop("r1n0", "r1n1", "r1n2", "r2n0")
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+    cluster.start()
+    assert_healthy(cluster, objects)
+    assert len(list_piece_files(cluster)) == 6 * 14 + 30 * 3
+
+
+def test_wiped_and_rolled_back_nodes_are_repaired(cluster: Cluster, tmp_path: Path) -> None:
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket="old")
+    old_objects = upload_objects(s3, "old", [40 * KIB] * 60)
+    cluster.stop("r1n0")
+    shutil.copytree(cluster.directory / "r1n0", tmp_path / "old_disk")
+    cluster.start()
+    for key in old_objects:
+        s3.delete_object(Bucket="old", Key=key)
+    objects = load_cluster(cluster, stripe_count=6, replicated_count=40)
+    wait_until_settled(cluster)
+    lost_files = list_piece_files(cluster, "r0n0") + list_piece_files(cluster, "r1n0")
+    assert lost_files and list((tmp_path / "old_disk").glob("pieces/*"))
+
+    cluster.stop("r0n0", "r1n0")
+    shutil.rmtree(cluster.directory / "r0n0")
+    shutil.rmtree(cluster.directory / "r1n0")
+    shutil.copytree(tmp_path / "old_disk", cluster.directory / "r1n0")
+    cluster.start()
+
+    assert_healthy(cluster, objects)
+    assert len(list_piece_files(cluster)) == 6 * 14 + 40 * 3
+
+
+def test_scrub_finds_damage_that_nobody_reads(create_cluster) -> None:
+    cluster = create_cluster(settings='[maintenance]\nscrub_interval = "2s"')
+    objects = load_cluster(cluster, stripe_count=2, replicated_count=2)
+    pieces = list_stripes(cluster)[0]["pieces"]
+    replicas = next(block for block in list_blocks(cluster) if block["stripe"] is None)["copies"]
+    damaged = [pieces[1], pieces[7], pieces[12], replicas[0]]
+    os.truncate(pieces[1]["file"], 1000)
+    os.unlink(pieces[7]["file"])
+    flip_byte(pieces[12]["file"], 50 * KIB)
+    flip_byte(replicas[0]["file"])
+
+    def are_all_replaced() -> bool:
+        files = {copy["file"] for block in list_blocks(cluster) for copy in block["copies"]}
+        return all(copy["file"] not in files for copy in damaged)
+
+    wait_until(are_all_replaced, "the scrub and the repair")
+    assert_healthy(cluster, objects)
+
+
+def test_every_piece_of_unequal_length_is_rebuilt_from_rebuilt_pieces(cluster: Cluster) -> None:
+    objects = load_cluster(cluster, stripe_count=1, replicated_count=0)
+
+    def read_payloads() -> list[bytes]:
+        pieces = list_stripes(cluster)[0]["pieces"]
+        return [Path(piece["file"]).read_bytes()[: piece["length"]] for piece in pieces]
+
+    expected_payloads = read_payloads()
+    for indexes in ([0], [1, 10, 5, 13], [2, 3, 4], [6, 7, 8, 9], [11, 12]):
+        for index in indexes:
+            os.unlink(list_stripes(cluster)[0]["pieces"][index]["file"])
+        assert run_fsck(cluster, "--quick")["problem_counts"]["missing_copy"] == len(indexes)
+        wait_until_settled(cluster)
+        assert read_payloads() == expected_payloads
+    assert_healthy(cluster, objects)
+
+
+def test_a_corrupt_source_fails_one_rebuild_and_the_next_is_exact(create_cluster) -> None:
+    cluster = create_cluster(settings=FAST_REPAIR)
+    objects = load_cluster(cluster, stripe_count=1, replicated_count=0)
+    pieces = list_stripes(cluster)[0]["pieces"]
+    # With two pieces lost and two of the other twelve corrupt, only one set of ten sources works.
+    for index in (0, 4):
+        flip_byte(pieces[index]["file"], pieces[index]["length"] - 1)
+    lost_nodes = {pieces[2]["node"], pieces[11]["node"]}
+    cluster.stop(*lost_nodes)
+    wait_until_evacuated(cluster, lost_nodes)
+    cluster.start()
+    run_fsck(cluster)
+    assert_healthy(cluster, objects)
+
+
+def test_the_most_endangered_blocks_are_repaired_first(create_cluster) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=2, settings=FAST_REPAIR)
+    objects = load_cluster(cluster, stripe_count=0, replicated_count=200)
+    cluster.stop("archiver0", "archiver1")
+    blocks = list_blocks(cluster)
+    for index, block in enumerate(blocks):
+        for copy in block["copies"][: 2 if index % 10 == 0 else 1]:
+            os.unlink(copy["file"])
+    run_fsck(cluster, "--quick")
+    cluster.start("archiver0")
+    assert_healthy(cluster, objects)
+
+    log = cluster.read_log("archiver0")
+    margins = [int(margin) for margin in re.findall(r"step=copy .* loss_margin=(\d): OK", log)]
+    assert sorted(margins) == [0] * 20 + [1] * 180
+    # Repairs run eight at a time and end in any order.
+    assert 0 not in margins[100:]
+
+
+def test_a_node_that_returns_in_time_causes_no_repair(create_cluster) -> None:
+    cluster = create_cluster(settings='[maintenance]\nrepair_delay = "1h"')
+    objects = load_cluster(cluster, stripe_count=2, replicated_count=20)
+    expected_files = sorted(list_piece_files(cluster))
+    cluster.stop("r0n0", "r3n1")
+
+    def count_down_nodes() -> int:
+        return sum(node["state"] == "down" for node in cluster.run_json("status")["nodes"])
+
+    wait_until(lambda: count_down_nodes() == 2, "the nodes to be reported as down")
+    cluster.start()
+    assert_healthy(cluster, objects)
+    assert sorted(list_piece_files(cluster)) == expected_files
+
+
+def test_repair_proceeds_while_archival_saturates_its_share(create_cluster) -> None:
+    settings = FAST_REPAIR + "[archive]\nlink_share = 0.01\nrepair_share = 0.5"
+    cluster = create_cluster(uplink="40Mbit/s", settings=settings)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [256 * KIB] * 300)
+    cluster.run("archive", "run", "--older-than", "0s", "--detach")
+    cluster.stop("r2n2")
+    wait_until_evacuated(cluster, {"r2n2"})
+    verify_objects(s3, BUCKET, objects)

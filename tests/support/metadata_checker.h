@@ -1,0 +1,167 @@
+#pragma once
+
+// Checks that every index, queue and counter of a metadata store follows from its primary records,
+// by recomputing them from scratch.
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "protocol/metadata/reader.h"
+
+namespace stripeline::metadata {
+
+class ConsistencyChecker {
+ public:
+  explicit ConsistencyChecker(const KeyValueReader& store) : state_(store) {}
+
+  // Returns the first inconsistency, or an empty string.
+  std::string FindInconsistency() {
+    CheckOwners();
+    for (const auto& block : state_.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+      CheckBlock(block);
+    }
+    for (const auto& stripe : state_.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {
+      CheckStripe(stripe);
+    }
+    for (const auto& copy : state_.List<proto::CopyRecord>(MakeKey(Table::kCopy))) CheckCopy(copy);
+    Expect(owned_block_ids_.empty(), "an object refers to a block that is absent or deleted");
+    Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
+    for (const Table table :
+         {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe}) {
+      const std::string prefix = MakeKey(table);
+      const auto keys = state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX);
+      Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
+             "wrong entries in table " + prefix);
+    }
+    CheckCounters();
+    return inconsistency_;
+  }
+
+ private:
+  void Expect(bool condition, std::string_view inconsistency) {
+    if (!condition && inconsistency_.empty()) inconsistency_ = inconsistency;
+  }
+
+  template <typename... Parts>
+  void ExpectKey(Table table, const Parts&... parts) {
+    expected_keys_[table].insert(MakeKey(table, parts...));
+  }
+
+  void AddOwner(const std::string& block_id) {
+    Expect(owned_block_ids_.insert(block_id).second, "a block has two owners");
+  }
+
+  void Count(const char* counter, uint64_t amount) {
+    counters_[counter] += static_cast<int64_t>(amount);
+  }
+
+  void CheckOwners() {
+    for (const auto& object : state_.List<proto::ObjectRecord>(MakeKey(Table::kObject))) {
+      Count("object_count", 1);
+      Count("object_bytes", object.size());
+      for (const proto::Extent& extent : object.extents()) AddOwner(extent.block_id());
+    }
+    for (const auto& part : state_.List<proto::PartRecord>(MakeKey(Table::kPart))) {
+      for (const proto::Extent& extent : part.extents()) AddOwner(extent.block_id());
+    }
+    for (const auto& release : state_.List<proto::ReleaseRecord>(MakeKey(Table::kRelease))) {
+      for (const std::string& block_id : release.block_ids()) AddOwner(block_id);
+    }
+  }
+
+  void CheckBlock(const proto::BlockRecord& block) {
+    const bool is_parity = block.piece_index() >= 10;
+    if (!is_parity && !block.deleted()) {
+      Expect(owned_block_ids_.erase(block.block_id()) == 1, "a block has no owner");
+    }
+    if (block.stripe_id().empty()) {
+      ExpectKey(Table::kUnarchived, block.write_sequence());
+      Count("replicated_block_count", 1);
+      Count("replicated_bytes", block.length());
+    } else {
+      const auto stripe = state_.FindStripe(block.stripe_id());
+      Expect(stripe && stripe->block_ids(static_cast<int>(block.piece_index())) == block.block_id(),
+             "a piece is not in its stripe");
+      Count(is_parity ? "parity_bytes" : "archived_bytes", block.length());
+      if (block.deleted()) Count("deleted_archived_bytes", block.length());
+    }
+    for (const proto::BlockCopy& copy : block.copies()) {
+      unindexed_copies_[{copy.node_id(), copy.copy_id()}] = {block.block_id(), copy.state()};
+      if (!copy.job_id().empty()) ++unreclaimed_counts_[copy.job_id()];
+      if (copy.state() == proto::COPY_SPARE) {
+        Expect(state_.Contains(MakeKey(Table::kSpareStripe, block.stripe_id())),
+               "a spare is not in the reclaim queue");
+      }
+    }
+  }
+
+  void CheckStripe(const proto::StripeRecord& stripe) {
+    Count("stripe_count", 1);
+    uint64_t deleted_bytes = 0;
+    for (const std::string& block_id : stripe.block_ids()) {
+      const auto piece = state_.FindBlock(block_id);
+      Expect(piece && piece->stripe_id() == stripe.stripe_id(), "a stripe lacks a piece");
+      if (piece && piece->deleted()) deleted_bytes += piece->length();
+    }
+    Expect(deleted_bytes == stripe.deleted_bytes(), "wrong deleted_bytes");
+    if (deleted_bytes > 0) ExpectKey(Table::kSparseStripe, stripe.stripe_id());
+  }
+
+  void CheckCopy(const proto::CopyRecord& copy) {
+    if (copy.state() == proto::COPY_PENDING) {
+      Count("pending_copy_count", 1);
+      const auto operation = state_.GetOrDefault<proto::OperationRecord>(
+          MakeKey(Table::kOperation, copy.operation_id()));
+      Expect(operation.state() == proto::OPERATION_OPEN, "a pending copy's operation is not open");
+      return;
+    }
+    if (copy.state() == proto::COPY_TOMBSTONED) {
+      Count("tombstoned_copy_count", 1);
+      Count("tombstoned_copy_bytes", copy.length());
+      ExpectKey(Table::kTombstone, copy.node_id(), copy.copy_id());
+      if (!copy.job_id().empty()) ++unreclaimed_counts_[copy.job_id()];
+      return;
+    }
+    const auto entry = unindexed_copies_.extract({copy.node_id(), copy.copy_id()});
+    Expect(entry && entry.mapped() == std::pair(copy.block_id(), copy.state()),
+           "the copy index disagrees with a block");
+    if (copy.state() == proto::COPY_LIVE) {
+      Count("live_copy_bytes", copy.length());
+    } else if (copy.state() == proto::COPY_SPARE) {
+      Count("spare_copy_count", 1);
+      Count("spare_copy_bytes", copy.length());
+    } else {
+      Count("damaged_copy_count", 1);
+      ExpectKey(Table::kDamaged, copy.block_id());
+    }
+  }
+
+  void CheckCounters() {
+    const auto space = state_.GetOrDefault<proto::SpaceCounters>(kSpaceKey);
+    for (int index = 0; index < proto::SpaceCounters::descriptor()->field_count(); ++index) {
+      const auto* field = proto::SpaceCounters::descriptor()->field(index);
+      Expect(
+          proto::SpaceCounters::GetReflection()->GetInt64(space, field) == counters_[field->name()],
+          "wrong " + field->name());
+    }
+    for (const auto& job : state_.List<proto::StoredJob>(MakeKey(Table::kJob))) {
+      const auto counters =
+          state_.Get<proto::JobCounters>(MakeKey(Table::kJobCounters, job.job_id()));
+      Expect(counters.unreclaimed_copy_count() == unreclaimed_counts_[job.job_id()],
+             "wrong unreclaimed_copy_count");
+    }
+  }
+
+  Reader state_;
+  std::string inconsistency_;
+  std::set<std::string> owned_block_ids_;
+  // The block and state of each copy, by node and copy ID.
+  std::map<std::pair<NodeId, std::string>, std::pair<std::string, proto::CopyState>>
+      unindexed_copies_;
+  std::map<Table, std::set<std::string>> expected_keys_;
+  std::map<std::string, int64_t> counters_;
+  std::map<std::string, uint64_t> unreclaimed_counts_;
+};
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,66 @@
+"""What the metadata and the disks hold, and ways to damage the disks."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from support.cluster import Cluster, wait_until
+
+Record = dict[str, Any]
+TRANSIENT_COPY_COUNTERS = ("spare_copy_count", "damaged_copy_count", "tombstoned_copy_count")
+
+
+def list_blocks(cluster: Cluster) -> list[Record]:
+    records = map(json.loads, cluster.run("block", "list", "--json").stdout.splitlines())
+    return [record for record in records if record["type"] == "block"]
+
+
+def list_stripes(cluster: Cluster) -> list[Record]:
+    stripes: list[Record] = cluster.run_json("stripe", "list")["stripes"]
+    return stripes
+
+
+def get_space(cluster: Cluster) -> dict[str, int]:
+    space: dict[str, int] = cluster.run_json("status")["space"]
+    return space
+
+
+def list_piece_files(cluster: Cluster, node: str = "*") -> list[Path]:
+    return list(cluster.directory.glob(f"{node}/pieces/*"))
+
+
+def run_fsck(cluster: Cluster, *arguments: str) -> Record:
+    """Returns the report, and checks that the exit status agrees with it."""
+    result = cluster.run("fsck", "--json", *arguments, check=False)
+    assert result.stdout, result.stderr
+    report: Record = json.loads(result.stdout)
+    assert report["ok"] == (result.returncode == 0), result.stderr
+    return report
+
+
+def wait_until_settled(cluster: Cluster) -> None:
+    """Waits until no copy is spare, damaged or awaiting deletion."""
+
+    def is_settled() -> bool:
+        space = get_space(cluster)
+        return not any(space[counter] for counter in TRANSIENT_COPY_COUNTERS)
+
+    wait_until(is_settled, "repair and reclaim to finish")
+
+
+def wait_until_evacuated(cluster: Cluster, nodes: set[str]) -> None:
+    """Waits until no block has a copy on `nodes`."""
+
+    def is_evacuated() -> bool:
+        blocks = list_blocks(cluster)
+        return all(copy["node"] not in nodes for block in blocks for copy in block["copies"])
+
+    wait_until(is_evacuated, f"the copies on {sorted(nodes)} to be replaced")
+
+
+def flip_byte(path: str | Path, offset: int = 0) -> None:
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ 0xFF]))
