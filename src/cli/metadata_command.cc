@@ -7,7 +7,8 @@
 
 #include "cli/command.h"
 #include "metalog/backup.h"
-#include "metalog/guard.h"
+#include "metalog/recovery_quorum.h"
+#include "metalog/voter_calls.h"
 
 namespace stripeline {
 namespace {

@@ -10,7 +10,7 @@
 #include "metalog/checkpoint_transfer.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
-#include "metalog/guard.h"
+#include "metalog/voter_calls.h"
 #include "net/process_lock.h"
 
 namespace stripeline::metalog {

@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "metalog/voter_calls.h"
 
 namespace stripeline::metalog {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kPromiseTimeout = 2s;
 constexpr Duration kStartTimeout = 12s;
 // How long a promise keeps the log still while the generation starts.
@@ -28,22 +28,6 @@ constexpr Duration kMaxRejoinBackoff = 5min;
 constexpr Duration kWarningInterval = 5s;
 constexpr int kMaxStartFailures = 3;
 
-template <typename Request>
-Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
-                                                    std::vector<Address> addresses, Request request,
-                                                    Duration timeout) {
-  std::vector<Task<absl::StatusOr<pb::MemberStatus>>> calls;
-  calls.reserve(addresses.size());
-  for (const Address& address : addresses) {
-    calls.push_back(client.Call<pb::MemberStatus>(address, request, {.timeout = timeout}));
-  }
-  std::vector<pb::MemberStatus> statuses;
-  for (absl::StatusOr<pb::MemberStatus>& status : co_await WhenAll(std::move(calls))) {
-    if (status.ok()) statuses.push_back(*std::move(status));
-  }
-  co_return statuses;
-}
-
 // Safety needs only a number above every promise. Wall-clock time also keeps it above the numbers
 // that a forced recovery cannot see.
 uint64_t ChooseGenerationNumber(const std::vector<pb::MemberStatus>& voters) {
@@ -55,19 +39,6 @@ uint64_t ChooseGenerationNumber(const std::vector<pb::MemberStatus>& voters) {
 }
 
 }  // namespace
-
-Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client) {
-  std::vector<Address> addresses;
-  for (const ProcessConfig& meta : config.metas) {
-    if (meta.is_voter) addresses.push_back(meta.address);
-  }
-  std::vector<pb::MemberStatus> voters =
-      co_await CollectStatuses(client, addresses, pb::MemberStatusRequest(), kProbeTimeout);
-  std::erase_if(voters, [&](const pb::MemberStatus& voter) {
-    return config.FindProcess(voter.name()) == nullptr;
-  });
-  co_return voters;
-}
 
 Guard::Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
              RpcServer& server)
@@ -212,6 +183,7 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
   addresses.reserve(voters.size());
   for (const pb::MemberStatus& voter : voters) {
     addresses.push_back(environment_.config.FindProcess(voter.name())->address);
+    promise.add_incarnations(voter.incarnation());
   }
   voters = co_await CollectStatuses(client_, addresses, promise, kPromiseTimeout);
   CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, mode));
@@ -237,6 +209,10 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
+  if (std::ranges::count(request.incarnations(), incarnation_) == 0) {
+    co_return absl::AbortedError(absl::StrCat(
+        "Promise: this voter restarted after the probe for generation=", request.generation()));
+  }
   if (request.generation() > environment_.replica.promised_generation()) Leave();
   CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
       co_await environment_.replica.Promise(request.generation(), Clock::now() + kFenceDuration)));
@@ -258,7 +234,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
   spdlog::info("joining generation {}: member_count={} base={} source={} is_forced={}",
                generation.number(), members.size(), FormatPosition(generation.base()),
                generation.source(), generation.is_forced());
-  const auto membership = std::make_shared<Membership>(environment_, generation);
+  const auto membership = std::make_shared<Membership>(environment_, client_, generation);
   if (const absl::Status status = co_await membership->Start(); !status.ok()) {
     spdlog::error("{}", status.ToString());
     Leave();

@@ -61,7 +61,4 @@ class Guard {
   TimePoint next_warning_time_;
 };
 
-// Returns the status of each voter that answers within a short timeout, in configuration order.
-Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client);
-
 }  // namespace stripeline::metalog

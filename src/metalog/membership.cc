@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metalog/voter_calls.h"
+
 namespace stripeline::metalog {
 namespace {
 
@@ -81,6 +83,7 @@ Duration Membership::GetTakeoverDelay(bool has_head) const {
 Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {
   CO_ASSIGN_OR_RETURN(EtcdLog::Tail tail, co_await log_->ReadTail());
   if (tail.revision != observed_revision) co_return absl::AbortedError("the log head has changed");
+  if (tail.revision == 0) CO_RETURN_IF_ERROR(co_await CheckThreeMembersJoined());
   CO_RETURN_IF_ERROR(co_await ApplyTail(tail));
   if (is_stopped_) co_return absl::AbortedError("the generation has ended");
 
@@ -91,6 +94,18 @@ Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {
   writer->Stop();
   writer_ = nullptr;
   co_return cause;
+}
+
+// Entries of a generation that only two members joined could outrank those that a lower generation
+// acknowledges later (BUG_APPEND_WITH_TWO_MEMBERS in models/guard.pml).
+Task<absl::Status> Membership::CheckThreeMembersJoined() {
+  // With more members, etcd's own quorum is three.
+  if (generation_.members_size() > kCommitQuorum) co_return absl::OkStatus();
+  const auto joined_count =
+      std::ranges::count(co_await ProbeVoters(environment_.config, client_), generation_.number(),
+                         &pb::MemberStatus::member_generation);
+  if (joined_count >= kCommitQuorum) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StrCat("too few members: joined_count=", joined_count));
 }
 
 // Fails if the replica lacks entries that etcd has already dropped. Those are acknowledged, so one

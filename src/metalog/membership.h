@@ -15,8 +15,8 @@ namespace stripeline::metalog {
 // over with a compare-and-swap once it has stopped changing. A mistaken takeover only costs time.
 class Membership : public std::enable_shared_from_this<Membership> {
  public:
-  Membership(Environment& environment, pb::Generation generation)
-      : environment_(environment), generation_(std::move(generation)) {}
+  Membership(Environment& environment, RpcClient& client, pb::Generation generation)
+      : environment_(environment), client_(client), generation_(std::move(generation)) {}
 
   // Starts the etcd member and the election, which runs until Stop.
   Task<absl::Status> Start();
@@ -36,9 +36,11 @@ class Membership : public std::enable_shared_from_this<Membership> {
   Task<void> RunElection();
   Duration GetTakeoverDelay(bool has_head) const;
   Task<absl::Status> TakeOver(int64_t observed_revision);
+  Task<absl::Status> CheckThreeMembersJoined();
   Task<absl::Status> ApplyTail(EtcdLog::Tail& tail);
 
   Environment& environment_;
+  RpcClient& client_;
   pb::Generation generation_;
   EtcdProcess etcd_;
   std::shared_ptr<EtcdLog> log_;
