@@ -32,7 +32,7 @@ Address GetListenAddress(Address address) {
 
 std::vector<std::string> MakeArguments(const ClusterConfig& config, const ProcessConfig& self,
                                        const std::vector<const ProcessConfig*>& members,
-                                       uint64_t generation,
+                                       const pb::Generation& generation,
                                        const std::filesystem::path& directory) {
   const std::string peers =
       absl::StrJoin(members, ",", [](std::string* output, const ProcessConfig* member) {
@@ -44,7 +44,11 @@ std::vector<std::string> MakeArguments(const ClusterConfig& config, const Proces
       "--name=" + self.name,
       "--data-dir=" + directory.string(),
       "--initial-cluster=" + peers,
-      absl::StrCat("--initial-cluster-token=generation-", generation),
+      absl::StrCat("--initial-cluster-token=generation-", generation.number()),
+      // Only the first writer's member campaigns early. As etcd's leader it saves two hops per
+      // append.
+      absl::StrFormat("--initial-election-tick-advance=%s",
+                      generation.source() == self.name ? "true" : "false"),
       "--listen-client-urls=" + MakeUrl(listen_address, kEtcdClientPortOffset),
       "--advertise-client-urls=" + MakeUrl(self.address, kEtcdClientPortOffset),
       "--listen-peer-urls=" + MakeUrl(listen_address, kEtcdPeerPortOffset),
@@ -99,8 +103,7 @@ Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const Process
                                       std::filesystem::path directory) {
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
   const std::filesystem::path log_path = directory.string() + ".log";
-  CO_RETURN_IF_ERROR(
-      Launch(MakeArguments(config, self, members, generation.number(), directory), log_path));
+  CO_RETURN_IF_ERROR(Launch(MakeArguments(config, self, members, generation, directory), log_path));
   const TimePoint deadline = Clock::now() + kStartTimeout;
   while (!std::filesystem::exists(directory / "member/wal")) {
     if (!IsRunning() || Clock::now() > deadline) {

@@ -1,0 +1,255 @@
+/*
+ * The metadata guard (src/metalog/guard.cc, recovery_quorum.cc, replica.cc).
+ *
+ * Property: the log of every generation contains every entry that a lower generation acknowledges,
+ * whether it does so before or after the higher one starts.
+ *
+ * Generation 1 is running at the start, and each generation appends one entry, so a log is the set
+ * of the generations whose entries it holds. Proposals run concurrently and in any order. A voter
+ * that takes no step stands for one that is down, paused or partitioned. etcd is not modelled: any
+ * proposal with a recovery quorum may append, which allows more than the product does. A restart
+ * with an intact disk is left out, because it only disables steps.
+ *
+ * Defining a BUG_ or REACH_ macro must make the check fail.
+ */
+
+#define VOTER_COUNT 5
+#define COMMIT_QUORUM 3
+#ifndef MAX_DAMAGED_DISKS
+#define MAX_DAMAGED_DISKS 2
+#endif
+#ifndef LAST_GENERATION
+#define LAST_GENERATION 3
+#endif
+
+#define ENTRY(generation) (1 << ((generation) - 1))
+#define LENGTH(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+
+typedef Proposal {
+  byte heard_count;
+  byte verified_count;
+  byte empty_count;
+  byte rolled_back_count;
+  byte base;
+  bool is_started;
+  byte ack_count
+}
+Proposal proposals[LAST_GENERATION + 1];
+byte damaged_disk_count;
+
+/* Voters are packed into sorted integers, which removes their symmetry from the state space. */
+int voters[VOTER_COUNT];
+#define ENTRIES(index) (voters[index] & 15)
+#define ANSWERED(index) (voters[index] >> 4 & 15) /* Proposals that it cannot promise again. */
+#define PROMISED(index) (voters[index] >> 8 & 7)
+#define MEMBER_OF(index) (voters[index] >> 11 & 7) /* What this process, not its disk, promised. */
+
+/* The unpacked voter of the current step. */
+hidden byte entries, answered, promised, member_of, is_verified, has_joined, is_rolled_back;
+hidden int swapped;
+hidden byte low, high;
+
+inline load_voter() {
+  entries = ENTRIES(voter);
+  answered = ANSWERED(voter);
+  promised = PROMISED(voter);
+  member_of = MEMBER_OF(voter);
+  is_verified = voters[voter] >> 14 & 1;
+  has_joined = voters[voter] >> 15 & 1;
+  is_rolled_back = voters[voter] >> 16 & 1
+}
+
+#define PACKED_VOTER (entries | answered << 4 | promised << 8 | member_of << 11 | \
+  is_verified << 14 | has_joined << 15 | is_rolled_back << 16)
+
+inline store_voter() {
+  voters[voter] = PACKED_VOTER;
+  for (high : 1 .. VOTER_COUNT - 1) {
+    for (low : 0 .. high - 1) {
+      if
+      :: voters[low] > voters[high] ->
+         swapped = voters[low]; voters[low] = voters[high]; voters[high] = swapped
+      :: else
+      fi
+    }
+  }
+  skip
+}
+
+#define proposal proposals[generation]
+
+/* ---- Promise ---- */
+
+#ifdef BUG_ORDER_BY_INDEX
+#define IS_MORE_ADVANCED(left, right) (LENGTH(left) > LENGTH(right))
+#else
+#define IS_MORE_ADVANCED(left, right) ((left) > (right))
+#endif
+
+#define CAN_PROMISE \
+  (!proposal.is_started && generation > PROMISED(voter) && !(ANSWERED(voter) & ENTRY(generation)))
+
+inline promise() {
+  promised = generation;
+  answered = answered | ENTRY(generation);
+  member_of = generation;
+  proposal.heard_count++;
+  proposal.verified_count = proposal.verified_count + is_verified;
+  proposal.empty_count = proposal.empty_count + !has_joined;
+  proposal.rolled_back_count = proposal.rolled_back_count + is_rolled_back;
+  proposal.base = (IS_MORE_ADVANCED(entries, proposal.base) -> entries : proposal.base)
+}
+
+/* ---- Start ---- */
+
+#ifdef BUG_COLD_START_WITH_THREE
+#define REQUIRED_REACHABLE (VOTER_COUNT - 2)
+#else
+#define REQUIRED_REACHABLE (VOTER_COUNT - 1)
+#endif
+#ifdef BUG_COUNT_EMPTY_DISKS
+#define REQUIRED_JOINED 0
+#else
+#define REQUIRED_JOINED COMMIT_QUORUM
+#endif
+#ifdef BUG_APPEND_WITH_TWO_MEMBERS
+#define REQUIRED_MEMBERS (COMMIT_QUORUM - 1)
+#else
+#define REQUIRED_MEMBERS COMMIT_QUORUM
+#endif
+
+/*
+ * The documented limit: a cold start is exposed if a voter is absent while a rolled-back disk, which
+ * nothing can detect, coincides with a second damaged one. That is three failures.
+ */
+#ifdef REACH_THREE_FAILURES
+#define EXCEEDS_FAULT_LIMIT false
+#else
+#define EXCEEDS_FAULT_LIMIT (proposal.heard_count < VOTER_COUNT && \
+  proposal.rolled_back_count > 0 && proposal.rolled_back_count + proposal.empty_count > 1)
+#endif
+
+#define HAS_RECOVERY_QUORUM (proposal.verified_count >= COMMIT_QUORUM || \
+  (proposal.heard_count >= REQUIRED_REACHABLE && \
+   proposal.heard_count - proposal.empty_count >= REQUIRED_JOINED && !EXCEEDS_FAULT_LIMIT))
+
+/* Nothing is appended until three of the processes that promised have joined the generation. */
+#define IS_MEMBER(index) (MEMBER_OF(index) == generation)
+#define CAN_START (voter == 0 && !proposal.is_started && HAS_RECOVERY_QUORUM && \
+  IS_MEMBER(0) + IS_MEMBER(1) + IS_MEMBER(2) + IS_MEMBER(3) + IS_MEMBER(4) >= REQUIRED_MEMBERS)
+
+inline start_generation() {
+  proposal.is_started = true;
+  /* Forget what no longer matters, to merge equivalent states. */
+  for (low : 0 .. VOTER_COUNT - 1) { voters[low] = voters[low] & ~(ENTRY(generation) << 4) }
+  answered = answered & ~ENTRY(generation);
+  proposal.heard_count = 0;
+  proposal.verified_count = 0;
+  proposal.empty_count = 0;
+  proposal.rolled_back_count = 0
+}
+
+/* ---- Replication ---- */
+
+#define CAN_SYNC (proposal.is_started && ENTRIES(voter) < ENTRY(generation))
+
+#ifdef BUG_ACK_AFTER_PROMISE
+#define MAY_ACKNOWLEDGE (member_of >= generation)
+#else
+#define MAY_ACKNOWLEDGE (member_of == generation)
+#endif
+
+/* Copies the generation's log, by entries or as a checkpoint. Only a member acknowledges it. */
+inline sync_log() {
+  entries = proposal.base | ENTRY(generation);
+  if
+  :: MAY_ACKNOWLEDGE ->
+     has_joined = true;
+     is_verified = true;
+     is_rolled_back = false;
+     proposal.ack_count = proposal.ack_count + (proposal.ack_count < COMMIT_QUORUM)
+  :: else
+  fi
+}
+
+/* ---- Faults ---- */
+
+#define CAN_DAMAGE (damaged_disk_count < MAX_DAMAGED_DISKS)
+
+inline restart_damaged_voter() {
+  damaged_disk_count++;
+#ifndef BUG_PROMISE_BY_LATER_PROCESS
+  /* A proposal names the processes that it probed before asking for the first promise. */
+  for (low : 1 .. LAST_GENERATION) {
+    answered = answered | (proposals[low].heard_count > 0 -> ENTRY(low) : 0)
+  }
+#endif
+  member_of = 0;
+#ifndef BUG_TRUST_RESTARTED_VOTER
+  is_verified = false
+#endif
+}
+
+/* Takes the disk back to the time before `generation`. */
+inline roll_back_disk() {
+  entries = entries & (ENTRY(generation) - 1);
+  promised = (promised < generation -> promised : generation - 1);
+  is_rolled_back = has_joined;
+  restart_damaged_voter()
+}
+
+inline wipe_disk() {
+  entries = 0;
+  promised = 0;
+  has_joined = false;
+  is_rolled_back = false;
+  restart_damaged_voter()
+}
+
+/* ---- The check ---- */
+
+#ifdef BUG_ACK_AFTER_TWO_SYNCS
+#define IS_ACKNOWLEDGED(generation) (proposals[generation].ack_count >= COMMIT_QUORUM - 1)
+#else
+#define IS_ACKNOWLEDGED(generation) (proposals[generation].ack_count >= COMMIT_QUORUM)
+#endif
+
+inline check_no_lost_write() {
+  for (high : 2 .. LAST_GENERATION) {
+    for (low : 1 .. high - 1) {
+      assert(!IS_ACKNOWLEDGED(low) || !proposals[high].is_started ||
+             (proposals[high].base & ENTRY(low)))
+    }
+  }
+#ifdef REACH_RECOVERY
+  assert(!(damaged_disk_count == MAX_DAMAGED_DISKS && IS_ACKNOWLEDGED(1) &&
+           IS_ACKNOWLEDGED(LAST_GENERATION)));
+#endif
+  skip
+}
+
+#define STEP(condition, action) \
+  d_step { condition -> load_voter(); action(); store_voter(); check_no_lost_write() }
+
+proctype Step(byte voter, generation) {
+  do
+  :: STEP(CAN_PROMISE, promise)
+  :: STEP(CAN_START, start_generation)
+  :: STEP(CAN_SYNC, sync_log)
+  :: STEP(CAN_DAMAGE, roll_back_disk)
+  :: STEP(CAN_DAMAGE && generation == 1, wipe_disk)
+  od
+}
+
+init {
+  byte voter, generation;
+  atomic {
+    entries = 0; answered = 0; promised = 1; member_of = 1;
+    is_verified = true; has_joined = true; is_rolled_back = false;
+    proposals[1].is_started = true;
+    for (voter : 0 .. VOTER_COUNT - 1) {
+      voters[voter] = PACKED_VOTER;
+      for (generation : 1 .. LAST_GENERATION) { run Step(voter, generation) }
+    }
+  }
+}
