@@ -230,7 +230,7 @@ absl::Status RunBenchmark(const std::string& config_path, const Options& options
   ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(config_path));
   ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
   RETURN_IF_ERROR(CheckClusterIsNew(config, tls));
-  // Several processes, because each stub needs up to three file descriptors.
+  // Several processes, because each stub needs up to five file descriptors.
   for (int index = 0; index < options.stubs.process_count; ++index) {
     const pid_t child = fork();
     if (child < 0) return MakeErrnoStatus("fork");

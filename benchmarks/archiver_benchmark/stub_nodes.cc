@@ -73,7 +73,9 @@ class StubProcess {
     const Semaphore::Permit permit = co_await registration_slots_.Acquire();
     const proto::NodeDeclaration declaration = DeclareStub(index);
     const Address address{.host = declaration.host(), .port = kStubPort};
-    CO_RETURN_IF_ERROR(server_.Listen(address.WithPortOffset(kArchivalPortOffset)).status());
+    for (const int offset : {kArchivalPortOffset, kRepairPortOffset}) {
+      CO_RETURN_IF_ERROR(server_.Listen(address.WithPortOffset(offset)).status());
+    }
     proto::RegisterNodeRequest registration;
     *registration.mutable_declaration() = declaration;
     CO_ASSIGN_OR_RETURN(const auto registered, co_await meta_.Call(registration, 1min));
@@ -163,8 +165,10 @@ class StubProcess {
       if (leader_.port != 0) {
         const auto response = co_await client_.Call<proto::RenewLeaseResponse>(
             leader_, request, {.lane = local_index / kStubsPerLeaseConnection});
-        request.set_epoch(response.ok() ? response->epoch() : 0);
-        request.set_session(response.ok() ? response->session() : 0);
+        if (response.ok()) {
+          request.set_epoch(response->epoch());
+          request.set_session(response->session());
+        }
       }
       co_await SleepUntil(start + kLeaseInterval);
     }

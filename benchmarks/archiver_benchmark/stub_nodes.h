@@ -15,7 +15,7 @@ struct StubOptions {
   double uplink_rate = 40'000 * kBytesPerMegabit;
   // Each stub listens on its own address in 127.<network>.0.0/16.
   int network = 200;
-  int process_count = 4;
+  int process_count = 6;
 };
 
 // Every stub stores zeros, whose fingerprint is zero, so the commit's parity check passes.

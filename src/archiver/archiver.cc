@@ -19,13 +19,11 @@
 #include "client/meta_client.h"
 #include "config/files.h"
 #include "net/rpc.h"
-#include "protocol/archival/lease_timing.h"
 
 namespace stripeline {
 namespace {
 
-// Short, because a lease counts from when its request was first sent.
-constexpr Duration kLeaseCallTimeout = 1500ms;
+constexpr Duration kLeadershipPollInterval = 20ms;
 
 // Replaces the process with a fresh start of the same command. Returns only on failure.
 absl::Status RestartProcess() {
@@ -50,31 +48,31 @@ class Archiver {
         nightly_(std::move(nightly)),
         meta_(context.executor, context.tls, context.config),
         watcher_(context.executor, meta_),
-        server_(context.executor, context.tls),
-        election_(RawId::Generate().ToBytes(), context.process.name, context.process.address) {}
+        server_(context.executor, context.tls) {}
 
   Task<absl::Status> Run() {
-    RegisterHandler(&Leader::RenewLease);
     RegisterHandler(&Leader::StartJob);
     RegisterHandler(&Leader::GetJobStatus);
     RegisterHandler(&Leader::ControlJob);
     RegisterHandler(&Leader::SetShare);
     RegisterHandler(&Leader::PlanJob);
-    CO_RETURN_IF_ERROR(server_.Listen(context_.process.address).status());
+    CO_RETURN_IF_ERROR(
+        server_.Listen(context_.process.address.WithPortOffset(kJobControlPortOffset)).status());
     CO_RETURN_IF_ERROR(ServeStatusPage(context_, [this] { return RenderPage(); }));
     context_.update_metrics = [this] { ExportArchiverMetrics(GetSnapshot(), context_.metrics); };
     watcher_.Start();
     co_await watcher_.WaitUntilLoaded();
-    context_.check_health = [this] { return last_lease_call_; };
+    context_.check_health = [this] { return leadership_.health; };
 
-    while (election_.state() != LeaderElection::State::kDeposed) {
+    const std::shared_ptr<LeaseService> lease_service = LeaseService::Start(context_);
+    while (leadership_.state != LeaderElection::State::kDeposed) {
+      CO_RETURN_IF_ERROR(leadership_.fatal_error);
       CO_RETURN_IF_ERROR(start_status_);
-      const TimePoint sent_at = Clock::now();
-      co_await AcquireLease(sent_at);
-      co_await SleepUntil(sent_at + kLeadershipRenewalInterval);
+      if (leadership_.state == LeaderElection::State::kLeader && !leader_) BecomeLeader();
+      co_await Sleep(kLeadershipPollInterval);
+      leadership_ = lease_service->PollStatus();
     }
-    spdlog::warn("Deposed; restarting as a standby: epoch={} new_leader={}", election_.epoch(),
-                 election_.observed_lease().name());
+    spdlog::warn("Deposed; restarting as a standby: new_leader={}", leadership_.leader_name);
     co_return RestartProcess();
   }
 
@@ -82,8 +80,7 @@ class Archiver {
   template <typename Request, typename Response>
   void RegisterHandler(Task<absl::StatusOr<Response>> (Leader::*handler)(Request)) {
     server_.Register<Request>([this, handler](Request request) -> Task<absl::StatusOr<Response>> {
-      const bool is_lease_request = std::is_same_v<Request, proto::RenewLeaseRequest>;
-      if (!leader_ || (!leader_->is_started() && !is_lease_request)) {
+      if (!leader_ || !leader_->is_started()) {
         co_return absl::UnavailableError(context_.process.name + " is not the leader");
       }
       co_return co_await ((*leader_).*handler)(std::move(request));
@@ -97,21 +94,12 @@ class Archiver {
 
   std::string RenderPage() const {
     if (const auto snapshot = GetSnapshot()) return RenderLeaderPage(*snapshot);
-    return RenderStandbyPage(context_.process.name, election_.observed_lease().name());
+    return RenderStandbyPage(context_.process.name, leadership_.leader_name);
   }
 
-  Task<void> AcquireLease(TimePoint sent_at) {
-    const auto response = co_await meta_.Call(election_.MakeRequest(sent_at), kLeaseCallTimeout);
-    last_lease_call_ = AddContext(response.status(), "AcquireLease");
-    if (!response.ok()) co_return;
-    election_.OnResponse(*response, sent_at, Clock::now());
-    if (election_.state() != LeaderElection::State::kLeader) co_return;
-    if (leader_) {
-      leader_->ExtendLeadership(election_.valid_until());
-      co_return;
-    }
-    spdlog::info("Leading: epoch={}", election_.epoch());
-    leader_ = std::make_unique<Leader>(context_, meta_, watcher_, election_, nightly_);
+  void BecomeLeader() {
+    spdlog::info("Leading: epoch={}", leadership_.node_leases->epoch());
+    leader_ = std::make_unique<Leader>(context_, meta_, watcher_, leadership_, nightly_);
     Spawn(context_.executor, [this]() -> Task<void> { start_status_ = co_await leader_->Start(); });
   }
 
@@ -120,9 +108,8 @@ class Archiver {
   MetaClient meta_;
   ClusterViewWatcher watcher_;
   RpcServer server_;
-  LeaderElection election_;
+  LeadershipStatus leadership_;
   std::unique_ptr<Leader> leader_;
-  absl::Status last_lease_call_ = absl::UnavailableError("starting");
   absl::Status start_status_;
 };
 

@@ -43,18 +43,18 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const Ba
 }  // namespace
 
 Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
-               const LeaderElection& election, std::optional<NightlySchedule> nightly)
+               const LeadershipStatus& leadership, std::optional<NightlySchedule> nightly)
     : context_(context),
       meta_(meta),
       watcher_(watcher),
-      directory_(election.epoch()),
+      directory_(leadership.node_leases),
       archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset, {}),
       repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
                       GetRepairLedgerOptions(context.config)),
       repair_runner_(repair_channel_, GetRepairLedgerOptions(context.config),
-                     election.links_idle_at()),
+                     leadership.links_idle_at),
       reclaimer_(meta, archival_channel_, repair_channel_),
-      attempts_(context.executor, meta, reclaimer_, election.epoch(),
+      attempts_(context.executor, meta, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
       planning_pool_(kPlanningThreadCount),
       services_{.config = context.config,
@@ -65,12 +65,11 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                 .attempts = attempts_,
                 .reclaimer = reclaimer_,
                 .planning_pool = planning_pool_,
-                .links_idle_at = election.links_idle_at()},
+                .links_idle_at = leadership.links_idle_at},
       jobs_(services_, std::move(nightly)),
       read_latency_(context.config) {
   directory_.Subscribe(
       {.on_session_start = [this](NodeId node) { archival_channel_.Preconnect(node); }});
-  ExtendLeadership(election.valid_until());
 }
 
 Task<absl::Status> Leader::Start() {
@@ -96,15 +95,6 @@ Task<absl::Status> Leader::Start() {
   CO_RETURN_IF_ERROR(co_await jobs_.Recover());
   is_started_ = true;
   co_return absl::OkStatus();
-}
-
-void Leader::ExtendLeadership(TimePoint leadership_end) {
-  directory_.ExtendLeadership(leadership_end, Clock::now());
-}
-
-Task<absl::StatusOr<proto::RenewLeaseResponse>> Leader::RenewLease(
-    proto::RenewLeaseRequest request) {
-  co_return directory_.RenewLease(request, Clock::now());
 }
 
 Task<absl::StatusOr<proto::StartJobResponse>> Leader::StartJob(proto::StartJobRequest request) {

@@ -5,13 +5,13 @@
 #include "archiver/attempt_store.h"
 #include "archiver/job_manager.h"
 #include "archiver/leader_services.h"
+#include "archiver/lease_service.h"
 #include "archiver/read_latency.h"
 #include "archiver/reclaimer.h"
 #include "archiver/status_snapshot.h"
 #include "client/cluster_view.h"
 #include "dispatch/plan_runner.h"
 #include "net/role.h"
-#include "protocol/archival/leader_election.h"
 
 namespace stripeline {
 
@@ -19,18 +19,15 @@ namespace stripeline {
 // restarts its process, which takes the same path as recovery from a crash.
 class Leader {
  public:
-  // `election` has just become the leader. All references must outlive the process's event loop.
+  // All references must outlive the process's event loop.
   Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
-         const LeaderElection& election, std::optional<NightlySchedule> nightly);
+         const LeadershipStatus& leadership, std::optional<NightlySchedule> nightly);
 
-  // Starts the background work and continues any unfinished job. Serves leases from the start.
+  // Starts the background work and continues any unfinished job.
   Task<absl::Status> Start();
   bool is_started() const { return is_started_; }
 
-  void ExtendLeadership(TimePoint leadership_end);
-
   // The handlers of proto/archiver.proto.
-  Task<absl::StatusOr<proto::RenewLeaseResponse>> RenewLease(proto::RenewLeaseRequest request);
   Task<absl::StatusOr<proto::StartJobResponse>> StartJob(proto::StartJobRequest request);
   Task<absl::StatusOr<proto::GetJobStatusResponse>> GetJobStatus(
       proto::GetJobStatusRequest request);

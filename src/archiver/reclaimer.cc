@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <utility>
+#include <vector>
 
 #include "archiver/stop_point.h"
 #include "proto/node.pb.h"
@@ -16,6 +17,9 @@ constexpr Duration kDispatchInterval = 100ms;
 // Bounds how often the queues of all nodes are scanned while flushing.
 constexpr Duration kMinDispatchInterval = 5ms;
 constexpr Duration kPollInterval = 1s;
+constexpr double kRelistedCopiesPerSecond = 5000;
+constexpr int kConcurrentPurges = 2;
+constexpr int kCopiesPerPurge = 2000;
 constexpr uint32_t kStripesPerPoll = 1000;
 constexpr uint32_t kTombstonesPerNodeAndPoll = 8 * ReclaimQueue::kMaxBatchSize;
 constexpr Duration kDeleteTimeout = 30s;
@@ -36,6 +40,9 @@ Reclaimer::Reclaimer(MetaClient& meta, ControlChannel& archival_channel,
 
 void Reclaimer::Start() {
   Spawn(archival_channel_.executor(), DispatchBatches());
+  for (int index = 0; index < kConcurrentPurges; ++index) {
+    Spawn(archival_channel_.executor(), PurgeDeletedBatches());
+  }
   Spawn(archival_channel_.executor(), PollMetadata());
 }
 
@@ -61,25 +68,14 @@ Task<void> Reclaimer::DispatchBatches() {
   while (true) {
     has_work_.Reset();
     for (DeleteBatch& batch : queue_.TakeBatches(Clock::now(), is_flushing_, is_deletable)) {
-      Spawn(archival_channel_.executor(), ProcessBatch(std::move(batch)));
+      Spawn(archival_channel_.executor(), DeleteFromNode(std::move(batch)));
     }
     co_await Sleep(kMinDispatchInterval);
     co_await has_work_.WaitFor(kDispatchInterval);
   }
 }
 
-Task<void> Reclaimer::ProcessBatch(DeleteBatch batch) {
-  if (const absl::Status status = co_await DeleteAndPurge(batch); !status.ok()) {
-    spdlog::warn("Delete failed and will be repeated: node={} copy_count={} cause={}",
-                 directory_.topology().node(batch.node).name, batch.copy_ids.size(),
-                 status.ToString());
-  }
-  queue_.FinishBatch(batch);
-  if (queue_.copy_count() == 0) became_idle_.NotifyAll();
-  if (is_flushing_ || batch.copy_ids.size() == ReclaimQueue::kMaxBatchSize) has_work_.Set();
-}
-
-Task<absl::Status> Reclaimer::DeleteAndPurge(const DeleteBatch& batch) {
+Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   proto::DeleteCopiesRequest request;
   request.set_cause(GetCauseName(batch.cause));
   request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
@@ -87,21 +83,53 @@ Task<absl::Status> Reclaimer::DeleteAndPurge(const DeleteBatch& batch) {
       batch.cause == proto::TOMBSTONE_SPARE_REPLICA ? archival_channel_ : repair_channel_;
   const auto response = co_await channel.Call<proto::DeleteCopiesResponse>(
       batch.node, std::move(request), {.timeout = kDeleteTimeout});
-  CO_RETURN_IF_ERROR(response.status());
+  if (!response.ok()) {
+    spdlog::warn("Delete failed and will be repeated: node={} copy_count={} cause={}",
+                 directory_.topology().node(batch.node).name, batch.copy_ids.size(),
+                 response.status().ToString());
+    FinishBatch(batch);
+    co_return;
+  }
   ReachStopPoint("copies-deleted");
   deleted_copy_count_ += batch.copy_ids.size();
+  deleted_batches_.push_back(std::move(batch));
+  has_deleted_batches_.Set();
+}
 
-  proto::PurgeCopiesRequest purge;
-  for (const std::string& copy_id : batch.copy_ids) {
-    proto::CopyLocation& copy = *purge.add_copies();
-    copy.set_copy_id(copy_id);
-    copy.set_node_id(batch.node);
+Task<void> Reclaimer::PurgeDeletedBatches() {
+  while (true) {
+    co_await has_deleted_batches_.Wait();
+    std::vector<DeleteBatch> batches;
+    proto::PurgeCopiesRequest request;
+    while (!deleted_batches_.empty() && request.copies_size() < kCopiesPerPurge) {
+      const DeleteBatch& batch = batches.emplace_back(std::move(deleted_batches_.front()));
+      deleted_batches_.pop_front();
+      for (const std::string& copy_id : batch.copy_ids) {
+        proto::CopyLocation& copy = *request.add_copies();
+        copy.set_copy_id(copy_id);
+        copy.set_node_id(batch.node);
+      }
+    }
+    if (deleted_batches_.empty()) has_deleted_batches_.Reset();
+    if (batches.empty()) continue;
+    if (const auto response = co_await meta_.Call(std::move(request)); !response.ok()) {
+      spdlog::warn("PurgeCopies failed and will be repeated: {}", response.status().ToString());
+    }
+    for (const DeleteBatch& batch : batches) FinishBatch(batch);
   }
-  co_return (co_await meta_.Call(std::move(purge))).status();
+}
+
+void Reclaimer::FinishBatch(const DeleteBatch& batch) {
+  queue_.FinishBatch(batch);
+  if (queue_.copy_count() == 0) became_idle_.NotifyAll();
+  if (is_flushing_ || batch.copy_ids.size() == ReclaimQueue::kMaxBatchSize) has_work_.Set();
 }
 
 Task<void> Reclaimer::PollMetadata() {
   while (true) {
+    // A poll lists the queued tombstones again, so its cost grows with the queue.
+    const double listing_s = static_cast<double>(queue_.copy_count()) / kRelistedCopiesPerSecond;
+    co_await became_idle_.WaitFor(FromSeconds(listing_s));
     co_await Sleep(kPollInterval);
     absl::Status status = co_await ReclaimDeferredSpares();
     status.Update(co_await LoadTombstones());

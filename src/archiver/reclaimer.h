@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <string>
 #include <utility>
@@ -45,8 +46,9 @@ class Reclaimer {
 
  private:
   Task<void> DispatchBatches();
-  Task<void> ProcessBatch(DeleteBatch batch);
-  Task<absl::Status> DeleteAndPurge(const DeleteBatch& batch);
+  Task<void> DeleteFromNode(DeleteBatch batch);
+  Task<void> PurgeDeletedBatches();
+  void FinishBatch(const DeleteBatch& batch);
   Task<void> PollMetadata();
   Task<absl::Status> ReclaimDeferredSpares();
   Task<absl::Status> LoadTombstones();
@@ -61,6 +63,8 @@ class Reclaimer {
   bool is_flushing_ = false;
   bool is_frozen_ = false;
   Event has_work_;
+  std::deque<DeleteBatch> deleted_batches_;  // Acknowledged by their nodes and not yet purged.
+  Event has_deleted_batches_;
   Condition became_idle_;
   std::string spare_page_token_;
   uint64_t deleted_copy_count_ = 0;

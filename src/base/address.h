@@ -14,6 +14,7 @@ inline constexpr int kRepairPortOffset = 2;      // node
 inline constexpr int kEtcdClientPortOffset = 1;  // meta
 inline constexpr int kEtcdPeerPortOffset = 2;    // meta
 inline constexpr int kStatusPagePortOffset = 1;  // archiver
+inline constexpr int kJobControlPortOffset = 2;  // archiver
 inline constexpr int kMetricsPortOffset = 3;     // every role
 
 // A TCP endpoint. `host` is a name or an IP address.

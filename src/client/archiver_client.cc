@@ -14,7 +14,9 @@ constexpr Duration kRoundInterval = 100ms;
 ArchiverClient::ArchiverClient(const Executor& executor, TlsContext tls,
                                const ClusterConfig& config)
     : client_(executor, std::move(tls)) {
-  for (const ProcessConfig& archiver : config.archivers) addresses_.push_back(archiver.address);
+  for (const ProcessConfig& archiver : config.archivers) {
+    addresses_.push_back(archiver.address.WithPortOffset(kJobControlPortOffset));
+  }
 }
 
 Task<absl::Status> ArchiverClient::Invoke(const google::protobuf::Message& request,

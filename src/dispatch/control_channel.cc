@@ -8,6 +8,9 @@ namespace stripeline {
 namespace {
 
 constexpr double kRpcHeaderBytes = 16;
+// A node that was only late has a new session by then, and answers its pending calls itself. That
+// frees its capacity at once and saves a handshake.
+constexpr Duration kDisconnectDelay = 1s;
 // A response that takes longer than this is in another part of the window than its charge.
 constexpr Duration kLateResponseDelay = 2 * ControlPacer::kSlotDuration;
 
@@ -34,8 +37,9 @@ ControlChannel::ControlChannel(const Executor& executor, TlsContext tls, NodeDir
     ledger_.RefreshBudgets();
     is_handshake_charged_.resize(directory_.topology().node_count());
   };
-  directory.Subscribe({.on_topology_change = refresh_links,
-                       .on_session_end = [this](NodeId node) { Disconnect(node); }});
+  directory.Subscribe({.on_topology_change = refresh_links, .on_session_end = [this](NodeId node) {
+                         Spawn(executor_, DisconnectIfAbsent(node));
+                       }});
 }
 
 Task<void> ControlChannel::WaitForCapacity(NodeId node, size_t request_bytes,
@@ -63,6 +67,7 @@ Task<void> ControlChannel::WaitForCapacity(NodeId node, size_t request_bytes,
 }
 
 void ControlChannel::Preconnect(NodeId node) {
+  if (is_handshake_charged_[node]) return;
   Spawn(executor_, [this, node]() -> Task<void> {
     co_await WaitForCapacity(node, 0, {});
     client_.Preconnect(GetAddress(node));
@@ -72,6 +77,11 @@ void ControlChannel::Preconnect(NodeId node) {
 void ControlChannel::Disconnect(NodeId node) {
   is_handshake_charged_[node] = false;
   client_.Disconnect(GetAddress(node));
+}
+
+Task<void> ControlChannel::DisconnectIfAbsent(NodeId node) {
+  co_await Sleep(kDisconnectDelay);
+  if (!directory_.FindSession(node, Clock::now())) Disconnect(node);
 }
 
 Address ControlChannel::GetAddress(NodeId node) const {

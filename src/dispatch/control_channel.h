@@ -25,8 +25,8 @@ struct ControlOptions {
 };
 
 // Sends the leader's requests to nodes on one traffic class, within the control reserve of every
-// link. Requests of one priority to one rack are sent in order. When a node's session ends, its
-// pending calls fail with Unavailable.
+// link. Requests of one priority to one rack are sent in order. When a node stays without a
+// session, its pending calls fail with Unavailable.
 //
 // Used from one event loop. It lives as long as `directory`.
 class ControlChannel {
@@ -65,6 +65,7 @@ class ControlChannel {
   Duration urgent_wait_time() const { return urgent_wait_time_; }
 
  private:
+  Task<void> DisconnectIfAbsent(NodeId node);
   Address GetAddress(NodeId node) const;
   Task<absl::Status> Invoke(NodeId node, const google::protobuf::Message& request,
                             google::protobuf::Message& response, ControlOptions options);

@@ -48,19 +48,6 @@ void NodeDirectory::SetShareOverrides(ShareOverrides overrides) {
   RebuildTopology();
 }
 
-void NodeDirectory::ExtendLeadership(TimePoint leadership_end, TimePoint now) {
-  if (now >= leadership_end_) {
-    leases_available_since_ = now;
-    is_settled_ = false;
-  }
-  leadership_end_ = leadership_end;
-}
-
-absl::StatusOr<proto::RenewLeaseResponse> NodeDirectory::RenewLease(
-    const proto::RenewLeaseRequest& request, TimePoint now) {
-  return issuer_.RenewLease(request, now, leadership_end_);
-}
-
 void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology& view_topology) {
   topology_version_ = view.cluster().topology_version();
   addresses_.clear();
@@ -96,7 +83,7 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
   bool has_changed = false;
   bool is_any_node_down = false;
   for (NodeId node = 0; node < topology_.node_count(); ++node) {
-    const NodeSession session = issuer_.FindSession(node, now).value_or(NodeSession{});
+    const NodeSession session = leases_->FindSession(node, now).value_or(NodeSession{});
     if (const uint64_t known = std::exchange(known_sessions_[node], session.session);
         known != session.session) {
       for (const Subscriber& subscriber : subscribers_) {
@@ -115,13 +102,17 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     }
     topology_.SetNodeState(node, state);
   }
-  const TimePoint settle_deadline =
-      std::clamp(last_node_join_ + kJoinInterval, leases_available_since_ + kMinSettleTimeout,
-                 leases_available_since_ + kMaxSettleTimeout);
-  const bool are_all_nodes_up = topology_.node_count() > 0 && !is_any_node_down;
-  const bool is_settled =
-      now < leadership_end_ && (is_settled_ || are_all_nodes_up || now >= settle_deadline);
+  const bool is_settled = ComputeIsSettled(topology_.node_count() > 0 && !is_any_node_down, now);
   return std::exchange(is_settled_, is_settled) != is_settled || has_changed;
+}
+
+bool NodeDirectory::ComputeIsSettled(bool are_all_nodes_up, TimePoint now) {
+  const std::optional<TimePoint> since = leases_->GetLeadingSince(now);
+  const bool has_lapsed = std::exchange(leading_since_, since) != since;
+  if (!since) return false;
+  const TimePoint deadline = std::clamp(last_node_join_ + kJoinInterval, *since + kMinSettleTimeout,
+                                        *since + kMaxSettleTimeout);
+  return (is_settled_ && !has_lapsed) || are_all_nodes_up || now >= deadline;
 }
 
 void NodeDirectory::RefreshLoads(const proto::ClusterView& view) {

@@ -2,15 +2,17 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
 #include "base/clock.h"
 #include "base/status.h"
+#include "dispatch/node_leases.h"
 #include "dispatch/share_overrides.h"
 #include "proto/meta.pb.h"
-#include "protocol/archival/lease_issuer.h"
 #include "topology/topology.h"
 
 namespace stripeline {
@@ -29,7 +31,7 @@ class NodeDirectory {
     std::function<void(NodeId)> on_session_end = [](NodeId) {};
   };
 
-  explicit NodeDirectory(uint64_t epoch) : issuer_(epoch) {}
+  explicit NodeDirectory(std::shared_ptr<NodeLeases> leases) : leases_(std::move(leases)) {}
 
   // `subscriber`'s targets must live as long as the directory.
   void Subscribe(Subscriber subscriber) { subscribers_.push_back(std::move(subscriber)); }
@@ -41,16 +43,12 @@ class NodeDirectory {
   void SetShareOverrides(ShareOverrides overrides);
   const ShareOverrides& share_overrides() const { return share_overrides_; }
 
-  // No lease extends beyond `leadership_end`.
-  void ExtendLeadership(TimePoint leadership_end, TimePoint now);
-  absl::StatusOr<proto::RenewLeaseResponse> RenewLease(const proto::RenewLeaseRequest& request,
-                                                       TimePoint now);
   // See LeaseIssuer.
   std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const {
-    return issuer_.FindSession(node, now);
+    return leases_->FindSession(node, now);
   }
   TimePoint AbandonSession(NodeId node, uint64_t session) {
-    return issuer_.AbandonSession(node, session);
+    return leases_->AbandonSession(node, session);
   }
 
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
@@ -61,7 +59,7 @@ class NodeDirectory {
   uint64_t topology_revision() const { return topology_revision_; }
   uint64_t state_revision() const { return state_revision_; }
 
-  uint64_t epoch() const { return issuer_.epoch(); }
+  uint64_t epoch() const { return leases_->epoch(); }
   // Its address is stable. Includes the share overrides.
   const Topology& topology() const { return topology_; }
   const Address& GetAddress(NodeId node) const { return addresses_[node]; }
@@ -76,11 +74,11 @@ class NodeDirectory {
   void RebuildTopology();
   // Returns whether a node became alive or stopped being alive.
   bool RefreshNodes(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
+  bool ComputeIsSettled(bool are_all_nodes_up, TimePoint now);
   void RefreshLoads(const proto::ClusterView& view);
 
-  LeaseIssuer issuer_;
-  TimePoint leadership_end_;
-  TimePoint leases_available_since_;
+  std::shared_ptr<NodeLeases> leases_;
+  std::optional<TimePoint> leading_since_;
   TimePoint last_node_join_;
   bool is_settled_ = false;
   uint64_t topology_revision_ = 0;

@@ -14,7 +14,7 @@ constexpr Duration kBaseTimeout = 30s;
 constexpr double kTimeoutFactor = 20;
 // The calls that last as long as a task end with the task, a cancellation or the node's session.
 constexpr Duration kTaskCallTimeout = 24h;
-constexpr Duration kAcknowledgementTimeout = 3s;
+constexpr Duration kAcknowledgementTimeout = 10s;
 constexpr size_t kReportBytes = 68;
 
 constexpr ControlOptions kAcknowledgedCall = {.priority = ControlPriority::kUrgent,
@@ -218,10 +218,8 @@ Task<void> PlanExecution::SendRates(TaskState& state, std::vector<uint32_t> flow
 }
 
 void PlanExecution::AbandonNode(const TaskState& state) {
-  // The directory then ends the session, which fails the task's pending call.
-  if (state.phase != Phase::kEnded) {
-    channel_.directory().AbandonSession(state.node, state.session.session);
-  }
+  // The task's pending call then fails, and RunTask abandons the session.
+  if (state.phase != Phase::kEnded) channel_.Disconnect(state.node);
 }
 
 void PlanExecution::ExtendDeadline() {

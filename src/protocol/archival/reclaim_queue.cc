@@ -13,6 +13,8 @@ void ReclaimQueue::AddTombstone(const proto::CopyRecord& record) {
 
 std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
     TimePoint now, bool is_flushing, const std::function<bool(NodeId)>& is_reachable) {
+  const Duration interval = std::max(
+      kBatchInterval, FromSeconds(static_cast<double>(queues_.size()) / kMaxBatchesPerSecond));
   std::vector<DeleteBatch> batches;
   for (auto& [key, queue] : queues_) {
     if (queue.copy_ids.empty() || queue.is_in_flight) continue;
@@ -32,7 +34,7 @@ std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
                                     std::make_move_iterator(queue.copy_ids.end())}});
     queue.copy_ids.erase(first, queue.copy_ids.end());
     queue.is_in_flight = true;
-    queue.next_batch_at = now + kBatchInterval;
+    queue.next_batch_at = now + interval;
   }
   return batches;
 }

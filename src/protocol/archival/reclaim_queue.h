@@ -36,6 +36,8 @@ class ReclaimQueue {
   // Deletes on one node are collected for this long, because a request costs 15 times the bytes of
   // one more copy ID.
   static constexpr Duration kBatchInterval = 1s;
+  // The interval is longer on a cluster where it would give more requests than this.
+  static constexpr double kMaxBatchesPerSecond = 1000;
 
   // Ignores a record that is not tombstoned or is already queued.
   void AddTombstone(const proto::CopyRecord& record);

@@ -1,0 +1,77 @@
+#include "archiver/lease_service.h"
+
+#include <thread>
+#include <utility>
+
+#include "client/meta_client.h"
+#include "net/async.h"
+#include "net/rpc.h"
+#include "protocol/archival/lease_timing.h"
+
+namespace stripeline {
+namespace {
+
+// Short, because a lease counts from when its request was first sent.
+constexpr Duration kLeaseCallTimeout = 1500ms;
+constexpr Duration kMainLoopTimeout = 30s;
+
+}  // namespace
+
+std::shared_ptr<LeaseService> LeaseService::Start(const RoleContext& context) {
+  auto service = std::make_shared<LeaseService>();
+  std::thread([service, &context] {
+    EventLoop loop;
+    absl::Status error = loop.Run(service->Run(context, loop.executor()));
+    const std::scoped_lock lock(service->mutex_);
+    service->status_.fatal_error = std::move(error);
+  }).detach();
+  return service;
+}
+
+LeadershipStatus LeaseService::PollStatus() {
+  const std::scoped_lock lock(mutex_);
+  last_poll_at_ = Clock::now();
+  return status_;
+}
+
+Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor executor) {
+  RpcServer server(executor, context.tls);
+  // Only this thread writes `status_`, so it may read it without the lock.
+  server.Register<proto::RenewLeaseRequest>(
+      [this](proto::RenewLeaseRequest request) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
+        if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
+        co_return status_.node_leases->RenewLease(request, Clock::now());
+      });
+  CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
+
+  MetaClient meta(executor, context.tls, context.config);
+  LeaderElection election(RawId::Generate().ToBytes(), context.process.name,
+                          context.process.address);
+  while (true) {
+    const TimePoint sent_at = Clock::now();
+    if (IsMainLoopResponsive(sent_at)) {
+      const auto response = co_await meta.Call(election.MakeRequest(sent_at), kLeaseCallTimeout);
+      if (response.ok()) election.OnResponse(*response, sent_at, Clock::now());
+      Publish(election, AddContext(response.status(), "AcquireLease"));
+    }
+    co_await SleepUntil(sent_at + kLeadershipRenewalInterval);
+  }
+}
+
+bool LeaseService::IsMainLoopResponsive(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return now < last_poll_at_ + kMainLoopTimeout;
+}
+
+void LeaseService::Publish(const LeaderElection& election, const absl::Status& health) {
+  const std::scoped_lock lock(mutex_);
+  status_.state = election.state();
+  status_.health = health;
+  status_.leader_name = election.observed_lease().name();
+  if (election.state() != LeaderElection::State::kLeader || !health.ok()) return;
+  if (!status_.node_leases) status_.node_leases = std::make_shared<NodeLeases>(election.epoch());
+  status_.node_leases->ExtendLeadership(election.valid_until(), Clock::now());
+  status_.links_idle_at = election.links_idle_at();
+}
+
+}  // namespace stripeline
