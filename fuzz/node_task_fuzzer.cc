@@ -25,7 +25,7 @@ struct FuzzedNode {
     source.set_length(kSourceBytes);
     source.set_crc32c(ComputeCrc32c(contents));
     const auto writer = store->CreatePiece(kSourceCopy, kBlock, kSourceBytes).value();
-    STRIPELINE_CHECK(writer->WritePayload(0, contents).ok() && writer->DigestAndCommit().ok());
+    STRIPELINE_CHECK(writer->WritePayload(0, contents).ok() && writer->ChecksumAndCommit().ok());
   }
 
   TemporaryDirectory directory;

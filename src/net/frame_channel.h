@@ -40,6 +40,7 @@ struct OutgoingFrame {
   SharedBytes payload;
   // Held until the frame has been written.
   Semaphore::Permit permit;
+  Semaphore::Permit payload_permit;
 };
 
 // Returns the CRC-32 of the type's full name.

@@ -17,6 +17,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "net/async.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -76,6 +77,16 @@ class RpcClient {
 struct ServerCall {
   std::string request_payload;
   std::string response_payload;
+
+  // Waits until the connection has room for `size` more bytes of responses. A handler calls it
+  // before it loads a large payload, so that a slow client bounds the server's memory and delays
+  // only its own calls.
+  Task<void> ReserveResponseBytes(uint64_t size) {
+    response_permit = co_await connection_response_bytes->Acquire(size);
+  }
+
+  std::shared_ptr<Semaphore> connection_response_bytes;
+  Semaphore::Permit response_permit;
 };
 
 // Runs handlers concurrently on one event loop, bounding each connection's requests in progress by

@@ -15,6 +15,10 @@ constexpr uint64_t kMaxRequestBytesPerConnection = 64 * kMiB;
 constexpr uint64_t kOverheadBytesPerRequest = 4 * kKiB;
 // It also stops while its client leaves this many bytes of responses unread.
 constexpr uint64_t kMaxResponseBytesPerConnection = 32 * kMiB;
+// What handlers may reserve for the responses of one connection.
+constexpr uint64_t kReservableResponseBytes = 4 * kMiB;
+// A connection that has read a request payload stops while handlers hold this many bytes of them.
+constexpr uint64_t kMaxRequestPayloadBytesPerServer = 32 * kMiB;
 constexpr Duration kBacklogPollInterval = 5ms;
 
 std::string EncodeError(const absl::Status& status) {
@@ -41,12 +45,13 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   }
 
   static Task<void> Answer(std::shared_ptr<State> state, std::shared_ptr<FrameChannel> channel,
-                           ReceivedFrame request, Semaphore::Permit permit) {
-    ServerCall call{.request_payload = std::move(request.payload)};
+                           ReceivedFrame request, ServerCall call, Semaphore::Permit permit,
+                           Semaphore::Permit /*payload_permit*/) {
     absl::StatusOr<std::string> message = co_await state->RunMethod(request, call);
     OutgoingFrame response{.call_id = request.call_id,
                            .code = static_cast<uint32_t>(message.status().code()),
-                           .permit = std::move(permit)};
+                           .permit = std::move(permit),
+                           .payload_permit = std::move(call.response_permit)};
     if (message.ok() && !call.response_payload.empty()) {
       response.payload = std::make_shared<const std::string>(std::move(call.response_payload));
     }
@@ -57,6 +62,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   Task<absl::Status> ReceiveRequests(std::shared_ptr<FrameChannel> channel, Socket socket) {
     CO_RETURN_IF_ERROR(co_await channel->Open(std::move(socket), asio::ssl::stream_base::server));
     Semaphore request_bytes(kMaxRequestBytesPerConnection);
+    const auto response_bytes = std::make_shared<Semaphore>(kReservableResponseBytes);
     while (true) {
       while (channel->queued_bytes() > kMaxResponseBytesPerConnection) {
         co_await Sleep(kBacklogPollInterval);
@@ -64,8 +70,15 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
       CO_ASSIGN_OR_RETURN(ReceivedFrame request, co_await channel->Receive());
       Semaphore::Permit permit = co_await request_bytes.Acquire(
           kOverheadBytesPerRequest + request.message.size() + request.payload.size());
+      Semaphore::Permit payload_permit;
+      if (!request.payload.empty()) {
+        payload_permit = co_await request_payload_bytes.Acquire(request.payload.size());
+      }
       if (is_closed) co_return absl::OkStatus();
-      Spawn(executor, Answer(shared_from_this(), channel, std::move(request), std::move(permit)));
+      ServerCall call{.request_payload = std::move(request.payload),
+                      .connection_response_bytes = response_bytes};
+      Spawn(executor, Answer(shared_from_this(), channel, std::move(request), std::move(call),
+                             std::move(permit), std::move(payload_permit)));
     }
   }
 
@@ -87,6 +100,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   absl::node_hash_map<uint32_t, Method> methods;
   std::vector<std::shared_ptr<Acceptor>> acceptors;
   absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
+  Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerServer};
   bool is_closed = false;
 };
 

@@ -33,10 +33,11 @@ absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
   return MakeReport(reader.info().copy_id, *digests);
 }
 
-absl::StatusOr<proto::CopyReport> CommitOutput(PieceWriter& writer) {
-  const absl::StatusOr<PieceDigester> digests = writer.DigestAndCommit();
-  RETURN_IF_ERROR(BlameDisk(digests.status()));
-  return MakeReport(writer.info().copy_id, *digests);
+absl::StatusOr<proto::CopyReport> CommitOutput(const PieceStore& store, PieceWriter& writer) {
+  RETURN_IF_ERROR(BlameDisk(writer.ChecksumAndCommit()));
+  ASSIGN_OR_RETURN(const PieceReader reader, store.OpenPiece(writer.info()));
+  ASSIGN_OR_RETURN(const PieceDigester digests, reader.Verify());
+  return MakeReport(writer.info().copy_id, digests);
 }
 
 }  // namespace stripeline

@@ -13,7 +13,7 @@ absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::Sou
 absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
                                                const proto::SourceCopy& source);
 
-// Commits a fully written copy and reports what its file holds. Blocks.
-absl::StatusOr<proto::CopyReport> CommitOutput(PieceWriter& writer);
+// Commits a fully written copy and reports what the disk then holds. Blocks.
+absl::StatusOr<proto::CopyReport> CommitOutput(const PieceStore& store, PieceWriter& writer);
 
 }  // namespace stripeline

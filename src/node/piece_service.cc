@@ -68,6 +68,7 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
   CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
   CO_RETURN_IF_ERROR(CheckLimit("ReadPiece: offset", request.offset(), kMaxPieceBytes));
   CO_RETURN_IF_ERROR(CheckLimit("ReadPiece: length", request.length(), kMaxPieceReadBytes));
+  co_await call.ReserveResponseBytes(request.length() + 2 * kChunkBytes);
   ChunkBuffer chunks;
   CO_RETURN_IF_ERROR(co_await context_.read_pool.Run([&]() -> absl::Status {
     ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));

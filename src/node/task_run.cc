@@ -183,8 +183,9 @@ Task<absl::Status> TaskRun::ProduceOutputs() {
   co_await WhenAll(std::move(steps));
   for (const std::unique_ptr<PieceWriter>& writer : ports_.outputs) {
     CO_RETURN_IF_ERROR(ports_.status);
-    CO_ASSIGN_OR_RETURN(proto::CopyReport report,
-                        co_await context_.write_pool.Run([&] { return CommitOutput(*writer); }));
+    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.write_pool.Run([&] {
+      return CommitOutput(context_.store, *writer);
+    }));
     output_reports_.push_back(std::move(report));
   }
   co_return absl::OkStatus();

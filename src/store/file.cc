@@ -58,6 +58,8 @@ absl::Status File::Sync() const {
   return fsync(descriptor()) == 0 ? absl::OkStatus() : MakeError("fsync");
 }
 
+void File::DropCachedPages() const { posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
+
 absl::Status File::MakeError(const char* operation) const {
   const int error = errno;
   const absl::Status status =

@@ -27,6 +27,9 @@ class File {
   void StartWriteback(uint64_t offset, uint64_t length) const;
   absl::Status Sync() const;
 
+  // Evicts the synced pages from the page cache, so that the next read comes from the disk.
+  void DropCachedPages() const;
+
   int descriptor() const { return descriptor_.get(); }
   const std::filesystem::path& path() const { return path_; }
 

@@ -39,6 +39,7 @@ absl::StatusOr<std::string_view> PieceReader::ReadVerified(uint64_t offset, uint
 }
 
 absl::StatusOr<PieceDigester> PieceReader::Verify() const {
+  file_.DropCachedPages();
   PieceDigester digester;
   ChunkBuffer buffer;
   for (uint64_t offset = 0; offset < info_.length; offset += kScanBytes) {

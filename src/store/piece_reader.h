@@ -34,7 +34,8 @@ class PieceReader {
   absl::StatusOr<std::string_view> ReadVerified(uint64_t offset, uint64_t length,
                                                 ChunkBuffer& buffer) const;
 
-  // Reads the whole piece, checks every checksum and returns its digests.
+  // Reads the whole piece from the disk, not from the page cache, checks every checksum and returns
+  // its digests.
   absl::StatusOr<PieceDigester> Verify() const;
 
  private:

@@ -48,19 +48,18 @@ absl::Status PieceWriter::Commit(uint32_t crc32c) {
   return store_.PublishIncoming(info_);
 }
 
-absl::StatusOr<PieceDigester> PieceWriter::DigestAndCommit() {
-  PieceDigester digester;
+absl::Status PieceWriter::ChecksumAndCommit() {
+  uint32_t crc32c = 0;
   std::string bytes;
   std::string checksums;
   for (uint64_t offset = 0; offset < info_.length; offset += kScanBytes) {
     bytes.resize(std::min(kScanBytes, info_.length - offset));
     RETURN_IF_ERROR(file_.ReadAt(offset, bytes));
-    digester.Update(bytes);
+    crc32c = ExtendCrc32c(crc32c, bytes);
     checksums += ComputeChunkChecksums(info_.block_id, offset, bytes);
   }
   RETURN_IF_ERROR(file_.WriteAt(GetChecksumOffset(info_.length, 0), checksums));
-  RETURN_IF_ERROR(Commit(digester.crc32c()));
-  return digester;
+  return Commit(crc32c);
 }
 
 }  // namespace stripeline

@@ -4,7 +4,6 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "coding/fingerprint.h"
 #include "store/file.h"
 #include "store/piece_format.h"
 
@@ -24,7 +23,7 @@ class PieceWriter {
 
   const PieceInfo& info() const { return info_; }
 
-  // Writes any range of the payload. Finish with DigestAndCommit.
+  // Writes any range of the payload. Finish with ChecksumAndCommit.
   absl::Status WritePayload(uint64_t offset, std::string_view bytes) const;
 
   // Writes whole chunks with the checksums that their producer computed. Returns DataLoss if they
@@ -36,8 +35,8 @@ class PieceWriter {
   // complete or absent. Returns FailedPrecondition if the copy was deleted meanwhile.
   absl::Status Commit(uint32_t crc32c);
 
-  // Reads the payload back from the file, computes its checksums and commits.
-  absl::StatusOr<PieceDigester> DigestAndCommit();
+  // Computes the checksums of the written payload and commits.
+  absl::Status ChecksumAndCommit();
 
  private:
   PieceStore& store_;
