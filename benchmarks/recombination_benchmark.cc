@@ -123,6 +123,7 @@ class SlowRackModel {
   // Returns the number of blocks that `rack` shares with each slow rack, the largest first.
   std::vector<size_t*> ListPairCounts(RackId rack) {
     std::vector<size_t*> counts;
+    counts.reserve(sent_counts_.size());
     for (const auto& [other, sent_count] : sent_counts_) {
       counts.push_back(&pair_counts_[std::minmax(rack, other)]);
     }

@@ -20,7 +20,7 @@ reads have only slow racks left. A core rack has three slots beside its parity.
 | Extra transfers wherever fast uplinks have slack | | 0.007, 3.58 |
 
 The assignment's makespan is the same in all two-rack rows, because the slow uplinks set it. But at 3.58
-crossings the fast uplinks are 96% as busy as the slow ones, which leaves no slack for customers or for
+crossings the fast uplinks are 95% as busy as the slow ones, which leaves no slack for customers or for
 scheduling, and the goal is at most 3.5. Two thirds is chosen to stay under that. Read rates decide which
 block is slowed, so the 0.16 are the least-read ones.
 

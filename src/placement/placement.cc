@@ -100,7 +100,12 @@ absl::StatusOr<NodeId> ReplicaPlacer::ChooseReplacement(uint64_t seed, uint64_t 
                                                         std::span<const NodeId> holders,
                                                         std::span<const NodeId> excluded) const {
   Request request{.random = SeededRandom(seed), .length = length, .excluded = excluded};
-  const NodeId node = DrawNextNode(request, holders);
+  std::vector<NodeId> known_holders;
+  for (const NodeId holder : holders) {
+    RETURN_IF_ERROR(topology_->CheckNode(holder));
+    if (holder != kNoNode) known_holders.push_back(holder);
+  }
+  const NodeId node = DrawNextNode(request, known_holders);
   if (node == kNoNode) return MakeExhaustedError(request);
   return node;
 }

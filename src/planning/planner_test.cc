@@ -194,6 +194,16 @@ TEST_F(PlannerTest, FillsTheSmallestPossibleCluster) {
   }
 }
 
+TEST_F(PlannerTest, RejectsUnknownNodesAndMissingPrices) {
+  StripeBlocks blocks = DrawBlocks(PlacementPolicy::kThreeRack, 1);
+  blocks[2].holders[1] = 100;
+  EXPECT_THAT(PlanStripe(Strategy::kAuto, blocks, context_, 1).status().ToString(),
+              HasSubstr("unknown node: node=100"));
+  context_.prices = context_.prices.first(7);
+  EXPECT_THAT(PlanStripe(Strategy::kAuto, blocks, context_, 1).status().ToString(),
+              HasSubstr("price_count=7"));
+}
+
 TEST_F(PlannerTest, SaysWhyAStripeCannotBePlanned) {
   const StripeBlocks blocks = MakeBlocks([](RackId input) { return Racks{0, 1, 2 + input}; });
   for (NodeId node = GetNode(3, 0); node < topology_.node_count(); ++node) {

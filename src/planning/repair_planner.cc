@@ -14,7 +14,11 @@ namespace {
 
 bool IsParity(size_t piece_index) { return piece_index >= kStripeBlockCount; }
 
-absl::Status CheckTargets(std::span<const uint8_t> targets) {
+absl::Status CheckRequest(const StripePieces& pieces, std::span<const uint8_t> targets,
+                          const PlanningContext& context) {
+  for (const StripePiece& piece : pieces) {
+    RETURN_IF_ERROR(CheckContext(context, std::span(&piece.node, 1)));
+  }
   if (targets.empty() || targets.size() > kStripeParityCount) {
     return absl::InvalidArgumentError(
         absl::StrFormat("a repair needs 1 to 4 targets: target_count=%d", targets.size()));
@@ -83,7 +87,7 @@ Chain BuildDecodeChain(const Plan& plan, const PlanningContext& context, uint64_
 absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece_index,
                                        std::span<const NodeId> excluded,
                                        const PlanningContext& context, uint64_t seed) {
-  RETURN_IF_ERROR(CheckTargets(std::span(&piece_index, 1)));
+  RETURN_IF_ERROR(CheckRequest(pieces, std::span(&piece_index, 1), context));
   const Topology& topology = *context.topology;
   PieceOccupancy occupancy(topology);
   for (size_t index = 0; index < pieces.size(); ++index) {
@@ -104,7 +108,7 @@ absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece
 absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const uint8_t> targets,
                                      std::span<const NodeId> excluded,
                                      const PlanningContext& context, uint64_t seed) {
-  RETURN_IF_ERROR(CheckTargets(targets));
+  RETURN_IF_ERROR(CheckRequest(pieces, targets, context));
   StripePieces placed = pieces;
   for (const uint8_t target : targets) placed[target].node = kNoNode;
   Plan plan{.kind = PlanKind::kDecode};
@@ -133,6 +137,11 @@ absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const
 
 absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destinations,
                               const PlanningContext& context) {
+  RETURN_IF_ERROR(CheckContext(context, block.holders));
+  RETURN_IF_ERROR(CheckContext(context, destinations));
+  if (std::ranges::count(destinations, kNoNode) > 0) {
+    return absl::InvalidArgumentError("PlanCopy: a destination is kNoNode");
+  }
   const CostModel costs(context, true);
   const auto get_price = [&](NodeId holder) {
     if (!IsLiveHolder(costs.topology(), holder)) return kUnlimitedRate;

@@ -37,6 +37,7 @@ class NodePool {
       if (entry != node_blocks_.end() && MoveUnconflictedBlock(entry->second, members)) return;
     }
     std::vector<std::vector<CoreBlock>*> lists;
+    lists.reserve(node_blocks_.size());
     for (auto& [node, blocks] : node_blocks_) lists.push_back(&blocks);
     std::ranges::sort(lists, std::greater(), &std::vector<CoreBlock>::size);
     for (std::vector<CoreBlock>* blocks : lists) {

@@ -16,10 +16,9 @@ constexpr std::array kPolicyNames = {"locality", "sequential", "random", "list"}
 absl::Status CheckHolders(const Topology& topology, std::span<const Block> blocks) {
   for (size_t index = 0; index < blocks.size(); ++index) {
     for (const NodeId holder : blocks[index].holders) {
-      if (holder == kNoNode || holder < topology.node_count()) continue;
-      return absl::InvalidArgumentError(
-          absl::StrFormat("BuildStripes: unknown holder: block_index=%d holder=%d node_count=%d",
-                          index, holder, topology.node_count()));
+      if (const absl::Status status = topology.CheckNode(holder); !status.ok()) {
+        return AddContext(status, absl::StrCat("BuildStripes: block_index=", index));
+      }
     }
   }
   return absl::OkStatus();

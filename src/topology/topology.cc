@@ -130,6 +130,12 @@ absl::Status Topology::SetClusterShare(double share) {
   return absl::OkStatus();
 }
 
+absl::Status Topology::CheckNode(NodeId node) const {
+  if (node == kNoNode || node < node_count()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("unknown node: node=%d node_count=%d", node, node_count()));
+}
+
 std::vector<double> Topology::GetLinkCaps() const {
   std::vector<double> caps(link_id_limit());
   for (const LinkId link : links_) caps[link] = link_cap(link);

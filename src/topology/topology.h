@@ -100,6 +100,9 @@ class Topology {
   RackId rack_of(NodeId node) const { return node_racks_[node]; }
   const std::vector<NodeId>& nodes_in_rack(RackId rack) const { return rack_nodes_[rack]; }
 
+  // Returns InvalidArgument unless `node` is a node of this topology or kNoNode.
+  absl::Status CheckNode(NodeId node) const;
+
   // Returns whether `node` is alive, not draining and has `bytes` of free space.
   bool CanStore(NodeId node, uint64_t bytes) const {
     const NodeState& state = node_states_[node];
