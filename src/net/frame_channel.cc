@@ -1,19 +1,20 @@
 #include "net/frame_channel.h"
 
 #include <algorithm>
-#include <boost/asio/read.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <boost/asio/write.hpp>
 #include <boost/crc.hpp>
-#include <cstring>
 
 namespace stripeline {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kTlsRecordBytes = 16 * kKiB;
+// Ciphertext is handed to the kernel in batches of this size.
+constexpr size_t kFlushBytes = 96 * kKiB;
+// Other tasks run at least once per this many bytes, even if the socket never blocks.
+constexpr size_t kYieldBytes = 256 * kKiB;
 
 uint64_t GetPayloadSize(const OutgoingFrame& frame) {
   return frame.payload ? frame.payload->size() : 0;
@@ -57,18 +58,32 @@ absl::Status CheckFrameSize(uint64_t message_size, uint64_t payload_size) {
       kMaxRpcMessageBytes, payload_size, kMaxRpcPayloadBytes));
 }
 
-FrameChannel::FrameChannel(const Executor& executor, TlsContext tls)
-    : tls_(std::move(tls)), stream_(executor, *tls_), read_buffer_(kTlsRecordBytes, '\0') {}
+FrameChannel::FrameChannel(Executor executor, TlsContext tls)
+    : executor_(std::move(executor)), tls_(std::move(tls)) {}
 
-Task<absl::Status> FrameChannel::Open(Socket socket, asio::ssl::stream_base::handshake_type side) {
+Task<absl::Status> FrameChannel::Open(Socket socket, TlsSocket::Side side) {
   if (is_closed_) co_return absl::UnavailableError("the connection was closed");
-  stream_.next_layer() = std::move(socket);
-  const TimeoutGuard guard(stream_.get_executor(), kHandshakeTimeout, [this] { Close(); });
-  boost::system::error_code error;
-  co_await stream_.async_handshake(side, asio::redirect_error(asio::use_awaitable, error));
-  CO_RETURN_IF_ERROR(ToStatus(error, "TLS handshake"));
-  Spawn(stream_.get_executor(), [self = shared_from_this()] { return self->WriteFrames(); });
+  socket_.emplace(std::move(socket), tls_, side);
+  const TimeoutGuard guard(executor_, kHandshakeTimeout, [this] { Close(); });
+  CO_RETURN_IF_ERROR(co_await RunHandshake());
+  socket_->EnableReadAhead();
+  Spawn(executor_, [self = shared_from_this()]() -> Task<void> {
+    // The reader reports the failure.
+    (co_await self->WriteFrames()).IgnoreError();
+    self->Close();
+  });
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> FrameChannel::RunHandshake() {
+  while (true) {
+    const absl::StatusOr<bool> is_finished = socket_->AdvanceHandshake();
+    // After a failure, this sends the alert that tells the peer why.
+    const absl::Status flush_status = co_await Flush();
+    CO_RETURN_IF_ERROR(is_finished.status());
+    if (*is_finished || !flush_status.ok()) co_return flush_status;
+    CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_read));
+  }
 }
 
 void FrameChannel::Send(OutgoingFrame frame) {
@@ -87,21 +102,21 @@ void FrameChannel::Withdraw(uint32_t call_id) {
 
 void FrameChannel::Close() {
   is_closed_ = true;
-  ResetSocket(stream_.next_layer());
+  if (socket_) ResetSocket(socket_->socket());
   queue_.clear();
   queued_bytes_ = 0;
   queue_changed_.NotifyOne();
 }
 
-Task<void> FrameChannel::WriteFrames() {
-  boost::system::error_code error;
-  auto token = asio::redirect_error(asio::use_awaitable, error);
-  while (!is_closed_ && !error) {
+Task<absl::Status> FrameChannel::WriteFrames() {
+  while (!is_closed_) {
     if (queue_.empty()) {
+      // A process has thousands of idle connections.
+      if (socket_->ciphertext().capacity() > kTlsRecordBytes) socket_->ciphertext().shrink_to_fit();
       co_await queue_changed_.Wait();
       continue;
     }
-    // Small frames share a record; the bulk of a payload is written without a copy.
+    // Small frames share a record; the bulk of a payload is encrypted without a copy.
     std::string batch;
     OutgoingFrame last_frame;
     std::string_view remainder;
@@ -111,38 +126,68 @@ Task<void> FrameChannel::WriteFrames() {
       queued_bytes_ -= GetFrameSize(last_frame);
       remainder = AppendFrame(last_frame, batch);
     }
-    co_await asio::async_write(stream_, asio::buffer(batch), token);
-    if (!error && !remainder.empty()) {
-      co_await asio::async_write(stream_, asio::buffer(remainder), token);
-    }
+    if (!remainder.empty()) socket_->ciphertext().reserve(kFlushBytes + kTlsRecordBytes);
+    CO_RETURN_IF_ERROR(co_await WriteBytes(batch));
+    CO_RETURN_IF_ERROR(co_await WriteBytes(remainder));
+    CO_RETURN_IF_ERROR(co_await Flush());
   }
-  Close();
+  co_return absl::OkStatus();
 }
 
-Task<absl::Status> FrameChannel::ReadBytes(std::string& destination, size_t size) {
-  boost::system::error_code error;
-  auto token = asio::redirect_error(asio::use_awaitable, error);
-  destination.reserve(size);
-  while (!error) {
-    const size_t count = std::min(unread_.size(), size - destination.size());
-    destination.append(unread_.substr(0, count));
-    unread_.remove_prefix(count);
-    if (destination.size() == size) break;
-    unread_ = {read_buffer_.data(),
-               co_await stream_.async_read_some(asio::buffer(read_buffer_), token)};
+Task<absl::Status> FrameChannel::WriteBytes(std::string_view bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kTlsRecordBytes) {
+    CO_RETURN_IF_ERROR(socket_->Encrypt(bytes.substr(offset, kTlsRecordBytes)));
+    if (socket_->ciphertext().size() >= kFlushBytes) CO_RETURN_IF_ERROR(co_await Flush());
   }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FrameChannel::Flush() {
+  while (const size_t size = socket_->ciphertext().size()) {
+    CO_ASSIGN_OR_RETURN(const size_t count, socket_->SendCiphertext(size));
+    bytes_since_yield_ += count;
+    if (count == 0) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_write));
+  }
+  co_await YieldIfBusy();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FrameChannel::ReadBytes(std::span<char> destination) {
+  while (!destination.empty()) {
+    const absl::StatusOr<size_t> count = socket_->ReadSome(destination);
+    if (!count.ok()) {
+      co_return absl::UnavailableError(absl::StrCat("connection lost: ", count.status().message()));
+    }
+    destination = destination.subspan(*count);
+    bytes_since_yield_ += *count;
+    if (*count == 0) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_read));
+    co_await YieldIfBusy();
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FrameChannel::WaitForSocket(Socket::wait_type type) {
+  bytes_since_yield_ = 0;
+  boost::system::error_code error;
+  co_await socket_->socket().async_wait(type, asio::redirect_error(asio::use_awaitable, error));
   co_return ToStatus(error, "connection lost");
 }
 
+Task<void> FrameChannel::YieldIfBusy() {
+  if (bytes_since_yield_ < kYieldBytes) co_return;
+  bytes_since_yield_ = 0;
+  co_await asio::post(executor_, asio::use_awaitable);
+}
+
 Task<absl::StatusOr<ReceivedFrame>> FrameChannel::Receive() {
-  std::string header_bytes;
-  CO_RETURN_IF_ERROR(co_await ReadBytes(header_bytes, sizeof(FrameHeader)));
   FrameHeader header{};
-  std::memcpy(&header, header_bytes.data(), sizeof(header));
+  CO_RETURN_IF_ERROR(co_await ReadBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
   CO_RETURN_IF_ERROR(CheckFrameSize(header.message_size.value(), header.payload_size.value()));
   ReceivedFrame frame{.call_id = header.call_id.value(), .code = header.code.value()};
-  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.message, header.message_size.value()));
-  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.payload, header.payload_size.value()));
+  frame.message.resize(header.message_size.value());
+  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.message));
+  frame.payload.resize(header.payload_size.value());
+  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.payload));
   co_return frame;
 }
 

@@ -2,17 +2,18 @@
 
 #include <google/protobuf/descriptor.h>
 
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "net/async.h"
 #include "net/rpc.h"
 #include "net/socket.h"
+#include "net/tls_socket.h"
 
 namespace stripeline {
 
@@ -49,13 +50,14 @@ uint32_t GetMethodId(const google::protobuf::Descriptor& request_type);
 // Returns InvalidArgument if either size exceeds its limit.
 absl::Status CheckFrameSize(uint64_t message_size, uint64_t payload_size);
 
-// One TLS connection that carries frames in both directions, for RpcClient and RpcServer.
+// One TLS connection that carries frames in both directions, for RpcClient and RpcServer. It
+// moves several TLS records per system call (journal/s3-performance.md).
 class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
  public:
-  FrameChannel(const Executor& executor, TlsContext tls);
+  FrameChannel(Executor executor, TlsContext tls);
 
   // Runs the TLS handshake on `socket`, then starts writing the frames queued so far.
-  Task<absl::Status> Open(Socket socket, asio::ssl::stream_base::handshake_type side);
+  Task<absl::Status> Open(Socket socket, TlsSocket::Side side);
 
   // Queues `frame`, or drops it if the channel is closed.
   void Send(OutgoingFrame frame);
@@ -72,19 +74,23 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
   uint64_t queued_bytes() const { return queued_bytes_; }
 
  private:
-  Task<void> WriteFrames();
-  Task<absl::Status> ReadBytes(std::string& destination, size_t size);
+  Task<absl::Status> RunHandshake();
+  Task<absl::Status> WriteFrames();
+  Task<absl::Status> WriteBytes(std::string_view bytes);
+  Task<absl::Status> Flush();
+  Task<absl::Status> ReadBytes(std::span<char> destination);
+  Task<absl::Status> WaitForSocket(Socket::wait_type type);
+  Task<void> YieldIfBusy();
 
+  Executor executor_;
   TlsContext tls_;
-  asio::ssl::stream<Socket> stream_;
+  std::optional<TlsSocket> socket_;  // Set by Open.
+  uint64_t bytes_since_yield_ = 0;
   bool is_closed_ = false;
 
   std::deque<OutgoingFrame> queue_;
   uint64_t queued_bytes_ = 0;
   Condition queue_changed_;
-
-  std::string read_buffer_;
-  std::string_view unread_;  // A suffix of what the last read put into `read_buffer_`.
 };
 
 }  // namespace stripeline

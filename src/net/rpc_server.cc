@@ -60,7 +60,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   }
 
   Task<absl::Status> ReceiveRequests(std::shared_ptr<FrameChannel> channel, Socket socket) {
-    CO_RETURN_IF_ERROR(co_await channel->Open(std::move(socket), asio::ssl::stream_base::server));
+    CO_RETURN_IF_ERROR(co_await channel->Open(std::move(socket), TlsSocket::Side::kServer));
     Semaphore request_bytes(kMaxRequestBytesPerConnection);
     const auto response_bytes = std::make_shared<Semaphore>(kReservableResponseBytes);
     while (true) {

@@ -5,6 +5,7 @@
 #include <google/protobuf/wrappers.pb.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
@@ -56,7 +57,7 @@ class RpcTest : public testing::Test {
   Task<std::shared_ptr<FrameChannel>> OpenRawChannel() {
     auto channel = std::make_shared<FrameChannel>(loop_.executor(), tls_);
     Socket socket = (co_await Connect(address_, 60s)).value();
-    EXPECT_TRUE((co_await channel->Open(std::move(socket), asio::ssl::stream_base::client)).ok());
+    EXPECT_TRUE((co_await channel->Open(std::move(socket), TlsSocket::Side::kClient)).ok());
     co_return channel;
   }
 

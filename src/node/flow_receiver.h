@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "net/async.h"
+#include "net/tls_socket.h"
 #include "node/flow_header.h"
-#include "node/tls_socket.h"
 
 namespace stripeline {
 

@@ -9,8 +9,8 @@
 
 #include "base/address.h"
 #include "net/async.h"
+#include "net/tls_socket.h"
 #include "node/flow_header.h"
-#include "node/tls_socket.h"
 #include "protocol/flow_pacer.h"
 
 namespace stripeline {

@@ -175,12 +175,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Sends more requests if they are due, and returns when to decide again.
   TimePoint StartAlternative(TimePoint now) {
     const std::optional<Alternative> alternative = ChooseAlternative(now);
+    if (!alternative) return StartRefresh(now, /*with_block=*/true);
     const bool lacks_stripe = !block().stripe_id().empty() && !location_->stripe;
-    if (lacks_stripe && (!alternative || alternative->cost > kDecodeThreshold)) {
-      StartRefresh(now, false);
+    if (lacks_stripe && alternative->cost > kDecodeThreshold) {
+      StartRefresh(now, /*with_block=*/false);
       if (now < refresh_late_time_) return refresh_late_time_;
     }
-    if (!alternative) return StartRefresh(now, true);
     const bool is_hedge =
         std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_pending; });
     const TimePoint due_time = start_time_ + alternative->cost;

@@ -1,4 +1,4 @@
-#include "node/tls_socket.h"
+#include "net/tls_socket.h"
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
@@ -48,10 +48,10 @@ TlsSocket::TlsSocket(Socket socket, const TlsContext& tls, Side side)
   socket_.non_blocking(true);
   SSL_set_bio(ssl_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
               CreateQueueBio(ciphertext_));
+  SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
   } else {
-    SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
     SSL_set_accept_state(ssl_.get());
   }
 }
