@@ -49,7 +49,7 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
                               "Reads sent to another source because the first was late")),
       decoded_reads(AddCounter(registry, "decoded_reads_total",
                                "Reads decoded from ten other pieces of a stripe")),
-      bad_copies(AddCounter(registry, "bad_copies_total", "Reads of corrupt or absent copies")),
+      bad_copies(AddCounter(registry, "bad_copies_total", "Reads of corrupt copies")),
       replaced_replicas(AddCounter(registry, "replaced_replicas_total",
                                    "Replica writes repeated on another node")) {}
 

@@ -44,6 +44,7 @@ Task<void> Backend::Start() {
     co_await cluster_.WaitForUpdate();
   }
   reporter_.Start(executor_);
+  write_pool_.Start();
   Spawn(executor_, MaintainConnections());
 }
 
@@ -72,11 +73,14 @@ Task<absl::StatusOr<std::string>> Backend::ReadCopy(ReadCostModel::Ticket ticket
       read_client_, cluster_.GetAddress(ticket.node), range, {.timeout = timeout});
   const bool is_bad_copy = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
   shared_.read_costs.FinishRead(ticket, bytes.ok() || is_bad_copy, Clock::now());
-  if (is_bad_copy) {
-    metrics().bad_copies.Increment();
-    reporter_.RecordBadCopy(copy, bytes.status());
-  }
+  if (is_bad_copy) reporter_.RecordBadCopy(copy, bytes.status());
+  // An absent copy has usually just been reclaimed.
+  if (absl::IsDataLoss(bytes.status())) metrics().bad_copies.Increment();
   co_return bytes;
+}
+
+bool Backend::CanStore(NodeId node, uint64_t length) const {
+  return cluster_.topology().CanStore(node, length) && !write_failure_times_.contains(node);
 }
 
 Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length) {
@@ -93,6 +97,13 @@ absl::StatusOr<NodeId> Backend::ChooseReplacement(uint64_t seed, uint64_t length
   avoided.insert(avoided.end(), excluded.begin(), excluded.end());
   const auto node = GetPlacer().ChooseReplacement(seed, length, holders, avoided);
   return node.ok() ? node : GetPlacer().ChooseReplacement(seed, length, holders, excluded);
+}
+
+Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies) {
+  proto::OpenWriteRequest request;
+  request.set_write_id(write_id.ToBytes());
+  request.mutable_copies()->Add(copies.begin(), copies.end());
+  co_return (co_await meta_.Call(std::move(request))).status();
 }
 
 Task<absl::StatusOr<proto::WritePieceResponse>> Backend::WriteCopySlice(

@@ -13,6 +13,7 @@
 #include "gateway/metrics.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
+#include "gateway/storage/write_pool.h"
 #include "net/async.h"
 #include "net/rpc.h"
 #include "placement/placement.h"
@@ -48,6 +49,7 @@ class Backend {
   BlockingPool& digest_pool() { return shared_.digest_pool; }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
+  WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
   Semaphore& decode_budget() { return decode_budget_; }
 
@@ -62,11 +64,15 @@ class Backend {
                                                   uint64_t offset, uint64_t length,
                                                   Duration expected_time);
 
-  // As ReplicaPlacer, but avoiding nodes on which a write has recently failed.
+  // As Topology and ReplicaPlacer, but avoiding nodes on which a write has recently failed.
+  bool CanStore(NodeId node, uint64_t length) const;
   Task<absl::StatusOr<ReplicaNodes>> ChooseReplicas(uint64_t seed, uint64_t length);
   absl::StatusOr<NodeId> ChooseReplacement(uint64_t seed, uint64_t length,
                                            std::span<const NodeId> holders,
                                            std::span<const NodeId> excluded);
+
+  // Lists `copies` in the write `write_id`, which it opens or renews.
+  Task<absl::Status> OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies);
 
   // Fails before its timeout if `node` stops sending heartbeats.
   Task<absl::StatusOr<proto::WritePieceResponse>> WriteCopySlice(NodeId node,
@@ -87,6 +93,7 @@ class Backend {
   MetaClient meta_;
   ClusterViewWatcher cluster_;
   ReadReporter reporter_;
+  WritePool write_pool_{*this};
   // Separate connections, so that a read never queues behind a write's payload.
   RpcClient read_client_;
   RpcClient write_client_;

@@ -18,10 +18,12 @@ constexpr int kMaxPendingCopySliceCount = 2;
 
 }  // namespace
 
-BlockWriter::BlockWriter(Backend& backend, WriteId write_id, uint64_t length,
-                         uint64_t placement_seed, std::span<const proto::CopyLocation> copies)
-    : backend_(backend), write_id_(write_id), length_(length), placement_seed_(placement_seed) {
-  for (const proto::CopyLocation& copy : copies) replicas_.push_back({.location = copy});
+BlockWriter::BlockWriter(Backend& backend, const OpenedBlock& opened, uint64_t length)
+    : backend_(backend),
+      write_id_(opened.write_id),
+      length_(length),
+      placement_seed_(opened.placement_seed) {
+  for (const proto::CopyLocation& copy : opened.copies) replicas_.push_back({.location = copy});
 }
 
 absl::Status BlockWriter::AppendSlice(const SharedBytes& bytes) {
@@ -97,11 +99,9 @@ Task<absl::Status> BlockWriter::WriteReplacement() {
       backend_.ChooseReplacement(placement_seed_, length_, holders, failed_nodes);
   if (!node.ok()) co_return AddContext(node.status(), ToStd(GetLastError().message()));
 
-  proto::OpenWriteRequest open;
-  open.set_write_id(write_id_.ToBytes());
-  *open.add_copies() = GenerateCopyLocation(*node);
-  CO_RETURN_IF_ERROR((co_await backend_.meta().Call(open)).status());
-  Replica& replica = replicas_.emplace_back(Replica{.location = open.copies(0)});
+  const proto::CopyLocation location = GenerateCopyLocation(*node);
+  CO_RETURN_IF_ERROR(co_await backend_.OpenCopies(write_id_, {location}));
+  Replica& replica = replicas_.emplace_back(Replica{.location = location});
   if (only_slice_ == nullptr) co_return co_await CopyFromSyncedReplicas(replica);
   StartSend(replica, MakeRequest(0, *only_slice_), only_slice_);
   co_return absl::OkStatus();

@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <span>
-#include <vector>
+#include <optional>
 
 #include "base/ids.h"
 #include "coding/fingerprint.h"
@@ -22,9 +21,7 @@ namespace stripeline::gateway {
 // Shared with its pending requests.
 class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
  public:
-  // `copies` must be listed by the open write `write_id`. `placement_seed` chooses replacements.
-  BlockWriter(Backend& backend, WriteId write_id, uint64_t length, uint64_t placement_seed,
-              std::span<const proto::CopyLocation> copies);
+  BlockWriter(Backend& backend, const OpenedBlock& opened, uint64_t length);
 
   uint64_t GetRemainingBytes() const { return length_ - digester_.length(); }
 

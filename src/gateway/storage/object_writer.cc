@@ -31,13 +31,7 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
       window_(backend.transfer_budget()) {}
 
 ObjectWriter::~ObjectWriter() {
-  if (!needs_abort_) return;
-  proto::AbortWriteRequest request;
-  request.set_write_id(write_id_.ToBytes());
-  // If this fails too, the write expires.
-  Spawn(backend_.executor(), [&meta = backend_.meta(), request]() -> Task<void> {
-    (co_await meta.Call(request)).IgnoreError();
-  });
+  if (needs_abort_) StartAbort(backend_, write_id_);
 }
 
 uint64_t ObjectWriter::GetMaxSize() const { return kMaxBlockCount * block_size_; }
@@ -63,7 +57,10 @@ Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
   if (!size_ && slice->size() < block_size_) size_ = written_bytes_ + slice->size();
   if (slice->empty()) co_return absl::OkStatus();
   if (block_ == nullptr) CO_RETURN_IF_ERROR(co_await StartBlock());
-  if (Clock::now() - last_open_time_ > kRenewInterval) CO_RETURN_IF_ERROR(co_await OpenCopies({}));
+  if (Clock::now() - last_open_time_ > kRenewInterval) {
+    last_open_time_ = Clock::now();
+    CO_RETURN_IF_ERROR(co_await backend_.OpenCopies(write_id_, {}));
+  }
   CO_RETURN_IF_ERROR(block_->AppendSlice(slice));
   written_bytes_ += slice->size();
   if (block_->GetRemainingBytes() == 0) FinishBlockInBackground();
@@ -94,12 +91,19 @@ uint64_t ObjectWriter::GetPlacementSeed(uint64_t block_index) const {
 
 Task<absl::Status> ObjectWriter::StartBlock() {
   const uint64_t length = GetRemainingBlockBytes();
-  const uint64_t seed = GetPlacementSeed(progress_->blocks.size());
-  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes, co_await backend_.ChooseReplicas(seed, length));
-  std::vector<proto::CopyLocation> copies;
-  for (const NodeId node : nodes) copies.push_back(GenerateCopyLocation(node));
-  CO_RETURN_IF_ERROR(co_await OpenCopies(copies));
-  block_ = std::make_shared<BlockWriter>(backend_, write_id_, length, seed, copies);
+  const uint64_t block_index = progress_->blocks.size();
+  needs_abort_ = true;
+  last_open_time_ = Clock::now();
+  std::optional<OpenedBlock> opened;
+  if (block_index == 0 && !backend_.config().placement_seed) {
+    opened = backend_.write_pool().Take(length);
+  }
+  if (!opened) {
+    CO_ASSIGN_OR_RETURN(
+        opened, co_await OpenBlock(backend_, write_id_, GetPlacementSeed(block_index), length));
+  }
+  write_id_ = opened->write_id;
+  block_ = std::make_shared<BlockWriter>(backend_, *opened, length);
   co_return absl::OkStatus();
 }
 
@@ -115,15 +119,6 @@ void ObjectWriter::FinishBlockInBackground() {
           --progress->unfinished_count;
           progress->changed.NotifyAll();
         });
-}
-
-Task<absl::Status> ObjectWriter::OpenCopies(std::vector<proto::CopyLocation> copies) {
-  proto::OpenWriteRequest request;
-  request.set_write_id(write_id_.ToBytes());
-  request.mutable_copies()->Add(copies.begin(), copies.end());
-  needs_abort_ = true;
-  last_open_time_ = Clock::now();
-  co_return (co_await backend_.meta().Call(std::move(request))).status();
 }
 
 }  // namespace stripeline::gateway

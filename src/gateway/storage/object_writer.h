@@ -63,13 +63,12 @@ class ObjectWriter {
   uint64_t GetPlacementSeed(uint64_t block_index) const;
   Task<absl::Status> StartBlock();
   void FinishBlockInBackground();
-  Task<absl::Status> OpenCopies(std::vector<proto::CopyLocation> copies);
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
   const uint64_t block_size_;
   std::optional<uint64_t> size_;
-  const WriteId write_id_ = WriteId::Generate();
+  WriteId write_id_ = WriteId::Generate();
   TransferWindow window_;
   uint64_t written_bytes_ = 0;
   std::shared_ptr<BlockWriter> block_;
