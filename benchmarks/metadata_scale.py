@@ -36,7 +36,10 @@ def report_duration(name: str, action: Callable[[], object]) -> None:
 
 def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) -> None:
     def copy_file(source_path: str, target_path: str) -> None:
-        (os.link if source_path.endswith(".sst") else shutil.copy)(source_path, target_path)
+        if source_path.endswith(".sst"):
+            os.link(source_path, target_path)
+        else:
+            shutil.copy(source_path, target_path)
 
     for target in targets:
         shutil.rmtree(metas.get_directory(target), ignore_errors=True)

@@ -1,0 +1,67 @@
+# The metadata guard
+
+## Problem
+
+Copy E's disk; kill C and D; write through A, B and E; kill those; restore E's disk; start C, D and E.
+etcd elects a leader without the write. The same goes for wiped disks, and an empty store is worse than an
+unavailable one: nodes would reconcile against it and have every file deleted.
+
+## Options
+
+| Option | Paths to get right | Cost of a restart |
+|---|---|---|
+| The design: with a live quorum remove, wipe, add as learner, promote; without one, promise a generation and start a fresh etcd | Two, plus choosing between them, plus one-at-a-time rules and `--strict-reconfig-check=false` | No pause |
+| **Always start a new generation** | One, exercised by every test's start-up | All metadata calls pause for 0.5-0.8 s (busy machine) |
+
+The second is as safe because it is the first one's cold path, used always. It also lets etcd run without
+fsync (metadata-log.md). The pause is bounded: a voter proposes only after it has caught up, and backs off
+from 1 s to 5 min if it keeps dropping out.
+
+## Changes to the design's rules
+
+- **Empty disks do not count toward the four.** "Hear from four" loses a write held by A, B and E when A
+  and B are wiped and E is slow to start. A quorum needs three voters with data. A member that is half-way
+  through catching up would look like an old disk, so it counts only after it has synced an entry as a member.
+- **Three verified voters suffice.** Otherwise this happens with two machines down: one returns, the three
+  survivors promise and stop their etcd, it dies again, and the survivors wait forever for a fourth. A
+  process that has run ever since it synced an entry as a member cannot have a stale disk.
+- **A cold start waits 2 s for the fifth voter.** With all five, any two disks may be rolled back.
+- **New or wiped?** A marker beside the configuration. A one-time token from `init` was the alternative, but
+  redeploying the configuration would bring the token back. Five reinstalled machines have no marker either;
+  only the nodes' knowledge of the cluster ID can catch that.
+- Acknowledgement counts only processes of the current generation. A promise is then enforced by memory, and a
+  rolled-back promise on disk cannot revive an old generation.
+
+## What Spin found
+
+The implementation had passed all 22 fault tests before the model ran. The model found two real losses, both
+within the limit of two damaged disks. Both need two overlapping proposals and a restart within about 2 s,
+which no test would have hit.
+
+1. A and B promise 2, then 3. E promises 3 and generation 3 starts. E restarts rolled back, and its late
+   promise completes proposal 2. C, D and E acknowledge a write in generation 2, while A and B hold an
+   unacknowledged entry of generation 3, which outranks it at the next recovery. Fix: a promise request names
+   the process incarnations that were probed. (`BUG_PROMISE_BY_LATER_PROCESS`)
+2. The same end state with E promising 3 and restarting *before* proposal 2 begins. Generation 3 has members
+   A, B and a dead E, and two of three are an etcd quorum. Fix: nothing is appended until three members have
+   joined. With four or five members etcd's quorum already ensures it. (`BUG_APPEND_WITH_TWO_MEMBERS`)
+
+The first draft of the model hid both behind its size: it had not finished after 170 s. Sorting the voters to
+remove their symmetry was already in. Forgetting a proposal's counters once it starts, dropping clean restarts
+(they only disable steps) and guarding each step instead of allowing no-ops made it tractable.
+
+| Model | Bounds | States | Result |
+|---|---|---|---|
+| guard | 3 generations, 2 damaged disks | 20,879,964 (137 s) | holds |
+| guard | 3 generations, 1 damaged disk | 1,571,422 | holds; in CI |
+| guard | 2 generations, 2 damaged disks | 76,442 | holds; in CI |
+| commit | 2 attempts, 1 lost disk, power losses | 371,045 | holds; in CI |
+
+Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_FAILURES` shows that the documented
+limit is real. The guard model has one entry per generation and leaves out etcd, writer changes within a
+generation, reads and the forced recovery; the append histories on real processes cover those.
+
+## Power loss
+
+SIGKILL keeps the page cache. The test puts all five data directories on a loop-mounted ext4 and stops it with
+`EXT4_IOC_SHUTDOWN` without flushing the journal, under load.
