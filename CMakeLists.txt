@@ -24,7 +24,7 @@ endforeach()
 
 stripeline_programs(benchmarks "*_benchmark.cc")
 stripeline_programs(fuzz "*_fuzzer.cc" -fsanitize=fuzzer)
-stripeline_test(simulation_test ${PROJECT_SOURCE_DIR}/tests/simulation ${STRIPELINE_LIBRARIES})
+add_subdirectory(tests/simulation)
 
 set(LAB_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/lab)
 configure_file(cmake/stripeline-lab.in bin/stripeline-lab @ONLY)

@@ -100,7 +100,9 @@ absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece
   avoided.push_back(pieces[piece_index].node);
   destinations.SetExcluded(avoided);
   const uint64_t length = pieces[piece_index].length;
-  const NodeId node = destinations.Choose(length, IsParity(piece_index), occupancy);
+  NodeId node = destinations.Choose(length, IsParity(piece_index), occupancy);
+  // Two parities in one rack are as safe as any two pieces there, and safer than a missing one.
+  if (node == kNoNode) node = destinations.Choose(length, /*is_parity=*/false, occupancy);
   if (node == kNoNode) return destinations.MakeNoRoomError(length);
   return node;
 }

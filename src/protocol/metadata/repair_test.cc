@@ -156,6 +156,12 @@ TEST_F(RepairTest, FourLostPiecesAreDecodedTogetherAndFiveAreNot) {
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
 }
 
+TEST_F(RepairTest, AParitySharesARackWithAnotherIfOnlyThatHasRoom) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({20, 21, 22, 23});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+}
+
 TEST_F(RepairTest, WronglyReportedCopiesAreTakenBackAsALastResort) {
   const proto::BlockRecord block = PutObject("key");
   for (const auto& copy : block.copies()) ReportBadCopy(copy.node_id(), copy.copy_id());

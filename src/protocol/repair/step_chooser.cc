@@ -67,6 +67,7 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   for (const uint8_t& index : unreadable_indexes) {
     if (step = DecodePieces({&index, 1}); step.ok()) return step;
   }
+  if (!absl::IsUnavailable(step.status())) return step.status();
   // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
   // really is corrupt does not hide the others.
   const size_t first = DrawSeed();

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "tests/simulation/world.h"
+
+namespace stripeline::simulation {
+
+// Schedules random faults between now and the world's calm time, by which all of them have ended.
+// Any number of processes may be down at once, but at most two nodes ever lose synced data.
+void ScheduleFaults(World& world);
+
+}  // namespace stripeline::simulation

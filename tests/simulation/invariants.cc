@@ -1,0 +1,217 @@
+#include "tests/simulation/invariants.h"
+
+#include <algorithm>
+
+#include "protocol/metadata/block_copies.h"
+#include "tests/simulation/gateway.h"
+#include "tests/simulation/meta_server.h"
+#include "tests/simulation/node.h"
+#include "tests/support/reference_encoder.h"
+
+namespace stripeline::simulation {
+namespace {
+
+using metadata::MakeKey;
+using metadata::Reader;
+using metadata::Table;
+
+constexpr int kDataPieces = 10;
+constexpr int kMaxPiecesInRack = 4;
+// A remainder of under ten blocks stays replicated.
+constexpr int kMaxUnarchivedBlocks = kDataPieces - 1;
+
+}  // namespace
+
+void Invariants::BeginChange(const std::string& key, const std::string& etag) {
+  pending_changes_[key].insert(etag);
+  was_absent_[key] = !world_.meta->state().Contains(metadata::MakeObjectKey(kBucket, key));
+}
+
+void Invariants::AcknowledgeChange(const std::string& key, const std::string& etag) {
+  std::multiset<std::string>& pending = pending_changes_[key];
+  if (!pending.contains(etag)) return;
+  pending.erase(pending.find(etag));
+  // Only a delete of an absent key may have written nothing.
+  if (!etag.empty() || !was_absent_[key]) {
+    world_.Fail("acknowledged change did not take effect: key=" + key);
+  }
+}
+
+void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable) {
+  destroyed_copies_[copy_id] =
+      is_detectable ? world_.meta->state().GetNode(node)->incarnation() : UINT64_MAX;
+}
+
+void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
+  const Reader state(after);
+  std::set<std::string> changed_stripe_ids;
+  for (const auto& [key, value] : after.writes()) {
+    if (key.front() != static_cast<char>(Table::kStripe) || !value || before.Contains(key))
+      continue;
+    RecordParities(metadata::ParseRecord<proto::StripeRecord>(*value));
+  }
+  const std::string object_prefix = metadata::MakeObjectKey(kBucket, "");
+  for (const auto& [key, value] : after.writes()) {
+    if (key.starts_with(object_prefix)) CheckObject(state, key.substr(object_prefix.size()));
+    if (key.front() == static_cast<char>(Table::kTombstone) && value) {
+      CheckTombstone(state, metadata::ParseRecord<proto::CopyRecord>(*value));
+    }
+    if (key.front() != static_cast<char>(Table::kBlock) || !value) continue;
+    const auto block = metadata::ParseRecord<proto::BlockRecord>(*value);
+    CheckBlock(state, before.Find<proto::BlockRecord>(key), block);
+    if (IsStriped(block)) changed_stripe_ids.insert(block.stripe_id());
+  }
+  for (const std::string& stripe_id : changed_stripe_ids) {
+    CheckStripe(state, stripe_id, !before.FindStripe(stripe_id));
+  }
+}
+
+// Each change takes effect at most once, and never after its acknowledgement.
+void Invariants::CheckObject(const Reader& after, const std::string& key) {
+  const std::string etag =
+      after.GetOrDefault<proto::ObjectRecord>(metadata::MakeObjectKey(kBucket, key)).etag();
+  std::multiset<std::string>& pending = pending_changes_[key];
+  const auto change = pending.find(etag);
+  if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
+  pending.erase(change);
+  if (etag.empty()) was_absent_[key] = true;
+}
+
+// Spares go only while their stripe has all 14 pieces.
+void Invariants::CheckTombstone(const Reader& after, const proto::CopyRecord& copy) {
+  if (copy.tombstone_cause() != proto::TOMBSTONE_SPARE_REPLICA) return;
+  const std::string stripe_id = after.GetBlock(copy.block_id()).stripe_id();
+  const auto stripe = after.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+  for (const std::string& block_id : stripe.block_ids()) {
+    if (CountBlockCopies(after.GetBlock(block_id), proto::COPY_LIVE) == 0) {
+      world_.Fail("spare of a degraded stripe was tombstoned: stripe_id=" + EncodeHex(stripe_id));
+    }
+  }
+}
+
+void Invariants::RecordParities(const proto::StripeRecord& stripe) {
+  std::vector<std::string> blocks;
+  blocks.reserve(kDataPieces);
+  for (int index = 0; index < kDataPieces; ++index)
+    blocks.push_back(payloads_[stripe.block_ids(index)]);
+  const std::vector<std::string> pieces = EncodeWithIsal(blocks);
+  for (int index = kDataPieces; index < stripe.block_ids_size(); ++index) {
+    payloads_[stripe.block_ids(index)] = pieces[index];
+  }
+}
+
+bool Invariants::IsIntact(const proto::BlockRecord& block, const proto::BlockCopy& copy) const {
+  const Disk::Files& files = world_.nodes[copy.node_id()]->disk().synced_files();
+  const auto file = files.find(copy.copy_id());
+  return file != files.end() && !file->second.is_corrupt &&
+         file->second.payload == payloads_.at(block.block_id());
+}
+
+// Only a fault that no node has had a chance to notice excuses a copy that is not durable.
+void Invariants::CheckNewCopy(const Reader& after, const proto::BlockRecord& block,
+                              const proto::BlockCopy& copy) {
+  if (IsIntact(block, copy)) return;
+  const auto destroyed = destroyed_copies_.find(copy.copy_id());
+  if (destroyed != destroyed_copies_.end() &&
+      after.GetNode(copy.node_id())->incarnation() <= destroyed->second) {
+    return;
+  }
+  const bool exists = world_.nodes[copy.node_id()]->disk().synced_files().contains(copy.copy_id());
+  world_.Fail(
+      absl::StrCat(exists ? "published copy has wrong bytes" : "published copy is not durable",
+                   ": block_id=", EncodeHex(block.block_id()), " node_id=", copy.node_id()));
+}
+
+void Invariants::CheckBlock(const Reader& after, const std::optional<proto::BlockRecord>& old_block,
+                            const proto::BlockRecord& block) {
+  std::set<NodeId> live_nodes;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() == proto::COPY_LIVE) live_nodes.insert(copy.node_id());
+    const proto::BlockCopy* old_copy =
+        old_block ? FindBlockCopy(*old_block, copy.node_id(), copy.copy_id()) : nullptr;
+    if (old_copy == nullptr ||
+        (copy.state() == proto::COPY_LIVE && old_copy->state() != copy.state())) {
+      CheckNewCopy(after, block, copy);
+    }
+  }
+  // Every missing live copy must be one that was reported as damaged.
+  if (std::ssize(live_nodes) + CountBlockCopies(block, proto::COPY_DAMAGED) <
+      (IsStriped(block) ? 1 : 3)) {
+    world_.Fail("block has too few copies: block_id=" + EncodeHex(block.block_id()));
+  }
+}
+
+void Invariants::CheckStripe(const Reader& after, const std::string& stripe_id, bool is_new) {
+  const proto::StripeDetail stripe =
+      after.GetStripeDetail(after.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id)));
+  std::set<NodeId> nodes;
+  std::map<RackId, int> piece_counts;
+  std::set<RackId> parity_racks;
+  for (const proto::BlockRecord& piece : stripe.pieces()) {
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (copy.state() != proto::COPY_LIVE) continue;
+      const RackId rack = world_.topology.rack_of(copy.node_id());
+      if (!nodes.insert(copy.node_id()).second || ++piece_counts[rack] > kMaxPiecesInRack) {
+        world_.Fail("unsafe placement: stripe_id=" + EncodeHex(stripe_id));
+      }
+      if (piece.piece_index() >= kDataPieces) parity_racks.insert(rack);
+    }
+  }
+  if (is_new && (nodes.size() != 14 || parity_racks.size() != 4)) {
+    world_.Fail("incomplete stripe was committed: stripe_id=" + EncodeHex(stripe_id));
+  }
+  if (is_new) world_.Count("stripe_committed");
+}
+
+void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
+  const auto copy = world_.meta->state().FindCopy(node, copy_id);
+  if (copy && copy->state() != proto::COPY_TOMBSTONED && copy->state() != proto::COPY_PENDING) {
+    world_.Fail("deleted a copy in use: block_id=" + EncodeHex(copy->block_id()));
+  }
+}
+
+void Invariants::CheckLinkCaps() {
+  const Topology& topology = world_.topology;
+  std::vector<double> archival_rates(topology.link_id_limit());
+  std::vector<double> repair_rates(topology.link_id_limit());
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    for (const Node::ActiveFlow& flow : world_.nodes[node]->ListActiveFlows()) {
+      const bool is_archival = flow.traffic_class == TrafficClass::kArchival;
+      topology.VisitPath(node, flow.destination, [&](LinkId link) {
+        const double rate = (is_archival ? archival_rates : repair_rates)[link] += flow.rate;
+        const double share = is_archival ? topology.link_share(link) : kRepairShare;
+        if (rate > share * topology.link_rate(link)) {
+          world_.Fail("link cap exceeded: link=" + topology.GetLinkName(link));
+        }
+      });
+    }
+  }
+}
+
+std::string Invariants::FindUnfinishedWork() const {
+  const Reader state = world_.meta->state();
+  const auto space = state.GetOrDefault<proto::SpaceCounters>(metadata::kSpaceKey);
+  if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
+              space.pending_copy_count() >
+          0 ||
+      space.replicated_block_count() > kMaxUnarchivedBlocks) {
+    return "copies are not settled: " + space.ShortDebugString();
+  }
+  for (const auto& stripe : state.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {
+    if (2 * stripe.deleted_bytes() >= stripe.data_bytes()) return "a stripe is not compacted";
+  }
+  size_t copy_count = 0;
+  for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (!IsIntact(block, copy)) return "a copy is lost: block_id=" + EncodeHex(block.block_id());
+      if (state.GetNode(copy.node_id())->mode() != proto::NODE_ACTIVE)
+        return "a node is not drained";
+      ++copy_count;
+    }
+  }
+  size_t file_count = 0;
+  for (const auto& node : world_.nodes) file_count += node->disk().files().size();
+  return file_count == copy_count ? "" : "a file is an orphan";
+}
+
+}  // namespace stripeline::simulation

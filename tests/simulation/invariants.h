@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/metadata/reader.h"
+#include "tests/simulation/world.h"
+
+namespace stripeline::simulation {
+
+// Checks the promises after every event that could break one. It sees every disk and knows every
+// block's true bytes, and it computes parity with a plain ISA-L call.
+class Invariants {
+ public:
+  explicit Invariants(World& world) : world_(world) {}
+
+  void RecordPayload(const std::string& block_id, std::string payload) {
+    payloads_[block_id] = std::move(payload);
+  }
+
+  // A change sets `key` to the object with `etag`, or deletes it if that is empty. One that is
+  // never acknowledged may take effect at any later time, once.
+  void BeginChange(const std::string& key, const std::string& etag);
+  void AcknowledgeChange(const std::string& key, const std::string& etag);
+
+  // An injected fault has destroyed a file. If `is_detectable`, the node's next reconcile finds it.
+  void RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable);
+
+  // `after` holds a transaction's writes on top of `before`.
+  void CheckTransaction(const metadata::Reader& before, const BufferedTransaction& after);
+  void CheckDeletion(NodeId node, const std::string& copy_id);
+  void CheckLinkCaps();
+
+  // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
+  std::string FindUnfinishedWork() const;
+
+ private:
+  void CheckObject(const metadata::Reader& after, const std::string& key);
+  void CheckBlock(const metadata::Reader& after, const std::optional<proto::BlockRecord>& old_block,
+                  const proto::BlockRecord& block);
+  void CheckNewCopy(const metadata::Reader& after, const proto::BlockRecord& block,
+                    const proto::BlockCopy& copy);
+  void CheckStripe(const metadata::Reader& after, const std::string& stripe_id, bool is_new);
+  void CheckTombstone(const metadata::Reader& after, const proto::CopyRecord& copy);
+  void RecordParities(const proto::StripeRecord& stripe);
+  bool IsIntact(const proto::BlockRecord& block, const proto::BlockCopy& copy) const;
+
+  World& world_;
+  std::map<std::string, std::string> payloads_;  // By block ID.
+  // By key: the changes that have begun and have not taken effect.
+  std::map<std::string, std::multiset<std::string>> pending_changes_;
+  // By key: whether it has been absent at some time since its latest change began.
+  std::map<std::string, bool> was_absent_;
+  // By copy ID: the last incarnation that may be unaware of the loss.
+  std::map<std::string, uint64_t> destroyed_copies_;
+};
+
+}  // namespace stripeline::simulation

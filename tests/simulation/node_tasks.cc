@@ -1,0 +1,241 @@
+// A node's execution of compiled tasks, and its reports on copies.
+
+#include <algorithm>
+
+#include "coding/checksum.h"
+#include "coding/fingerprint.h"
+#include "coding/reed_solomon.h"
+#include "scheduling/wire_cost.h"
+#include "tests/simulation/invariants.h"
+#include "tests/simulation/node.h"
+
+namespace stripeline::simulation {
+namespace {
+
+constexpr Duration kMaxFlowDuration = 600ms;
+// How soon a waiting task notices that its lease has ended.
+constexpr Duration kLeaseCheckInterval = 500ms;
+
+proto::CopyReport MakeReport(const std::string& copy_id, const std::string& payload) {
+  proto::CopyReport report;
+  report.set_copy_id(copy_id);
+  report.set_length(payload.size());
+  report.set_crc32c(ComputeCrc32c(payload));
+  report.set_fingerprint(ComputeFingerprint(payload));
+  return report;
+}
+
+proto::TaskFailure MakeFailure(absl::StatusCode code, const std::string& message) {
+  proto::TaskFailure failure;
+  failure.set_code(static_cast<int>(code));
+  failure.set_message(message);
+  return failure;
+}
+
+proto::TaskFailure MakeBadCopyFailure(const std::string& copy_id) {
+  proto::TaskFailure failure = MakeFailure(absl::StatusCode::kDataLoss, "absent or corrupt");
+  failure.set_bad_copy_id(copy_id);
+  return failure;
+}
+
+}  // namespace
+
+std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
+  std::vector<ActiveFlow> flows;
+  // The kernel of a paused process retransmits until the user timeout.
+  const bool is_paused = timeline().now() < paused_until();
+  const bool may_retransmit = is_paused && now() < grants_.expiry() + kFlowUserTimeout;
+  for (const uint64_t task_id : running_task_ids_) {
+    const Task& task = tasks_.at(task_id);
+    if (!HoldsLease(task) && !may_retransmit) continue;
+    for (const auto& [index, destination] : task.active_flows) {
+      flows.push_back({task.traffic_class, destination, task.rates.at(index)});
+    }
+  }
+  return flows;
+}
+
+Node::Task& Node::GetTask(uint64_t task_id) {
+  return tasks_.try_emplace(task_id, *this).first->second;
+}
+
+bool Node::HoldsLease(const Task& task) const {
+  return grants_.Holds({.epoch = task.request.epoch(), .session = task.request.session()}, now());
+}
+
+bool Node::CanContinue(Task& task) {
+  if (task.is_cancelled || !HoldsLease(task)) {
+    FailTask(task, MakeFailure(absl::StatusCode::kCancelled, "cancelled, or the lease ended"));
+  }
+  return !task.response;
+}
+
+void Node::FailTask(Task& task, const proto::TaskFailure& failure) {
+  if (task.response) return;
+  *task.response.emplace().mutable_failure() = failure;
+  running_task_ids_.erase(task.request.task_id());
+  task.changed.NotifyAll();
+}
+
+void Node::CancelTask(uint64_t task_id) {
+  Task& task = GetTask(task_id);
+  task.is_cancelled = true;
+  CanContinue(task);
+}
+
+Coroutine<absl::StatusOr<uint64_t>> Node::SetRates(uint64_t task_id, uint64_t sequence,
+                                                   std::vector<proto::FlowGrant> grants) {
+  Task& task = GetTask(task_id);
+  if (sequence > task.rate_sequence) {
+    task.rate_sequence = sequence;
+    for (const proto::FlowGrant& grant : grants) {
+      task.rates[grant.flow_index()] = static_cast<double>(grant.wire_bytes_per_s());
+    }
+    world_.invariants->CheckLinkCaps();
+  }
+  co_return incarnation_;
+}
+
+Coroutine<absl::StatusOr<proto::RunTaskResponse>> Node::RunTask(proto::RunTaskRequest request,
+                                                                TrafficClass traffic_class) {
+  Task& task = GetTask(request.task_id());
+  if (!task.request.has_task()) {
+    task.request = std::move(request);
+    task.traffic_class = traffic_class;
+    if (CanContinue(task)) Spawn(ExecuteTask(task));
+  }
+  while (CanContinue(task)) co_await task.changed.WaitFor(kLeaseCheckInterval);
+  co_return task.response.value_or(proto::RunTaskResponse());
+}
+
+Coroutine<> Node::ExecuteTask(Task& task) {
+  if (!CanContinue(task)) co_return;
+  const proto::NodeTask& work = task.request.task();
+  running_task_ids_.insert(task.request.task_id());
+  for (const proto::FlowGrant& grant : task.request.grants()) {
+    task.rates.try_emplace(grant.flow_index(), grant.wire_bytes_per_s());
+  }
+  for (const proto::OutputCopy& output : work.outputs())
+    task.outputs.emplace_back(output.length(), 0);
+  for (const proto::TaskStep& step : work.steps()) {
+    for (const proto::StepOutput& output : step.outputs()) {
+      if (output.has_flow())
+        task.active_flows[output.flow().index()] = output.flow().peer_node_id();
+    }
+    ++task.running_step_count;
+    Spawn(RunStep(task, step));
+  }
+  if (!task.active_flows.empty()) world_.invariants->CheckLinkCaps();
+  while (task.running_step_count > 0 && !task.response) co_await task.changed.WaitFor(1h);
+
+  for (int index = 0; index < work.outputs_size() && CanContinue(task); ++index) {
+    if (!(co_await StoreCopy(work.outputs(index).copy_id(), task.outputs[index])).ok()) {
+      FailTask(task, MakeFailure(absl::StatusCode::kAborted, "the output was deleted"));
+    }
+  }
+  if (CanContinue(task)) ReportCopies(task);
+}
+
+Coroutine<> Node::RunStep(Task& task, const proto::TaskStep& step) {
+  const TimePoint end_time = now() + timeline().DrawDuration(10ms, kMaxFlowDuration);
+  Rows rows(step.row_count(), std::string(step.length(), 0));
+  for (const proto::StepInput& input : step.inputs()) {
+    if (!co_await FoldInput(task, step, input, rows)) co_return;
+  }
+  if (step.length() > 0 && timeline().DrawChance(world_.bit_flip_probability)) {
+    rows.front().front() ^= 1;
+    world_.Count("bit_flip");
+  }
+  co_await SleepUntil(end_time);
+  if (!CanContinue(task)) co_return;
+  DeliverRows(task, step, rows);
+  if (--task.running_step_count == 0) task.changed.NotifyAll();
+}
+
+Coroutine<bool> Node::FoldInput(Task& task, const proto::TaskStep& step,
+                                const proto::StepInput& input, Rows& rows) {
+  Rows input_rows;
+  if (input.has_flow()) {
+    while (!task.received_rows.contains(input.flow().index())) {
+      if (task.response) co_return false;
+      co_await task.changed.WaitFor(1h);
+    }
+    input_rows = task.received_rows[input.flow().index()];
+  } else {
+    const auto& source = task.request.task().sources(static_cast<int>(input.source_index()));
+    const std::string* payload = ReadCopy(source.copy_id());
+    if (payload == nullptr) {
+      FailTask(task, MakeBadCopyFailure(source.copy_id()));
+      co_return false;
+    }
+    input_rows = {payload->substr(std::min(step.offset(), payload->size()), step.length())};
+  }
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (input.coefficients().empty()) {
+      XorBytes(input_rows[row], rows[row].data());
+    } else {
+      const std::array coefficient = {static_cast<uint8_t>(input.coefficients()[row])};
+      Folder(coefficient).Fold(input_rows.front(), std::array{rows[row].data()});
+    }
+  }
+  co_return true;
+}
+
+void Node::DeliverRows(Task& task, const proto::TaskStep& step, const Rows& rows) {
+  for (const proto::StepOutput& output : step.outputs()) {
+    if (!output.has_flow()) {
+      std::string& copy = task.outputs[output.output_index()];
+      const size_t offset = std::min(step.offset(), copy.size());
+      rows[output.first_row()].copy(copy.data() + offset, copy.size() - offset);
+      continue;
+    }
+    const proto::TaskFlow& flow = output.flow();
+    Rows sent(rows.begin() + output.first_row(),
+              rows.begin() + output.first_row() + flow.row_count());
+    for (std::string& row : sent) row.resize(flow.row_length());
+    Node& peer = *world_.nodes[flow.peer_node_id()];
+    world_.network.Send(*this, peer,
+                        [&peer, task_id = task.request.task_id(), index = flow.index(), sent] {
+                          Task& peer_task = peer.GetTask(task_id);
+                          peer_task.received_rows[index] = sent;
+                          peer_task.changed.NotifyAll();
+                        });
+    task.active_flows.erase(flow.index());
+  }
+}
+
+void Node::ReportCopies(Task& task) {
+  const proto::NodeTask& work = task.request.task();
+  std::vector<std::string> copy_ids;
+  for (const proto::OutputCopy& output : work.outputs()) copy_ids.push_back(output.copy_id());
+  for (const uint32_t index : work.verified_source_indexes()) {
+    copy_ids.push_back(work.sources(static_cast<int>(index)).copy_id());
+  }
+  proto::RunTaskResponse response;
+  response.set_incarnation(incarnation_);
+  for (const std::string& copy_id : copy_ids) {
+    const std::string* payload = ReadCopy(copy_id);
+    if (payload == nullptr) return FailTask(task, MakeBadCopyFailure(copy_id));
+    *response.add_reports() = MakeReport(copy_id, *payload);
+  }
+  task.response = std::move(response);
+  running_task_ids_.erase(task.request.task_id());
+  task.changed.NotifyAll();
+}
+
+Coroutine<absl::StatusOr<proto::VerifyCopiesResponse>> Node::VerifyCopies(
+    proto::VerifyCopiesRequest request) {
+  proto::VerifyCopiesResponse response;
+  response.set_incarnation(incarnation_);
+  for (const proto::SourceCopy& copy : request.copies()) {
+    proto::VerifyCopiesResponse::Result& result = *response.add_results();
+    if (const std::string* payload = ReadCopy(copy.copy_id())) {
+      *result.mutable_report() = MakeReport(copy.copy_id(), *payload);
+    } else {
+      *result.mutable_failure() = MakeBadCopyFailure(copy.copy_id());
+    }
+  }
+  co_return response;
+}
+
+}  // namespace stripeline::simulation
