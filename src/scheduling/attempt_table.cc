@@ -12,9 +12,6 @@ namespace stripeline {
 namespace {
 
 constexpr double kDurationSmoothing = 0.05;
-// An attempt's speed grows by at most this factor before the others get their turn.
-constexpr double kMaxIncreaseStep = 1.3;
-constexpr double kMinSpeed = 1e-9;
 
 }  // namespace
 
@@ -118,41 +115,6 @@ void AttemptTable::DecreaseRates(TimePoint now) {
   }
 }
 
-void AttemptTable::IncreaseRates(TimePoint now) {
-  struct Entry {
-    double remaining_s;
-    AttemptId id;
-    Attempt* attempt;
-  };
-  const auto make_entry = [](AttemptId id, Attempt& attempt) {
-    const double speed = std::max(attempt.candidate->grant.speed, kMinSpeed);
-    return Entry{
-        .remaining_s = std::abs(attempt.remaining_fraction) / speed, .id = id, .attempt = &attempt};
-  };
-  std::vector<Entry> heap;
-  for (auto& [id, attempt] : attempts_) {
-    if (attempt.unreleased_count == 0 || attempt.is_decrease_pending) continue;
-    UpdateProgress(attempt, now);
-    heap.push_back(make_entry(id, attempt));
-  }
-  std::ranges::make_heap(heap, {}, &Entry::remaining_s);
-  while (!heap.empty()) {
-    std::ranges::pop_heap(heap, {}, &Entry::remaining_s);
-    const Entry entry = heap.back();
-    heap.pop_back();
-    // A message for an attempt that is about to end would gain nothing.
-    const bool is_ending =
-        entry.remaining_s < TUNE("ENDING", 0.05) && entry.attempt->candidate->grant.speed > 0;
-    const double speed = entry.attempt->candidate->grant.speed;
-    const double max_speed =
-        speed > 0 ? kMaxIncreaseStep * speed : entry.attempt->candidate->target_speed;
-    if (is_ending || !IncreaseSpeed(*entry.attempt, max_speed, now)) continue;
-    MarkChanged(entry.id, *entry.attempt);
-    heap.push_back(make_entry(entry.id, *entry.attempt));
-    std::ranges::push_heap(heap, {}, &Entry::remaining_s);
-  }
-}
-
 void AttemptTable::SolveSpeeds(TimePoint now) {
   std::vector<SpeedRequest> requests;
   std::vector<Attempt*> solved_attempts;
@@ -163,9 +125,8 @@ void AttemptTable::SolveSpeeds(TimePoint now) {
     UpdateProgress(attempt, now);
     const Candidate& candidate = *attempt.candidate;
     const double speed = candidate.grant.speed;
-    if (std::abs(attempt.remaining_fraction) < TUNE("FROZEN", 0.1) * speed ||
-        candidate.target_speed <= 0)
-      continue;
+    if (candidate.target_speed <= 0) continue;
+    if (std::abs(attempt.remaining_fraction) < TUNE("FROZEN", 0.1) * speed) continue;
     const double remaining_s =
         std::abs(attempt.remaining_fraction) / std::max(speed, 0.5 * candidate.target_speed);
     const double urgency = std::clamp(TUNE("URG", 1.3) * remaining_s / batch_s, 1.0, 100.0);

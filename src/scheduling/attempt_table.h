@@ -32,8 +32,6 @@ class AttemptTable {
 
   // Lowers the rates of the flows on overloaded links, to zero where not even their allowances fit.
   void DecreaseRates(TimePoint now);
-  // Gives free capacity to the attempts that would finish last.
-  void IncreaseRates(TimePoint now);
   // Runs the solver on the attempts that are not about to end.
   void SolveSpeeds(TimePoint now);
   // Lowers the rates of the attempts that are well above the speed that the solver gave them.

@@ -57,23 +57,13 @@ Decisions BatchEngine::Poll(TimePoint now) {
   RefreshPrices(now);
   DecreaseRatesIfOverloaded(now);
 
-  const Duration increase_interval = std::min(
-      kMaxPollInterval * 40, FromSeconds(attempts_.typical_duration_s() / TUNE("TICKS", 16)));
-  next_poll_time_ = now + std::min(kMaxPollInterval, increase_interval);
-  const bool was_idle = attempts_.transferring_count() == 0;
+  next_poll_time_ = now + kMaxPollInterval;
+  if (attempts_.transferring_count() == 0) next_redistribution_time_ = now;
   attempts_.IncreaseToSolvedSpeeds(now);
   if (!is_paused_) AdmitStripes(now);
-  if (now >= next_redistribution_time_ && TUNE("NUM", 8) > 0) {
-    RedistributeRates(now);
-    next_redistribution_time_ =
-        now + FromSeconds(std::min(attempts_.typical_duration_s() / TUNE("NUM", 8),
-                                   std::max(0.1, pricer_.reference_backlog_s() / 8)));
-    next_increase_time_ = now + (next_redistribution_time_ - now) / 4;
-  }
-  // Between two increases, freed capacity accumulates for stripes that wait.
-  if (now >= next_increase_time_ || was_idle) {
-    attempts_.IncreaseRates(now);
-    next_increase_time_ = now + increase_interval;
+  if (now >= next_redistribution_time_) RedistributeRates(now);
+  if (attempts_.transferring_count() > 0) {
+    next_poll_time_ = std::min(next_poll_time_, next_redistribution_time_);
   }
   queue_.SkipRemainder();
   progress_.max_stripes_in_flight =
@@ -251,6 +241,9 @@ bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double spee
 }
 
 void BatchEngine::RedistributeRates(TimePoint now) {
+  const double interval_s = std::max(0.1, std::min(attempts_.typical_duration_s() / TUNE("NUM", 6),
+                                                   pricer_.reference_backlog_s() / 8));
+  next_redistribution_time_ = now + FromSeconds(interval_s);
   attempts_.SolveSpeeds(now);
   const size_t attempt_count = attempts_.size();
   if (!is_paused_ && attempt_count < options_.max_attempts_in_flight && TUNE("QUOTE", 1)) {

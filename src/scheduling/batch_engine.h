@@ -124,7 +124,6 @@ class BatchEngine {
   bool have_budgets_changed_ = false;
   bool may_be_overloaded_ = false;
   TimePoint next_poll_time_;
-  TimePoint next_increase_time_;
   TimePoint next_redistribution_time_;
   TimePoint next_refresh_time_;
   TimePoint next_budget_check_time_;

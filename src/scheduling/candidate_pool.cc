@@ -203,7 +203,7 @@ absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(
 }
 
 double CandidatePool::ComputeTargetSpeed(std::span<const LinkDemand> demand) const {
-  double speed = 1 / TUNE("DMIN", 1.0);
+  double speed = 1 / TUNE("DMIN", 2.0);
   for (const LinkDemand& entry : demand) {
     const double budget = context_.ledger->GetBudget(entry.link);
     const double rate =

@@ -31,6 +31,8 @@ double GetTargetConcurrency(double budget) {
 LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue)
     : topology_(&topology), ledger_(&ledger), queue_(&queue) {
   for (const Block& block : queue.blocks()) block_bytes_ += block.length;
+  gain_ = TUNE("GAIN", 4) *
+          std::clamp((static_cast<double>(queue.blocks().size()) - 10) / 1000, 0.0, 1.0);
   block_bytes_ /= static_cast<double>(std::max<size_t>(queue.blocks().size(), 1));
 }
 
@@ -126,9 +128,9 @@ double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   const double price = solution_.prices[link];
   const double backlog_s = (GetBacklogBytes(link) + added_bytes) / ledger_->GetBudget(link);
   const double excess = (backlog_s / std::max(reference_backlog_s_, 1e-3)) - TUNE("KNEE", 1);
-  return price + (std::max(price, mean_price_) * TUNE("GAIN", 4) *
-                  std::min(1.0, (queue_->blocks().size() - 10.0) / 1000) *
-                  std::clamp(excess, 0.0, TUNE("EXMAX", 20)));
+  const double change = gain_ * std::min(excess, TUNE("EXMAX", 20));
+  return change > 0 ? price + (std::max(price, mean_price_) * change)
+                    : price * std::max(1 + change, TUNE("DISC", 0.5));
 }
 
 void LinkPricer::UpdatePrices(LinkId link) {

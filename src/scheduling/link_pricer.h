@@ -60,6 +60,7 @@ class LinkPricer {
   std::vector<double> congested_prices_;
   double block_bytes_ = 0;  // The mean.
   double mean_price_ = 0;
+  double gain_ = 0;
   double reference_backlog_s_ = 0;
   double longest_backlog_s_ = 0;
 };

@@ -95,8 +95,9 @@ void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests) {
 void SpeedSolver::CollectTerms(std::span<const SpeedRequest> requests) {
   weights_.clear();
   path_prices_.clear();
+  min_path_prices_.clear();
   for (const SpeedRequest& request : requests) {
-    double path_price = request.weight / request.max_speed;
+    double path_price = min_path_prices_.emplace_back(request.weight / request.max_speed);
     for (const LinkDemand& entry : request.demand) {
       LinkState& link = links_[entry.link];
       if (link.term_count == 0) continue;
@@ -125,7 +126,11 @@ void SpeedSolver::AdjustPrice(LinkState& link) {
   if (change == 0) return;
   link.price += change;
   if (link.price > 0) link.load = link.capacity;
-  for (const Term& term : terms) path_prices_[term.request] += change * term.wire_bytes;
+  for (const Term& term : terms) {
+    // Rounding must not take a price to zero when a large term is subtracted again.
+    double& path_price = path_prices_[term.request];
+    path_price = std::max(path_price + (change * term.wire_bytes), min_path_prices_[term.request]);
+  }
 }
 
 // Returns the price at which the other attempts would make room for `entry` at `speed`.

@@ -67,6 +67,7 @@ class SpeedSolver {
   std::vector<Term> terms_;
   std::vector<double> weights_;
   std::vector<double> path_prices_;  // By request: its speed is weight / this.
+  std::vector<double> min_path_prices_;
 };
 
 }  // namespace stripeline
