@@ -65,8 +65,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         call->busy_members.push_back(*member);
         Spawn(executor_, Send(shared_from_this(), call, *member));
       }
-      const bool has_finished = co_await call->rpc_finished.WaitUntil(
-          std::min(deadline, Clock::now() + GetHedgeDelay(call->kind, call->request)));
+      const bool has_finished = co_await WaitForRpc(*call, member, deadline);
       if (!call->result && has_finished && rpc_count > 0) {
         co_await call->rpc_finished.WaitFor(std::min(kMaxBackoff, rpc_count * kBackoffStep));
       }
@@ -85,6 +84,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     bool is_suspect = false;  // Failed or was slow, and has not answered since.
     bool is_being_probed = false;
     TimePoint last_answer_time;
+    TimePoint last_query_time;  // When it last answered a query.
     TimePoint last_probe_time;
   };
 
@@ -105,6 +105,19 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     }
     if (fallback) next_member_ = *fallback + 1;
     return fallback;
+  }
+
+  // Returns false once it is time to hedge. A member that answers other queries meanwhile is only
+  // busy, and hedging would multiply the load that makes it so.
+  Task<bool> WaitForRpc(PendingCall& call, std::optional<size_t> member, TimePoint deadline) {
+    while (true) {
+      const TimePoint start_time = Clock::now();
+      const TimePoint hedge_time = start_time + GetHedgeDelay(call.kind, call.request);
+      if (co_await call.rpc_finished.WaitUntil(std::min(deadline, hedge_time))) co_return true;
+      const bool is_busy =
+          member && !NeedsWriter(call.kind) && members_[*member].last_query_time > start_time;
+      if (!is_busy || hedge_time >= deadline) co_return false;
+    }
   }
 
   Task<absl::StatusOr<proto::MetaResponse>> Exchange(size_t index,
@@ -130,6 +143,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
                          size_t index) {
     absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, call->request);
     std::erase(call->busy_members, index);
+    if (response.ok() && !NeedsWriter(call->kind))
+      self->members_[index].last_query_time = Clock::now();
     if (!call->result) self->RecordResponse(*call, index, std::move(response));
     call->rpc_finished.NotifyAll();
   }

@@ -11,6 +11,7 @@ constexpr uint32_t kPageCopyCount = 64;
 // Copies are verified together until their delays add up to this.
 constexpr Duration kBatchDelay = 1s;
 constexpr Duration kIdleInterval = 1s;
+constexpr Duration kMaxSleep = 1min;
 // A smaller copy costs a seek all the same.
 constexpr uint64_t kMinChargedBytes = 64 * kKiB;
 
@@ -37,7 +38,7 @@ Task<void> Scrubber::ScrubNodeForever(NodeId node) {
   request.set_page_token(start.ToBytes());
   // The first pass starts somewhere in the interval, which spreads the nodes' lookups.
   const Duration interval = services_.options.scrub_interval;
-  const Duration empty_node_delay = std::min<Duration>(interval, 1min);
+  const Duration empty_node_delay = std::min<Duration>(interval, kMaxSleep);
   co_await Sleep(Duration(start.low % empty_node_delay.count()));
   while (true) {
     const TimePoint page_start_time = Clock::now();
@@ -61,6 +62,18 @@ Duration Scrubber::GetDelay(NodeId node, const ExpectedCopy& copy) const {
       services_.options.scrub_interval / std::max<int64_t>(1, static_cast<int64_t>(copy_count)));
 }
 
+Task<size_t> Scrubber::WaitForBatch(NodeId node, std::span<const ExpectedCopy> copies) const {
+  const TimePoint start_time = Clock::now();
+  while (true) {
+    Duration delay{};
+    size_t count = 0;
+    while (count < copies.size() && delay < kBatchDelay) delay += GetDelay(node, copies[count++]);
+    if (Clock::now() >= start_time + delay) co_return count;
+    // The delay shrinks as a new node fills.
+    co_await SleepUntil(std::min(start_time + delay, Clock::now() + kMaxSleep));
+  }
+}
+
 Task<absl::Status> Scrubber::ScrubPage(proto::ListNodeCopiesRequest& request) {
   const NodeId node = request.node_id();
   CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(request));
@@ -69,14 +82,8 @@ Task<absl::Status> Scrubber::ScrubPage(proto::ListNodeCopiesRequest& request) {
   // A page that keeps failing must not stop the pass.
   request.set_page_token(page.next_page_token());
   for (std::span remaining(copies); !remaining.empty();) {
-    Duration delay{};
-    size_t count = 0;
-    while (count < remaining.size() && delay < kBatchDelay) {
-      delay += GetDelay(node, remaining[count++]);
-    }
-    const TimePoint start_time = Clock::now();
+    const size_t count = co_await WaitForBatch(node, remaining);
     CO_RETURN_IF_ERROR(co_await ScrubBatch(node, remaining.first(count)));
-    co_await SleepUntil(start_time + delay);
     remaining = remaining.subspan(count);
   }
   co_return absl::OkStatus();

@@ -25,6 +25,8 @@ class Scrubber {
   // Scrubs the page of `request` and advances its token.
   Task<absl::Status> ScrubPage(proto::ListNodeCopiesRequest& request);
   Task<absl::Status> ScrubBatch(NodeId node, std::span<const ExpectedCopy> copies);
+  // Waits for the turn of the first few `copies`, and returns how many they are.
+  Task<size_t> WaitForBatch(NodeId node, std::span<const ExpectedCopy> copies) const;
   // Returns the copy's share of a pass.
   Duration GetDelay(NodeId node, const ExpectedCopy& copy) const;
   bool CanScrub(NodeId node) const;

@@ -36,8 +36,14 @@ void AddStripes(const Reader& state, proto::LookupObjectResponse& response) {
   std::set<std::string_view> stripe_ids;
   for (const proto::BlockRecord& block : response.blocks()) {
     if (!IsStriped(block) || !stripe_ids.insert(block.stripe_id()).second) continue;
-    *response.add_stripes() = state.GetStripeDetail(
+    proto::StripeDetail& detail = *response.add_stripes();
+    detail = state.GetStripeDetail(
         state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, block.stripe_id())));
+    // Decoding does not need the owners, whose keys could multiply the size of the response.
+    for (proto::BlockRecord& piece : *detail.mutable_pieces()) {
+      piece.clear_bucket();
+      piece.clear_key();
+    }
   }
 }
 

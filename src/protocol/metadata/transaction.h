@@ -17,8 +17,9 @@ namespace stripeline::metadata {
 
 inline constexpr Duration kDefaultWriteTimeout = 10min;
 // How long results and finished operations are kept for retries. It also bounds how far a
-// client's clock may be behind the writer's.
-inline constexpr Duration kResultRetention = 15min;
+// client's clock may be behind the writer's. If it were longer than the write timeout, each scan
+// of the expiry queue would first pass the deletion markers of the writes in between.
+inline constexpr Duration kResultRetention = kDefaultWriteTimeout;
 
 // Everything outside the store on which a transaction may depend.
 struct Environment {

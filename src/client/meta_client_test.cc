@@ -1,0 +1,102 @@
+#include "client/meta_client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <set>
+
+#include "net/async.h"
+#include "net/rpc.h"
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kMemberCount = 3;
+constexpr Duration kLongTimeout = 2min;
+
+// Members that answer every query, and transactions if they are the writer.
+class MetaClientTest : public testing::Test {
+ protected:
+  struct Member {
+    std::unique_ptr<RpcServer> server;
+    bool is_paused = false;
+    absl::Status error;
+    std::vector<proto::MetaRequest> requests;
+  };
+
+  MetaClientTest() {
+    ClusterConfig config;
+    for (size_t index = 0; index < kMemberCount; ++index) {
+      std::unique_ptr<RpcServer>& server = members_[index].server;
+      server = std::make_unique<RpcServer>(loop_.executor(), tls_);
+      server->Register<proto::MetaRequest>(
+          [this, index](proto::MetaRequest request) { return Handle(index, std::move(request)); });
+      Address address{.host = "127.0.0.1"};
+      address.port = server->Listen(address).value();
+      config.metas.push_back({.name = std::to_string(index), .address = address});
+    }
+    client_ = std::make_unique<MetaClient>(loop_.executor(), tls_, config);
+  }
+
+  Task<absl::StatusOr<proto::MetaResponse>> Handle(size_t index, proto::MetaRequest request) {
+    Member& member = members_[index];
+    member.requests.push_back(request);
+    if (member.is_paused) co_await Sleep(1h);
+    if (!member.error.ok()) co_return member.error;
+    proto::MetaResponse response;
+    response.set_redirect(!request.request_id().empty() && index != writer_);
+    response.set_writer_name(std::to_string(writer_));
+    co_return response;
+  }
+
+  absl::Status RunTransaction(Duration timeout = kLongTimeout) {
+    return loop_.Run(client_->Call(proto::OpenWriteRequest(), timeout)).status();
+  }
+
+  absl::Status RunQuery() {
+    return loop_.Run(client_->Call(proto::LookupObjectRequest(), kLongTimeout)).status();
+  }
+
+  EventLoop loop_;
+  TlsContext tls_ = CreateEphemeralTls();
+  std::array<Member, kMemberCount> members_;
+  size_t writer_ = 1;
+  std::unique_ptr<MetaClient> client_;
+};
+
+TEST_F(MetaClientTest, RepeatsOneRequestIdOnTheSuccessorOfAPausedWriter) {
+  ASSERT_TRUE(RunTransaction().ok());
+  members_[1].is_paused = true;
+  writer_ = 2;
+  ASSERT_TRUE(RunTransaction().ok());
+  std::set<std::string> request_ids;
+  for (const Member& member : members_) {
+    for (const proto::MetaRequest& request : member.requests) {
+      if (request.method() == "OpenWriteRequest") request_ids.insert(request.request_id());
+    }
+  }
+  EXPECT_EQ(request_ids.size(), 2);
+}
+
+TEST_F(MetaClientTest, QueriesAreSpreadAndBypassAPausedAndADeadMember) {
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(RunQuery().ok());
+  for (const Member& member : members_) EXPECT_FALSE(member.requests.empty());
+
+  members_[0].is_paused = true;
+  members_[1].server.reset();
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(RunQuery().ok());
+}
+
+TEST_F(MetaClientTest, ARefusalIsFinalAndAnOutageEndsInATimeout) {
+  members_[1].error = absl::AbortedError("the write was aborted");
+  EXPECT_EQ(RunTransaction(), members_[1].error);
+
+  for (Member& member : members_) member.error = absl::UnavailableError("no quorum");
+  const absl::Status status = RunTransaction(200ms);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(status));
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("OpenWriteRequest"));
+}
+
+}  // namespace
+}  // namespace stripeline
