@@ -152,9 +152,9 @@ absl::Status FlowSender::CheckMaySend(TimePoint now) const {
   return absl::OkStatus();
 }
 
-// Keeps one frame of ciphertext ready.
+// Keeps one write's worth of ciphertext ready.
 absl::Status FlowSender::EncryptRecords() {
-  const uint64_t target_bytes = std::min(pacer_.GetFrameBytes(), options_.queue_bytes);
+  const uint64_t target_bytes = std::min(pacer_.GetBatchBytes(record_bytes_), options_.queue_bytes);
   while (unencrypted_bytes_ > 0 && connection_->ciphertext().size() < target_bytes) {
     const uint64_t size = std::min(record_bytes_, unencrypted_bytes_);
     if (plaintext_.size() < size) break;

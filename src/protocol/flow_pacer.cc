@@ -10,6 +10,7 @@ namespace {
 constexpr double kConnectBytes = 2 * kPacketHeaderBytes + 8;
 
 constexpr double kWindowRoundTrips = 2;
+constexpr Duration kMaxBatchTime = 20ms;
 
 // Polling several times per frame lets a flow make up for a delay of up to kPacingSlack.
 constexpr double kPollsPerFrame = 4;
@@ -29,6 +30,12 @@ double GetWireBytes(const TransportSample& sample, uint64_t bytes) {
 void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
   Refill(now);
   rate_ = wire_bytes_per_s;
+}
+
+uint64_t FlowPacer::GetBatchBytes(uint64_t record_bytes) const {
+  const auto batch_bytes =
+      static_cast<uint64_t>(std::min(forward_charged_ / 2, rate_ * ToSeconds(kMaxBatchTime)));
+  return std::min(GetFrameBytes(), std::max(record_bytes, batch_bytes));
 }
 
 TimePoint FlowPacer::GetConnectTime(TimePoint now) {
@@ -109,8 +116,11 @@ void FlowPacer::ChargeKernelTraffic(const TransportSample& sample) {
 
 // Returns how many of `pending_bytes` fit the flow's window and the peer's.
 uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const {
-  const double window_bytes = cost_.frame_segments * kSegmentPayloadBytes +
-                              kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip);
+  // The acknowledgement of a long frame's odd last segment may be delayed until more arrives.
+  const bool has_long_frames = GetAlignedFrameBytes(sample) > sample.segment_bytes;
+  const double window_bytes =
+      static_cast<double>(GetFrameBytes() + (has_long_frames ? sample.segment_bytes : 0)) +
+      kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip);
   if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
   // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
   const uint64_t peer_room =

@@ -40,6 +40,11 @@ class FlowPacer {
   void SetRate(double wire_bytes_per_s, TimePoint now);
   void set_cost(const FlowCost& cost) { cost_ = cost; }
 
+  // Returns how many bytes the sender should prepare for the next write, given records of
+  // `record_bytes`. A write is paid for in advance, so its size is each hop's delay: it starts at
+  // one record, grows with the bytes sent, and stays short at a low rate.
+  uint64_t GetBatchBytes(uint64_t record_bytes) const;
+
   // Returns the most that one write carries.
   uint64_t GetFrameBytes() const {
     return static_cast<uint64_t>(cost_.frame_segments * kSegmentPayloadBytes);

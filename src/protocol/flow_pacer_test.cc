@@ -130,6 +130,15 @@ TEST(FlowPacerTest, KeepsOneFrameInAQueue) {
   EXPECT_LT(path.GetMeanRate(), 0.1 * 2e6);
 }
 
+TEST(FlowPacerTest, WritesGrowFromOneRecordToAFrame) {
+  PathModel path(3.75e8, 50us);
+  EXPECT_EQ(path.pacer().GetBatchBytes(kMaxTlsRecordBytes), kMaxTlsRecordBytes);
+  path.Run(DrawNoDelay);
+  EXPECT_EQ(path.pacer().GetBatchBytes(kMaxTlsRecordBytes), path.pacer().GetFrameBytes());
+  path.pacer().SetRate(1e5, TimePoint(1h));
+  EXPECT_EQ(path.pacer().GetBatchBytes(kMaxTlsRecordBytes), kMaxTlsRecordBytes);
+}
+
 TEST(FlowPacerTest, PaysForRetransmissions) {
   PathModel path(1e5, 50us);
   path.sample().sent_bytes = 200'000;

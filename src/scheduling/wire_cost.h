@@ -34,8 +34,14 @@ inline constexpr double kTlsRecordOverheadBytes = 22;
 inline constexpr double kForwardHandshakeBytes = 1300;
 inline constexpr double kReverseHandshakeBytes = 1100;
 
-// A frame, the unit that the pacer pays for and writes, takes this long at the path's lowest cap.
+// A frame, the most that the pacer pays for and writes at once, takes about this long at the lowest
+// cap of its path. Longer frames cost less CPU, but more allowance and more delay for reads, both
+// of which matter most on uplinks.
 inline constexpr Duration kFrameTime = 2ms;
+inline constexpr Duration kFrameTimeWithinRack = 6ms;
+// From this cap on, two segments per frame save more in acknowledgements than they add in
+// allowance.
+inline constexpr double kTwoSegmentCapBytesPerSecond = 500'000;
 inline constexpr uint32_t kMaxFrameSegments = 180;
 
 // A flow reaches its rate as long as its round trip plus any delay of its sender is below this.
@@ -55,9 +61,13 @@ struct FlowCost {
 };
 
 // `lowest_cap_bytes_per_s` is the smallest cap among the links on the flow's path.
-inline uint32_t ChooseFrameSegments(double lowest_cap_bytes_per_s) {
-  const double segments = lowest_cap_bytes_per_s * ToSeconds(kFrameTime) / kSegmentWireBytes;
-  return static_cast<uint32_t>(std::clamp<double>(segments, 1, kMaxFrameSegments));
+inline uint32_t ChooseFrameSegments(double lowest_cap_bytes_per_s, bool is_within_rack = false) {
+  if (lowest_cap_bytes_per_s < kTwoSegmentCapBytesPerSecond) return 1;
+  const double segments = lowest_cap_bytes_per_s *
+                          ToSeconds(is_within_rack ? kFrameTimeWithinRack : kFrameTime) /
+                          kSegmentWireBytes;
+  // Even, because a receiver acknowledges segments in pairs.
+  return static_cast<uint32_t>(std::clamp<double>(segments, 2, kMaxFrameSegments)) / 2 * 2;
 }
 
 // A receiver can use a TLS record only once it is complete, so each hop delays a chain by one
