@@ -51,7 +51,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
 
 Decisions BatchEngine::Poll(TimePoint now) {
   ledger_.AdvanceTime(now);
-  nodes_.ExpireExclusions(now);
+  nodes_.AdvanceTime(now);
   queue_.RequeueDueRetries(now);
   attempts_.WithdrawUnstarted(is_paused_);
   RefreshPrices(now);

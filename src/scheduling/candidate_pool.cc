@@ -16,6 +16,8 @@ constexpr size_t kPoolSize = 6144;
 constexpr size_t kMinRackPoolSize = 24;
 constexpr size_t kMaxPlansPerRefill = 512;
 
+constexpr Duration kHolderWaitTime = 1s;
+
 constexpr uint64_t kMaxBackoffPolls = 16;
 
 // Planner calls beyond each stripe's first are limited per stripe, per batch and per second.
@@ -50,6 +52,10 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
     }
     full_count = 0;
     ++plan_count;
+    if (ShouldWaitForHolder(stripe)) {
+      queue.Postpone(stripe, now + kHolderWaitTime);
+      continue;
+    }
     auto candidate = PlanCandidate(stripe, context_.pricer->GetBalancedPrices());
     if (candidate.ok()) {
       Insert(*std::move(candidate));
@@ -200,6 +206,18 @@ absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(
   candidate->target_speed = ComputeTargetSpeed(candidate->demand);
   candidate->cost = ComputeCost(*candidate);
   return candidate;
+}
+
+// A plan without one of the holders can cost several times as much, often on a slow uplink. So a
+// stripe waits out a short outage as long as other stripes keep the links busy.
+bool CandidatePool::ShouldWaitForHolder(StripeIndex stripe) const {
+  const StripeQueue& queue = *context_.queue;
+  if (!context_.nodes->has_recent_outage() || size() < queue.queue_count()) return false;
+  return std::ranges::any_of(queue.group(stripe).blocks, [&](BlockIndex index) {
+    return std::ranges::any_of(queue.blocks()[index].holders, [&](NodeId node) {
+      return node != kNoNode && context_.nodes->IsRecentlyDown(node);
+    });
+  });
 }
 
 double CandidatePool::ComputeTargetSpeed(std::span<const LinkDemand> demand) const {

@@ -85,6 +85,7 @@ class CandidatePool {
 
   absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe,
                                                            std::span<const double> prices);
+  bool ShouldWaitForHolder(StripeIndex stripe) const;
   double ComputeTargetSpeed(std::span<const LinkDemand> demand) const;
   double GetAdmissionSpeed(const Candidate& candidate) const;
   void Insert(std::unique_ptr<Candidate> candidate);

@@ -1,6 +1,7 @@
 #include "scheduling/node_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripeline {
 namespace {
@@ -9,6 +10,7 @@ constexpr Duration kMinExclusionTime = 1s;
 constexpr Duration kMaxExclusionTime = 8s;
 // A node that has not failed for this long starts again at kMinExclusionTime.
 constexpr Duration kFailureMemory = 30s;
+constexpr Duration kShortOutageTime = 15s;
 
 // Calls `visit(node, bytes)` for each file that `plan` creates.
 template <typename Visitor>
@@ -45,13 +47,18 @@ void NodeTracker::ExcludeNode(NodeId node, TimePoint now) {
   PublishState(node);
 }
 
-void NodeTracker::ExpireExclusions(TimePoint now) {
+void NodeTracker::AdvanceTime(TimePoint now) {
+  now_ = now;
   std::erase_if(excluded_nodes_, [&](NodeId node) {
     if (now < nodes_[node].exclusion_end) return false;
     nodes_[node].is_excluded = false;
     PublishState(node);
     return true;
   });
+}
+
+bool NodeTracker::IsRecentlyDown(NodeId node) const {
+  return !topology_->node_state(node).alive && now_ < nodes_[node].recently_down_until;
 }
 
 bool NodeTracker::CanRunPlan(const Plan& plan) const {
@@ -93,9 +100,12 @@ void NodeTracker::ReleaseSpace(const Plan& plan) {
 }
 
 void NodeTracker::PublishState(NodeId node) {
-  const NodeRecord& record = nodes_[node];
+  NodeRecord& record = nodes_[node];
   NodeState state = record.reported;
   state.alive = state.alive && !record.is_excluded;
+  if (std::exchange(record.is_usable, state.alive) && !state.alive) {
+    recent_outage_until_ = record.recently_down_until = now_ + kShortOutageTime;
+  }
   if (state.free_bytes != kUnlimitedBytes) {
     state.free_bytes -= std::min(state.free_bytes, record.reserved_bytes);
   }

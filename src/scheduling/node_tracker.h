@@ -22,7 +22,10 @@ class NodeTracker {
 
   // Excludes `node` from plans for a time that doubles with each recent exclusion.
   void ExcludeNode(NodeId node, TimePoint now);
-  void ExpireExclusions(TimePoint now);
+  void AdvanceTime(TimePoint now);
+  // Returns whether `node` became unusable so recently that it may well be back soon.
+  bool IsRecentlyDown(NodeId node) const;
+  bool has_recent_outage() const { return now_ < recent_outage_until_; }
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;
@@ -38,6 +41,8 @@ class NodeTracker {
     bool is_excluded = false;
     Duration exclusion_time{};
     TimePoint exclusion_end;
+    bool is_usable = false;
+    TimePoint recently_down_until;
   };
 
   void PublishState(NodeId node);
@@ -45,6 +50,8 @@ class NodeTracker {
   Topology* topology_;
   std::vector<NodeRecord> nodes_;
   std::vector<NodeId> excluded_nodes_;
+  TimePoint now_;
+  TimePoint recent_outage_until_;
 };
 
 }  // namespace stripeline

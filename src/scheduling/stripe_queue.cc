@@ -83,10 +83,13 @@ void StripeQueue::RetryLater(StripeIndex stripe, const std::string& cause, bool 
   } else if (counts && ++record.failure_count >= kMaxFailureCount) {
     GiveUpStripe(stripe, cause);
   } else {
-    record.state = StripeState::kWaiting;
-    retries_.emplace(now + std::min(kMinBackoff * (1 << record.failure_count), kMaxBackoff),
-                     stripe);
+    Postpone(stripe, now + std::min(kMinBackoff * (1 << record.failure_count), kMaxBackoff));
   }
+}
+
+void StripeQueue::Postpone(StripeIndex stripe, TimePoint until) {
+  stripes_[stripe].state = StripeState::kWaiting;
+  retries_.emplace(until, stripe);
 }
 
 void StripeQueue::RequeueDueRetries(TimePoint now) {
