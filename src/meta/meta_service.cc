@@ -1,5 +1,6 @@
 #include "meta/meta_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -9,7 +10,10 @@
 namespace stripeline {
 namespace {
 
-constexpr int kScanThreadCount = 4;
+constexpr int kScanThreadCount = 8;
+// A few short queries run on the event loop, which saves two thread switches. More would saturate
+// it.
+constexpr int kMaxInlineQueryCount = 16;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
 
@@ -75,9 +79,13 @@ bool MetaService::UpdateWriterState() {
 
 Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& request,
                                                 MetaMethodKind kind) {
+  ++query_count_;
+  const absl::Cleanup finish = [this] { --query_count_; };
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
   const auto query = [&] { return metadata::RunQuery(*snapshot, request); };
-  if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
+  if (query_count_ > kMaxInlineQueryCount || IsLongQuery(kind, request.body().size())) {
+    co_return co_await scan_pool_.Run(query);
+  }
   co_return query();
 }
 

@@ -37,6 +37,7 @@ class MetaService {
   NodeHealthTable health_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
+  int query_count_ = 0;  // In progress.
 };
 
 }  // namespace stripeline

@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
@@ -18,6 +19,8 @@ constexpr const char* kPositionKey = "position";
 constexpr const char* kEntryKeyPrefix = "entry/";
 constexpr double kBloomBitsPerKey = 10;
 constexpr double kMemtableBloomRatio = 0.03;
+constexpr size_t kDeletionWindowKeys = 100000;
+constexpr size_t kDeletionsPerWindow = 20000;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
 constexpr uint64_t kReadaheadBytes = 2 * kMiB;
@@ -101,6 +104,9 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   rocksdb::ColumnFamilyOptions state;
   state.compression = rocksdb::kLZ4Compression;
   state.level_compaction_dynamic_level_bytes = true;
+  // Queues are scanned from their start, which would cross ever more deletion markers.
+  state.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowKeys, kDeletionsPerWindow));
   // Most lookups miss the memtable, whose skip list is slower to search than a table.
   state.memtable_whole_key_filtering = true;
   state.memtable_prefix_bloom_size_ratio = kMemtableBloomRatio;
