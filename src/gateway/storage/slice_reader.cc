@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 #include <vector>
 
@@ -61,6 +60,13 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       }
       if (wake_time > now) co_await changed_.WaitUntil(wake_time);
     }
+  }
+
+  // Frees the buffers, because a request to a stalled node outlives the read by seconds.
+  void Release() {
+    is_released_ = true;
+    received_.clear();
+    decode_memory_.reset();
   }
 
  private:
@@ -207,6 +213,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
                                  Task<absl::StatusOr<std::string>> read) {
     absl::StatusOr<std::string> bytes = co_await std::move(read);
+    if (self->is_released_) co_return;
     Request& request = self->requests_.at(copy_id);
     request.is_pending = false;
     if (bytes.ok()) {
@@ -269,6 +276,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   std::optional<Semaphore::Permit> decode_memory_;
   absl::Status last_error_ = absl::UnavailableError("no holder has answered");
   Condition changed_;
+  bool is_released_ = false;
 
   bool is_refreshing_ = false;
   bool is_block_deleted_ = false;
@@ -283,7 +291,9 @@ Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
                                             uint64_t offset, uint64_t length) {
   const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
-  co_return co_await read->Run();
+  absl::StatusOr<std::string> bytes = co_await read->Run();
+  read->Release();
+  co_return bytes;
 }
 
 }  // namespace stripeline::gateway
