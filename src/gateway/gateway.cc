@@ -105,6 +105,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
       .config = context.config,
       .cluster_tls = context.tls,
       .placement = placement,
+      .reads = options.reads,
       .metrics = GatewayMetrics(context.metrics),
       .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
   std::deque<Worker> workers;

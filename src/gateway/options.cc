@@ -32,6 +32,10 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("idle_timeout")) limits.idle_timeout = ReadTimeout(*value);
   if (auto value = table.Find("transfer_timeout")) limits.transfer_timeout = ReadTimeout(*value);
   if (auto value = table.Find("buffer_memory")) options.buffer_memory_bytes = value->AsByteSize();
+  if (auto value = table.Find("hedging")) options.reads.hedging = value->AsBool();
+  if (auto value = table.Find("random_replica_choice")) {
+    options.reads.random_replica_choice = value->AsBool();
+  }
   if (table.Find("tls_certificate") || table.Find("tls_private_key")) {
     options.tls_certificate = config.directory / table.Get("tls_certificate").AsString();
     options.tls_private_key = config.directory / table.Get("tls_private_key").AsString();

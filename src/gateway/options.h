@@ -10,11 +10,22 @@
 
 namespace stripeline::gateway {
 
+// Simpler read paths, kept for comparison. journal/read-path.md has the measurements.
+struct ReadOptions {
+  // Turning this off saves the duplicate requests, but a read from a stalled node then waits for
+  // its timeout. Turn it off only to measure that.
+  bool hedging = true;
+  // Ignores link speed and load, and so needs no declared rates. Off because it sends reads to slow
+  // and busy links. Turn it on only to measure that.
+  bool random_replica_choice = false;
+};
+
 // The [gateway] table of the configuration. docs/s3.md describes each key.
 struct GatewayOptions {
   int thread_count = 1;
   HttpLimits http_limits;  // max_connections is for the whole process.
   uint64_t buffer_memory_bytes = kGiB;
+  ReadOptions reads;
   // Both set for HTTPS, or both empty.
   std::filesystem::path tls_certificate;
   std::filesystem::path tls_private_key;

@@ -11,6 +11,7 @@
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "gateway/metrics.h"
+#include "gateway/options.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/write_pool.h"
@@ -26,6 +27,7 @@ struct SharedResources {
   const ClusterConfig& config;
   TlsContext cluster_tls;
   PlacementOptions placement;
+  ReadOptions reads;
   GatewayMetrics metrics;
   ReadCostModel read_costs;
   BlockingPool digest_pool;
@@ -45,6 +47,7 @@ class Backend {
 
   const Executor& executor() const { return executor_; }
   const ClusterConfig& config() const { return shared_.config; }
+  const ReadOptions& read_options() const { return shared_.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   BlockingPool& digest_pool() { return shared_.digest_pool; }
   MetaClient& meta() { return meta_; }

@@ -147,6 +147,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     for (const proto::BlockCopy& copy : piece.copies()) {
       if (requests_.contains(copy.copy_id()) || !backend_.IsNodeKnown(copy.node_id())) continue;
       ReadEstimate estimate = backend_.EstimateRead(copy.node_id(), GetLengthIn(piece), now);
+      if (backend_.read_options().random_replica_choice) {
+        estimate.cost = (RawId::Generate().low % 1000) * 1ns;
+      }
       if (copy.state() == proto::COPY_DAMAGED) estimate.cost += kDamagedCopyCost;
       if (!best || estimate.cost < best->estimate.cost) best = Source{&piece, &copy, estimate};
     }
@@ -203,7 +206,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   void StartRequest(const Source& source, TimePoint now) {
     const std::string& block_id = source.piece->block_id();
     const Duration late_delay = (kLateFactor * source.estimate.transfer_time) + kLateMargin;
-    requests_[source.copy->copy_id()] = {.block_id = block_id, .late_time = now + late_delay};
+    const TimePoint late_time = now + (backend_.read_options().hedging ? late_delay : kReadTimeout);
+    requests_[source.copy->copy_id()] = {.block_id = block_id, .late_time = late_time};
     Spawn(backend_.executor(),
           AwaitRequest(shared_from_this(), source.copy->copy_id(),
                        backend_.StartCopyRead(block_id, *source.copy, offset_,
