@@ -6,6 +6,7 @@ Exits with status 1 if `auto` is more than 3% slower than another strategy on an
 
 import argparse
 import json
+import math
 import os
 import random
 import subprocess
@@ -93,9 +94,11 @@ cold_fraction = 0.2
 
 
 def simulate_scenario(binary: Path, scenario: Path, strategy: str) -> dict[str, Any]:
-    """Returns the report. Raises RuntimeError with the model's message if it fails."""
+    """Returns the report. A baseline that cannot finish takes forever; other failures raise."""
     command = [str(binary), "simulate", str(scenario), "--strategy", strategy, "--json"]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if strategy != "auto" and "the batch cannot finish" in result.stderr:
+        return {"elapsed_s": math.inf}
     if result.returncode != 0:
         raise RuntimeError(f"{scenario} with strategy={strategy}: {result.stderr.strip()}")
     report: dict[str, Any] = json.loads(result.stdout)
@@ -125,7 +128,7 @@ def compare_strategies(binary: Path, scenarios: list[Path], job_count: int) -> f
                 f"{auto['elapsed_s']:.1f}",
                 f"{auto['elapsed_s'] / bound_s:.2f}",
                 f"{auto['crossings_per_stripe']:.2f}",
-            ] + [f"{speedup:.2f}x" for speedup in speedups]
+            ] + [f"{speedup:.2f}x" if speedup < math.inf else "stalls" for speedup in speedups]
             print("| " + " | ".join(cells) + " |", flush=True)
     return worst_slowdown
 
