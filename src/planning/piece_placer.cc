@@ -18,7 +18,7 @@ constexpr int64_t kTieCost = 8;
 // However cheap the links are, only read speed is worth a transfer, never the preferences above.
 constexpr double kMinRemoteParityCost = 350;
 constexpr double kMinMoveCost = 400;
-// However dear the links are, read speed is worth handing a parity to a neighbour in the rack.
+// However expensive the links are, read speed is worth sending a parity to a neighbor in the rack.
 constexpr double kMaxNeighborParityCost = 300;
 constexpr double kMaxCost = 1e12;
 
@@ -31,7 +31,17 @@ constexpr double kNoticeableReadFraction = 0.002;
 // A block without recorded reads may never be read. Only this fraction of the stripes spend a
 // transfer on such a block; in the others its weight is too low to pay for one.
 constexpr double kUnreadMoveFraction = 2.0 / 3;
-constexpr double kLowUnreadWeight = 0.3;
+constexpr double kLowUnreadWeight = 0.2;
+// The most that being read more than the stripe's other blocks adds to a block's weight. It ranks
+// the blocks even if a short history makes every read rate small.
+constexpr double kReadRankWeight = 0.3;
+
+double ComputeMeanReadRate(const StripeProblem& problem) {
+  double total_rate = 0;
+  for (size_t input = 0; input < kStripeBlockCount; ++input)
+    total_rate += problem.block(input).read_rate;
+  return total_rate / kStripeBlockCount;
+}
 
 // Returns the weight of a block without reads. Planning a stripe again gives the same weight.
 double GetUnreadWeight(const StripeProblem& problem) {
@@ -52,6 +62,7 @@ class PiecePlacer {
         plan_(plan),
         occupancy_(problem.topology()),
         unread_weight_(GetUnreadWeight(problem)),
+        mean_read_rate_(ComputeMeanReadRate(problem)),
         cost_unit_(kSlowReadPrice * problem.destinations().reference_price() *
                    static_cast<double>(std::max<uint64_t>(problem.max_length(), 1)) /
                    kSlowReadCost) {
@@ -167,6 +178,13 @@ class PiecePlacer {
     });
   }
 
+  double GetReadWeight(size_t input, double holder_rate) const {
+    const double read_rate = problem_.block(input).read_rate;
+    if (read_rate <= 0) return unread_weight_;
+    return unread_weight_ + (kReadRankWeight * read_rate / (read_rate + mean_read_rate_)) +
+           (read_rate / (kNoticeableReadFraction * holder_rate));
+  }
+
   PieceMatcher::Options ListKeptOptions(size_t input) {
     const Holder& fastest = FindFastestHolder(input);
     const double best_rate = costs_.GetReadRate(fastest.node);
@@ -178,10 +196,10 @@ class PiecePlacer {
       if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node))
         continue;
       const double rate = costs_.GetReadRate(holder->node);
-      const double read_weight =
-          unread_weight_ + (problem_.block(input).read_rate / (kNoticeableReadFraction * rate));
+
       const double cost =
-          std::min(kSlowReadCost * read_weight * (1 - (rate / best_rate)), kMaxCost) +
+          std::min(kSlowReadCost * GetReadWeight(input, rate) * (1 - (rate / best_rate)),
+                   kMaxCost) +
           (kFullDiskCost * costs_.GetDiskUsage(holder->node));
       options.push_back({.node = holder->node,
                          .rack = holder->rack,
@@ -231,6 +249,7 @@ class PiecePlacer {
   Plan& plan_;
   PieceOccupancy occupancy_;
   double unread_weight_;
+  double mean_read_rate_;
   double cost_unit_;  // The price x bytes of one unit of the matching's costs.
 };
 

@@ -160,7 +160,7 @@ TEST_F(PlannerTest, MostReadBlocksStayOnFastRacksAndSlackPaysForMoves) {
     return input < 5 ? Racks{0, kFirstSlowRack + (input % 4), kFirstSlowRack + (input % 4)}
                      : Racks{0, input, input};
   });
-  blocks[1].read_rate = blocks[4].read_rate = 1000;
+  blocks[1].read_rate = blocks[4].read_rate = 1;
   const Plan plan = MakePlan(blocks);
   EXPECT_EQ(CountCrossings(plan), 3);
   EXPECT_EQ(CountSlowKept(plan), 2);
