@@ -1,0 +1,48 @@
+# Leases
+
+## Problem
+
+The cap must hold when a node or the leader is paused or cut off, so a grant has to expire by
+itself, and its capacity may be reused only when nothing of it can still be on the wire. A job also
+has to be back at speed within 5 s of a node crash and 10 s of a leader crash.
+
+## One lease per node
+
+A lease per grant needs renewals in proportion to the flows in flight, over capped links. With one
+lease per node, a *session*, the heartbeat has a constant size, and tasks name their session. The
+price is that a lapse aborts all of that node's tasks. The leader uses a session only once the node
+has echoed it; otherwise a task could overtake the reply that creates it.
+
+## Leadership without clocks
+
+A standby takes over when it has seen one revision of the lease record unchanged for a whole lease on
+its own monotonic clock. The holder counts from when it sent its request. An expiry time stored in
+the record would have made the cap depend on clock agreement.
+
+| Duration | Value | Why |
+|---|---|---|
+| Node lease | 2 s, renewed every 0.5 s | Tolerates two lost heartbeats. It never outlasts the leadership. |
+| Leadership | 4 s, renewed every 0.25 s | Longer than a metadata failover, which would otherwise abort every stripe. 5 s was the first choice; with the next row it left under 2 s of the 10 s goal. |
+| Drain | 3 s | `TCP_USER_TIMEOUT` of flows. The new leader lists and prices the batch meanwhile. |
+
+A crashed node could free its grants at once, since its peers see a reset. But a reset on the control
+connection does not prove that the process is dead, so its outgoing flows stay charged for lease plus
+drain. That is one node's part of one uplink.
+
+## A deposed leader re-executes itself
+
+Unwinding jobs, attempts, repair and the reclaimer would need shutdown code in each of them, run only
+in rare cases. Exiting needs a supervisor. `execv` of its own binary keeps the process ID and takes
+the crash-recovery path, which is tested anyway.
+
+## Wrong guess: heartbeats can share the event loop
+
+With 2,400 stub nodes on a machine at a load average of 110 to 130, the archiver committed 3,942
+stripes in 351 s and aborted about 40,000 attempts. Heartbeats queued behind task replies and missed
+their 2 s; each lost session closed a connection, failed its stripes and cost a TLS handshake, which
+made the queue longer. Two changes:
+
+- Leadership renewal and heartbeats have their own thread and port. So that a hung main loop cannot
+  hold the leadership for ever, renewals stop 30 s after its last sign of life.
+- A node's connection is closed only if it has no session a second after losing one. A node that was
+  merely late answers its pending calls itself, which frees its grants without the drain.
