@@ -13,6 +13,7 @@ from support.objects import upload_objects, verify_objects
 BUCKET = "bucket"
 NODE = "r0n0"
 OTHER_NODE = "r1n0"
+SETTINGS = '[maintenance]\nrepair_delay = "1s"'
 
 
 class LoadedCluster:
@@ -44,7 +45,7 @@ class LoadedCluster:
 
 @pytest.fixture(scope="module")
 def shared_cluster(create_module_cluster: ClusterFactory) -> LoadedCluster:
-    return LoadedCluster(create_module_cluster(nodes_per_rack=3))
+    return LoadedCluster(create_module_cluster(nodes_per_rack=3, settings=SETTINGS))
 
 
 @pytest.fixture
