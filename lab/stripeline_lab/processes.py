@@ -15,6 +15,8 @@ from .linux import NetworkNamespace
 from .topology import Host
 
 _READY_TIMEOUT_S = 180
+# More TLS handshakes at once than this time out on a few shared cores, and are all repeated.
+_HOSTS_PER_START = 128
 _SIGNAL_POLL_S = 0.002
 # The other roles have machines of their own in a real cluster. With an equal share of the cores,
 # a thousand nodes starve them until leases and elections time out.
@@ -39,16 +41,12 @@ class ClusterProcesses:
         log_directory.mkdir(exist_ok=True)
 
     def start_cluster(self) -> None:
-        for name in self._hosts:
-            self._get_log_path(name).unlink(missing_ok=True)
-            self.start_host(name)
-        deadline = time.monotonic() + _READY_TIMEOUT_S
-        while (cause := self._get_unready_cause()) is not None:
-            if crashes := self.list_crashes():
-                raise LabError(f"the cluster did not start: {crashes[0]}")
-            if time.monotonic() > deadline:
-                raise LabError(f"the cluster is not ready after {_READY_TIMEOUT_S} s: {cause}")
-            time.sleep(0.2)
+        names = list(self._hosts)
+        for index in range(0, len(names), _HOSTS_PER_START):
+            for name in names[index : index + _HOSTS_PER_START]:
+                self._get_log_path(name).unlink(missing_ok=True)
+                self.start_host(name)
+            self._wait_until_ready()
 
     def start_host(self, name: str) -> None:
         if name in self._running:
@@ -108,12 +106,26 @@ class ClusterProcesses:
     def _get_log_path(self, name: str) -> Path:
         return self._log_directory / f"{name}.log"
 
+    def _wait_until_ready(self) -> None:
+        deadline = time.monotonic() + _READY_TIMEOUT_S
+        while (cause := self._get_unready_cause()) is not None:
+            if crashes := self.list_crashes():
+                raise LabError(f"the cluster did not start: {crashes[0]}")
+            if time.monotonic() > deadline:
+                raise LabError(f"the cluster is not ready after {_READY_TIMEOUT_S} s: {cause}")
+            time.sleep(0.2)
+
     def _get_unready_cause(self) -> str | None:
+        """Returns None if every started node is up and an archiver leads."""
         try:
             status = self._admin.run_json_command("status")
         except LabError as error:
             return str(error)
-        return None if status["ready"] else str(status)[:600]
+        for node in status["nodes"]:
+            if node["name"] in self._running and node["state"] != "up":
+                return f"node {node['name']} is {node['state']}"
+        has_leader = any(archiver["leader"] for archiver in status["archivers"])
+        return None if has_leader else "no archiver leads"
 
     def _signal_until(
         self, name: str, signal_number: int, is_reached: Callable[[str], bool]
