@@ -1,4 +1,4 @@
-"""Times the repair of a lost node, and a drain, against the bound that the repair share sets.
+"""Times the repair of a lost node, and a drain, against the links' repair share.
 
     PYTHONPATH=tests python3 benchmarks/repair_speed.py
 
@@ -15,7 +15,6 @@ from support.objects import upload_objects, verify_objects
 from support.storage import list_blocks, wait_until_evacuated
 
 BUCKET = "repair"
-BLOCK_BYTES = 512 * 1024
 RACK_COUNT = 10
 UPLINK_MBIT_S = 200
 REPAIR_SHARE = 0.2
@@ -34,12 +33,14 @@ def count_copy_bytes(cluster: Cluster, node: str) -> int:
     return sum(b["length"] for b in blocks for copy in b["copies"] if copy["node"] == node)
 
 
-def report(name: str, copy_bytes: int, elapsed_s: float, bound_s: float) -> None:
-    print(f"{name}: {copy_bytes / 2**20:.0f} MiB in {elapsed_s:.1f} s, bound {bound_s:.1f} s")
+def report(name: str, copy_bytes: int, elapsed_s: float, reference_s: float) -> None:
+    print(
+        f"{name}: {copy_bytes / 2**20:.0f} MiB in {elapsed_s:.1f} s, reference {reference_s:.1f} s"
+    )
 
 
 def measure_loss(cluster: Cluster, name: str, node: str) -> None:
-    """The bound counts one crossing per copy, spread over all uplinks."""
+    """The reference is one crossing per copy, spread over all uplinks. A decode needs more."""
     copy_bytes = count_copy_bytes(cluster, node)
     cluster.stop(node)
     message = f"node {node} is lost"
@@ -51,7 +52,7 @@ def measure_loss(cluster: Cluster, name: str, node: str) -> None:
 
 
 def measure_drain(cluster: Cluster, node: str) -> None:
-    """The bound counts each piece leaving through the node's own uplink."""
+    """The reference is each piece leaving through the node's uplink. Moves in its rack do not."""
     copy_bytes = count_copy_bytes(cluster, node)
     start_time = time.monotonic()
     cluster.run("drain", node)
@@ -61,6 +62,7 @@ def measure_drain(cluster: Cluster, node: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--blocks", type=int, default=2000)
+    parser.add_argument("--block-kib", type=int, default=512)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         uplink = f"{UPLINK_MBIT_S}Mbit/s"
@@ -75,7 +77,7 @@ def main() -> None:
             cluster.start()
             s3 = cluster.create_s3_client()
             s3.create_bucket(Bucket=BUCKET)
-            objects = upload_objects(s3, BUCKET, [BLOCK_BYTES] * arguments.blocks)
+            objects = upload_objects(s3, BUCKET, [arguments.block_kib * 1024] * arguments.blocks)
             measure_loss(cluster, "lost replicas", "r0n0")
             cluster.run("archive", "run", "--older-than", "0s")
             measure_loss(cluster, "lost pieces", "r1n0")

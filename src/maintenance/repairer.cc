@@ -8,6 +8,7 @@
 
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
+#include "planning/plan_flows.h"
 
 namespace stripeline {
 namespace {
@@ -110,7 +111,8 @@ absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
   const uint64_t revision = services_.runner.directory().topology_revision();
   if (std::exchange(topology_revision_, revision) != revision) {
     placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
-    prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
+    prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
+    plan_counts_.resize(prices_.size());
   }
   return ChooseRepairStep(
       group, {.planning = {.topology = &topology(),
@@ -122,12 +124,23 @@ absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
               .compaction_threshold = services_.options.compaction_threshold});
 }
 
+void Repairer::CountPlan(const Plan& plan, int count) {
+  for (const Flow& flow : ListFlows(plan)) {
+    topology().VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      plan_counts_[link] += count;
+      prices_[link] = idle_prices_[link] * (1 + plan_counts_[link]);
+    });
+  }
+}
+
 Task<absl::Status> Repairer::RunStep(const ProtectionGroup& group, const RepairStep& step,
                                      std::vector<NodeId>& excluded_nodes) {
   switch (step.kind) {
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode: {
+      CountPlan(step.plan, 1);
       const absl::Status status = co_await RunPlan(step, excluded_nodes);
+      CountPlan(step.plan, -1);
       if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
       co_return status;
     }

@@ -35,6 +35,8 @@ class Repairer {
   Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const std::vector<NodeId>& excluded_nodes);
+  // Raises (count = 1) or lowers (count = -1) the prices of the links that `plan` uses.
+  void CountPlan(const Plan& plan, int count);
   // Adds a node that caused a failure to `excluded_nodes`.
   Task<absl::Status> RunStep(const ProtectionGroup& group, const RepairStep& step,
                              std::vector<NodeId>& excluded_nodes);
@@ -52,6 +54,9 @@ class Repairer {
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;
   std::unique_ptr<ReplicaPlacer> placer_;
+  LinkPrices idle_prices_;
+  // By LinkId: the plans that use the link, running or waiting, and the prices that follow.
+  std::vector<int> plan_counts_;
   LinkPrices prices_;
 };
 

@@ -38,8 +38,10 @@ void Invariants::AcknowledgeChange(const std::string& key, const std::string& et
 }
 
 void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable) {
-  destroyed_copies_[copy_id] =
+  const uint64_t incarnation =
       is_detectable ? world_.meta->state().GetNode(node)->incarnation() : UINT64_MAX;
+  // A rollback may bring back a corrupt file that a wipe has removed.
+  destroyed_copies_[copy_id] = std::max(destroyed_copies_[copy_id], incarnation);
 }
 
 void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
