@@ -29,8 +29,7 @@ constexpr int kStubsPerLeaseConnection = 2;
 constexpr int kConcurrentRegistrations = 64;
 
 template <typename Copy>
-void AddReport(const Copy& copy, proto::RunTaskResponse& response) {
-  proto::CopyReport& report = *response.add_reports();
+void FillReport(const Copy& copy, proto::CopyReport& report) {
   report.set_copy_id(copy.copy_id());
   report.set_length(copy.length());
   report.set_fingerprint(GetStubFingerprint());
@@ -52,6 +51,16 @@ Duration GetSendTime(const proto::RunTaskRequest& request) {
   return FromSeconds(longest_s);
 }
 
+// Answers the scrubber.
+Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(proto::VerifyCopiesRequest request) {
+  proto::VerifyCopiesResponse response;
+  response.set_incarnation(kIncarnation);
+  for (const proto::SourceCopy& copy : request.copies()) {
+    FillReport(copy, *response.add_results()->mutable_report());
+  }
+  co_return response;
+}
+
 class StubProcess {
  public:
   StubProcess(const Executor& executor, const TlsContext& tls, const ClusterConfig& config,
@@ -64,6 +73,7 @@ class StubProcess {
         server_(executor, tls) {
     server_.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
     server_.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
+    server_.Register<proto::VerifyCopiesRequest>(VerifyCopies);
     RegisterAcknowledgement<proto::SetRatesRequest, proto::SetRatesResponse>();
     RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>();
     RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>();
@@ -117,9 +127,10 @@ class StubProcess {
     const proto::NodeTask& task = request.task();
     proto::RunTaskResponse response;
     response.set_incarnation(kIncarnation);
-    for (const proto::OutputCopy& output : task.outputs()) AddReport(output, response);
+    for (const proto::OutputCopy& output : task.outputs())
+      FillReport(output, *response.add_reports());
     for (const uint32_t index : task.verified_source_indexes()) {
-      AddReport(task.sources(static_cast<int>(index)), response);
+      FillReport(task.sources(static_cast<int>(index)), *response.add_reports());
     }
     if (!request.grants().empty()) co_await Sleep(GetSendTime(request));
     if (task.outputs().empty()) co_return response;

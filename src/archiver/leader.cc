@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "archiver/job_forecast.h"
@@ -37,6 +38,10 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const Ba
            .archival_rate = is_scheduled ? run->engine().GetLinkUsage(link).granted_rate : 0});
     }
   }
+  // "r2" precedes "r10".
+  std::ranges::sort(loads, {}, [](const UplinkLoad& load) {
+    return std::tuple(load.rack.size(), load.rack, load.direction);
+  });
   return loads;
 }
 

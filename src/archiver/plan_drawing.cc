@@ -102,8 +102,11 @@ std::string DrawFlow(const Flow& flow, const Layout& layout) {
     const int from_x = from.GetLeft() + (is_rightward ? kNodeWidth : 0);
     const int to_x = to.GetLeft() + (kNodeWidth / 2);
     const int to_bottom = to.GetTop() + kNodeHeight;
-    path = absl::StrFormat("M%d %d Q%d %d %d %d", from_x, from_y, to_x,
-                           std::max(from_y, to_bottom + kRowPitch), to_x, to_bottom);
+    const int dip_y = std::max(
+        from_y, to_bottom + (kRowPitch * std::min(2, std::abs(to.column - from.column)) / 2));
+    path = absl::StrFormat("M%d %d C%d %d %d %d %d %d", from_x, from_y,
+                           from_x + (is_rightward ? kRackPadding : -kRackPadding), dip_y, to_x,
+                           dip_y, to_x, to_bottom);
   }
   const char* color =
       flow.kind == FlowKind::kMove ? kMoveColor : kChainColors[flow.chain % kChainColors.size()];

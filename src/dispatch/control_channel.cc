@@ -44,15 +44,41 @@ ControlChannel::ControlChannel(const Executor& executor, TlsContext tls, NodeDir
 
 Task<void> ControlChannel::WaitForCapacity(NodeId node, size_t request_bytes,
                                            ControlOptions options) {
+  return WaitUntilCharged(node, [request_bytes] { return request_bytes; }, options);
+}
+
+Task<absl::Status> ControlChannel::SetRates(NodeId node,
+                                            proto::SetRatesRequest::TaskGrants grants) {
+  const auto [entry, is_new] = unsent_rates_.try_emplace(node);
+  if (is_new) {
+    entry->second = std::make_shared<RateBatch>();
+    Spawn(executor_, SendRateBatch(node, entry->second));
+  }
+  const std::shared_ptr<RateBatch> batch = entry->second;
+  *batch->request.add_tasks() = std::move(grants);
+  co_await batch->is_answered.Wait();
+  co_return batch->status;
+}
+
+Task<void> ControlChannel::SendRateBatch(NodeId node, std::shared_ptr<RateBatch> batch) {
+  co_await WaitUntilCharged(node, [&batch] { return batch->request.ByteSizeLong(); }, kUrgentCall);
+  unsent_rates_.erase(node);
+  proto::SetRatesResponse response;
+  batch->status = co_await Invoke(node, batch->request, response, kUrgentCall);
+  batch->is_answered.Set();
+}
+
+Task<void> ControlChannel::WaitUntilCharged(NodeId node, std::function<size_t()> get_request_bytes,
+                                            ControlOptions options) {
   const TimePoint start = Clock::now();
   const RackId rack = directory_.topology().rack_of(node);
   Semaphore& queue = rack_queues_.try_emplace({rack, options.priority}, 1).first->second;
   const Semaphore::Permit permit = co_await queue.Acquire();
 
-  const auto [request_wire_bytes, request_ack_bytes] = GetWireBytes(request_bytes);
   const auto [response_wire_bytes, response_ack_bytes] =
       GetWireBytes(options.expected_response_bytes);
   while (true) {
+    const auto [request_wire_bytes, request_ack_bytes] = GetWireBytes(get_request_bytes());
     ControlBytes bytes{.to_node = request_wire_bytes + response_ack_bytes,
                        .from_node = response_wire_bytes + request_ack_bytes};
     if (!is_handshake_charged_[node]) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -12,6 +15,7 @@
 #include "dispatch/node_directory.h"
 #include "net/async.h"
 #include "net/rpc.h"
+#include "proto/node.pb.h"
 #include "protocol/archival/control_pacer.h"
 #include "scheduling/link_ledger.h"
 
@@ -23,6 +27,9 @@ struct ControlOptions {
   // Counted from when the request is sent.
   Duration timeout = 10s;
 };
+
+// For a request that a node answers at once. A dead node is noticed sooner, by its lease.
+inline constexpr ControlOptions kUrgentCall = {.priority = ControlPriority::kUrgent};
 
 // Sends the leader's requests to nodes on one traffic class, within the control reserve of every
 // link. Requests of one priority to one rack are sent in order. When a node stays without a
@@ -53,6 +60,10 @@ class ControlChannel {
     co_return response;
   }
 
+  // Sends new rates for a task that was sent earlier. All changes for one node that wait at the
+  // same time share one request, in order. Returns OK once the node has applied them.
+  Task<absl::Status> SetRates(NodeId node, proto::SetRatesRequest::TaskGrants grants);
+
   // Connects in the background, so that the first task does not wait for a handshake.
   void Preconnect(NodeId node);
   // Fails the pending calls to `node`.
@@ -65,6 +76,16 @@ class ControlChannel {
   Duration urgent_wait_time() const { return urgent_wait_time_; }
 
  private:
+  struct RateBatch {
+    proto::SetRatesRequest request;
+    absl::Status status;
+    Event is_answered;
+  };
+
+  // As WaitForCapacity, for a request that may grow while it waits.
+  Task<void> WaitUntilCharged(NodeId node, std::function<size_t()> get_request_bytes,
+                              ControlOptions options);
+  Task<void> SendRateBatch(NodeId node, std::shared_ptr<RateBatch> batch);
   Task<void> DisconnectIfAbsent(NodeId node);
   Address GetAddress(NodeId node) const;
   Task<absl::Status> Invoke(NodeId node, const google::protobuf::Message& request,
@@ -77,6 +98,7 @@ class ControlChannel {
   LinkLedger ledger_;  // Only for its control reserves.
   ControlPacer pacer_;
   absl::node_hash_map<std::pair<RackId, ControlPriority>, Semaphore> rack_queues_;
+  absl::flat_hash_map<NodeId, std::shared_ptr<RateBatch>> unsent_rates_;
   std::vector<bool> is_handshake_charged_;  // By NodeId.
   uint64_t request_count_ = 0;
   Duration urgent_wait_time_{};

@@ -1,7 +1,5 @@
 #include "dispatch/plan_execution.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -14,11 +12,7 @@ constexpr Duration kBaseTimeout = 30s;
 constexpr double kTimeoutFactor = 20;
 // The calls that last as long as a task end with the task, a cancellation or the node's session.
 constexpr Duration kTaskCallTimeout = 24h;
-constexpr Duration kAcknowledgementTimeout = 10s;
 constexpr size_t kReportBytes = 68;
-
-constexpr ControlOptions kAcknowledgedCall = {.priority = ControlPriority::kUrgent,
-                                              .timeout = kAcknowledgementTimeout};
 
 // Returns whether the node has answered that it does not run the task.
 bool IsRefusal(const absl::Status& status) {
@@ -51,7 +45,7 @@ Task<PlanResult> PlanExecution::Run() {
       RecordFailure(MakeLostNodeFailure(state.node, absl::UnavailableError("it holds no lease")));
     }
   }
-  ExtendDeadline();
+  ResetDeadline();
   running_task_count_ = tasks_.size();
   for (TaskState& state : tasks_) {
     Spawn(channel_.executor(), [self = shared_from_this(), &state]() -> Task<void> {
@@ -59,7 +53,8 @@ Task<PlanResult> PlanExecution::Run() {
       if (--self->running_task_count_ == 0) self->all_tasks_ended_.Set();
     });
   }
-  while (!co_await all_tasks_ended_.WaitUntil(deadline_)) {
+  // A change of rates moves the deadline, but never to less than kBaseTimeout from then.
+  while (!co_await all_tasks_ended_.WaitUntil(std::min(deadline_, Clock::now() + kBaseTimeout))) {
     if (Clock::now() < deadline_) continue;
     const auto slowest = std::ranges::find_if(
         tasks_, [](const TaskState& state) { return state.phase != Phase::kEnded; });
@@ -78,19 +73,18 @@ Task<PlanResult> PlanExecution::Run() {
 
 Task<bool> PlanExecution::SetRates(std::vector<FlowRate> rates) {
   const auto self = shared_from_this();
-  absl::btree_map<NodeId, std::vector<uint32_t>> flows_by_sender;
-  for (const FlowRate& change : rates) {
-    flows_[change.flow_index].rate = change.rate;
-    flows_by_sender[flows_[change.flow_index].flow.source].push_back(change.flow_index);
-  }
-  ExtendDeadline();
+  for (const FlowRate& change : rates) flows_[change.flow_index].rate = change.rate;
+  ResetDeadline();
   std::vector<Task<void>> calls;
   for (TaskState& state : tasks_) {
     // An unsent task takes the new rates with it.
-    const auto changed = flows_by_sender.find(state.node);
-    if (changed != flows_by_sender.end() && state.phase == Phase::kSending) {
-      calls.push_back(SendRates(state, std::move(changed->second)));
+    if (state.phase != Phase::kSending) continue;
+    std::vector<uint32_t> flow_indexes;
+    for (const FlowRate& change : rates) {
+      if (flows_[change.flow_index].flow.source == state.node)
+        flow_indexes.push_back(change.flow_index);
     }
+    if (!flow_indexes.empty()) calls.push_back(SendRates(state, std::move(flow_indexes)));
   }
   co_await WhenAll(std::move(calls));
   co_return !result_.failure.has_value();
@@ -188,32 +182,25 @@ void PlanExecution::RecordFailure(PlanFailure failure) {
 Task<void> PlanExecution::CancelTask(TaskState& state) {
   proto::CancelTasksRequest request;
   request.add_task_ids(task_id_);
-  co_await channel_.WaitForCapacity(state.node, request.ByteSizeLong(), kAcknowledgedCall);
+  co_await channel_.WaitForCapacity(state.node, request.ByteSizeLong(), kUrgentCall);
   if (state.phase == Phase::kEnded) co_return;
   const auto response =
-      co_await channel_.Send<proto::CancelTasksResponse>(state.node, request, kAcknowledgedCall);
+      co_await channel_.Send<proto::CancelTasksResponse>(state.node, request, kUrgentCall);
   if (!response.ok()) AbandonNode(state);
 }
 
 Task<void> PlanExecution::SendRates(TaskState& state, std::vector<uint32_t> flow_indexes) {
-  const auto make_request = [&] {
-    proto::SetRatesRequest request;
-    proto::SetRatesRequest::TaskGrants& task = *request.add_tasks();
-    task.set_task_id(task_id_);
-    for (const uint32_t index : flow_indexes) {
-      proto::FlowGrant& grant = *task.add_grants();
-      grant.set_flow_index(index);
-      grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
-    }
-    return request;
-  };
-  co_await channel_.WaitForCapacity(state.node, make_request().ByteSizeLong(), kAcknowledgedCall);
-  if (state.phase != Phase::kSending) co_return;
-  // Built after the wait, so that the last request sent has the latest rates.
-  const auto response = co_await channel_.Send<proto::SetRatesResponse>(state.node, make_request(),
-                                                                        kAcknowledgedCall);
-  if (response.ok() || state.phase != Phase::kSending) co_return;
-  RecordFailure(MakeLostNodeFailure(state.node, response.status()));
+  proto::SetRatesRequest::TaskGrants grants;
+  grants.set_task_id(task_id_);
+  // Read only now, so that the last request has the latest rates however the calls are scheduled.
+  for (const uint32_t index : flow_indexes) {
+    proto::FlowGrant& grant = *grants.add_grants();
+    grant.set_flow_index(index);
+    grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
+  }
+  const absl::Status status = co_await channel_.SetRates(state.node, std::move(grants));
+  if (status.ok() || state.phase != Phase::kSending) co_return;
+  RecordFailure(MakeLostNodeFailure(state.node, status));
   AbandonNode(state);
 }
 
@@ -222,14 +209,14 @@ void PlanExecution::AbandonNode(const TaskState& state) {
   if (state.phase != Phase::kEnded) channel_.Disconnect(state.node);
 }
 
-void PlanExecution::ExtendDeadline() {
+void PlanExecution::ResetDeadline() {
   double slowest_flow_s = 0;
   for (const GrantedFlow& granted : flows_) {
     const double flow_s = static_cast<double>(granted.flow.bytes) / std::max(granted.rate, 1.0);
     slowest_flow_s = std::max(slowest_flow_s, flow_s);
   }
   const double timeout_s = std::min(kTimeoutFactor * slowest_flow_s, ToSeconds(kTaskCallTimeout));
-  deadline_ = std::max(deadline_, Clock::now() + kBaseTimeout + FromSeconds(timeout_s));
+  deadline_ = Clock::now() + kBaseTimeout + FromSeconds(timeout_s);
 }
 
 }  // namespace stripeline

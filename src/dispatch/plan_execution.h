@@ -69,7 +69,7 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   Task<void> SendRates(TaskState& state, std::vector<uint32_t> flow_indexes);
   // Ends the session of a node that did not acknowledge a request, and with it the node's task.
   void AbandonNode(const TaskState& state);
-  void ExtendDeadline();
+  void ResetDeadline();
 
   ControlChannel& channel_;
   uint64_t task_id_;
