@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "client/cluster_view.h"
@@ -15,17 +16,27 @@ constexpr Duration kMinSettleTimeout = 2500ms;
 // After a restart of the whole cluster, the wait goes on while nodes keep joining.
 constexpr Duration kJoinInterval = 1s;
 constexpr Duration kMaxSettleTimeout = 30s;
-constexpr Duration kLoadRefreshInterval = 1s;
-constexpr double kNewLoadSampleWeight = 0.4;
+constexpr Duration kLoadRefreshInterval = 500ms;
+constexpr double kNewLoadSampleWeight = 0.25;
+constexpr double kMaxAverageToSampleRatio = 2;
 
 void AddNodeLoad(const Topology& topology, NodeId node, double in_rate, double out_rate,
                  std::vector<double>& rates) {
   const RackId rack = topology.rack_of(node);
   for (const LinkId link : {GetNodeInLink(node), GetUplinkIn(rack)}) {
-    rates[link] += kNewLoadSampleWeight * in_rate;
+    rates[link] += in_rate;
   }
   for (const LinkId link : {GetNodeOutLink(node), GetUplinkOut(rack)}) {
-    rates[link] += kNewLoadSampleWeight * out_rate;
+    rates[link] += out_rate;
+  }
+}
+
+// An average never exceeds a multiple of the latest sample, so it forgets a finished upload at once
+// and is still not biased by the noise of steady traffic.
+void UpdateAverages(const std::vector<double>& samples, std::vector<double>& averages) {
+  for (size_t link = 0; link < averages.size(); ++link) {
+    averages[link] = std::min(std::lerp(averages[link], samples[link], kNewLoadSampleWeight),
+                              kMaxAverageToSampleRatio * samples[link]);
   }
 }
 
@@ -116,18 +127,20 @@ bool NodeDirectory::ComputeIsSettled(bool are_all_nodes_up, TimePoint now) {
 }
 
 void NodeDirectory::RefreshLoads(const proto::ClusterView& view) {
-  for (double& rate : customer_rates_) rate *= 1 - kNewLoadSampleWeight;
-  for (double& rate : repair_rates_) rate *= 1 - kNewLoadSampleWeight;
+  std::vector<double> customer_samples(customer_rates_.size());
+  std::vector<double> repair_samples(repair_rates_.size());
   const size_t node_count = std::min<size_t>(topology_.node_count(), view.statuses_size());
   for (NodeId node = 0; node < node_count; ++node) {
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
     if (!status.alive()) continue;
     const proto::NodeLoad& load = status.load();
     AddNodeLoad(topology_, node, load.customer_in_bytes_per_second(),
-                load.customer_out_bytes_per_second(), customer_rates_);
+                load.customer_out_bytes_per_second(), customer_samples);
     AddNodeLoad(topology_, node, load.repair_in_bytes_per_second(),
-                load.repair_out_bytes_per_second(), repair_rates_);
+                load.repair_out_bytes_per_second(), repair_samples);
   }
+  UpdateAverages(customer_samples, customer_rates_);
+  UpdateAverages(repair_samples, repair_rates_);
 }
 
 }  // namespace stripeline
