@@ -21,7 +21,7 @@ Duration ReadTimeout(const TomlValue& value) {
 absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) {
   const TomlTable table = config.GetSection("gateway");
   const int core_count = static_cast<int>(std::thread::hardware_concurrency());
-  GatewayOptions options{.thread_count = std::clamp(core_count / 4, 1, kMaxDefaultThreadCount)};
+  GatewayOptions options{.thread_count = std::clamp(core_count / 2, 1, kMaxDefaultThreadCount)};
   if (auto value = table.Find("threads")) {
     options.thread_count = static_cast<int>(value->AsInteger(1, kMaxThreadCount));
   }

@@ -28,7 +28,8 @@ bool IsServerFailure(const S3Error& error) {
 
 Task<void> S3Service::Handle(HttpExchange& exchange) {
   const TimePoint start_time = Clock::now();
-  Call call{.exchange = exchange, .backend = backend_, .request_id = RawId::Generate().ToHex()};
+  ++last_request_id_.low;
+  Call call{.exchange = exchange, .backend = backend_, .request_id = last_request_id_.ToHex()};
   std::string operation = "Invalid";
   if (const absl::Status status = co_await Dispatch(call, operation); !status.ok()) {
     const S3Error error = ToS3Error(status);

@@ -22,6 +22,7 @@ class S3Service {
 
   Backend& backend_;
   Authenticator authenticator_;
+  RawId last_request_id_ = RawId::Generate();
 };
 
 }  // namespace stripeline::gateway

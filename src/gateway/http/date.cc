@@ -1,5 +1,9 @@
 #include "gateway/http/date.h"
 
+#include <absl/strings/str_cat.h>
+
+#include <array>
+
 namespace stripeline::gateway {
 namespace {
 
@@ -10,10 +14,25 @@ std::optional<absl::Time> ParseDate(absl::string_view format, absl::string_view 
   return time;
 }
 
+absl::CivilSecond ToUtc(absl::Time time) { return absl::CivilSecond() + absl::ToUnixSeconds(time); }
+
+absl::Dec Pad(int value) { return absl::Dec(value, absl::kZeroPad2); }
+
+std::string FormatTimeOfDay(absl::CivilSecond time) {
+  return absl::StrCat(Pad(time.hour()), ":", Pad(time.minute()), ":", Pad(time.second()));
+}
+
 }  // namespace
 
+// The formatters avoid absl::FormatTime, which is slow for something that runs once per listed key.
 std::string FormatHttpDate(absl::Time time) {
-  return absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT", time, absl::UTCTimeZone());
+  static constexpr std::array kWeekdays = {"Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"};
+  static constexpr std::array kMonths = {"Jan", "Feb", "Mar", "Apr", "May", "Jun",
+                                         "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"};
+  const absl::CivilSecond civil = ToUtc(time);
+  return absl::StrCat(kWeekdays[static_cast<int>(absl::GetWeekday(civil))], ", ", Pad(civil.day()),
+                      " ", kMonths[civil.month() - 1], " ", civil.year(), " ",
+                      FormatTimeOfDay(civil), " GMT");
 }
 
 std::optional<absl::Time> ParseHttpDate(absl::string_view text) {
@@ -22,7 +41,9 @@ std::optional<absl::Time> ParseHttpDate(absl::string_view text) {
 }
 
 std::string FormatIsoDate(absl::Time time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%S.000Z", time, absl::UTCTimeZone());
+  const absl::CivilSecond civil = ToUtc(time);
+  return absl::StrCat(civil.year(), "-", Pad(civil.month()), "-", Pad(civil.day()), "T",
+                      FormatTimeOfDay(civil), ".000Z");
 }
 
 std::string FormatCompactDate(absl::Time time) {

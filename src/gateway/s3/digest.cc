@@ -4,7 +4,6 @@
 #include <absl/strings/match.h>
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
@@ -92,11 +91,26 @@ std::unique_ptr<Digest> CreateDigest() {
   return std::make_unique<Implementation>();
 }
 
-std::string ComputeHmac(const EVP_MD* method, absl::string_view key, absl::string_view message) {
-  std::string value(EVP_MD_get_size(method), '\0');
-  STRIPELINE_CHECK(HMAC(method, key.data(), static_cast<int>(key.size()), ToBytes(message),
-                        message.size(), reinterpret_cast<unsigned char*>(value.data()),
-                        nullptr) != nullptr);
+template <const DigestAlgorithm& kAlgorithm>
+std::string ComputeHmac(absl::string_view key, absl::string_view message) {
+  // Reused, because looking the algorithms up costs more than a signature.
+  thread_local const auto kContext = [] {
+    const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> method(
+        EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+    std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context(EVP_MAC_CTX_new(method.get()),
+                                                                 EVP_MAC_CTX_free);
+    std::string name(kAlgorithm.name);
+    const std::array parameters = {OSSL_PARAM_construct_utf8_string("digest", name.data(), 0),
+                                   OSSL_PARAM_construct_end()};
+    STRIPELINE_CHECK(EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+    return context;
+  }();
+  std::string value(kAlgorithm.size_bytes, '\0');
+  size_t size = 0;
+  STRIPELINE_CHECK(EVP_MAC_init(kContext.get(), ToBytes(key), key.size(), nullptr) == 1 &&
+                   EVP_MAC_update(kContext.get(), ToBytes(message), message.size()) == 1 &&
+                   EVP_MAC_final(kContext.get(), reinterpret_cast<unsigned char*>(value.data()),
+                                 &size, value.size()) == 1);
   return value;
 }
 
@@ -150,11 +164,11 @@ const DigestAlgorithm* FindChecksumAlgorithm(absl::string_view name) {
 }
 
 std::string ComputeHmacSha1(absl::string_view key, absl::string_view message) {
-  return ComputeHmac(EVP_sha1(), key, message);
+  return ComputeHmac<kSha1>(key, message);
 }
 
 std::string ComputeHmacSha256(absl::string_view key, absl::string_view message) {
-  return ComputeHmac(EVP_sha256(), key, message);
+  return ComputeHmac<kSha256>(key, message);
 }
 
 }  // namespace stripeline::gateway

@@ -52,8 +52,9 @@ absl::StatusOr<SignatureFields> ReadHeaderFields(const FieldMap& headers, absl::
                          .signature = parameters.Get("Signature"),
                          .timestamp = headers.Get("x-amz-date"),
                          .payload_hash = headers.Get("x-amz-content-sha256")};
-  if (const auto date = ParseHttpDate(headers.Get("date")); date && fields.timestamp.empty()) {
-    fields.timestamp = FormatCompactDate(*date);
+  if (fields.timestamp.empty()) {
+    const std::optional<absl::Time> date = ParseHttpDate(headers.Get("date"));
+    if (date) fields.timestamp = FormatCompactDate(*date);
   }
   RETURN_IF_ERROR(CheckClockSkew(ParseCompactDate(fields.timestamp), now));
   if (fields.payload_hash.empty()) {

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <pugixml.hpp>
 #include <utility>
 
@@ -17,6 +18,14 @@ namespace stripeline::gateway {
 namespace {
 
 void AppendEscaped(absl::string_view text, std::string& output) {
+  const auto needs_escape = [](char character) {
+    return character == '&' || character == '<' || character == '>' ||
+           static_cast<uint8_t>(character) < ' ';
+  };
+  if (std::ranges::none_of(text, needs_escape)) {
+    output.append(text.data(), text.size());
+    return;
+  }
   for (const char character : text) {
     if (character == '&') {
       output += "&amp;";
@@ -24,7 +33,7 @@ void AppendEscaped(absl::string_view text, std::string& output) {
       output += "&lt;";
     } else if (character == '>') {
       output += "&gt;";
-    } else if (static_cast<uint8_t>(character) < ' ') {
+    } else if (needs_escape(character)) {
       absl::StrAppend(&output, "&#", static_cast<int>(character), ";");
     } else {
       output += character;
