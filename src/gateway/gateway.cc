@@ -107,6 +107,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
       .placement = placement,
       .reads = options.reads,
       .metrics = GatewayMetrics(context.metrics),
+      .slice_cache = SliceCache(options.cache_memory_bytes),
       .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {

@@ -14,6 +14,7 @@
 #include "gateway/options.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
+#include "gateway/storage/slice_cache.h"
 #include "gateway/storage/write_pool.h"
 #include "net/async.h"
 #include "net/rpc.h"
@@ -30,6 +31,7 @@ struct SharedResources {
   ReadOptions reads;
   GatewayMetrics metrics;
   ReadCostModel read_costs;
+  SliceCache slice_cache;
   BlockingPool digest_pool;
 };
 
@@ -50,6 +52,7 @@ class Backend {
   const ReadOptions& read_options() const { return shared_.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   BlockingPool& digest_pool() { return shared_.digest_pool; }
+  SliceCache& slice_cache() { return shared_.slice_cache; }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
   WritePool& write_pool() { return write_pool_; }

@@ -294,9 +294,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
                                             uint64_t offset, uint64_t length) {
+  const SliceCache::Key key(location->block.block_id(), offset, length);
+  if (const auto cached = backend.slice_cache().Find(key)) co_return *cached;
   const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
   absl::StatusOr<std::string> bytes = co_await read->Run();
   read->Release();
+  if (bytes.ok()) backend.slice_cache().Insert(key, *bytes);
   co_return bytes;
 }
 
