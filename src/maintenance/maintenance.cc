@@ -9,8 +9,8 @@ namespace stripeline {
 Task<void> RunMaintenance(MaintenanceServices services) {
   MaintenanceMetrics metrics(services.metrics);
   Repairer repairer(services, metrics);
-  RepairFinder finder(services, repairer);
   Scrubber scrubber(services, metrics);
+  RepairFinder finder(services, repairer, scrubber);
   finder.Start();
   Spawn(services.executor, scrubber.RunForever());
   co_await repairer.RunForever();

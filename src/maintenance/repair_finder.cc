@@ -89,11 +89,21 @@ Task<absl::Status> RepairFinder::EnqueueBlocks(std::vector<std::string> block_id
 Task<absl::Status> RepairFinder::ScanDamagedBlocks() {
   proto::ListDamagedBlocksRequest request;
   request.set_limit(kGroupPageSize);
-  return services_.meta.VisitPages(request, [this](const proto::ListBlocksResponse& page) {
+  absl::flat_hash_set<std::string> damaged_copy_ids;
+  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(request, [&](const auto& page) {
     std::vector<std::string> block_ids;
-    for (const proto::BlockRecord& block : page.blocks()) block_ids.push_back(block.block_id());
+    for (const proto::BlockRecord& block : page.blocks()) {
+      block_ids.push_back(block.block_id());
+      for (const proto::BlockCopy& copy : block.copies()) {
+        if (copy.state() != proto::COPY_DAMAGED) continue;
+        damaged_copy_ids.insert(copy.copy_id());
+        if (!damaged_copy_ids_.contains(copy.copy_id())) scrubber_.ExpediteNode(copy.node_id());
+      }
+    }
     return EnqueueBlocks(std::move(block_ids));
-  });
+  }));
+  damaged_copy_ids_ = std::move(damaged_copy_ids);
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> RepairFinder::ScanSparseStripes() {
@@ -135,25 +145,32 @@ Task<absl::StatusOr<bool>> RepairFinder::ScanNode(NodeId node) {
   co_return holds_blocks;
 }
 
-// Waits until reclaim has emptied a running node. The tombstones of one that is down are purged
-// without a delete: if it ever returns, its reconcile finds the files again.
+// The tombstones of a node that is down are purged without a delete: if it ever returns, its
+// reconcile finds the files again.
+Task<absl::Status> RepairFinder::PurgeTombstones(const proto::ListCopiesResponse& page) {
+  proto::PurgeCopiesRequest request;
+  for (const proto::CopyRecord& copy : page.copies()) {
+    if (copy.state() != proto::COPY_TOMBSTONED) continue;
+    proto::CopyLocation& location = *request.add_copies();
+    location.set_node_id(copy.node_id());
+    location.set_copy_id(copy.copy_id());
+  }
+  if (request.copies().empty()) co_return absl::OkStatus();
+  co_return (co_await services_.meta.Call(std::move(request))).status();
+}
+
 Task<absl::Status> RepairFinder::FinishDrain(NodeId node) {
   proto::ListNodeCopiesRequest listing;
   listing.set_node_id(node);
   bool has_files = false;
-  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
-      listing, [&](const proto::ListCopiesResponse& page) -> Task<absl::Status> {
-        proto::PurgeCopiesRequest purge;
-        for (const proto::CopyRecord& copy : page.copies()) {
-          if (copy.state() != proto::COPY_TOMBSTONED) continue;
-          purge.add_copies()->set_node_id(node);
-          purge.mutable_copies()->rbegin()->set_copy_id(copy.copy_id());
-        }
-        if (purge.copies().empty()) co_return absl::OkStatus();
-        has_files = services_.cluster.status(node).alive();
-        if (has_files) co_return absl::OkStatus();
-        co_return (co_await services_.meta.Call(std::move(purge))).status();
-      }));
+  if (services_.cluster.status(node).alive()) {
+    // Waits for reclaim, and for writes in progress, whose commits a drained node would fail.
+    CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(listing));
+    has_files = !page.copies().empty() && services_.cluster.status(node).load().copy_count() > 0;
+  } else {
+    CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
+        listing, [this](const auto& page) { return PurgeTombstones(page); }));
+  }
   if (has_files || services_.cluster.node(node).mode() != proto::NODE_DRAINING) {
     co_return absl::OkStatus();
   }

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <set>
 
 #include "maintenance/maintenance.h"
 #include "maintenance/repairer.h"
+#include "maintenance/scrubber.h"
 
 namespace stripeline {
 
@@ -13,8 +16,8 @@ namespace stripeline {
 // Used from one event loop; it and its arguments live until the process ends.
 class RepairFinder {
  public:
-  RepairFinder(const MaintenanceServices& services, Repairer& repairer)
-      : services_(services), repairer_(repairer) {}
+  RepairFinder(const MaintenanceServices& services, Repairer& repairer, Scrubber& scrubber)
+      : services_(services), repairer_(repairer), scrubber_(scrubber) {}
 
   void Start();
 
@@ -31,10 +34,14 @@ class RepairFinder {
   // Queues the groups with a copy on `node`, and returns whether there are any.
   Task<absl::StatusOr<bool>> ScanNode(NodeId node);
   Task<absl::Status> EnqueueBlocks(std::vector<std::string> block_ids);
+  Task<absl::Status> PurgeTombstones(const proto::ListCopiesResponse& page);
+  // Marks a draining node that holds no block as drained.
   Task<absl::Status> FinishDrain(NodeId node);
 
   const MaintenanceServices& services_;
   Repairer& repairer_;
+  Scrubber& scrubber_;
+  absl::flat_hash_set<std::string> damaged_copy_ids_;  // As of the last scan.
   std::set<NodeId> lost_nodes_;
   // Since when each node has sent no heartbeat, and since when it has been unable to run tasks.
   std::map<NodeId, TimePoint> silent_since_;

@@ -14,15 +14,27 @@ constexpr Duration kIdleInterval = 1s;
 constexpr Duration kMaxSleep = 1min;
 // A smaller copy costs a seek all the same.
 constexpr uint64_t kMinChargedBytes = 64 * kKiB;
+// One isolated finding costs this many reads; a disk on which 1% is bad is very likely read to the
+// end.
+constexpr size_t kExpeditedCopyCount = 512;
+constexpr double kExpeditedRateFactor = 8;
 
 }  // namespace
 
 Task<void> Scrubber::RunForever() {
-  for (NodeId next_node = 0;; co_await Sleep(kIdleInterval)) {
-    for (; next_node < services_.runner.directory().topology().node_count(); ++next_node) {
-      Spawn(services_.executor, ScrubNodeForever(next_node));
+  while (true) {
+    while (nodes_.size() < services_.runner.directory().topology().node_count()) {
+      Spawn(services_.executor, ScrubNodeForever(nodes_.size()));
+      nodes_.emplace_back();
     }
+    co_await Sleep(kIdleInterval);
   }
+}
+
+void Scrubber::ExpediteNode(NodeId node) {
+  if (node >= nodes_.size()) return;
+  nodes_[node].expedited_copy_count = kExpeditedCopyCount;
+  nodes_[node].expedited.NotifyAll();
 }
 
 bool Scrubber::CanScrub(NodeId node) const {
@@ -39,7 +51,7 @@ Task<void> Scrubber::ScrubNodeForever(NodeId node) {
   // The first pass starts somewhere in the interval, which spreads the nodes' lookups.
   const Duration interval = services_.options.scrub_interval;
   const Duration empty_node_delay = std::min<Duration>(interval, kMaxSleep);
-  co_await Sleep(Duration(start.low % empty_node_delay.count()));
+  co_await nodes_[node].expedited.WaitFor(Duration(start.low % empty_node_delay.count()));
   while (true) {
     const TimePoint page_start_time = Clock::now();
     const bool is_first_page = request.page_token().empty();
@@ -49,7 +61,8 @@ Task<void> Scrubber::ScrubNodeForever(NodeId node) {
       spdlog::warn("scrub of node_id={}: {}", node, status.ToString());
       co_await Sleep(kIdleInterval);
     } else if (is_first_page && request.page_token().empty()) {
-      co_await SleepUntil(page_start_time + empty_node_delay);
+      nodes_[node].expedited_copy_count = 0;
+      co_await nodes_[node].expedited.WaitUntil(page_start_time + empty_node_delay);
     }
   }
 }
@@ -57,12 +70,14 @@ Task<void> Scrubber::ScrubNodeForever(NodeId node) {
 Duration Scrubber::GetDelay(NodeId node, const ExpectedCopy& copy) const {
   const uint64_t copy_count = services_.cluster.status(node).load().copy_count();
   const uint64_t charged_bytes = std::max(copy.source.length(), kMinChargedBytes);
+  const double read_s = static_cast<double>(charged_bytes) / services_.options.scrub_rate;
+  if (nodes_[node].expedited_copy_count > 0) return FromSeconds(read_s / kExpeditedRateFactor);
   return std::max<Duration>(
-      FromSeconds(static_cast<double>(charged_bytes) / services_.options.scrub_rate),
+      FromSeconds(read_s),
       services_.options.scrub_interval / std::max<int64_t>(1, static_cast<int64_t>(copy_count)));
 }
 
-Task<size_t> Scrubber::WaitForBatch(NodeId node, std::span<const ExpectedCopy> copies) const {
+Task<size_t> Scrubber::WaitForBatch(NodeId node, std::span<const ExpectedCopy> copies) {
   const TimePoint start_time = Clock::now();
   while (true) {
     Duration delay{};
@@ -70,7 +85,8 @@ Task<size_t> Scrubber::WaitForBatch(NodeId node, std::span<const ExpectedCopy> c
     while (count < copies.size() && delay < kBatchDelay) delay += GetDelay(node, copies[count++]);
     if (Clock::now() >= start_time + delay) co_return count;
     // The delay shrinks as a new node fills.
-    co_await SleepUntil(std::min(start_time + delay, Clock::now() + kMaxSleep));
+    co_await nodes_[node].expedited.WaitUntil(
+        std::min(start_time + delay, Clock::now() + kMaxSleep));
   }
 }
 
@@ -84,6 +100,7 @@ Task<absl::Status> Scrubber::ScrubPage(proto::ListNodeCopiesRequest& request) {
   for (std::span remaining(copies); !remaining.empty();) {
     const size_t count = co_await WaitForBatch(node, remaining);
     CO_RETURN_IF_ERROR(co_await ScrubBatch(node, remaining.first(count)));
+    nodes_[node].expedited_copy_count -= std::min(count, nodes_[node].expedited_copy_count);
     remaining = remaining.subspan(count);
   }
   co_return absl::OkStatus();

@@ -19,7 +19,8 @@ struct StripePiece {
 using StripePieces = std::array<StripePiece, kStripePieceCount>;
 
 // Returns a node outside `excluded` for piece `piece_index` that keeps the stripe's placement valid
-// among the other pieces of `pieces`, or ResourceExhausted with the cause.
+// among the other pieces of `pieces`, or ResourceExhausted with the cause. A parity shares a rack
+// with another only if no other rack has room.
 absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece_index,
                                        std::span<const NodeId> excluded,
                                        const PlanningContext& context, uint64_t seed);

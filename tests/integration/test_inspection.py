@@ -103,6 +103,8 @@ def test_drain_empties_a_running_node_and_a_dead_one(loaded) -> None:
     pieces = list_stripes(cluster)[0]["pieces"]
     running_node, dead_node = pieces[0]["node"], pieces[11]["node"]
     assert cluster.run_json("drain", running_node)["state"] == "drained"
+    s3 = cluster.create_s3_client()
+    objects = objects | upload_objects(s3, BUCKET, [KIB] * 100, prefix="after-drain-")
     assert list_piece_files(cluster, running_node) == []
     cluster.stop(running_node, dead_node)
     wait_until(lambda: get_node_state(cluster, dead_node) == "down", "the node to be down")

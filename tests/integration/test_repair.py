@@ -99,6 +99,18 @@ def test_scrub_finds_damage_that_nobody_reads(create_cluster) -> None:
     assert_healthy(cluster, objects)
 
 
+def test_one_bad_copy_leads_to_the_repair_of_a_whole_corrupt_disk(create_cluster) -> None:
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1, settings=FAST_REPAIR)
+    objects = load_cluster(cluster, stripe_count=0, replicated_count=200)
+    first_file, *other_files = list_piece_files(cluster, "r0n0")
+    for path in other_files:
+        flip_byte(path)
+    first_file.unlink()
+    assert run_fsck(cluster, "--quick")["problem_counts"]["missing_copy"] == 1
+    wait_until(lambda: not any(path.exists() for path in other_files), "the expedited scrub")
+    assert_healthy(cluster, objects)
+
+
 def test_every_piece_of_unequal_length_is_rebuilt_from_rebuilt_pieces(cluster: Cluster) -> None:
     objects = load_cluster(cluster, stripe_count=1, replicated_count=0)
 
@@ -108,9 +120,11 @@ def test_every_piece_of_unequal_length_is_rebuilt_from_rebuilt_pieces(cluster: C
 
     expected_payloads = read_payloads()
     for indexes in ([0], [1, 10, 5, 13], [2, 3, 4], [6, 7, 8, 9], [11, 12]):
+        pieces = list_stripes(cluster)[0]["pieces"]
         for index in indexes:
-            os.unlink(list_stripes(cluster)[0]["pieces"][index]["file"])
-        assert run_fsck(cluster, "--quick")["problem_counts"]["missing_copy"] == len(indexes)
+            os.unlink(pieces[index]["file"])
+        # The scrub that an earlier round expedited may find a file first.
+        run_fsck(cluster, "--quick")
         wait_until_settled(cluster)
         assert read_payloads() == expected_payloads
     assert_healthy(cluster, objects)

@@ -156,6 +156,15 @@ TEST_F(RepairTest, FourLostPiecesAreDecodedTogetherAndFiveAreNot) {
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
 }
 
+TEST_F(RepairTest, AnUndecodableStripeIsRetiredOnceItsLostObjectIsDeleted) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({0, 10, 12, 16, 20});
+  EXPECT_TRUE(absl::IsUnavailable(RunSteps(stripe_id).status()));
+  DeleteObject("0");
+  EXPECT_EQ(RunSteps(stripe_id)->back(), Kind::kRetireStripe);
+  EXPECT_EQ(GetSpace().replicated_block_count(), 9);
+}
+
 TEST_F(RepairTest, AParitySharesARackWithAnotherIfOnlyThatHasRoom) {
   const std::string stripe_id = CommitStripe();
   LoseNodes({20, 21, 22, 23});

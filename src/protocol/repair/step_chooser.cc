@@ -67,6 +67,7 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   for (const uint8_t& index : unreadable_indexes) {
     if (step = DecodePieces({&index, 1}); step.ok()) return step;
   }
+  if (CanCompactInsteadOfRepair()) return Compact();
   if (!absl::IsUnavailable(step.status())) return step.status();
   // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
   // really is corrupt does not hide the others.
@@ -76,6 +77,16 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
     if (auto adoption = AdoptCopy(group_.blocks[index], proto::COPY_DAMAGED)) return adoption;
   }
   return step.status();
+}
+
+bool StepChooser::CanCompactInsteadOfRepair() const {
+  const bool is_due =
+      (group_.stripe && ShouldCompact(*group_.stripe, context_.compaction_threshold)) ||
+      GetLossMargin(group_, topology_) < 0;
+  return is_due && std::ranges::all_of(std::span(group_.blocks).first(kDataPieceCount),
+                                       [&](const proto::BlockRecord& piece) {
+                                         return piece.deleted() || HasReadableCopy(piece);
+                                       });
 }
 
 // Replicates the remaining blocks one by one, as spares, and then retires the stripe.

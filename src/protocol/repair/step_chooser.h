@@ -35,6 +35,8 @@ class StepChooser {
 
   Choice RepairReplicas(const proto::BlockRecord& block) const;
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
+  // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
+  bool CanCompactInsteadOfRepair() const;
   Choice Compact() const;
 
   std::optional<RepairStep> AdoptCopy(const proto::BlockRecord& block,
