@@ -64,7 +64,7 @@ Task<void> ControlChannel::SendRateBatch(NodeId node, std::shared_ptr<RateBatch>
   co_await WaitUntilCharged(node, [&batch] { return batch->request.ByteSizeLong(); }, kUrgentCall);
   unsent_rates_.erase(node);
   proto::SetRatesResponse response;
-  batch->status = co_await Invoke(node, batch->request, response, kUrgentCall);
+  batch->status = co_await Send(node, batch->request, response, kUrgentCall);
   batch->is_answered.Set();
 }
 
@@ -114,9 +114,9 @@ Address ControlChannel::GetAddress(NodeId node) const {
   return directory_.GetAddress(node).WithPortOffset(port_offset_);
 }
 
-Task<absl::Status> ControlChannel::Invoke(NodeId node, const google::protobuf::Message& request,
-                                          google::protobuf::Message& response,
-                                          ControlOptions options) {
+Task<absl::Status> ControlChannel::Send(NodeId node, const google::protobuf::Message& request,
+                                        google::protobuf::Message& response,
+                                        ControlOptions options) {
   ++request_count_;
   const TimePoint start = Clock::now();
   absl::Status status =

@@ -46,19 +46,18 @@ class ControlChannel {
   template <typename Response, typename Request>
   Task<absl::StatusOr<Response>> Call(NodeId node, Request request, ControlOptions options = {}) {
     co_await WaitForCapacity(node, request.ByteSizeLong(), options);
-    co_return co_await Send<Response>(node, std::move(request), options);
+    Response response;
+    CO_RETURN_IF_ERROR(co_await Send(node, request, response, options));
+    co_return response;
   }
 
   // Returns once an exchange of this size fits in the reserve, and charges it.
   Task<void> WaitForCapacity(NodeId node, size_t request_bytes, ControlOptions options);
 
-  // Sends a request at once. Call it only right after WaitForCapacity.
-  template <typename Response, typename Request>
-  Task<absl::StatusOr<Response>> Send(NodeId node, Request request, ControlOptions options) {
-    Response response;
-    CO_RETURN_IF_ERROR(co_await Invoke(node, request, response, options));
-    co_return response;
-  }
+  // Sends a request at once. Call it only right after WaitForCapacity. `request` and `response`
+  // must outlive the call.
+  Task<absl::Status> Send(NodeId node, const google::protobuf::Message& request,
+                          google::protobuf::Message& response, ControlOptions options);
 
   // Sends new rates for a task that was sent earlier. All changes for one node that wait at the
   // same time share one request, in order. Returns OK once the node has applied them.
@@ -88,8 +87,6 @@ class ControlChannel {
   Task<void> SendRateBatch(NodeId node, std::shared_ptr<RateBatch> batch);
   Task<void> DisconnectIfAbsent(NodeId node);
   Address GetAddress(NodeId node) const;
-  Task<absl::Status> Invoke(NodeId node, const google::protobuf::Message& request,
-                            google::protobuf::Message& response, ControlOptions options);
 
   Executor executor_;
   NodeDirectory& directory_;

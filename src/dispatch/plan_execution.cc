@@ -34,13 +34,20 @@ PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::No
       flows_(std::move(flows)),
       on_flow_end_(std::move(on_flow_end)) {
   tasks_.reserve(tasks.size());
-  for (auto& [node, task] : tasks) tasks_.push_back({.node = node, .task = std::move(task)});
+  for (auto& [node, task] : tasks) {
+    TaskState& state = tasks_.emplace_back();
+    state.node = node;
+    state.request.set_task_id(task_id_);
+    state.request.set_epoch(channel.directory().epoch());
+    state.request.mutable_task()->Swap(&task);
+  }
 }
 
 Task<PlanResult> PlanExecution::Run() {
   for (TaskState& state : tasks_) {
     if (const auto session = channel_.directory().FindSession(state.node, Clock::now())) {
       state.session = *session;
+      state.request.set_session(session->session);
     } else {
       RecordFailure(MakeLostNodeFailure(state.node, absl::UnavailableError("it holds no lease")));
     }
@@ -112,21 +119,23 @@ Task<void> PlanExecution::RunTask(TaskState& state) {
 
 Task<absl::StatusOr<proto::RunTaskResponse>> PlanExecution::CallTask(TaskState& state) {
   // No link waits for a task that only verifies a kept replica.
-  ControlOptions options{.priority = state.task.steps().empty() ? ControlPriority::kBackground
-                                                                : ControlPriority::kUrgent,
-                         .expected_response_bytes = EstimateResponseBytes(state.task),
+  ControlOptions options{.priority = state.request.task().steps().empty()
+                                         ? ControlPriority::kBackground
+                                         : ControlPriority::kUrgent,
+                         .expected_response_bytes = EstimateResponseBytes(state.request.task()),
                          .timeout = kTaskCallTimeout};
   if (!result_.failure) {
-    co_await channel_.WaitForCapacity(state.node, MakeRunRequest(state).ByteSizeLong(), options);
+    UpdateGrants(state);
+    co_await channel_.WaitForCapacity(state.node, state.request.ByteSizeLong(), options);
   }
   if (result_.failure) co_return absl::AbortedError("RunTask: another task has failed");
   if (channel_.directory().FindSession(state.node, Clock::now()) != state.session) {
     co_return absl::FailedPreconditionError("RunTask: the node's lease has ended");
   }
   state.phase = Phase::kSending;
-  CO_ASSIGN_OR_RETURN(
-      proto::RunTaskResponse response,
-      co_await channel_.Send<proto::RunTaskResponse>(state.node, MakeRunRequest(state), options));
+  UpdateGrants(state);
+  proto::RunTaskResponse response;
+  CO_RETURN_IF_ERROR(co_await channel_.Send(state.node, state.request, response, options));
   if (!response.reports_pending()) co_return response;
 
   state.phase = Phase::kReporting;
@@ -137,25 +146,20 @@ Task<absl::StatusOr<proto::RunTaskResponse>> PlanExecution::CallTask(TaskState& 
   co_return co_await channel_.Call<proto::RunTaskResponse>(state.node, request, options);
 }
 
-proto::RunTaskRequest PlanExecution::MakeRunRequest(const TaskState& state) const {
-  proto::RunTaskRequest request;
-  request.set_task_id(task_id_);
-  request.set_epoch(channel_.directory().epoch());
-  request.set_session(state.session.session);
-  *request.mutable_task() = state.task;
+void PlanExecution::UpdateGrants(TaskState& state) const {
+  state.request.clear_grants();
   for (uint32_t index = 0; index < flows_.size(); ++index) {
     if (flows_[index].flow.source != state.node) continue;
-    proto::FlowGrant& grant = *request.add_grants();
+    proto::FlowGrant& grant = *state.request.add_grants();
     grant.set_flow_index(index);
     grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
     grant.set_frame_segments(flows_[index].frame_segments);
   }
-  return request;
 }
 
 void PlanExecution::CollectResponse(const TaskState& state,
                                     const proto::RunTaskResponse& response) {
-  if (auto failure = CollectTaskResponse(state.node, state.task, response, result_)) {
+  if (auto failure = CollectTaskResponse(state.node, state.request.task(), response, result_)) {
     RecordFailure(*std::move(failure));
   }
 }
@@ -184,9 +188,10 @@ Task<void> PlanExecution::CancelTask(TaskState& state) {
   request.add_task_ids(task_id_);
   co_await channel_.WaitForCapacity(state.node, request.ByteSizeLong(), kUrgentCall);
   if (state.phase == Phase::kEnded) co_return;
-  const auto response =
-      co_await channel_.Send<proto::CancelTasksResponse>(state.node, request, kUrgentCall);
-  if (!response.ok()) AbandonNode(state);
+  proto::CancelTasksResponse response;
+  if (!(co_await channel_.Send(state.node, request, response, kUrgentCall)).ok()) {
+    AbandonNode(state);
+  }
 }
 
 Task<void> PlanExecution::SendRates(TaskState& state, std::vector<uint32_t> flow_indexes) {

@@ -52,7 +52,7 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
 
   struct TaskState {
     NodeId node = kNoNode;
-    proto::NodeTask task;
+    proto::RunTaskRequest request;
     NodeSession session;
     Phase phase = Phase::kUnsent;
     bool has_released_flows = false;
@@ -61,7 +61,8 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   Task<void> RunTask(TaskState& state);
   // Returns the node's final response. Unless the error is a refusal, the task may still run.
   Task<absl::StatusOr<proto::RunTaskResponse>> CallTask(TaskState& state);
-  proto::RunTaskRequest MakeRunRequest(const TaskState& state) const;
+  // Puts the current rates of the node's flows into its request.
+  void UpdateGrants(TaskState& state) const;
   void CollectResponse(const TaskState& state, const proto::RunTaskResponse& response);
   void ReleaseFlows(TaskState& state);
   void RecordFailure(PlanFailure failure);
