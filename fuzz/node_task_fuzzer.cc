@@ -32,7 +32,7 @@ struct FuzzedNode {
   std::unique_ptr<PieceStore> store = PieceStore::Open(directory.path(), std::nullopt).value();
   EventLoop loop;
   prometheus::Registry registry;
-  NodeContext context{loop.executor(), nullptr, {}, *store, registry};
+  NodeContext context{{loop.executor(), loop.executor()}, nullptr, {}, *store, registry};
   proto::SourceCopy source;
 };
 

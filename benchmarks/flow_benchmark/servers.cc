@@ -33,7 +33,7 @@ void ServeNode(const TlsContext& tls, const Address& address,
   const std::unique_ptr<PieceStore> store = PieceStore::Open(directory, std::nullopt).value();
   EventLoop loop;
   prometheus::Registry registry;
-  NodeContext context(loop.executor(), tls, {}, *store, registry);
+  NodeContext context({loop.executor(), loop.executor()}, tls, {}, *store, registry);
   NodeServer server(context);
   STRIPELINE_CHECK(server.Start(address).ok());
   while (true) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "node/disk_identity.h"
@@ -59,7 +60,7 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
       last_traffic_{.time = Clock::now()} {}
 
 Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() {
-  co_return co_await context_.scan_pool.Run([&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
+  co_return co_await context_.scan_pool->Run([&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
     ASSIGN_OR_RETURN(const StoreUsage usage, context_.store.GetUsage());
     ASSIGN_OR_RETURN(const auto identity, LoadDiskIdentity(role_.process.data_directory));
     proto::RegisterNodeRequest request;
@@ -95,14 +96,15 @@ Task<absl::Status> NodeAgent::Register() {
   }
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
-  spdlog::info("registered: node_id={} incarnation={}", context_.node_id, context_.incarnation);
+  spdlog::info("registered: node_id={} incarnation={}", context_.node_id.load(),
+               context_.incarnation.load());
   ScheduleReconcile(0s);
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> NodeAgent::Run() {
-  Spawn(context_.executor, ReconcileRepeatedly());
-  Spawn(context_.executor, RenewLeaseRepeatedly());
+  Spawn(role_.executor, ReconcileRepeatedly());
+  Spawn(role_.executor, RenewLeaseRepeatedly());
   while (true) {
     const TimePoint started_at = Clock::now();
     const absl::Status status = co_await SendHeartbeat();
@@ -208,7 +210,7 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
 
 Task<bool> NodeAgent::RenewLease(Address archiver) {
   const TimePoint asked_at = Clock::now();
-  const GrantLease held = context_.grants.GetLease(asked_at);
+  const GrantLease held = grants_.GetLease(asked_at);
   proto::RenewLeaseRequest request;
   request.set_node_id(context_.node_id);
   request.set_incarnation(context_.incarnation);
@@ -221,7 +223,11 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
     co_return false;
   }
   const GrantLease lease{.epoch = response->epoch(), .session = response->session()};
-  tasks_.ApplyRenewal(lease, asked_at, std::chrono::milliseconds(response->duration_ms()));
+  const Duration duration = std::chrono::milliseconds(response->duration_ms());
+  grants_.ApplyRenewal(lease, asked_at, duration);
+  // Queued before the session is echoed, and so before any task of that session arrives.
+  asio::post(context_.executors.task,
+             [=, this] { tasks_.ApplyRenewal(lease, asked_at, duration); });
   co_return lease != held;
 }
 

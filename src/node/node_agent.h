@@ -13,7 +13,7 @@
 namespace stripeline {
 
 // A node's calls to the rest of the cluster: registration, heartbeats, reconcile and lease renewal.
-// Used from the node's event loop.
+// Used from the customer loop, so that a busy task loop costs no lease.
 class NodeAgent {
  public:
   NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks);
@@ -50,6 +50,7 @@ class NodeAgent {
   MetaClient meta_;
   RpcClient archiver_client_;
 
+  GrantHolder grants_;  // The task loop has its own copy.
   TrafficSample last_traffic_;
   std::optional<Address> archiver_address_;
   uint64_t archiver_epoch_ = 0;

@@ -66,7 +66,7 @@ class NodeCluster {
   struct Node {
     Node(const Executor& executor, const TlsContext& tls, const NodeOptions& options,
          PieceStore& store)
-        : context(executor, tls, options, store, registry), server(context) {}
+        : context({executor, executor}, tls, options, store, registry), server(context) {}
 
     prometheus::Registry registry;
     NodeContext context;

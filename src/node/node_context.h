@@ -2,8 +2,9 @@
 
 #include <prometheus/registry.h>
 
+#include <atomic>
 #include <cstdint>
-#include <utility>
+#include <memory>
 
 #include "net/async.h"
 #include "net/tls.h"
@@ -14,36 +15,35 @@
 
 namespace stripeline {
 
-// What the parts of a node share. Used from the node's event loop, which never touches the disk.
-struct NodeContext {
-  NodeContext(Executor loop, TlsContext tls_context, const NodeOptions& node_options,
-              PieceStore& piece_store, prometheus::Registry& registry)
-      : executor(std::move(loop)),
-        tls(std::move(tls_context)),
-        options(node_options),
-        store(piece_store),
-        metrics(NodeMetrics::Register(registry)),
-        read_pool(options.read_threads),
-        write_pool(options.write_threads),
-        fold_pool(options.task_threads),
-        scan_pool(options.task_threads) {}
+// A node has two event loops, so that no customer read waits for a handshake or a flow's
+// encryption. Neither touches the disk. Tests may pass one loop as both.
+struct NodeExecutors {
+  Executor customer;  // The customer port, and the calls to `meta` and the archiver.
+  Executor task;      // The archival and repair ports, tasks and flows.
+};
 
-  const Executor executor;
+// What the parts of a node share. Thread-safe unless noted.
+struct NodeContext {
+  NodeContext(NodeExecutors node_executors, TlsContext tls_context, const NodeOptions& node_options,
+              PieceStore& piece_store, prometheus::Registry& registry);
+
+  const NodeExecutors executors;
   const TlsContext tls;
   const NodeOptions options;
   PieceStore& store;
   const NodeMetrics metrics;
 
   // Assigned by `meta`.
-  NodeId node_id = 0;
-  uint64_t incarnation = 0;
-  GrantHolder grants;
+  std::atomic<NodeId> node_id = 0;
+  std::atomic<uint64_t> incarnation = 0;
+  GrantHolder grants;  // Task loop only.
 
   // Separate, so that a read never queues behind an fsync, nor a fold behind a whole-file scan.
   BlockingPool read_pool;
   BlockingPool write_pool;
-  BlockingPool fold_pool;
-  BlockingPool scan_pool;
+  // These two have NodeOptions::task_priority.
+  const std::unique_ptr<BlockingPool> fold_pool;
+  const std::unique_ptr<BlockingPool> scan_pool;
 };
 
 }  // namespace stripeline

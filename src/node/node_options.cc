@@ -15,6 +15,12 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
   read_thread_count("read_threads", options.read_threads);
   read_thread_count("write_threads", options.write_threads);
   read_thread_count("task_threads", options.task_threads);
+  if (auto value = section.Find("task_priority")) {
+    const std::string name = value->AsChoice({"normal", "low", "idle"});
+    options.task_priority = name == "normal" ? BackgroundPriority::kNormal
+                            : name == "low"  ? BackgroundPriority::kLow
+                                             : BackgroundPriority::kIdle;
+  }
   if (auto value = section.Find("task_memory")) {
     options.task_memory_bytes = value->AsByteSize();
     if (options.task_memory_bytes < kMinTaskMemoryBytes) value->Fail("must be at least 16MiB");

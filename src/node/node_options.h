@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "config/cluster_config.h"
+#include "node/background_priority.h"
 
 namespace stripeline {
 
@@ -16,6 +17,7 @@ struct NodeOptions {
   int write_threads = 6;
   // Threads that read and fold for tasks. As many again verify whole copies.
   int task_threads = 2;
+  BackgroundPriority task_priority = BackgroundPriority::kLow;
   // A task whose buffers would exceed this is refused.
   uint64_t task_memory_bytes = 128 * kMiB;
   Duration reconcile_interval = 1h;

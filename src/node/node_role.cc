@@ -1,7 +1,5 @@
 #include "node/node_role.h"
 
-#include <malloc.h>
-
 #include <memory>
 
 #include "node/node_agent.h"
@@ -14,11 +12,13 @@ namespace {
 struct Node {
   Node(RoleContext& role, const NodeOptions& options, std::unique_ptr<PieceStore> opened_store)
       : store(std::move(opened_store)),
-        context(role.executor, role.tls, options, *store, role.metrics),
+        context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options,
+                *store, role.metrics),
         server(context),
         agent(role, context, server.tasks()) {}
 
   std::unique_ptr<PieceStore> store;
+  EventLoop task_loop;
   NodeContext context;
   NodeServer server;
   NodeAgent agent;
@@ -27,8 +27,6 @@ struct Node {
 }  // namespace
 
 Task<absl::Status> RunNode(RoleContext& role) {
-  // By default each disk thread gets its own arena, and each arena retains its largest buffers.
-  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet.
   CO_ASSIGN_OR_RETURN(const NodeOptions options, ParseNodeOptions(role.config));
   CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
     return PieceStore::Open(role.process.data_directory, role.process.capacity_bytes);
@@ -39,6 +37,9 @@ Task<absl::Status> RunNode(RoleContext& role) {
   // Nothing is served, and so nothing is deleted, before `meta` has accepted the disk.
   CO_RETURN_IF_ERROR(co_await node->agent.Register());
   CO_RETURN_IF_ERROR(node->server.Start(role.process.address));
+  StartBackgroundThread(options.task_priority, [node] {
+    node->task_loop.Run(SleepUntil(TimePoint::max()));
+  }).detach();
   co_return co_await node->agent.Run();
 }
 

@@ -16,17 +16,17 @@ NodeServer::NodeServer(NodeContext& context)
     : context_(context),
       pieces_(context),
       tasks_(context),
-      customer_server_(context.executor, context.tls),
-      archival_server_(context.executor, context.tls, /*is_low_priority=*/true),
-      repair_server_(context.executor, context.tls, /*is_low_priority=*/true) {}
+      customer_server_(context.executors.customer, context.tls),
+      archival_server_(context.executors.task, context.tls, /*is_low_priority=*/true),
+      repair_server_(context.executors.task, context.tls, /*is_low_priority=*/true) {}
 
 absl::Status NodeServer::Start(const Address& address) {
   pieces_.RegisterMethods(customer_server_);
   RETURN_IF_ERROR(customer_server_.Listen(address).status());
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kRepair, repair_server_));
-  Spawn(context_.executor, pieces_.DropAbandonedWrites());
-  Spawn(context_.executor, tasks_.WatchLease());
+  Spawn(context_.executors.customer, pieces_.DropAbandonedWrites());
+  Spawn(context_.executors.task, tasks_.WatchLease());
   return absl::OkStatus();
 }
 
@@ -34,13 +34,14 @@ absl::Status NodeServer::ListenForTasks(const Address& address, TaskClass task_c
                                         RpcServer& server) {
   pieces_.RegisterMethods(server);
   tasks_.RegisterMethods(server, task_class);
-  ASSIGN_OR_RETURN(Acceptor acceptor,
-                   Listen(context_.executor, address.WithPortOffset(static_cast<int>(task_class)),
-                          {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
-  Spawn(context_.executor, AcceptConnections(std::make_shared<Acceptor>(std::move(acceptor)),
-                                             [this, &server](Socket socket) {
-                                               return RouteConnection(std::move(socket), server);
-                                             }));
+  ASSIGN_OR_RETURN(
+      Acceptor acceptor,
+      Listen(context_.executors.task, address.WithPortOffset(static_cast<int>(task_class)),
+             {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
+  Spawn(context_.executors.task,
+        AcceptConnections(
+            std::make_shared<Acceptor>(std::move(acceptor)),
+            [this, &server](Socket socket) { return RouteConnection(std::move(socket), server); }));
   return absl::OkStatus();
 }
 
@@ -49,7 +50,8 @@ Task<void> NodeServer::RouteConnection(Socket socket, RpcServer& server) {
   const auto buffer = asio::buffer(&first_byte, 1);
   boost::system::error_code error;
   {
-    const TimeoutGuard guard(context_.executor, kFirstByteTimeout, [&] { ResetSocket(socket); });
+    const TimeoutGuard guard(context_.executors.task, kFirstByteTimeout,
+                             [&] { ResetSocket(socket); });
     co_await socket.async_receive(buffer, Socket::message_peek,
                                   asio::redirect_error(asio::use_awaitable, error));
   }

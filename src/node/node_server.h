@@ -10,14 +10,15 @@
 namespace stripeline {
 
 // A node's three ports and the services behind them. It knows neither `meta` nor the archiver. Once
-// started, it must live as long as its event loop runs.
+// started, it must live as long as its event loops run.
 class NodeServer {
  public:
   explicit NodeServer(NodeContext& context);
   NodeServer(const NodeServer&) = delete;
   NodeServer& operator=(const NodeServer&) = delete;
 
-  // Listens on `address` and on the archival and repair ports after it.
+  // Listens on `address` and on the archival and repair ports after it. Call it before the task
+  // loop runs on another thread.
   absl::Status Start(const Address& address);
 
   TaskService& tasks() { return tasks_; }

@@ -89,7 +89,7 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
   response.set_incarnation(context_.incarnation);
   for (const proto::SourceCopy& copy : request.copies()) {
     absl::StatusOr<proto::CopyReport> report =
-        co_await context_.scan_pool.Run([&] { return VerifySource(context_.store, copy); });
+        co_await context_.scan_pool->Run([&] { return VerifySource(context_.store, copy); });
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
     if (report.ok()) {
       *result.mutable_report() = *std::move(report);
@@ -121,8 +121,9 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
 
 Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(
     proto::ListPiecesRequest request) {
-  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> copy_ids,
-                      co_await context_.scan_pool.Run([&] { return context_.store.ListPieces(); }));
+  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> copy_ids, co_await context_.scan_pool->Run([&] {
+    return context_.store.ListPieces();
+  }));
   auto next = copy_ids.begin();
   if (!request.start_after_copy_id().empty()) {
     CO_ASSIGN_OR_RETURN(const CopyId after, CopyId::FromBytes(request.start_after_copy_id()));

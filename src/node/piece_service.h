@@ -7,7 +7,7 @@
 
 namespace stripeline {
 
-// Serves the requests of proto/node.proto that name stored copies.
+// Serves the requests of proto/node.proto that name stored copies, on either event loop.
 class PieceService {
  public:
   explicit PieceService(NodeContext& context) : context_(context), assembler_(context.store) {}

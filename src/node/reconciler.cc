@@ -20,7 +20,7 @@ class ReconcilePass {
     // Listed before the index is read. A copy enters the index before its file is written, so a
     // listed file that the index lacks is garbage.
     CO_ASSIGN_OR_RETURN(
-        listed_ids_, co_await context_.scan_pool.Run([&] { return context_.store.ListPieces(); }));
+        listed_ids_, co_await context_.scan_pool->Run([&] { return context_.store.ListPieces(); }));
     is_indexed_.assign(listed_ids_.size(), false);
     CO_RETURN_IF_ERROR(co_await CompareIndex());
     CO_RETURN_IF_ERROR(co_await ReportUnknownFiles());
@@ -37,7 +37,7 @@ class ReconcilePass {
     do {
       CO_ASSIGN_OR_RETURN(const proto::ListCopiesResponse page, co_await meta_.Call(request));
       request.set_page_token(page.next_page_token());
-      CO_RETURN_IF_ERROR(co_await context_.scan_pool.Run([&] { return ComparePage(page); }));
+      CO_RETURN_IF_ERROR(co_await context_.scan_pool->Run([&] { return ComparePage(page); }));
       if (report_.missing_copy_ids_size() + report_.present_pending_copy_ids_size() > 0) {
         CO_RETURN_IF_ERROR(co_await SendReport());
       }

@@ -82,7 +82,7 @@ Task<void> TaskRun::Run() {
   ports_.senders.clear();
   ports_.receivers.clear();
   if (ports_.sources.empty() && ports_.outputs.empty()) co_return;
-  co_await context_.fold_pool.Run([this] {
+  co_await context_.fold_pool->Run([this] {
     ports_.sources.clear();
     ports_.outputs.clear();
   });
@@ -177,7 +177,7 @@ absl::Status TaskRun::OpenFiles() {
 Task<absl::Status> TaskRun::ProduceOutputs() {
   const proto::NodeTask& task = request_.task();
   if (task.steps().empty() && task.outputs().empty()) co_return absl::OkStatus();
-  CO_RETURN_IF_ERROR(co_await context_.fold_pool.Run([this] { return OpenFiles(); }));
+  CO_RETURN_IF_ERROR(co_await context_.fold_pool->Run([this] { return OpenFiles(); }));
   std::vector<Task<void>> steps;
   for (const proto::TaskStep& step : task.steps()) steps.push_back(FailOnError(RunStep(step)));
   co_await WhenAll(std::move(steps));
@@ -192,7 +192,7 @@ Task<absl::Status> TaskRun::ProduceOutputs() {
 }
 
 Task<absl::Status> TaskRun::RunStep(const proto::TaskStep& step) {
-  StepRunner runner(step, ports_, context_.fold_pool, sizes_.segment_bytes);
+  StepRunner runner(step, ports_, *context_.fold_pool, sizes_.segment_bytes);
   co_return co_await runner.Run();
 }
 
@@ -200,7 +200,7 @@ Task<absl::Status> TaskRun::VerifySources() {
   for (const uint32_t index : request_.task().verified_source_indexes()) {
     CO_RETURN_IF_ERROR(ports_.status);
     const proto::SourceCopy& source = request_.task().sources(static_cast<int>(index));
-    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.scan_pool.Run([&] {
+    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.scan_pool->Run([&] {
       return VerifySource(context_.store, source);
     }));
     source_reports_.push_back(std::move(report));

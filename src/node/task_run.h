@@ -16,7 +16,7 @@ struct TaskBufferSizes {
   uint64_t queue_bytes = 0;    // Of each flow.
 };
 
-// One valid task on this node, from its start to its reports. Used from the node's event loop.
+// One valid task on this node, from its start to its reports. Used from the task loop.
 class TaskRun {
  public:
   TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,

@@ -67,7 +67,7 @@ Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::RunTask(proto::RunTask
   const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes);
   tasks_[task_id] = run;
   tasks_changed_.NotifyAll();
-  Spawn(context_.executor, Supervise(task_id, run, memory_bytes));
+  Spawn(context_.executors.task, Supervise(task_id, run, memory_bytes));
 
   proto::RunTaskResponse response = co_await run->WaitUntilSent();
   if (!response.reports_pending()) RemoveTask(task_id, absl::CancelledError());
@@ -144,7 +144,7 @@ Task<void> TaskService::AcceptFlow(Socket socket) {
 
 Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connection) {
   const TimePoint deadline = Clock::now() + kFlowSetupTimeout;
-  const TimeoutGuard guard(context_.executor, kFlowSetupTimeout,
+  const TimeoutGuard guard(context_.executors.task, kFlowSetupTimeout,
                            [&connection] { ResetSocket(connection->socket()); });
   CO_ASSIGN_OR_RETURN(const FlowHeader header, co_await ReadFlowHeader(*connection));
   const uint64_t task_id = header.task_id.value();

@@ -15,7 +15,7 @@
 namespace stripeline {
 
 // Serves the task requests of proto/node.proto, matches incoming flows with their tasks, and aborts
-// tasks whose lease has ended. Used from the node's event loop.
+// tasks whose lease has ended. Used from the task loop.
 class TaskService {
  public:
   explicit TaskService(NodeContext& context);

@@ -37,10 +37,11 @@ class TaskServiceTest : public testing::Test {
 
   // Starts the task of `node`. The response appears in `responses_`.
   void StartTask(NodeId node) {
-    Spawn(cluster_.context(node).executor, [this, node, request = requests_[node]]() -> Task<void> {
-      proto::RunTaskResponse response = co_await cluster_.RunTask(node, request);
-      responses_[node] = std::move(response);
-    });
+    Spawn(cluster_.context(node).executors.task,
+          [this, node, request = requests_[node]]() -> Task<void> {
+            proto::RunTaskResponse response = co_await cluster_.RunTask(node, request);
+            responses_[node] = std::move(response);
+          });
   }
 
   void StartAndWaitForPayload() {

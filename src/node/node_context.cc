@@ -1,0 +1,31 @@
+#include "node/node_context.h"
+
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+std::unique_ptr<BlockingPool> CreateBackgroundPool(const NodeOptions& options) {
+  std::unique_ptr<BlockingPool> pool;
+  StartBackgroundThread(options.task_priority, [&] {
+    pool = std::make_unique<BlockingPool>(options.task_threads);
+  }).join();
+  return pool;
+}
+
+}  // namespace
+
+NodeContext::NodeContext(NodeExecutors node_executors, TlsContext tls_context,
+                         const NodeOptions& node_options, PieceStore& piece_store,
+                         prometheus::Registry& registry)
+    : executors(std::move(node_executors)),
+      tls(std::move(tls_context)),
+      options(node_options),
+      store(piece_store),
+      metrics(NodeMetrics::Register(registry)),
+      read_pool(options.read_threads),
+      write_pool(options.write_threads),
+      fold_pool(CreateBackgroundPool(options)),
+      scan_pool(CreateBackgroundPool(options)) {}
+
+}  // namespace stripeline
