@@ -96,7 +96,7 @@ void RunGeneratedTask(const uint8_t* data, size_t size) {
   proto::RunTaskRequest request;
   *request.mutable_task() = generator.Generate(node.source);
   if (!ValidateNodeTask(request.task()).ok() || generator.has_flows()) return;
-  TaskRun run(node.context, request, TaskClass::kArchival, {.segment_bytes = 16 * kKiB});
+  TaskRun run(node.context, request, TaskClass::kArchival, {.segment_bytes = 16 * kKiB}, {});
   node.loop.Run(run.Run());
   STRIPELINE_CHECK(run.status().ok());
   for (const proto::OutputCopy& output : request.task().outputs()) {

@@ -62,8 +62,13 @@ void ServeBareRelay(const TlsContext& tls, const Address& address, const Address
     BIO_set_write_buffer_size(buffered, 256 * kKiB);
     SSL_set0_wbio(output.get(), buffered);
     std::array<char, kMaxTlsRecordBytes> record{};
-    for (int size = 0; (size = SSL_read(input.get(), record.data(), record.size())) > 0;) {
-      STRIPELINE_CHECK(SSL_write(output.get(), record.data(), size) == size);
+    FlowHeader header{};
+    STRIPELINE_CHECK(SSL_read(input.get(), &header, sizeof(header)) == sizeof(header));
+    STRIPELINE_CHECK(SSL_write(output.get(), &header, sizeof(header)) == sizeof(header));
+    for (uint64_t copied_bytes = 0; copied_bytes < header.payload_bytes.value();) {
+      const int size = SSL_read(input.get(), record.data(), record.size());
+      STRIPELINE_CHECK(size > 0 && SSL_write(output.get(), record.data(), size) == size);
+      copied_bytes += size;
     }
     STRIPELINE_CHECK(BIO_flush(buffered) == 1);
   }

@@ -11,11 +11,15 @@
 #include <cstring>
 #include <utility>
 
+#include "scheduling/wire_cost.h"
+
 namespace stripeline {
 namespace {
 
 // Lets one recv() fetch several records.
 constexpr size_t kReadAheadBytes = size_t{64} * 1024;
+
+constexpr auto kRecordOverheadBytes = static_cast<uint64_t>(kTlsRecordOverheadBytes);
 
 // Returns a BIO that appends what is written to `queue`.
 BIO* CreateQueueBio(ByteQueue& queue) {
@@ -91,20 +95,22 @@ absl::StatusOr<size_t> TlsSocket::SendCiphertext(size_t max_bytes) {
 }
 
 absl::StatusOr<size_t> TlsSocket::ReadSome(std::span<char> buffer) {
-  return Invoke("TLS read", [&](SSL* ssl) {
-    return SSL_read(ssl, buffer.data(), static_cast<int>(buffer.size()));
-  });
+  ASSIGN_OR_RETURN(const size_t count, Invoke("TLS read", [&](SSL* ssl) {
+                     return SSL_read(ssl, buffer.data(), static_cast<int>(buffer.size()));
+                   }));
+  if (count > 0) next_record_offset_ += count + kRecordOverheadBytes;
+  return count;
 }
 
 void TlsSocket::EnableReadAhead() {
   SSL_set_read_ahead(ssl_.get(), 1);
-  read_ahead_offset_ = BIO_number_read(SSL_get_rbio(ssl_.get()));
+  next_record_offset_ = BIO_number_read(SSL_get_rbio(ssl_.get()));
 }
 
-void TlsSocket::DeferWakeup(uint64_t ciphertext_bytes) {
-  const uint64_t read_bytes = BIO_number_read(SSL_get_rbio(ssl_.get())) - read_ahead_offset_;
-  const auto missing_bytes =
-      static_cast<int>(ciphertext_bytes - std::min(ciphertext_bytes, read_bytes));
+void TlsSocket::DeferWakeup(uint64_t record_bytes) {
+  const uint64_t record_end = next_record_offset_ + record_bytes + kRecordOverheadBytes;
+  const uint64_t read_bytes = BIO_number_read(SSL_get_rbio(ssl_.get()));
+  const auto missing_bytes = static_cast<int>(record_end - std::min(record_end, read_bytes));
   // A failure only costs wakeups.
   setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &missing_bytes,
              sizeof(missing_bytes));

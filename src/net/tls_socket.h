@@ -50,8 +50,9 @@ class TlsSocket {
   // Lets reads fetch several records at once. Call it between two records.
   void EnableReadAhead();
 
-  // Makes WaitForInput wait until `ciphertext_bytes` have arrived since EnableReadAhead.
-  void DeferWakeup(uint64_t ciphertext_bytes);
+  // Makes WaitForInput wait until the next record, of `record_bytes`, is complete. Requires that
+  // every read since EnableReadAhead has returned one whole record.
+  void DeferWakeup(uint64_t record_bytes);
 
   // Acknowledges what has arrived and waits for more, or for the socket to be closed.
   Task<void> WaitForInput();
@@ -67,7 +68,7 @@ class TlsSocket {
   Socket socket_;
   ByteQueue ciphertext_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
-  uint64_t read_ahead_offset_ = 0;
+  uint64_t next_record_offset_ = 0;  // In the received ciphertext.
 };
 
 }  // namespace stripeline

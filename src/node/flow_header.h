@@ -1,8 +1,8 @@
 #pragma once
 
-// The start of a flow's connection: kFlowMarker in the clear, the TLS handshake, a FlowHeader, then
-// the payload in records of ChooseRecordBytes.
-// Nothing but the handshake and acknowledgements travels back.
+// A flow connection starts with kFlowMarker in the clear and the TLS handshake. Each flow on it is
+// a record with a FlowHeader, then the payload in records of ChooseRecordBytes. When the receiver
+// has read all of that, it answers with kFlowMarker, and the connection may carry another flow.
 
 #include <boost/endian/buffers.hpp>
 

@@ -16,7 +16,7 @@ absl::Status MakeAbortedError() { return absl::AbortedError("the flow was aborte
 
 }  // namespace
 
-Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection) {
+Task<absl::Status> AcceptFlowHandshake(TlsSocket& connection) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_finished, connection.AdvanceHandshake());
     // The sender's grant covers these messages, and they fit any socket buffer.
@@ -24,6 +24,11 @@ Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection) {
     if (is_finished) break;
     co_await connection.WaitForInput();
   }
+  connection.EnableReadAhead();
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection) {
   FlowHeader header{};
   std::span<char> unread(reinterpret_cast<char*>(&header), sizeof(header));
   while (!unread.empty()) {
@@ -56,12 +61,12 @@ absl::Status FlowReceiver::Attach(const FlowHeader& header,
   was_attached_ = true;
   has_long_frames_ = header.has_long_frames.value() != 0;
   connection_ = std::move(connection);
-  connection_->EnableReadAhead();
   readable_.NotifyAll();
   return absl::OkStatus();
 }
 
-Task<absl::Status> FlowReceiver::Run() {
+Task<absl::StatusOr<std::unique_ptr<TlsSocket>>> FlowReceiver::Run() {
+  const uint64_t record_bytes = ChooseRecordBytes(payload_bytes_);
   uint64_t unread_bytes = payload_bytes_;
   while (unread_bytes > 0) {
     if (is_aborted_) co_return MakeAbortedError();
@@ -73,7 +78,7 @@ Task<absl::Status> FlowReceiver::Run() {
     CO_ASSIGN_OR_RETURN(const size_t count,
                         connection_->ReadSome({static_cast<char*>(buffer.data()), buffer.size()}));
     if (count == 0) {
-      if (has_long_frames_) connection_->DeferWakeup(GetRecordEnd(payload_bytes_ - unread_bytes));
+      if (has_long_frames_) connection_->DeferWakeup(std::min(unread_bytes, record_bytes));
       co_await connection_->WaitForInput();
       continue;
     }
@@ -82,16 +87,13 @@ Task<absl::Status> FlowReceiver::Run() {
     received_bytes_.Increment(static_cast<double>(count));
     bytes_queued_.NotifyAll();
   }
-  // The FIN acknowledges the last segment at once.
-  connection_.reset();
-  co_return absl::OkStatus();
-}
-
-uint64_t FlowReceiver::GetRecordEnd(uint64_t payload_offset) const {
-  const uint64_t record_bytes = ChooseRecordBytes(payload_bytes_);
-  const uint64_t record_count = payload_offset / record_bytes + 1;
-  return std::min(payload_bytes_, record_count * record_bytes) +
-         record_count * static_cast<uint64_t>(kTlsRecordOverheadBytes);
+  connection_->DeferWakeup(0);
+  // The marker also acknowledges the last segment at once. If the sender has closed the connection
+  // by now, the read of the next header fails.
+  if (connection_->Encrypt({&kFlowMarker, 1}).ok()) {
+    connection_->SendCiphertext(connection_->ciphertext().size()).IgnoreError();
+  }
+  co_return std::move(connection_);
 }
 
 void FlowReceiver::Abort() {

@@ -12,7 +12,9 @@
 
 namespace stripeline {
 
-// Runs the server's side of the handshake and reads the flow's header. The marker has been read.
+// Runs the server's side of the handshake. The marker has been read.
+Task<absl::Status> AcceptFlowHandshake(TlsSocket& connection);
+
 Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection);
 
 // The receiving end of a flow: a bounded queue that Run fills from the connection. It reads even
@@ -29,8 +31,9 @@ class FlowReceiver {
   // Takes `connection`, unless the flow had one before or `header` announces another length.
   absl::Status Attach(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);
 
-  // Waits for the connection and returns OK once the whole payload is queued or consumed.
-  Task<absl::Status> Run();
+  // Waits for the connection, and returns it, ready for the next flow's header, once the whole
+  // payload is queued or consumed.
+  Task<absl::StatusOr<std::unique_ptr<TlsSocket>>> Run();
 
   // Resets the connection and fails all waits.
   void Abort();
@@ -41,9 +44,6 @@ class FlowReceiver {
   void Consume(size_t size);
 
  private:
-  // Returns the ciphertext offset at which the record that holds `payload_offset` is complete.
-  uint64_t GetRecordEnd(uint64_t payload_offset) const;
-
   const uint64_t payload_bytes_;
   const uint64_t queue_bytes_;
   prometheus::Counter& received_bytes_;

@@ -1,12 +1,9 @@
 #include "node/flow_sender.h"
 
-#include <netinet/tcp.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/units.h"
-#include "node/tcp_sample.h"
 
 namespace stripeline {
 namespace {
@@ -16,20 +13,10 @@ constexpr uint64_t kTlsMemoryBytes = 96 * kKiB;
 
 // The sender queues nothing behind a closed window, so the kernel does not probe it. A keep-alive
 // probe recovers a lost window update instead.
-constexpr int kKeepAliveSeconds = 2;
+constexpr std::chrono::seconds kKeepAliveInterval = 2s;
 
 // The end of a flow frees its grant, so the first poll for it is early.
 constexpr Duration kFirstAcknowledgementPoll = 100us;
-
-absl::Status EnableWindowProbes(Socket& socket) {
-  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
-    if (setsockopt(socket.native_handle(), IPPROTO_TCP, option, &kKeepAliveSeconds,
-                   sizeof(kKeepAliveSeconds)) != 0) {
-      return MakeErrnoStatus("setsockopt");
-    }
-  }
-  return absl::OkStatus();
-}
 
 absl::Status MakeClosedError() {
   return absl::UnavailableError("the connection was reset or timed out");
@@ -62,17 +49,17 @@ void FlowSender::SetGrant(double wire_bytes_per_s, uint32_t frame_segments) {
 }
 
 Task<absl::Status> FlowSender::Run() {
-  CO_RETURN_IF_ERROR(co_await OpenConnection());
+  CO_RETURN_IF_ERROR(co_await OpenFlow());
   CO_RETURN_IF_ERROR(co_await SendPayload());
   CO_RETURN_IF_ERROR(co_await WaitForAcknowledgement());
-  connection_.reset();
+  options_.connections->Put(std::move(connection_));
   plaintext_.shrink_to_fit();
   co_return absl::OkStatus();
 }
 
 void FlowSender::Abort() {
   is_aborted_ = true;
-  if (connection_) ResetSocket(connection_->socket());
+  if (connection_) ResetSocket(connection_->tls.socket());
   grant_changed_.NotifyAll();
   record_ready_.NotifyAll();
   room_available_.NotifyAll();
@@ -88,7 +75,7 @@ void FlowSender::Append(std::string_view bytes) {
   if (plaintext_.size() >= std::min(record_bytes_, unencrypted_bytes_)) record_ready_.NotifyAll();
 }
 
-Task<absl::Status> FlowSender::OpenConnection() {
+Task<absl::Status> FlowSender::OpenFlow() {
   while (true) {
     const TimePoint now = Clock::now();
     CO_RETURN_IF_ERROR(CheckMaySend(now));
@@ -96,34 +83,41 @@ Task<absl::Status> FlowSender::OpenConnection() {
     if (connect_at <= now) break;
     co_await grant_changed_.WaitUntil(connect_at);
   }
+  connection_ = options_.connections->Take(options_.destination);
+  const bool is_reused = connection_ != nullptr;
+  if (!is_reused) CO_RETURN_IF_ERROR(co_await OpenConnection());
+  CO_ASSIGN_OR_RETURN(const TransportSample sample, Sample());
+  if (is_reused) pacer_.ExcludeEarlierTraffic(sample);
+  CO_RETURN_IF_ERROR(connection_->SetKeepAlive(kKeepAliveInterval));
+  options_.header.has_long_frames = pacer_.GetAlignedFrameBytes(sample) > sample.segment_bytes;
+  // The header shares a packet with the last handshake message.
+  co_return connection_->tls.Encrypt(
+      {reinterpret_cast<const char*>(&options_.header), sizeof(options_.header)});
+}
+
+Task<absl::Status> FlowSender::OpenConnection() {
   CO_ASSIGN_OR_RETURN(
       Socket socket, co_await Connect(options_.destination, kFlowUserTimeout,
                                       {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
-  CO_RETURN_IF_ERROR(EnableWindowProbes(socket));
-  is_ipv6_ = socket.local_endpoint().address().is_v6();
-  TlsSocket& connection =
-      connection_.emplace(std::move(socket), options_.tls, TlsSocket::Side::kClient);
+  connection_ =
+      std::make_unique<FlowConnection>(std::move(socket), options_.tls, options_.destination);
+  TlsSocket& connection = connection_->tls;
   AppendBytes(connection.ciphertext(), {&kFlowMarker, 1});
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_finished, connection.AdvanceHandshake());
-    if (is_finished) break;
+    if (is_finished) co_return absl::OkStatus();
     while (connection.ciphertext().size() > 0) {
       CO_ASSIGN_OR_RETURN(const TimePoint retry_at, SendFrame());
       if (retry_at != TimePoint::min()) co_await grant_changed_.WaitUntil(retry_at);
     }
     co_await connection.WaitForInput();
   }
-  CO_ASSIGN_OR_RETURN(const TransportSample sample, Sample());
-  options_.header.has_long_frames = pacer_.GetAlignedFrameBytes(sample) > sample.segment_bytes;
-  // The header shares a packet with the last handshake message.
-  co_return connection.Encrypt(
-      {reinterpret_cast<const char*>(&options_.header), sizeof(options_.header)});
 }
 
 Task<absl::Status> FlowSender::SendPayload() {
   while (true) {
     CO_RETURN_IF_ERROR(EncryptRecords());
-    if (connection_->ciphertext().size() > 0) {
+    if (connection_->tls.ciphertext().size() > 0) {
       CO_ASSIGN_OR_RETURN(const TimePoint retry_at, SendFrame());
       if (retry_at != TimePoint::min()) co_await grant_changed_.WaitUntil(retry_at);
     } else if (unencrypted_bytes_ > 0) {
@@ -155,10 +149,10 @@ absl::Status FlowSender::CheckMaySend(TimePoint now) const {
 // Keeps one write's worth of ciphertext ready.
 absl::Status FlowSender::EncryptRecords() {
   const uint64_t target_bytes = std::min(pacer_.GetBatchBytes(record_bytes_), options_.queue_bytes);
-  while (unencrypted_bytes_ > 0 && connection_->ciphertext().size() < target_bytes) {
+  while (unencrypted_bytes_ > 0 && connection_->tls.ciphertext().size() < target_bytes) {
     const uint64_t size = std::min(record_bytes_, unencrypted_bytes_);
     if (plaintext_.size() < size) break;
-    RETURN_IF_ERROR(connection_->Encrypt(ViewBytes(plaintext_).substr(0, size)));
+    RETURN_IF_ERROR(connection_->tls.Encrypt(ViewBytes(plaintext_).substr(0, size)));
     plaintext_.consume(size);
     unencrypted_bytes_ -= size;
   }
@@ -171,18 +165,19 @@ absl::StatusOr<TimePoint> FlowSender::SendFrame() {
   if (sample.is_closed) return MakeClosedError();
   const TimePoint now = Clock::now();
   RETURN_IF_ERROR(CheckMaySend(now));
-  const FlowPacer::Decision decision = pacer_.Decide(sample, connection_->ciphertext().size(), now);
+  const FlowPacer::Decision decision =
+      pacer_.Decide(sample, connection_->tls.ciphertext().size(), now);
   if (decision.write_bytes == 0) return decision.retry_at;
-  ASSIGN_OR_RETURN(const size_t count, connection_->SendCiphertext(decision.write_bytes));
+  ASSIGN_OR_RETURN(const size_t count, connection_->tls.SendCiphertext(decision.write_bytes));
   pacer_.RecordWrite(sample, count);
-  written_bytes_ += count;
+  connection_->written_bytes += count;
   options_.sent_bytes->Increment(static_cast<double>(count));
   return count > 0 ? TimePoint::min() : decision.retry_at;
 }
 
 absl::StatusOr<TransportSample> FlowSender::Sample() {
   RETURN_IF_ERROR(CheckMaySend(Clock::now()));
-  return SampleTransport(connection_->socket().native_handle(), written_bytes_, is_ipv6_);
+  return connection_->Sample();
 }
 
 }  // namespace stripeline

@@ -4,12 +4,13 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
+#include <memory>
 #include <string_view>
 
 #include "base/address.h"
 #include "net/async.h"
 #include "net/tls_socket.h"
+#include "node/flow_connection.h"
 #include "node/flow_header.h"
 #include "protocol/flow_pacer.h"
 
@@ -21,6 +22,7 @@ class FlowSender {
  public:
   struct Options {
     TlsContext tls;
+    FlowConnectionCache* connections = nullptr;
     Address destination;
     FlowHeader header{};
     // The producer waits while this many bytes are queued. At least kMaxTlsRecordBytes.
@@ -50,6 +52,7 @@ class FlowSender {
   void Append(std::string_view bytes);
 
  private:
+  Task<absl::Status> OpenFlow();
   Task<absl::Status> OpenConnection();
   Task<absl::Status> SendPayload();
   Task<absl::Status> WaitForAcknowledgement();
@@ -63,13 +66,11 @@ class FlowSender {
   Options options_;
   const uint64_t record_bytes_;
   uint64_t unencrypted_bytes_;
-  uint64_t written_bytes_ = 0;
-  bool is_ipv6_ = false;
   bool is_aborted_ = false;
 
   FlowPacer pacer_;
   ByteQueue plaintext_;
-  std::optional<TlsSocket> connection_;
+  std::unique_ptr<FlowConnection> connection_;
   Condition grant_changed_;
   Condition record_ready_;
   Condition room_available_;

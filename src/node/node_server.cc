@@ -26,7 +26,7 @@ absl::Status NodeServer::Start(const Address& address) {
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kRepair, repair_server_));
   Spawn(context_.executors.customer, pieces_.DropAbandonedWrites());
-  Spawn(context_.executors.task, tasks_.WatchLease());
+  tasks_.Start();
   return absl::OkStatus();
 }
 

@@ -18,11 +18,12 @@ uint64_t GetPayloadBytes(const proto::TaskFlow& flow) {
 }  // namespace
 
 TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,
-                 TaskBufferSizes sizes)
+                 TaskBufferSizes sizes, ConnectionOwners connections)
     : context_(context),
       request_(std::move(request)),
       incarnation_(context.incarnation),
-      sizes_(sizes) {
+      sizes_(sizes),
+      connections_(std::move(connections)) {
   for (const proto::TaskStep& step : request_.task().steps()) {
     for (const proto::StepInput& input : step.inputs()) {
       if (!input.has_flow()) continue;
@@ -42,6 +43,7 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
   const Address peer{.host = flow.host(), .port = static_cast<uint16_t>(flow.port())};
   FlowSender::Options options{
       .tls = context_.tls,
+      .connections = connections_.outgoing,
       .destination = peer.WithPortOffset(static_cast<int>(task_class)),
       .queue_bytes = sizes_.queue_bytes,
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
@@ -156,7 +158,10 @@ Task<absl::Status> TaskRun::Send(const proto::TaskFlow& flow) {
 }
 
 Task<absl::Status> TaskRun::Receive(const proto::TaskFlow& flow) {
-  co_return BlamePeer(co_await ports_.receivers.at(flow.index()).Run(), flow);
+  auto connection = co_await ports_.receivers.at(flow.index()).Run();
+  CO_RETURN_IF_ERROR(BlamePeer(connection.status(), flow));
+  connections_.await_next_flow(*std::move(connection));
+  co_return absl::OkStatus();
 }
 
 absl::Status TaskRun::OpenFiles() {

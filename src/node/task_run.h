@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -16,11 +17,17 @@ struct TaskBufferSizes {
   uint64_t queue_bytes = 0;    // Of each flow.
 };
 
+// Where a task's connections come from, and where they go when their flows have ended.
+struct ConnectionOwners {
+  FlowConnectionCache* outgoing = nullptr;
+  std::function<void(std::unique_ptr<TlsSocket>)> await_next_flow;
+};
+
 // One valid task on this node, from its start to its reports. Used from the task loop.
 class TaskRun {
  public:
   TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,
-          TaskBufferSizes sizes);
+          TaskBufferSizes sizes, ConnectionOwners connections);
 
   // Returns an upper bound of the memory that `task` needs, whatever the length of its pieces.
   static uint64_t EstimateMemoryBytes(const proto::NodeTask& task, TaskBufferSizes sizes);
@@ -62,6 +69,7 @@ class TaskRun {
   const proto::RunTaskRequest request_;
   const uint64_t incarnation_;
   const TaskBufferSizes sizes_;
+  const ConnectionOwners connections_;
   std::vector<const proto::TaskFlow*> incoming_flows_;
   std::vector<const proto::TaskFlow*> outgoing_flows_;
   TaskPorts ports_;

@@ -29,6 +29,11 @@ constexpr Duration kResultRetention = 60s;
 TaskService::TaskService(NodeContext& context)
     : context_(context), removed_task_ids_(kRememberedTaskCount) {}
 
+void TaskService::Start() {
+  Spawn(context_.executors.task, WatchLease());
+  Spawn(context_.executors.task, idle_connections_.ExpireRepeatedly());
+}
+
 void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
   server.Register<proto::RunTaskRequest>([this, task_class](proto::RunTaskRequest request) {
     return RunTask(std::move(request), task_class);
@@ -64,7 +69,11 @@ Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::RunTask(proto::RunTask
         memory_bytes, reserved_memory_bytes_, context_.options.task_memory_bytes));
   }
   reserved_memory_bytes_ += memory_bytes;
-  const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes);
+  const auto await_next_flow = [this](std::unique_ptr<TlsSocket> connection) {
+    Spawn(context_.executors.task, ServeNextFlow(std::move(connection), /*is_new=*/false));
+  };
+  const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes,
+                                             ConnectionOwners{&idle_connections_, await_next_flow});
   tasks_[task_id] = run;
   tasks_changed_.NotifyAll();
   Spawn(context_.executors.task, Supervise(task_id, run, memory_bytes));
@@ -134,18 +143,23 @@ Task<void> TaskService::Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run
 }
 
 Task<void> TaskService::AcceptFlow(Socket socket) {
-  auto connection =
-      std::make_unique<TlsSocket>(std::move(socket), context_.tls, TlsSocket::Side::kServer);
-  if (const absl::Status status = co_await AttachFlow(connection); !status.ok()) {
-    spdlog::debug("flow refused: {}", ToStd(status.message()));
+  return ServeNextFlow(
+      std::make_unique<TlsSocket>(std::move(socket), context_.tls, TlsSocket::Side::kServer),
+      /*is_new=*/true);
+}
+
+Task<void> TaskService::ServeNextFlow(std::unique_ptr<TlsSocket> connection, bool is_new) {
+  if (const absl::Status status = co_await AttachFlow(connection, is_new); !status.ok()) {
+    spdlog::debug("flow connection ended: {}", ToStd(status.message()));
     ResetSocket(connection->socket());
   }
 }
 
-Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connection) {
+Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connection, bool is_new) {
   const TimePoint deadline = Clock::now() + kFlowSetupTimeout;
   const TimeoutGuard guard(context_.executors.task, kFlowSetupTimeout,
                            [&connection] { ResetSocket(connection->socket()); });
+  if (is_new) CO_RETURN_IF_ERROR(co_await AcceptFlowHandshake(*connection));
   CO_ASSIGN_OR_RETURN(const FlowHeader header, co_await ReadFlowHeader(*connection));
   const uint64_t task_id = header.task_id.value();
   // The sender's task may have arrived before this node's.

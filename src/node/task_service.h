@@ -28,10 +28,11 @@ class TaskService {
   // Applies the reply to a lease request that was sent at `asked_at`.
   void ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration);
 
-  // Aborts tasks when their lease expires. Never returns.
-  Task<void> WatchLease();
+  // Starts the timers that end leases and idle connections.
+  void Start();
 
  private:
+  Task<void> WatchLease();
   Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(proto::RunTaskRequest request,
                                                        TaskClass task_class);
   Task<absl::StatusOr<proto::RunTaskResponse>> AwaitTask(uint64_t task_id);
@@ -40,7 +41,8 @@ class TaskService {
   absl::Status CheckAdmissible(const proto::RunTaskRequest& request) const;
   TaskBufferSizes ChooseBufferSizes() const;
   Task<void> Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run, uint64_t memory_bytes);
-  Task<absl::Status> AttachFlow(std::unique_ptr<TlsSocket>& connection);
+  Task<void> ServeNextFlow(std::unique_ptr<TlsSocket> connection, bool is_new);
+  Task<absl::Status> AttachFlow(std::unique_ptr<TlsSocket>& connection, bool is_new);
 
   // Fails the task if it still runs, drops its result and refuses its ID from now on.
   void RemoveTask(uint64_t task_id, const absl::Status& cause);
@@ -50,6 +52,7 @@ class TaskService {
   // Tasks that run, or whose result has not been fetched.
   absl::flat_hash_map<uint64_t, std::shared_ptr<TaskRun>> tasks_;
   RecentSet<uint64_t> removed_task_ids_;
+  FlowConnectionCache idle_connections_;
   uint64_t reserved_memory_bytes_ = 0;
   Condition tasks_changed_;
   Condition lease_changed_;

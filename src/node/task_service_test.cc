@@ -14,7 +14,7 @@ constexpr NodeId kReceiver = 1;
 constexpr uint64_t kFastRate = 1'000'000'000;
 // The copy would take minutes.
 constexpr uint64_t kSlowRate = 20'000;
-constexpr uint64_t kCapacityBytes = 32 * kMiB;
+constexpr uint64_t kCapacityBytes = 40 * kMiB;
 constexpr uint64_t kTaskMemoryBytes = 16 * kMiB;
 
 // Every test copies one block from kSender to kReceiver.
@@ -130,6 +130,31 @@ TEST_F(TaskServiceTest, AFlowSurvivesAClosedWindowLongerThanItsUserTimeout) {
   ExpectCopied();
 }
 
+TEST_F(TaskServiceTest, ASecondFlowReusesTheConnection) {
+  std::vector<double> sent_bytes;
+  for (int round = 0; round < 2; ++round) {
+    bindings_.outputs[0].copy_id = CopyId::Generate();
+    SetInitialRate(kFastRate);
+    responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+    ExpectCopied();
+    sent_bytes.push_back(GetSentBytes());
+  }
+  constexpr double kMinHandshakeBytes = 500;
+  EXPECT_LT(sent_bytes[1] - sent_bytes[0], sent_bytes[0] - kMinHandshakeBytes);
+}
+
+TEST_F(TaskServiceTest, AFlowNeverQueuesBehindOneThatIsStillUnread) {
+  // A short flow fits the socket buffer of a receiver whose task never arrives.
+  const std::string short_contents = contents_.substr(0, 1000);
+  Plan short_plan = plan_;
+  short_plan.inputs[0].length = short_plan.outputs[0].length = short_plan.chains[0].end = 1000;
+  const TaskRequests unread = NodeCluster::CompileRequests(
+      short_plan, cluster_.StoreInputs(short_plan, {short_contents}), kFastRate);
+  ASSERT_FALSE(cluster_.Run(cluster_.RunTask(kSender, unread.at(kSender))).has_failure());
+  responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+  ExpectCopied();
+}
+
 TEST_F(TaskServiceTest, CancelResetsTheFlowAndThePeerIsBlamed) {
   SetInitialRate(kSlowRate);
   StartAndWaitForPayload();
@@ -188,8 +213,9 @@ TEST_F(TaskServiceTest, AnAbsentSourceIsNamedByTasksAndByVerification) {
 }
 
 TEST_F(TaskServiceTest, AFullDiskIsNamed) {
-  const auto reservation =
-      cluster_.context(kReceiver).store.CreatePiece({1, 1}, {1, 1}, kCapacityBytes / 2).value();
+  const auto reservation = cluster_.context(kReceiver)
+                               .store.CreatePiece({1, 1}, {1, 1}, kCapacityBytes - 8 * kMiB)
+                               .value();
   responses_ = cluster_.Run(cluster_.RunTasks(requests_));
   EXPECT_TRUE(WaitForFailure(kReceiver).disk_full());
 }

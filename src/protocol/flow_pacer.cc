@@ -25,6 +25,15 @@ double GetWireBytes(const TransportSample& sample, uint64_t bytes) {
   return static_cast<double>(bytes + packet_count * sample.header_bytes);
 }
 
+double GetSentWireBytes(const TransportSample& sample) {
+  return static_cast<double>(sample.sent_bytes + sample.sent_packet_count * sample.header_bytes);
+}
+
+double GetReceivedWireBytes(const TransportSample& sample) {
+  return static_cast<double>(sample.received_bytes +
+                             sample.received_packet_count * sample.header_bytes);
+}
+
 }  // namespace
 
 void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
@@ -34,7 +43,7 @@ void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
 
 uint64_t FlowPacer::GetBatchBytes(uint64_t record_bytes) const {
   const auto batch_bytes =
-      static_cast<uint64_t>(std::min(forward_charged_ / 2, rate_ * ToSeconds(kMaxBatchTime)));
+      static_cast<uint64_t>(std::min(written_ / 2, rate_ * ToSeconds(kMaxBatchTime)));
   return std::min(GetFrameBytes(), std::max(record_bytes, batch_bytes));
 }
 
@@ -43,6 +52,11 @@ TimePoint FlowPacer::GetConnectTime(TimePoint now) {
   if (rate_ == 0) return TimePoint::max();
   if (forward_balance_ >= kConnectBytes) return now;
   return now + FromSeconds((kConnectBytes - forward_balance_) / rate_) + kTimerMargin;
+}
+
+void FlowPacer::ExcludeEarlierTraffic(const TransportSample& sample) {
+  forward_charged_ = GetSentWireBytes(sample);
+  reverse_charged_ = GetReceivedWireBytes(sample);
 }
 
 FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pending_bytes,
@@ -72,6 +86,7 @@ void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
   const double price = GetWireBytes(sample, bytes);
   forward_balance_ -= price;
   forward_charged_ += price;
+  written_ += price;
   in_flight_ += price;
 }
 
@@ -102,14 +117,12 @@ void FlowPacer::Refill(TimePoint now) {
 // Charges what the kernel sent beyond the writes (connection setup, retransmissions, probes and
 // acknowledgements) and everything that the peer sent.
 void FlowPacer::ChargeKernelTraffic(const TransportSample& sample) {
-  const auto sent =
-      static_cast<double>(sample.sent_bytes + sample.sent_packet_count * sample.header_bytes);
+  const double sent = GetSentWireBytes(sample);
   if (sent > forward_charged_) {
     forward_balance_ -= sent - forward_charged_;
     forward_charged_ = sent;
   }
-  const auto received = static_cast<double>(sample.received_bytes +
-                                            sample.received_packet_count * sample.header_bytes);
+  const double received = GetReceivedWireBytes(sample);
   reverse_balance_ -= received - reverse_charged_;
   reverse_charged_ = received;
 }

@@ -56,6 +56,9 @@ class FlowPacer {
   // Returns when the packets that open the connection are paid for.
   TimePoint GetConnectTime(TimePoint now);
 
+  // For a reused connection: what `sample` counts was paid for by earlier flows.
+  void ExcludeEarlierTraffic(const TransportSample& sample);
+
   // Returns how many of the `pending_bytes` (at least one) may be written now.
   // Call RecordWrite with what the socket took.
   Decision Decide(const TransportSample& sample, uint64_t pending_bytes, TimePoint now);
@@ -76,6 +79,7 @@ class FlowPacer {
   // All in wire bytes.
   double forward_balance_ = 0;
   double reverse_balance_ = 0;
+  double written_ = 0;
   double forward_charged_ = 0;
   double reverse_charged_ = 0;
   double in_flight_ = 0;  // As of the last sample or write, so never below the true value.

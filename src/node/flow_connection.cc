@@ -1,0 +1,80 @@
+#include "node/flow_connection.h"
+
+#include <netinet/tcp.h>
+
+#include <utility>
+
+#include "net/async.h"
+#include "node/tcp_sample.h"
+
+namespace stripeline {
+namespace {
+
+// Enough for the other nodes of a rack, which get most of a node's flows.
+constexpr size_t kMaxIdleConnectionCount = 48;
+// Shorter than the receiver's timeout for the next header.
+constexpr std::chrono::seconds kIdleTimeout = 30s;
+constexpr Duration kExpiryInterval = 5s;
+
+bool IsIpv6(const Socket& socket) {
+  boost::system::error_code ignored;
+  return socket.local_endpoint(ignored).address().is_v6();
+}
+
+}  // namespace
+
+FlowConnection::FlowConnection(Socket socket, const TlsContext& context, Address peer)
+    : destination(std::move(peer)),
+      is_ipv6(IsIpv6(socket)),
+      tls(std::move(socket), context, TlsSocket::Side::kClient) {}
+
+absl::StatusOr<TransportSample> FlowConnection::Sample() {
+  return SampleTransport(tls.socket().native_handle(), written_bytes, is_ipv6);
+}
+
+absl::Status FlowConnection::SetKeepAlive(std::chrono::seconds interval) {
+  const auto seconds = static_cast<int>(interval.count());
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    if (setsockopt(tls.socket().native_handle(), IPPROTO_TCP, option, &seconds, sizeof(seconds)) !=
+        0) {
+      return MakeErrnoStatus("setsockopt");
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::unique_ptr<FlowConnection> FlowConnectionCache::Take(const Address& destination) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    FlowConnection& connection = *entry->connection;
+    char ready_marker = 0;
+    // Until its marker arrives the peer has not read all of the previous flow, whose task may be
+    // blocked; a new flow must not queue behind that.
+    const absl::StatusOr<size_t> count =
+        connection.destination == destination ? connection.tls.ReadSome({&ready_marker, 1}) : 0;
+    if (count.ok() && *count == 0) {
+      ++entry;
+      continue;
+    }
+    std::unique_ptr<FlowConnection> taken = std::move(entry->connection);
+    entry = entries_.erase(entry);
+    // The second read finds the end of the stream if the peer has restarted since.
+    if (count.ok() && taken->tls.ReadSome({&ready_marker, 1}).ok()) return taken;
+  }
+  return nullptr;
+}
+
+void FlowConnectionCache::Put(std::unique_ptr<FlowConnection> connection) {
+  if (!connection->SetKeepAlive(2 * kIdleTimeout).ok()) return;
+  connection->tls.ciphertext().shrink_to_fit();
+  entries_.push_back({.connection = std::move(connection), .expiry = Clock::now() + kIdleTimeout});
+  if (entries_.size() > kMaxIdleConnectionCount) entries_.pop_front();
+}
+
+Task<void> FlowConnectionCache::ExpireRepeatedly() {
+  while (true) {
+    co_await Sleep(kExpiryInterval);
+    while (!entries_.empty() && entries_.front().expiry < Clock::now()) entries_.pop_front();
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+
+#include "base/address.h"
+#include "base/clock.h"
+#include "net/tls_socket.h"
+#include "protocol/flow_pacer.h"
+
+namespace stripeline {
+
+// The sending end of a connection that carries flows, one after another.
+struct FlowConnection {
+  FlowConnection(Socket socket, const TlsContext& context, Address peer);
+
+  absl::StatusOr<TransportSample> Sample();
+
+  // Makes the kernel probe the peer after `interval` of silence.
+  absl::Status SetKeepAlive(std::chrono::seconds interval);
+
+  const Address destination;
+  const bool is_ipv6;
+  TlsSocket tls;
+  uint64_t written_bytes = 0;
+};
+
+// Keeps a few connections whose flows have ended, so that the next flow to the same node needs no
+// handshake. They send nothing while they are here. Used from one event loop.
+class FlowConnectionCache {
+ public:
+  // Returns a connection on which the peer waits for a new flow, or null.
+  std::unique_ptr<FlowConnection> Take(const Address& destination);
+
+  // `connection` has no unacknowledged bytes.
+  void Put(std::unique_ptr<FlowConnection> connection);
+
+  // Closes connections that stay unused. Never returns.
+  Task<void> ExpireRepeatedly();
+
+ private:
+  struct Entry {
+    std::unique_ptr<FlowConnection> connection;
+    TimePoint expiry;
+  };
+
+  std::list<Entry> entries_;  // Oldest first.
+};
+
+}  // namespace stripeline
