@@ -63,6 +63,7 @@ BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
 Task<void> BatchRun::Run() {
   services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
   while (true) {
+    if (Clock::now() >= next_limit_update_) co_await UpdateAdmissionLimit();
     has_events_.Reset();
     SynchronizeEngine();
     const TimePoint now = Clock::now();
@@ -105,6 +106,15 @@ Task<void> BatchRun::LogSkippedBlocks() const {
     }
     if ((index + 1) % kBlocksPerLogStep == 0) co_await Sleep(1ms);
   }
+}
+
+Task<void> BatchRun::UpdateAdmissionLimit() {
+  const TimePoint start = Clock::now();
+  co_await Sleep(0s);
+  const TimePoint now = Clock::now();
+  admission_limit_.Update(now - start, executions_.size());
+  engine_->SetAttemptLimit(admission_limit_.limit());
+  next_limit_update_ = now + AdmissionLimit::kUpdateInterval;
 }
 
 void BatchRun::SynchronizeEngine() {

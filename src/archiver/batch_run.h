@@ -11,6 +11,7 @@
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
 #include "dispatch/plan_execution.h"
+#include "protocol/archival/admission_limit.h"
 #include "protocol/archival/stripe_attempt.h"
 #include "scheduling/batch_engine.h"
 
@@ -55,6 +56,7 @@ class BatchRun {
     std::shared_ptr<PlanExecution> execution;
   };
 
+  Task<void> UpdateAdmissionLimit();
   void SynchronizeEngine();
   void StartAttempt(Admission admission);
   Task<void> RunAttempt(Attempt attempt);
@@ -82,6 +84,8 @@ class BatchRun {
   std::optional<Plan> latest_plan_;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;
+  AdmissionLimit admission_limit_;
+  TimePoint next_limit_update_;
   bool is_paused_ = false;
   bool is_stopping_ = false;
   Event has_events_;

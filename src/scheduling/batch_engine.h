@@ -82,6 +82,9 @@ class BatchEngine {
   // While paused nothing is admitted; attempts in flight go on.
   void SetPaused(bool is_paused) { is_paused_ = is_paused; }
 
+  // Replaces EngineOptions::max_attempts_in_flight.
+  void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
+
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
   // Returns up to `count` links by the time that the whole batch needs on them, longest first.
