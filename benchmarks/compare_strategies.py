@@ -13,8 +13,9 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from statistics import fmean
 
 BASELINES = ["central-priced", "ear", "archpipe", "central", "chain-naive"]
 MAX_SLOWDOWN = 1.03
@@ -55,27 +56,27 @@ def generate_rack_tables(generator: random.Random, block_kib: int) -> tuple[list
     return tables, total_mbit_s
 
 
-def generate_scenario(seed: int) -> str:
-    """Returns a scenario file. Any 20 consecutive seeds pair every placement with every policy."""
-    generator = random.Random(seed)
+def generate_scenario(number: int) -> str:
+    """Returns a scenario file. Any 20 consecutive numbers pair every placement with every policy."""
+    generator = random.Random(number)
     block_sizes, block_kib = generator.choice(BLOCK_SIZES)
     rack_tables, total_mbit_s = generate_rack_tables(generator, block_kib)
     cold_kib = min(
         round(total_mbit_s * KIB_PER_MEGABIT * NOMINAL_DURATION_S), MAX_BLOCK_COUNT * block_kib
     )
-    stripe_policy = STRIPE_POLICIES[seed % len(STRIPE_POLICIES)]
+    stripe_policy = STRIPE_POLICIES[number % len(STRIPE_POLICIES)]
     if stripe_policy != "locality":
         cold_kib //= 3
     racks = "\n".join(rack_tables)
-    return f"""name = "generated-{seed}"
-seed = {seed}
+    return f"""name = "generated-{number}"
+seed = 1
 
 {racks}
 [data]
 cold_size = "{cold_kib}KiB"
 hot_size = "{cold_kib // 8}KiB"
 block_sizes = {block_sizes}
-placement = "{PLACEMENTS[seed % len(PLACEMENTS)]}"
+placement = "{PLACEMENTS[number % len(PLACEMENTS)]}"
 node_skew = {generator.choice([0.0, 0.0, 0.3, 0.6])}
 rack_skew = {generator.choice([0.0, 0.0, 0.4, 0.8])}
 rack_skew_order = "{generator.choice(["slow-first", "slow-first", "random", "fast-first"])}"
@@ -93,19 +94,41 @@ cold_fraction = 0.2
 """
 
 
-def simulate_scenario(binary: Path, scenario: Path, strategy: str) -> dict[str, Any]:
-    """Returns the report. A baseline that cannot finish takes forever; other failures raise."""
-    command = [str(binary), "simulate", str(scenario), "--strategy", strategy, "--json"]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    if strategy != "auto" and "the batch cannot finish" in result.stderr:
-        return {"elapsed_s": math.inf}
-    if result.returncode != 0:
-        raise RuntimeError(f"{scenario} with strategy={strategy}: {result.stderr.strip()}")
-    report: dict[str, Any] = json.loads(result.stdout)
-    return report
+@dataclass
+class MeanResult:
+    """Means over the seeds."""
+
+    elapsed_s: float
+    bound_ratio: float = 0
+    crossings: float = 0
 
 
-def compare_strategies(binary: Path, scenarios: list[Path], job_count: int) -> float:
+def simulate_scenario(binary: Path, scenario: Path, strategy: str, seed_count: int) -> MeanResult:
+    """A baseline that cannot finish takes an infinite time. Other failures raise RuntimeError."""
+    reports = []
+    for seed in range(1, seed_count + 1):
+        options = ["--strategy", strategy, "--seed", str(seed), "--json"]
+        result = subprocess.run(
+            [binary, "simulate", scenario, *options], capture_output=True, text=True, check=False
+        )
+        if strategy != "auto" and "the batch cannot finish" in result.stderr:
+            return MeanResult(elapsed_s=math.inf)
+        if result.returncode != 0:
+            raise RuntimeError(f"{scenario} with {' '.join(options)}: {result.stderr.strip()}")
+        reports.append(json.loads(result.stdout))
+    return MeanResult(
+        elapsed_s=fmean(report["elapsed_s"] for report in reports),
+        bound_ratio=fmean(
+            report["elapsed_s"] / max(report["bound_s"], report.get("node_link_bound_s", 0))
+            for report in reports
+        ),
+        crossings=fmean(report["crossings_per_stripe"] for report in reports),
+    )
+
+
+def compare_strategies(
+    binary: Path, scenarios: list[Path], seed_count: int, job_count: int
+) -> float:
     """Prints one row per scenario and returns the largest ratio of `auto` to a baseline."""
     header = ["Scenario", "`auto` s", "/ bound", "Crossings"] + [f"`{name}`" for name in BASELINES]
     print("| " + " | ".join(header) + " |\n" + "|---" * len(header) + "|")
@@ -113,31 +136,31 @@ def compare_strategies(binary: Path, scenarios: list[Path], job_count: int) -> f
     with ThreadPoolExecutor(job_count) as executor:
         runs = [
             [
-                executor.submit(simulate_scenario, binary, path, name)
+                executor.submit(simulate_scenario, binary, path, name, seed_count)
                 for name in ["auto", *BASELINES]
             ]
             for path in scenarios
         ]
-        for futures in runs:
+        for path, futures in zip(scenarios, runs):
             auto, *baselines = [future.result() for future in futures]
-            speedups = [report["elapsed_s"] / auto["elapsed_s"] for report in baselines]
+            speedups = [baseline.elapsed_s / auto.elapsed_s for baseline in baselines]
             worst_slowdown = max(worst_slowdown, 1 / min(speedups))
-            bound_s = max(auto["bound_s"], auto.get("node_link_bound_s", 0))
             cells = [
-                auto["scenario"],
-                f"{auto['elapsed_s']:.1f}",
-                f"{auto['elapsed_s'] / bound_s:.2f}",
-                f"{auto['crossings_per_stripe']:.2f}",
-            ] + [f"{speedup:.2f}x" if speedup < math.inf else "stalls" for speedup in speedups]
+                path.stem,
+                f"{auto.elapsed_s:.1f}",
+                f"{auto.bound_ratio:.2f}",
+                f"{auto.crossings:.2f}",
+            ]
+            cells += [f"{speedup:.2f}x" if speedup < math.inf else "stalls" for speedup in speedups]
             print("| " + " | ".join(cells) + " |", flush=True)
     return worst_slowdown
 
 
-def write_generated_scenarios(directory: Path, seeds: range) -> list[Path]:
+def write_generated_scenarios(directory: Path, numbers: range) -> list[Path]:
     directory.mkdir(parents=True, exist_ok=True)
-    paths = [directory / f"generated-{seed}.toml" for seed in seeds]
-    for seed, path in zip(seeds, paths):
-        path.write_text(generate_scenario(seed))
+    paths = [directory / f"generated-{number}.toml" for number in numbers]
+    for number, path in zip(numbers, paths):
+        path.write_text(generate_scenario(number))
     return paths
 
 
@@ -146,16 +169,19 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="*", type=Path, help="default: generated scenarios")
     parser.add_argument("--binary", type=Path, default=Path("build/bin/stripeline"))
     parser.add_argument("--count", type=int, default=20, help="scenarios to generate")
-    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--first-number", type=int, default=1, help="of the generated scenarios")
+    parser.add_argument("--seed-count", type=int, default=3, help="runs to average per scenario")
     parser.add_argument("--output-directory", type=Path, help="keeps the generated files")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         scenarios = arguments.scenarios or write_generated_scenarios(
             arguments.output_directory or Path(temporary_directory),
-            range(arguments.first_seed, arguments.first_seed + arguments.count),
+            range(arguments.first_number, arguments.first_number + arguments.count),
         )
-        worst_slowdown = compare_strategies(arguments.binary, scenarios, arguments.jobs)
+        worst_slowdown = compare_strategies(
+            arguments.binary, scenarios, arguments.seed_count, arguments.jobs
+        )
     print(f"\nLargest time of `auto` relative to another strategy: {worst_slowdown:.3f}")
     return 0 if worst_slowdown <= MAX_SLOWDOWN else 1
 

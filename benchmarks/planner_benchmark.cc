@@ -83,7 +83,8 @@ absl::Status PrintPlanSample(const Workload& workload, const Batch& batch,
   const PlanningContext context{.topology = &workload.topology,
                                 .prices = batch.solution.prices,
                                 .peak_weight = batch.solution.peak_weight,
-                                .max_pieces_per_rack = options.striping.max_pieces_per_rack};
+                                .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                                .makespan_s = batch.solution.makespan_s};
   PlanTotals totals;
   double plan_s = 0;
   const size_t stride = 1 + (batch.stripes.size() / kMaxSampleSize);

@@ -88,7 +88,8 @@ absl::Status PrintFirstPlan() {
   // Once per stripe, when it is about to start.
   const stripeline::PlanningContext context{.topology = &topology,
                                             .prices = batch.solution.prices,
-                                            .peak_weight = batch.solution.peak_weight};
+                                            .peak_weight = batch.solution.peak_weight,
+                                            .makespan_s = batch.solution.makespan_s};
   ASSIGN_OR_RETURN(const stripeline::Plan plan,
                    stripeline::PlanStripe(stripeline::Strategy::kAuto,
                                           stripeline::GatherBlocks(stripe, blocks), context, 1));

@@ -26,14 +26,17 @@ struct Route {
   std::vector<Chain> chains;
   double byte_cost = 0;
   double peak_cost = 0;
+  double uplink_peak_cost = 0;
 
-  double GetCost() const { return byte_cost + peak_cost; }
+  double GetCost() const { return byte_cost + peak_cost + uplink_peak_cost; }
 
   void AddChain(const StripeProblem& problem, const ChainRequest& request) {
     PricedChain priced = BuildChain(problem, request);
     chains.push_back(std::move(priced.chain));
     byte_cost += priced.byte_cost;
-    peak_cost = std::max(peak_cost, problem.costs().peak_weight() * priced.peak_s);
+    peak_cost = std::max(peak_cost, problem.costs().GetPeakCost(priced.peak_s));
+    uplink_peak_cost =
+        std::max(uplink_peak_cost, problem.costs().GetPeakCost(priced.uplink_peak_s));
   }
 };
 
@@ -109,7 +112,7 @@ bool AddPrefix(const StripeProblem& problem, const EncoderCandidates& candidates
 }
 
 Route ChooseRackRoute(const StripeProblem& problem) {
-  const EncoderCandidates candidates = ListEncoderCandidates(problem, kStripeParityCount);
+  const EncoderCandidates candidates = ListEncoderCandidates(problem);
   const EncoderCandidate& first = FindCheapestEncoder(candidates);
   ChainRequest request = MakeRackRequest(problem, first, kAllRows);
   Route best;
@@ -128,7 +131,7 @@ Route ChooseRackRoute(const StripeProblem& problem) {
   return best;
 }
 
-// Unlike a route's cost, counts every link exactly, and uplinks in the peak.
+// Unlike a route's cost, counts every link exactly.
 double ComputePlanCost(const CostModel& costs, const Plan& plan) {
   double byte_cost = 0;
   double peak_s = 0;
@@ -137,7 +140,7 @@ double ComputePlanCost(const CostModel& costs, const Plan& plan) {
     byte_cost += bytes * costs.GetPrice(load.link);
     peak_s = std::max(peak_s, bytes * costs.GetSecondsPerByte(load.link));
   }
-  return byte_cost + (costs.peak_weight() * peak_s);
+  return byte_cost + costs.GetPeakCost(peak_s);
 }
 
 Plan ImproveWithParallelChains(StripeProblem& problem, Plan best) {

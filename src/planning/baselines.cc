@@ -14,7 +14,7 @@ std::vector<Chain> BuildRandomEncoderChains(StripeProblem& problem) {
 }
 
 std::vector<Chain> BuildCheapestEncoderChains(const StripeProblem& problem) {
-  const EncoderCandidates candidates = ListEncoderCandidates(problem, kStripeBlockCount);
+  const EncoderCandidates candidates = ListEncoderCandidates(problem);
   return {BuildCentralChain(problem, *FindCheapestEncoder(candidates).encoder)};
 }
 

@@ -152,15 +152,16 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
       .peak_weight = std::max(1.0 / static_cast<double>(std::max<size_t>(stripes.size(), 1)),
                               kPeakWeightInFloorLinks * solver.GetFloorWeight()),
       .link_bytes = std::vector<double>(topology.link_id_limit())};
-  const PlanningContext context{.topology = &topology,
-                                .prices = solver.prices(),
-                                .peak_weight = solution.peak_weight,
-                                .max_pieces_per_rack = options.striping.max_pieces_per_rack};
+  PlanningContext context{.topology = &topology,
+                          .prices = solver.prices(),
+                          .peak_weight = solution.peak_weight,
+                          .max_pieces_per_rack = options.striping.max_pieces_per_rack};
   const size_t warm_up_count = steps.size() / kWarmUpDivisor;
   const double warm_up_factor =
       static_cast<double>(steps.size()) /
       static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
   for (size_t step = 0; step < steps.size(); ++step) {
+    context.makespan_s = solver.GetMakespanBound();
     const absl::StatusOr<Plan> plan =
         PlanStripe(options.strategy, GatherBlocks(stripes[steps[step].index], blocks), context,
                    random.DrawBits());

@@ -45,7 +45,10 @@ class SectionBuilder {
  public:
   SectionBuilder(const StripeProblem& problem, const ChainRequest& request, InputMask inputs,
                  bool is_last, PricedChain& result)
-      : costs_(problem.costs()), result_(result), has_predecessor_(!result.chain.hops.empty()) {
+      : costs_(problem.costs()),
+        result_(result),
+        transfer_price_(problem.transfer_price()),
+        has_predecessor_(!result.chain.hops.empty()) {
     double max_bytes = 0;
     for (uint32_t mask = inputs; mask != 0; mask &= mask - 1) {
       const size_t input = std::countr_zero(mask);
@@ -91,7 +94,7 @@ class SectionBuilder {
 
  private:
   double GetCost(const Layout& layout) const {
-    return layout.byte_cost + (costs_.peak_weight() * layout.peak_s);
+    return layout.byte_cost + costs_.GetPeakCost(layout.peak_s);
   }
 
   Source& FindOrAddSource(NodeId node) {
@@ -115,7 +118,9 @@ class SectionBuilder {
     for (const Source& source : sources_) total_bytes += source.bytes;
     const auto get_cost = [&](const Source& source, double in_bytes, double out_bytes) {
       if (!source.may_be_hop) return kUnlimitedRate;
-      const double in_price = source.in_price + (costs_.peak_weight() * source.in_seconds_per_byte);
+      const double in_price =
+          source.in_price + (source.in_seconds_per_byte *
+                             costs_.GetPeakWeight(in_bytes * source.in_seconds_per_byte));
       return ((in_bytes - source.bytes) * in_price) +
              ((out_bytes - source.bytes) * source.out_price);
     };
@@ -140,6 +145,7 @@ class SectionBuilder {
       const Source& hop = sources_[layout.hops[position]];
       const bool is_last = position + 1 == hop_count;
       const double out_bytes = is_last ? exit_bytes_ : partial_bytes_;
+      layout.byte_cost += out_bytes * transfer_price_;
       in_bytes[position] = position > 0 || has_predecessor_ ? partial_bytes_ : 0;
       layout.byte_cost +=
           out_bytes * (is_last ? hop.out_price + hop.uplink_out_price
@@ -169,20 +175,21 @@ class SectionBuilder {
     size_t best_position = 0;
     double best_cost = kUnlimitedRate;
     for (size_t position = 0; position < layout.hops.size(); ++position) {
-      const double cost = get_byte_cost(position) + (costs_.peak_weight() * get_peak(position));
+      const double cost = get_byte_cost(position) + costs_.GetPeakCost(get_peak(position));
       if (cost < best_cost) {
         best_cost = cost;
         best_position = position;
       }
     }
     layout.feed_hops[input] = static_cast<uint8_t>(best_position);
-    layout.byte_cost += get_byte_cost(best_position);
+    layout.byte_cost += get_byte_cost(best_position) + (bytes * transfer_price_);
     layout.peak_s = get_peak(best_position);
     in_bytes[best_position] += bytes;
   }
 
   const CostModel& costs_;
   PricedChain& result_;
+  double transfer_price_;
   bool has_predecessor_;
   absl::InlinedVector<Source, kStripeBlockCount> sources_;
   std::array<double, kStripeBlockCount> input_bytes_{};
@@ -210,6 +217,15 @@ PricedChain BuildChain(const StripeProblem& problem, const ChainRequest& request
       problem.costs().GetPrice(GetUplinkIn(problem.topology().rack_of(entry)));
   result.byte_cost +=
       (prefix_bytes * entry_price) + (rest.exit_bytes() * problem.destinations().GetTypicalPrice());
+
+  const auto get_uplink_time = [&](NodeId node, LinkKind kind) {
+    return problem.costs().GetSecondsPerByte(MakeLinkId(problem.topology().rack_of(node), kind));
+  };
+  const double imported_bytes = problem.SumLengths(kAllInputs & ~request.hop_inputs);
+  result.uplink_peak_s = std::max(
+      {prefix_bytes * get_uplink_time(result.chain.hops.front().node, LinkKind::kUplinkOut),
+       (prefix_bytes + imported_bytes) * get_uplink_time(entry, LinkKind::kUplinkIn),
+       rest.exit_bytes() * get_uplink_time(result.chain.hops.back().node, LinkKind::kUplinkOut)});
   return result;
 }
 

@@ -25,6 +25,8 @@ struct PricedChain {
   double byte_cost = 0;
   // The time that the chain needs on its busiest node link.
   double peak_s = 0;
+  // The same for the uplinks of its hops' racks.
+  double uplink_peak_s = 0;
 };
 
 // Decides which sources are hops and which send feeds, and to whom, so that price x bytes plus the

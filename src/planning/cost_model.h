@@ -11,8 +11,11 @@ namespace stripeline {
 // between racks costs far more than a transfer inside one. Borrows `context`.
 class CostModel {
  public:
-  CostModel(const PlanningContext& context, bool link_aware)
-      : context_(&context), link_aware_(link_aware) {}
+  // `block_length` is the size of a typical transfer.
+  CostModel(const PlanningContext& context, bool link_aware, uint64_t block_length)
+      : context_(&context),
+        link_aware_(link_aware),
+        block_length_(static_cast<double>(block_length)) {}
 
   const Topology& topology() const { return *context_->topology; }
   bool link_aware() const { return link_aware_; }
@@ -28,10 +31,20 @@ class CostModel {
     return link_aware_ ? 1 / topology().link_cap(link) : 0;
   }
 
-  // Returns the price plus the peak term as if the link were the stripe's busiest: for comparing
-  // single links before the rest of the plan is known.
+  // Returns the cost of each second of a stripe that needs `peak_s` on its busiest link. If that is
+  // most of the batch's time, the stripe is likely to finish last.
+  double GetPeakWeight(double peak_s) const {
+    const double fraction = peak_s < context_->makespan_s ? peak_s / context_->makespan_s : 1;
+    return peak_weight() + std::max(fraction - kMaxHarmlessFraction, 0.0);
+  }
+
+  double GetPeakCost(double peak_s) const { return peak_s * GetPeakWeight(peak_s); }
+
+  // Returns the price plus the peak term as if one block made the link the stripe's busiest: for
+  // comparing single links before the rest of the plan is known.
   double GetPriceWithPeak(LinkId link) const {
-    return GetPrice(link) + (peak_weight() * GetSecondsPerByte(link));
+    const double seconds_per_byte = GetSecondsPerByte(link);
+    return GetPrice(link) + (seconds_per_byte * GetPeakWeight(block_length_ * seconds_per_byte));
   }
 
   double GetPathPrice(NodeId source, NodeId destination) const {
@@ -52,20 +65,20 @@ class CostModel {
 
   // Returns the price that every uplink would have if all were bottlenecks: the unit in which
   // preferences that are not transfers are weighed against transfers.
-  double ComputeReferencePrice() const {
-    if (!link_aware_) return 1;
-    double total_cap = 0;
-    for (RackId rack = 0; rack < topology().rack_count(); ++rack) {
-      total_cap += topology().link_cap(GetUplinkOut(rack)) + topology().link_cap(GetUplinkIn(rack));
-    }
-    return 1 / total_cap;
-  }
+  double ComputeReferencePrice() const;
+
+  // Returns a surcharge on each byte that a chain sends between nodes. It is near zero unless the
+  // cluster's node links are its limit, where chains should move as few bytes as they can even over
+  // links whose price says that they have slack. See journal/pricing.md.
+  double ComputeTransferPrice() const;
 
  private:
   static constexpr double kBlindNodePrice = 0.01;
+  static constexpr double kMaxHarmlessFraction = 0.5;
 
   const PlanningContext* context_;
   bool link_aware_;
+  double block_length_;
 };
 
 }  // namespace stripeline

@@ -26,7 +26,7 @@ bool CanStoreParity(const StripeProblem& problem, RackId rack) {
 
 // `exit_prices` holds the lowest price at which each input leaves any rack.
 EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& rack,
-                              const InputPrices& exit_prices, double max_fan_in) {
+                              const InputPrices& exit_prices) {
   const CostModel& costs = problem.costs();
   // The price at which each input reaches the rack's switch.
   InputPrices prices = exit_prices;
@@ -57,12 +57,13 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
     const InputMask local_feeds = rack.inputs & ~encoder->inputs;
     const double in_bytes = missing_bytes + problem.SumLengths(local_feeds);
     const LinkId in_link = GetNodeInLink(encoder->node);
-    const double peak_s = std::max(
-        uplink_peak_s, std::min(in_bytes, max_fan_in * length) * costs.GetSecondsPerByte(in_link));
+    const double peak_s =
+        std::max({uplink_peak_s, in_bytes * costs.GetSecondsPerByte(in_link),
+                  out_bytes * costs.GetSecondsPerByte(GetNodeOutLink(encoder->node))});
     const double cost = candidate.import_cost + SumCosts(problem, local_feeds, prices) +
                         (in_bytes * costs.GetPrice(in_link)) +
                         (out_bytes * (costs.GetPrice(GetNodeOutLink(encoder->node)) + exit_price)) +
-                        (costs.peak_weight() * peak_s);
+                        costs.GetPeakCost(peak_s);
     if (candidate.encoder == nullptr || cost < candidate.total_cost) {
       candidate.total_cost = cost;
       candidate.encoder = encoder;
@@ -73,7 +74,7 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
 
 }  // namespace
 
-EncoderCandidates ListEncoderCandidates(const StripeProblem& problem, double max_fan_in) {
+EncoderCandidates ListEncoderCandidates(const StripeProblem& problem) {
   InputPrices exit_prices{};
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
     exit_prices[input] =
@@ -81,7 +82,7 @@ EncoderCandidates ListEncoderCandidates(const StripeProblem& problem, double max
   }
   EncoderCandidates candidates;
   for (const HolderRack& rack : problem.racks()) {
-    candidates.push_back(EvaluateRack(problem, rack, exit_prices, max_fan_in));
+    candidates.push_back(EvaluateRack(problem, rack, exit_prices));
   }
   return candidates;
 }

@@ -18,8 +18,8 @@ struct EncoderCandidate {
 using EncoderCandidates = absl::InlinedVector<EncoderCandidate, kMaxHolderCount>;
 
 // Returns one candidate for each rack that holds a block, in the order of StripeProblem::racks().
-// `max_fan_in` is the most blocks that the peak term charges to an encoder's incoming link.
-EncoderCandidates ListEncoderCandidates(const StripeProblem& problem, double max_fan_in);
+
+EncoderCandidates ListEncoderCandidates(const StripeProblem& problem);
 
 const EncoderCandidate& FindCheapestEncoder(const EncoderCandidates& candidates);
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <span>
 
 #include "base/status.h"
@@ -25,9 +26,13 @@ struct PlanningContext {
   // Indexed by LinkId. See LinkPrices.
   std::span<const double> prices;
   // The cost of each second that the stripe needs on its busiest node link at that link's cap.
-  // Batch::peak_weight goes with the batch's prices; 1 minimizes the time of a single stripe.
+  // BatchSolution::peak_weight goes with the batch's prices; 1 minimizes the time of a single
+  // stripe.
   double peak_weight = 1.0;
   int max_pieces_per_rack = kMaxPiecesPerRack;
+  // The duration of the whole batch: BatchSolution::makespan_s of its first solution. Keeps a plan
+  // from holding a slow link for a large part of that time.
+  double makespan_s = std::numeric_limits<double>::infinity();
 };
 
 // Returns InvalidArgument unless `context` has nodes, a price for each link and all of `nodes`.

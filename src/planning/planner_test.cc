@@ -154,6 +154,16 @@ TEST_F(PlannerTest, SingleStripeSpreadsOverParallelChains) {
   }
 }
 
+TEST_F(PlannerTest, IdleSlowNodeDoesNotEncodeIfThatOutlastsTheBatch) {
+  // The links of a slow rack are free, but three parities need 8 s on its uplink.
+  const StripeBlocks blocks =
+      MakeBlocks([](RackId input) { return Racks{kFirstSlowRack, input, input}; });
+  prices_[GetUplinkOut(kFirstSlowRack)] = 0;
+  EXPECT_EQ(GetLinkLoad(MakePlan(blocks), GetUplinkOut(kFirstSlowRack)), 3);
+  context_.makespan_s = 4;
+  EXPECT_EQ(GetLinkLoad(MakePlan(blocks), GetUplinkOut(kFirstSlowRack)), 0);
+}
+
 TEST_F(PlannerTest, MostReadBlocksStayOnFastRacksAndSlackPaysForMoves) {
   // Five blocks have rack 0 as their only fast rack, which has room for three beside its parity.
   StripeBlocks blocks = MakeBlocks([](RackId input) {

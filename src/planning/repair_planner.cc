@@ -94,7 +94,7 @@ absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece
     if (index == piece_index || pieces[index].node == kNoNode) continue;
     occupancy.AddPiece(pieces[index].node, IsParity(index));
   }
-  const CostModel costs(context, true);
+  const CostModel costs(context, true, 0);
   DestinationChooser destinations(costs, seed);
   std::vector<NodeId> avoided(excluded.begin(), excluded.end());
   avoided.push_back(pieces[piece_index].node);
@@ -115,7 +115,7 @@ absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const
   for (const uint8_t target : targets) placed[target].node = kNoNode;
   Plan plan{.kind = PlanKind::kDecode};
   ASSIGN_OR_RETURN(const std::vector<uint8_t> input_pieces,
-                   ChooseInputPieces(placed, CostModel(context, true)));
+                   ChooseInputPieces(placed, CostModel(context, true, 0)));
   for (const uint8_t index : input_pieces) {
     plan.inputs.push_back({.piece_index = index,
                            .length = pieces[index].length,
@@ -144,7 +144,7 @@ absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destin
   if (std::ranges::count(destinations, kNoNode) > 0) {
     return absl::InvalidArgumentError("PlanCopy: a destination is kNoNode");
   }
-  const CostModel costs(context, true);
+  const CostModel costs(context, true, 0);
   const auto get_price = [&](NodeId holder) {
     if (!IsLiveHolder(costs.topology(), holder)) return kUnlimitedRate;
     double price = 0;

@@ -7,9 +7,12 @@ namespace stripeline {
 
 StripeProblem::StripeProblem(const StripeBlocks& blocks, const PlanningContext& context,
                              bool link_aware, uint64_t seed)
-    : blocks_(&blocks), costs_(context, link_aware), destinations_(costs_, seed), random_(seed) {
+    : blocks_(&blocks),
+      max_length_(std::ranges::max(blocks, {}, &Block::length).length),
+      costs_(context, link_aware, max_length_),
+      destinations_(costs_, seed),
+      random_(seed) {
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    max_length_ = std::max(max_length_, length(input));
     const size_t rotation = random_.DrawIndex(kReplicaCount);
     for (size_t index = 0; index < kReplicaCount; ++index) {
       const NodeId node = blocks[input].holders[(index + rotation) % kReplicaCount];

@@ -56,6 +56,8 @@ class StripeProblem {
 
   const Block& block(size_t input) const { return (*blocks_)[input]; }
   uint64_t length(size_t input) const { return block(input).length; }
+  // See CostModel::ComputeTransferPrice().
+  double transfer_price() const { return transfer_price_; }
   uint64_t max_length() const { return max_length_; }
   double SumLengths(InputMask inputs) const;
 
@@ -74,10 +76,12 @@ class StripeProblem {
   const Holder* AddReplica(size_t input, NodeId node);
 
   const StripeBlocks* blocks_;
+  uint64_t max_length_;
   CostModel costs_;
   DestinationChooser destinations_;
   SeededRandom random_;
-  uint64_t max_length_ = 0;
+  double transfer_price_ = costs_.ComputeTransferPrice();
+
   absl::InlinedVector<Holder, kMaxHolderCount> holders_;  // Never reallocated.
   absl::InlinedVector<HolderRack, kMaxHolderCount> racks_;
   std::array<absl::InlinedVector<const Holder*, kReplicaCount>, kStripeBlockCount> input_holders_;

@@ -3,9 +3,6 @@
 namespace stripeline {
 namespace {
 
-// Node links send about 12 blocks for a stripe with two core racks, which saves the uplink one of
-// three blocks. So a rack is node-bound if its nodes together are under four times its uplink.
-constexpr double kNodeBoundRatio = 4;
 // A stripe that is gathered on few nodes takes about six blocks from them for the uplink's three.
 constexpr double kNodeBytesPerUplinkByte = 2;
 
