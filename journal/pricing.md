@@ -58,3 +58,27 @@ Its weight is 1 / stripes, since one stripe's duration is the whole batch's only
 million stripes that is below the floor price of any link, and every chain would collapse to one
 encoder. So the weight is at least that of eight links at the floor, which gives about nine hops over
 two chains in racks of 40 nodes and does not compete with a link that is really scarce.
+
+## Node-bound clusters
+
+`compare_strategies.py` showed `auto` 5 to 10% slower than `central-priced` on generated clusters whose
+node links are the limit. The figures here are from the flow-level model, as geometric means over seven
+to nine such scenarios with four to eight seeds each. Single runs vary by 20%, because one stripe can
+hold a slow node for a quarter of the batch.
+
+There were two causes. The solver's weight sits on a few hot nodes, so other links look free, and the
+planner spent bytes on hops and second core racks there; but a real schedule keeps node links only about
+60% busy, so that slack does not exist. And a slow node that was idle could become an encoder for 25 s of
+a 43 s batch.
+
+| Change | Result | Kept |
+|---|---|---|
+| Add each node link's utilization to its price | No gain; lab-node-bound 42.6 s to 48.8 s | No |
+| A floor of 20% instead of 2% | 3% faster, within the noise | No |
+| A peak weight that grows with the cube of the stripe's share of the remaining time | No gain: at the end every plan turns into long chains | No |
+| The same with the whole batch's time | 2% faster, but one scenario with large blocks went from 95 s to 195 s, as the term overrode the prices | No |
+| A surcharge per transferred byte where node links total under four times the uplinks | 108.7 s to 104.1 s; `central-priced` 106.4 s | Yes |
+| A peak weight that starts at half of the batch's time | 101.6 s to 97.9 s; lab-node-bound loses its runs of 55 to 71 s | Yes |
+
+Ranking encoders had also assumed that a chain can spread any fan-in beyond four blocks, which is false
+for a rack with one holder. It now charges the full fan-in.
