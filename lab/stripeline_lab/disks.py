@@ -15,7 +15,7 @@ from .units import GIB, MIB
 STORAGE_KINDS = ("auto", "tmpfs", "disk")
 _TMPFS_BYTES = 1024 * GIB  # A limit, not a reservation.
 _PEAK_BYTES_PER_LOGICAL_BYTE = 3.3
-_MEMORY_BYTES_PER_NODE = 8 * MIB
+_MEMORY_BYTES_PER_NODE = 14 * MIB
 _USABLE_MEMORY_FRACTION = 0.8
 
 

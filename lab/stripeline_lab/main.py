@@ -5,7 +5,14 @@ import logging
 import signal
 import sys
 
-from .commands import cap_command, cluster_commands, plot_command, run_command, sweep_command
+from .commands import (
+    cap_command,
+    cluster_commands,
+    generate_command,
+    plot_command,
+    run_command,
+    sweep_command,
+)
 from .errors import LabError
 
 _INTERRUPTED_STATUS = 130
@@ -17,7 +24,14 @@ def main() -> int:
         description="Runs Stripeline on shaped links and checks its promises from the outside.",
     )
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (run_command, sweep_command, plot_command, cluster_commands, cap_command):
+    for module in (
+        run_command,
+        sweep_command,
+        generate_command,
+        plot_command,
+        cluster_commands,
+        cap_command,
+    ):
         module.define_commands(subparsers)
     arguments = parser.parse_args()
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")

@@ -1,5 +1,6 @@
-"""Strict, typed access to a parsed TOML table, and command-line overrides of its values."""
+"""Strict, typed access to TOML tables, command-line overrides of their values, and output."""
 
+import json
 import math
 import tomllib
 from collections.abc import Callable, Sequence
@@ -118,3 +119,21 @@ def apply_override(document: dict[str, Any], assignment: str) -> None:
         container[int(leaf) if isinstance(container, list) else leaf] = value
     except (ValueError, IndexError, TypeError, AttributeError):
         raise LabError(f"override {assignment!r}: no such table or index: {path}") from None
+
+
+def format_toml(document: dict[str, Any]) -> str:
+    """Formats scalars, tables and arrays of tables. A key whose value is None is left out."""
+
+    def format_keys(table: dict[str, Any]) -> list[str]:
+        return [f"{key} = {json.dumps(value)}" for key, value in table.items() if value is not None]
+
+    lines = format_keys(
+        {key: value for key, value in document.items() if not isinstance(value, (dict, list))}
+    )
+    for name, content in document.items():
+        if isinstance(content, dict):
+            lines += [f"\n[{name}]", *format_keys(content)]
+        elif isinstance(content, list):
+            for table in content:
+                lines += [f"\n[[{name}]]", *format_keys(table)]
+    return "\n".join(lines) + "\n"

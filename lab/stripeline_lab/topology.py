@@ -1,6 +1,5 @@
 """The hosts and links of a lab cluster, and the topology file that describes them."""
 
-import json
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -8,7 +7,7 @@ from typing import Any, NamedTuple
 from .errors import LabError
 from .scenario import Rack, Scenario
 from .skew import compute_placement_weights
-from .toml_table import apply_override
+from .toml_table import apply_override, format_toml
 from .units import BYTES_PER_MEGABIT, MIB
 
 NODE_PORT = 7000
@@ -121,23 +120,8 @@ def format_topology(
         document.setdefault(f"{host.role}s", []).append(entry)
     for assignment in overrides:
         apply_override(document, assignment)
-    return _format_toml(document)
+    return format_toml(document)
 
 
 def _format_rate(bytes_per_s: float) -> str:
     return f"{bytes_per_s / BYTES_PER_MEGABIT:f}Mbit/s"
-
-
-def _format_toml(document: dict[str, Any]) -> str:
-    """Formats tables and arrays of tables of scalars. A key whose value is None is left out."""
-    lines = []
-    for name, content in document.items():
-        if not isinstance(content, (dict, list)):
-            raise LabError(f"override of {name!r}: expected SECTION.KEY=VALUE")
-        is_array = isinstance(content, list)
-        for table in content if is_array else [content]:
-            lines.append(f"\n[[{name}]]" if is_array else f"\n[{name}]")
-            lines += [
-                f"{key} = {json.dumps(value)}" for key, value in table.items() if value is not None
-            ]
-    return "\n".join(lines) + "\n"

@@ -7,10 +7,11 @@ from pathlib import Path
 import pytest
 
 from stripeline_lab.bound import compute_dictated_bound, compute_locality_bound
+from stripeline_lab.commands.generate_command import generate_scenario
 from stripeline_lab.dataset import Value, create_dataset, decode_tag, generate_content
 from stripeline_lab.errors import LabError
 from stripeline_lab.faults import plan_faults
-from stripeline_lab.scenario import load_scenario
+from stripeline_lab.scenario import FAULT_ROLES, load_scenario
 from stripeline_lab.skew import compute_placement_weights
 from stripeline_lab.topology import format_topology, list_hosts
 
@@ -51,6 +52,20 @@ def test_bom_and_crlf_give_the_same_scenario(tmp_path: Path) -> None:
     path = tmp_path / "scenario.toml"
     path.write_bytes(b"\xef\xbb\xbf" + FAULTS_PATH.read_bytes().replace(b"\n", b"\r\n"))
     assert load_scenario(path) == load_scenario(FAULTS_PATH)
+
+
+def test_generated_scenarios_parse_and_damage_at_most_two_nodes(tmp_path: Path) -> None:
+    kinds = set()
+    for seed in range(50):
+        (tmp_path / "generated.toml").write_text(generate_scenario(seed))
+        scenario = load_scenario(tmp_path / "generated.toml")
+        kinds |= {fault.kind for fault, _ in plan_faults(scenario, list_hosts(scenario))}
+        damage = [
+            fault for fault in scenario.faults if fault.kind in ("wipe", "rollback", "corrupt")
+        ]
+        assert sum(fault.count for fault in damage if fault.role == "node") <= 2
+        assert "rack" not in {fault.role for fault in damage}
+    assert kinds == FAULT_ROLES.keys()
 
 
 def test_scale_shrinks_data_and_rates_together() -> None:
