@@ -15,7 +15,8 @@ unavailable one: nodes would reconcile against it and have every file deleted.
 
 The second is as safe because it is the first one's cold path, used always. It also lets etcd run without
 fsync (metadata-log.md). The pause is bounded: a voter proposes only after it has caught up, and backs off
-from 1 s to 5 min if it keeps dropping out.
+from 1 s to 5 min if it keeps dropping out. In a CPU-bound lab run a failed proposal cost 5 s, because the
+voters that had promised it waited for their fences to expire; the proposer now retries at once.
 
 ## Changes to the design's rules
 
@@ -46,7 +47,7 @@ which no test would have hit.
    A, B and a dead E, and two of three are an etcd quorum. Fix: nothing is appended until three members have
    joined. With four or five members etcd's quorum already ensures it. (`BUG_APPEND_WITH_TWO_MEMBERS`)
 
-The first draft of the model hid both behind its size: it had not finished after 170 s. Sorting the voters to
+The first draft of the model was too large to report either: it had not finished after 170 s. Sorting the voters to
 remove their symmetry was already in. Forgetting a proposal's counters once it starts, dropping clean restarts
 (they only disable steps) and guarding each step instead of allowing no-ops made it tractable.
 

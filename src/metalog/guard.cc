@@ -63,7 +63,8 @@ Guard::Guard(Environment& environment, const Follower& follower, const TlsContex
 Task<void> Guard::Run() {
   while (true) {
     SuperviseMembership();
-    if (environment_.tracker.FindLiveWriter() == nullptr || RequestsGeneration()) {
+    if (environment_.tracker.FindLiveWriter() == nullptr || RequestsGeneration() ||
+        ShouldRetryProposal()) {
       co_await ProbeAndPropose();
     } else {
       deferring_since_ = one_absent_since_ = TimePoint::max();
@@ -104,6 +105,12 @@ bool Guard::RequestsGeneration() const {
   return follower_.IsCaughtUp() && Clock::now() >= next_rejoin_time_;
 }
 
+// The voters that promised a failed proposal would otherwise wait for their fences to expire.
+bool Guard::ShouldRetryProposal() const {
+  return environment_.replica.is_fenced() &&
+         environment_.replica.promised_generation() == failed_generation_;
+}
+
 void Guard::Leave() {
   environment_.replica.Leave();
   if (membership_ != nullptr) std::exchange(membership_, nullptr)->Stop();
@@ -127,7 +134,11 @@ Task<void> Guard::ProbeAndPropose() {
   std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
   FindWriter(voters);
   const RecoveryMode mode = GetRecoveryMode(voters);
-  if (!RequestsGeneration() || ShouldDefer(voters)) co_return;
+  const bool is_retry =
+      ShouldRetryProposal() && std::ranges::none_of(voters, [&](const pb::MemberStatus& voter) {
+        return voter.promised_generation() > failed_generation_;
+      });
+  if (!is_retry && (!RequestsGeneration() || ShouldDefer(voters))) co_return;
   if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
     if (Clock::now() >= next_warning_time_) {
       spdlog::warn("{}", ToStd(quorum.message()));
@@ -186,7 +197,10 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
     promise.add_incarnations(voter.incarnation());
   }
   voters = co_await CollectStatuses(client_, addresses, promise, kPromiseTimeout);
-  CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, mode));
+  if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
+    failed_generation_ = promise.generation();
+    co_return quorum;
+  }
 
   pb::StartGenerationRequest start;
   *start.mutable_generation() = MakeGeneration(promise.generation(), voters, mode);

@@ -32,6 +32,7 @@ class Guard {
   pb::MemberStatus GetStatus() const;
   bool IsActive() const;
   bool RequestsGeneration() const;
+  bool ShouldRetryProposal() const;
   void Leave();
 
   void SuperviseMembership();
@@ -53,6 +54,7 @@ class Guard {
   std::shared_ptr<Membership> membership_;
   Semaphore mutex_{1};  // Serializes changes of membership.
 
+  uint64_t failed_generation_ = 0;  // The last proposal that found no quorum of promises.
   int start_failure_count_ = 0;
   TimePoint next_rejoin_time_;
   Duration rejoin_backoff_;

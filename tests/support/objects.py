@@ -16,10 +16,12 @@ def upload_objects(
     objects = {
         f"{prefix}{index:05d}": generator.randbytes(size) for index, size in enumerate(sizes)
     }
+
+    def upload_object(key: str) -> None:
+        s3.put_object(Bucket=bucket, Key=key, Body=objects[key])
+
     with ThreadPoolExecutor(CLIENT_THREAD_COUNT) as pool:
-        list(
-            pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=objects[key]), objects)
-        )
+        list(pool.map(upload_object, objects))
     return objects
 
 

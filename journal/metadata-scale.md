@@ -1,0 +1,47 @@
+# Metadata at 10 and 100 million block records
+
+`benchmarks/metadata_scale.py`, on 20 vCPUs of a machine whose load average was 50-370 from other work. Rates
+are therefore lower bounds. Each cell gives the final version, then an earlier run.
+
+## Method and its limits
+
+Real `BlockRecord`s (164 bytes each on disk) go through one replica's log in key order. Random order would
+have cost several rewrites of the data in compactions. The other replicas get hard links to its tables, since
+five copies did not fit the disk. Lookups are uniform, linearizable, sent over TLS to real `meta` processes, and
+every answer is checked. Commits insert records with random IDs through the store, without the state machine.
+The tables stay in the page cache. The object, copy and write-order indexes of a real store are not loaded.
+
+| | 10 million | 100 million |
+|---|---|---|
+| Tables | 1.9 GB | 16.4 GB |
+| Lookups/s, one replica | 20,200; 19,300 | 19,900; 15,900 |
+| 2 replicas | 35,600; 34,400 | 32,900; 32,100 |
+| 4 replicas | 64,600; 74,800 | 47,100; 45,300 |
+| 8 replicas | 84,800; 70,400 | 62,700; 56,800 |
+| Blocks/s at 16 per request, one replica | 72,700; 35,100 | 31,400; 17,400 |
+| Transactions/s of 15 records, 256 clients | 2,030; 1,160 | 1,400; 1,670 |
+| Transactions/s of 1 record, 1,024 clients | 24,400; 13,700 | 16,200; 18,000 |
+| Restart of all five | 1.1 s; 0.9 s | 1.4 s; 2.6 s |
+| Restart and rejoin of one | 1.2 s; 0.9 s | 1.6 s; 2.5 s |
+| Catch-up of an emptied member | 5 s; 10 s | 53 s; 80 s |
+
+Projected linearly to 600 million: 98 GB of block records, a restart in 3-12 s, and catch-up in 5-8 minutes. Lookups
+stay near these rates only while the tables fit in memory.
+
+## The goal of 50,000 lookups/s per replica was missed
+
+The event loop was the limit: 100% busy, a third of it in `malloc` and a fifth in RocksDB. With 2 million records:
+
+| Change | Loop time per lookup | Lookups/s | Blocks/s at 16 per request |
+|---|---|---|---|
+| Queries on the event loop | 28.6 us | 28,000 | 47,000 |
+| jemalloc alone | 29.4 us | 27,100 | 48,000 |
+| **Queries on the thread pool** | 17.0 us | 35,200 | 112,000 |
+| Both | 14.5 us | 34,300 | 145,000 |
+
+Wrong guess: the profile made jemalloc look like the largest gain; alone it gave nothing. The pool adds 0.13 ms to a
+single lookup, so it is used only above 16 concurrent queries. At 17 us the loop could do 59,000/s on cores of its own,
+which this machine could not show. The next step would be several event loops per replica.
+
+On the writer, a quarter of the CPU went to searching the memtable for absent keys, so it has a Bloom filter. Its own
+gain was not separable from the noise.
