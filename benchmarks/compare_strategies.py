@@ -57,7 +57,7 @@ def generate_rack_tables(generator: random.Random, block_kib: int) -> tuple[list
 
 
 def generate_scenario(number: int) -> str:
-    """Returns a scenario file. Any 20 consecutive numbers pair every placement with every policy."""
+    """Returns a scenario file. Any 20 consecutive numbers pair each placement and policy."""
     generator = random.Random(number)
     block_sizes, block_kib = generator.choice(BLOCK_SIZES)
     rack_tables, total_mbit_s = generate_rack_tables(generator, block_kib)

@@ -30,9 +30,12 @@ class PriceSolver {
   LinkPrices GetAveragePrices() const;
 
   // Returns a lower bound on the makespan of all steps, estimated from those taken so far.
-double GetMakespanBound() const { return step_makespan_s_ > 0 ? step_makespan_s_ * static_cast<double>(step_count_) : kUnlimitedRate; }
+  double GetMakespanBound() const {
+    return step_makespan_s_ > 0 ? step_makespan_s_ * static_cast<double>(step_count_)
+                                : kUnlimitedRate;
+  }
 
-// Returns the fraction of the total price x rate that the floor puts on each link.
+  // Returns the fraction of the total price x rate that the floor puts on each link.
   double GetFloorWeight() const;
 
  private:
