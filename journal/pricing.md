@@ -82,3 +82,7 @@ a 43 s batch.
 
 Ranking encoders had also assumed that a chain can spread any fan-in beyond four blocks, which is false
 for a rack with one holder. It now charges the full fan-in.
+
+With dictated stripes `auto` was steadily 1% slower than `central-priced`: its hops lowered a node-link
+peak that the uplink's pace hid anyway, and each added pipeline delay. The peak now counts only above the
+time that the feeds need on the uplink: lab-fixed-stripes 85.0 s to 84.6 s, against 84.3 s.

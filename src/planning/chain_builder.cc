@@ -63,6 +63,10 @@ class SectionBuilder {
     partial_bytes_ = std::popcount(request.rows) * max_bytes;
     exit_bytes_ = is_last ? partial_bytes_ - max_bytes : partial_bytes_;
     SortSources();
+    for (const Source& source : sources_) {
+      if (source.may_be_hop || source.rack == sources_[0].rack) continue;
+      import_s_ += source.bytes * costs_.GetSecondsPerByte(GetUplinkIn(sources_[0].rack));
+    }
   }
 
   void AppendHops() {
@@ -134,7 +138,7 @@ class SectionBuilder {
 
   // Makes the first `hop_count` sources hops, with those of one rack adjacent.
   Layout EvaluateLayout(size_t hop_count) const {
-    Layout layout;
+    Layout layout{.peak_s = import_s_};
     layout.hops.resize(hop_count);
     std::iota(layout.hops.begin(), layout.hops.end(), 0);
     std::ranges::sort(layout.hops, {}, [&](uint8_t index) {
@@ -193,6 +197,9 @@ class SectionBuilder {
   bool has_predecessor_;
   absl::InlinedVector<Source, kStripeBlockCount> sources_;
   std::array<double, kStripeBlockCount> input_bytes_{};
+  // The time that feeds from other racks need on the uplink. Hops gain nothing by lowering the
+  // peak of the node links below it.
+  double import_s_ = 0;
   double partial_bytes_ = 0;
   double exit_bytes_ = 0;  // What the section's last hop sends.
 };
