@@ -42,11 +42,9 @@ class ClusterAdmin:
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self._binary), *arguments, "--config", self.description["config"]]
 
-    def run_json_command(self, *arguments: str) -> Any:
+    def run_json_command(self, *arguments: str, timeout_s: float = _COMMAND_TIMEOUT_S) -> Any:
         return json.loads(
-            run_command(
-                ["timeout", str(_COMMAND_TIMEOUT_S), *self.build_command(*arguments, "--json")]
-            )
+            run_command(["timeout", str(timeout_s), *self.build_command(*arguments, "--json")])
         )
 
     def list_stripes(self) -> list[Stripe]:

@@ -22,6 +22,7 @@ from .workers import Worker
 
 _LOGGER = logging.getLogger(__name__)
 _DISK_FORMAT_TIMEOUT_S = 30
+_STATUS_TIMEOUT_S = 0.5
 
 
 class PlannedFault(NamedTuple):
@@ -34,6 +35,7 @@ class FiredFault:
     kind: str
     targets: tuple[str, ...]
     start_time: float
+    stripes_in_flight: int | None  # As the archiver reported just before; None if it did not.
     end_time: float | None = None  # None for a fault that is not undone.
 
 
@@ -128,13 +130,19 @@ class FaultInjector:
 
     def _run_fault(self, index: int, start_time: float) -> None:
         fault, targets = self._planned_faults[index]
+        if self._job_ended.wait(start_time + fault.at_s - _STATUS_TIMEOUT_S - time.time()):
+            return
+        stripes_in_flight = self._query_stripes_in_flight()
         if self._job_ended.wait(start_time + fault.at_s - time.time()):
             return
         if fault.selector == "leader":
             targets = (self._testbed.admin.find_leader(fault.role),)
         with self._lock:
             fired = FiredFault(
-                fault.kind, targets or self._find_busiest_nodes(fault.count), time.time()
+                fault.kind,
+                targets or self._find_busiest_nodes(fault.count),
+                time.time(),
+                stripes_in_flight,
             )
             _LOGGER.info("fault %s: %s", fault.kind, " ".join(fired.targets))
             self.fired_faults.append(fired)
@@ -147,6 +155,14 @@ class FaultInjector:
         with self._lock:
             undo.close()
             fired.end_time = time.time()
+
+    def _query_stripes_in_flight(self) -> int | None:
+        admin = self._testbed.admin
+        try:
+            status = admin.run_json_command("archive", "status", timeout_s=_STATUS_TIMEOUT_S)
+        except LabError:
+            return None
+        return int(status.get("stripes_in_flight", 0))
 
     def _find_busiest_nodes(self, count: int) -> tuple[str, ...]:
         recent_bytes: dict[str, int] = self._testbed.traffic_worker.call("recent")

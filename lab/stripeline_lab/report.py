@@ -213,6 +213,7 @@ def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
         "targets": fault.targets,
         "at_s": round(fault.start_time - run.job.start_time, 2),
         "undone_at_s": fault.end_time and round(fault.end_time - run.job.start_time, 2),
+        "stripes_in_flight": fault.stripes_in_flight,
         "recovery_s": measure_recovery(run.traffic, fault.start_time),
         "reads": summarize_latency(
             [
