@@ -63,7 +63,7 @@ class Benchmark {
       Spawn(executor_, WriteHotBlocks(index));
     }
     CO_RETURN_IF_ERROR(co_await MeasureJob());
-    std::cout << report_ << std::endl;
+    std::cout << report_ << '\n' << std::flush;
     co_return absl::OkStatus();
   }
 

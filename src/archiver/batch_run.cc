@@ -114,6 +114,7 @@ Task<void> BatchRun::UpdateAdmissionLimit() {
   const TimePoint now = Clock::now();
   admission_limit_.Update(now - start, executions_.size());
   engine_->SetAttemptLimit(admission_limit_.limit());
+  engine_->SetMinRedistributionInterval(admission_limit_.GetMinRedistributionInterval());
   next_limit_update_ = now + AdmissionLimit::kUpdateInterval;
 }
 

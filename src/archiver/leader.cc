@@ -90,8 +90,9 @@ Task<absl::Status> Leader::Start() {
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
   reclaimer_.Start();
-  CO_ASSIGN_OR_RETURN(MaintenanceOptions maintenance, ParseMaintenanceOptions(context_.config));
-  Spawn(context_.executor, RunMaintenance({.options = std::move(maintenance),
+  CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
+                      ParseMaintenanceOptions(context_.config));
+  Spawn(context_.executor, RunMaintenance({.options = maintenance,
                                            .executor = context_.executor,
                                            .meta = meta_,
                                            .cluster = watcher_,

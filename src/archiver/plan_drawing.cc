@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstdlib>
 #include <map>
 #include <vector>
 
@@ -97,16 +96,14 @@ std::string DrawFlow(const Flow& flow, const Layout& layout) {
     path = absl::StrFormat("M%d %d C%d %d %d %d %d %d", x, from_y, x - kLoopOffset, from_y,
                            x - kLoopOffset, to_y, x, to_y);
   } else {
-    // Leaves from the side and arrives from below, to pass under the racks in between.
-    const bool is_rightward = to.column > from.column;
-    const int from_x = from.GetLeft() + (is_rightward ? kNodeWidth : 0);
-    const int to_x = to.GetLeft() + (kNodeWidth / 2);
+    // Runs through the gaps between racks and between rows, so that it crosses no node.
+    const int side = to.column > from.column ? 1 : -1;
+    const int from_x = center_x + (side * kNodeWidth / 2);
+    const int gap_x = center_x + (side * kColumnPitch / 2);
     const int to_bottom = to.GetTop() + kNodeHeight;
-    const int dip_y = std::max(
-        from_y, to_bottom + (kRowPitch * std::min(2, std::abs(to.column - from.column)) / 2));
-    path = absl::StrFormat("M%d %d C%d %d %d %d %d %d", from_x, from_y,
-                           from_x + (is_rightward ? kRackPadding : -kRackPadding), dip_y, to_x,
-                           dip_y, to_x, to_bottom);
+    const int gap_y = to_bottom + ((kRowPitch - kNodeHeight) * 2 / 3);
+    path = absl::StrFormat("M%d %d H%d V%d H%d V%d", from_x, from_y, gap_x, gap_y,
+                           to.GetLeft() + (kNodeWidth / 4), to_bottom);
   }
   const char* color =
       flow.kind == FlowKind::kMove ? kMoveColor : kChainColors[flow.chain % kChainColors.size()];

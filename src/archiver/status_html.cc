@@ -29,7 +29,7 @@ dl{display:flex;flex-wrap:wrap;gap:8px 40px;margin:12px 0 4px}dd{margin:0;font-s
 .uplink{display:grid;grid-template-columns:120px 1fr 150px;gap:8px;align-items:center}
 svg{max-width:100%}svg text{font-size:11px;text-anchor:middle;fill:#4b5563}
 svg .name{font-weight:600;fill:#111827}.rack{fill:#f3f4f6}.node{fill:#fff;stroke:#9ca3af}
-.flow{fill:none;stroke-width:2}
+.flow{fill:none;stroke-width:2;stroke-linejoin:round}
 </style><body>)";
 
 double GetPercent(double part, double total) {

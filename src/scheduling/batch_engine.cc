@@ -243,7 +243,7 @@ bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double spee
 void BatchEngine::RedistributeRates(TimePoint now) {
   const double interval_s = std::max(0.1, std::min(attempts_.typical_duration_s() / TUNE("NUM", 6),
                                                    pricer_.reference_backlog_s() / 8));
-  next_redistribution_time_ = now + FromSeconds(interval_s);
+  next_redistribution_time_ = now + std::max(min_redistribution_interval_, FromSeconds(interval_s));
   attempts_.SolveSpeeds(now);
   const size_t attempt_count = attempts_.size();
   if (!is_paused_ && attempt_count < options_.max_attempts_in_flight && TUNE("QUOTE", 1)) {

@@ -84,6 +84,8 @@ class BatchEngine {
 
   // Replaces EngineOptions::max_attempts_in_flight.
   void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
+  // Rates are redistributed at most this often, which trades link utilization for fewer messages.
+  void SetMinRedistributionInterval(Duration interval) { min_redistribution_interval_ = interval; }
 
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
@@ -124,6 +126,7 @@ class BatchEngine {
   std::vector<double> completed_bytes_;  // By LinkId.
   std::vector<double> solved_rates_;     // The payload rates behind the batch's prices.
   bool is_paused_ = false;
+  Duration min_redistribution_interval_{};
   bool have_budgets_changed_ = false;
   bool may_be_overloaded_ = false;
   TimePoint next_poll_time_;

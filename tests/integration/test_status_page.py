@@ -68,7 +68,7 @@ def run_chromium(cluster: Cluster, name: str, action: str) -> str:
         f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {cluster.host}",
         f"--user-data-dir={cluster.directory / 'chromium'}",
         f"--ignore-certificate-errors-spki-list={base64.b64encode(key_hash).decode()}",
-        "--window-size=1180,900",
+        "--window-size=1180,930",
         action,
         f"https://admin:{get_password(cluster)}@{cluster.host}:{get_port(cluster, name, 1)}/",
     ]

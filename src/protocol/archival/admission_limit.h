@@ -16,11 +16,14 @@ class AdmissionLimit {
   static constexpr size_t kMaximum = 20'000;
   static constexpr Duration kUpdateInterval = 100ms;
   static constexpr Duration kMaxLoopDelay = 20ms;
+  static constexpr Duration kOverloadRedistributionInterval = 2s;
 
   // `loop_delay` is how long ready work waits for the event loop.
   void Update(Duration loop_delay, size_t attempt_count) {
+    overloaded_update_count_ = std::max(0, overloaded_update_count_ - 1);
     if (loop_delay > kMaxLoopDelay) {
       limit_ = std::max(kMinimum, limit_ - (limit_ / 4));
+      if (attempt_count >= kMinimum / 2) overloaded_update_count_ = kOverloadMemoryUpdates;
     } else if (attempt_count + (limit_ / 8) >= limit_) {
       limit_ = std::min(kMaximum, limit_ + (limit_ / 8));
     }
@@ -28,7 +31,15 @@ class AdmissionLimit {
 
   size_t limit() const { return limit_; }
 
+  // Rate changes are half of all messages, and gain nothing while the links wait for the leader.
+  Duration GetMinRedistributionInterval() const {
+    return overloaded_update_count_ > 0 ? kOverloadRedistributionInterval : Duration::zero();
+  }
+
  private:
+  static constexpr int kOverloadMemoryUpdates = 10;
+
+  int overloaded_update_count_ = 0;
   size_t limit_ = kMinimum;
 };
 

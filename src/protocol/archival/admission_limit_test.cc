@@ -15,5 +15,15 @@ TEST(AdmissionLimitTest, GrowsOnlyWhileItBindsAndFallsUnderDelay) {
   EXPECT_EQ(limit.limit(), AdmissionLimit::kMinimum);
 }
 
+TEST(AdmissionLimitTest, RatesAreTunedLessOnlyWhileManyAttemptsDelayTheLoop) {
+  AdmissionLimit limit;
+  limit.Update(1s, 10);
+  EXPECT_EQ(limit.GetMinRedistributionInterval(), 0s);
+  limit.Update(1s, AdmissionLimit::kMinimum);
+  EXPECT_GT(limit.GetMinRedistributionInterval(), 0s);
+  for (int step = 0; step < 10; ++step) limit.Update(1ms, AdmissionLimit::kMinimum);
+  EXPECT_EQ(limit.GetMinRedistributionInterval(), 0s);
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -27,7 +27,8 @@ proto::AcquireLeaseRequest LeaderElection::MakeRequest(TimePoint now) const {
 void LeaderElection::OnResponse(const proto::AcquireLeaseResponse& response, TimePoint sent_at,
                                 TimePoint now) {
   const proto::LeaseRecord& lease = response.lease();
-  if (state_ == State::kDeposed || lease.revision() < observed_lease_.revision()) return;
+  if (state_ == State::kDeposed || sent_at < last_answered_request_at_) return;
+  last_answered_request_at_ = sent_at;
   if (lease.revision() != observed_lease_.revision()) revision_observed_at_ = now;
   observed_lease_ = lease;
 

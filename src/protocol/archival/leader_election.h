@@ -42,6 +42,8 @@ class LeaderElection {
   State state_ = State::kStandby;
   proto::LeaseRecord observed_lease_;
   TimePoint revision_observed_at_;
+  // Orders the replies. Revisions cannot, because a restored backup sets them back.
+  TimePoint last_answered_request_at_;
   uint64_t epoch_ = 0;
   TimePoint valid_until_;
   TimePoint links_idle_at_;

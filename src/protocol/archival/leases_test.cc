@@ -53,6 +53,13 @@ TEST(LeaderElectionTest, LeaderIsDeposedForGoodByAnotherEpoch) {
   }
 }
 
+TEST(LeaderElectionTest, StandbyTakesOverAfterTheMetadataIsRestoredToAnOlderRevision) {
+  LeaderElection election = MakeElection();
+  election.OnResponse(MakeAnswer(false, 5, 900), kStart, kStart);
+  election.OnResponse(MakeAnswer(false, 2, 40), kStart + 1s, kStart + 1s);
+  EXPECT_EQ(election.MakeRequest(kStart + 2s + kLeadershipDuration).expired_revision(), 40);
+}
+
 class LeaseIssuerTest : public testing::Test {
  protected:
   // Sends a heartbeat that presents the lease of the last reply.
