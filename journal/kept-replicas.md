@@ -26,9 +26,11 @@ block is slowed, so the 0.16 are the least-read ones.
 
 In the lab, on overloaded machines, read p99 before and after archival was 19.7 and 19.7, 19.3 and 20.5,
 and 19.9 and 19.8 ms on three seeds of lab-three-rack, and 42.9 and 37.2, and 34.8 and 32.5 ms on two of
-lab-two-rack, at 3.40 to 3.42 crossings. In one of those the slow-only share of reads went from 3.1% to
-3.4%. Read rates decay over ten minutes, so the lab's short history understates them forty times; a
-block's rank within its stripe therefore counts as well as its rate.
+lab-two-rack, at 3.40 to 3.42 crossings. A third seed of lab-two-rack gave 24.9 and 40.1 ms, which
+misses 1.2x. Its slowed blocks took 21 of 10,004 reads, 6 of them over 25 ms. The rest of the change was
+chance: 236 reads before and 311 after went to blocks that were always slow-only, and p99 sits on the
+edge between those and the fast reads. Read rates decay over ten minutes, so the lab's short history
+understates them forty times; a block's rank within its stripe therefore counts as well as its rate.
 
 The matching alone is not enough: stripe building must give it at most three such blocks per fast core.
 Without that, lab-three-rack has 0.56 slowed ([stripe building](stripe-building.md)).

@@ -5,12 +5,13 @@
 #include <utility>
 
 #include "planning/piece_matcher.h"
+#include "planning/read_weights.h"
 
 namespace stripeline {
 namespace {
 
-// Costs of the matching. kSlowReadCost is that of keeping a block that has no recorded reads on a
-// far slower node than its fastest holder.
+// Costs of the matching. kSlowReadCost is that of keeping a block of read weight 1 on a far slower
+// node than its fastest holder.
 constexpr double kSlowReadCost = 1000;
 constexpr double kFullDiskCost = 100;
 constexpr int64_t kCrowdingCost = 20;
@@ -25,34 +26,9 @@ constexpr double kMaxCost = 1e12;
 // kSlowReadCost in reference prices for each byte of the longest block. A crossing between two
 // bottleneck uplinks costs 2, so moves for read speed happen only where uplinks have slack.
 constexpr double kSlowReadPrice = 0.5;
-// A block whose reads would take this fraction of a slow holder's rate counts twice.
-constexpr double kNoticeableReadFraction = 0.002;
 
-// A block without recorded reads may never be read. Only this fraction of the stripes spend a
-// transfer on such a block; in the others its weight is too low to pay for one.
-constexpr double kUnreadMoveFraction = 2.0 / 3;
-constexpr double kLowUnreadWeight = 0.2;
-// The most that being read more than the stripe's other blocks adds to a block's weight. It ranks
-// the blocks even if a short history makes every read rate small.
-constexpr double kReadRankWeight = 0.3;
-
-double ComputeMeanReadRate(const StripeProblem& problem) {
-  double total_rate = 0;
-  for (size_t input = 0; input < kStripeBlockCount; ++input)
-    total_rate += problem.block(input).read_rate;
-  return total_rate / kStripeBlockCount;
-}
-
-// Returns the weight of a block without reads. Planning a stripe again gives the same weight.
-double GetUnreadWeight(const StripeProblem& problem) {
-  uint64_t hash = 0;
-  for (size_t input = 0; input < kStripeBlockCount; ++input)
-    hash = MixBits(hash + problem.block(input).holders[0]);
-  return SeededRandom(hash).DrawFraction() < kUnreadMoveFraction ? 1 : kLowUnreadWeight;
-}
-
-// A stripe's other pieces take at most this many nodes of a parity's rack.
-constexpr size_t kMaxOtherPieceCount = kMaxPiecesPerRack - 1;
+// Another rack, and one more node than the stripe's other pieces can take in the parity's own.
+constexpr size_t kMaxParityOptionCount = 1 + kMaxPiecesPerRack;
 
 class PiecePlacer {
  public:
@@ -61,8 +37,7 @@ class PiecePlacer {
         costs_(problem.costs()),
         plan_(plan),
         occupancy_(problem.topology()),
-        unread_weight_(GetUnreadWeight(problem)),
-        mean_read_rate_(ComputeMeanReadRate(problem)),
+        read_weights_(problem),
         cost_unit_(kSlowReadPrice * problem.destinations().reference_price() *
                    static_cast<double>(std::max<uint64_t>(problem.max_length(), 1)) /
                    kSlowReadCost) {
@@ -162,9 +137,9 @@ class PiecePlacer {
     PieceMatcher::Options options = {
         {.cost = static_cast<int64_t>(std::max(remote_cost, kMinRemoteParityCost))}};
     if (topology().CanStore(last_hop, length)) options.push_back({.node = last_hop, .rack = rack});
-    const size_t max_option_count = 1 + kMaxOtherPieceCount + 1;
+
     for (const auto& [node, price] : problem_.destinations().ListNodes(rack, length, occupancy_)) {
-      if (node == last_hop || options.size() == max_option_count) continue;
+      if (node == last_hop || options.size() == kMaxParityOptionCount) continue;
       const double cost =
           std::min(ConvertPrice(send_price + price, length), kMaxNeighborParityCost);
       options.push_back({.node = node, .rack = rack, .cost = 1 + static_cast<int64_t>(cost)});
@@ -178,13 +153,6 @@ class PiecePlacer {
     });
   }
 
-  double GetReadWeight(size_t input, double holder_rate) const {
-    const double read_rate = problem_.block(input).read_rate;
-    if (read_rate <= 0) return unread_weight_;
-    return unread_weight_ + (kReadRankWeight * read_rate / (read_rate + mean_read_rate_)) +
-           (read_rate / (kNoticeableReadFraction * holder_rate));
-  }
-
   PieceMatcher::Options ListKeptOptions(size_t input) {
     const Holder& fastest = FindFastestHolder(input);
     const double best_rate = costs_.GetReadRate(fastest.node);
@@ -193,14 +161,13 @@ class PiecePlacer {
     double exit_price = kUnlimitedRate;
     for (const Holder* holder : problem_.holders_of(input)) {
       exit_price = std::min(exit_price, holder->exit_price);
-      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node))
+      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node)) {
         continue;
+      }
       const double rate = costs_.GetReadRate(holder->node);
-
-      const double cost =
-          std::min(kSlowReadCost * GetReadWeight(input, rate) * (1 - (rate / best_rate)),
-                   kMaxCost) +
-          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
+      const double weight = read_weights_.GetWeight(problem_.block(input), rate);
+      const double cost = std::min(kSlowReadCost * weight * (1 - (rate / best_rate)), kMaxCost) +
+                          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
       options.push_back({.node = holder->node,
                          .rack = holder->rack,
                          .cost = static_cast<int64_t>(cost) +
@@ -248,8 +215,7 @@ class PiecePlacer {
   const CostModel& costs_;
   Plan& plan_;
   PieceOccupancy occupancy_;
-  double unread_weight_;
-  double mean_read_rate_;
+  ReadWeights read_weights_;
   double cost_unit_;  // The price x bytes of one unit of the matching's costs.
 };
 
