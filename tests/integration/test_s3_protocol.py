@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import http.client
 import random
+import re
 import socket
 import time
 import zlib
@@ -127,6 +128,25 @@ def test_continue_is_sent_for_empty_and_non_empty_bodies(cluster: Cluster, bucke
             assert connection.recv(len(interim_response)) == interim_response
             connection.sendall(body)
             assert receive_response(connection)[0] == 200
+
+
+@pytest.mark.parametrize(
+    "pattern, replacement, code",
+    [
+        (rb"/k ", rb"/other ", "SignatureDoesNotMatch"),
+        (rb"Signature=\w+", rb"Signature=", "SignatureDoesNotMatch"),
+        (rb"Credential=", rb"Credential=X", "InvalidAccessKeyId"),
+        (rb"X-Amz-Date: 2", rb"X-Amz-Date: 3", "RequestTimeTooSkewed"),
+        (rb"Authorization: ", rb"Other: ", "AccessDenied"),
+        (rb"Authorization: [^\r]*", rb"Authorization: ", "AccessDenied"),
+        (rb"Authorization: [^\r]*", rb"Authorization: AWS key", "InvalidArgument"),
+    ],
+)
+def test_request_without_a_valid_signature_is_refused(
+    cluster: Cluster, bucket: str, pattern: bytes, replacement: bytes, code: str
+) -> None:
+    header = RawRequest(cluster, "PUT", f"/{bucket}/k", {"Content-Length": "0"}).header
+    assert f"<Code>{code}</Code>" in send_request(cluster, re.sub(pattern, replacement, header))[1]
 
 
 def test_body_must_match_its_signed_hash(cluster: Cluster, bucket: str) -> None:

@@ -38,7 +38,7 @@ void AddResult(const ObjectToDelete& object, const absl::Status& status, XmlWrit
 
 Task<absl::Status> DeleteObject(Call& call) {
   CO_RETURN_IF_ERROR(co_await DeleteKey(call, call.target.key, call.headers));
-  co_return co_await call.Send({.status_code = 204, .headers = {{"x-amz-delete-marker", "false"}}});
+  co_return co_await call.Send({.status_code = 204});
 }
 
 Task<absl::Status> DeleteObjects(Call& call) {

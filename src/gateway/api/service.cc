@@ -17,7 +17,9 @@ HttpResponse MakeErrorResponse(const Call& call, const S3Error& error) {
   xml.Add("Message", error.message);
   xml.Add("Resource", EncodeUriPath(call.target.path));
   xml.Add("RequestId", call.request_id);
-  return xml.Finish(error.status_code);
+  HttpResponse response = xml.Finish(error.status_code);
+  if (error.code == kNoSuchKey.code) response.headers.Set("x-amz-delete-marker", "false");
+  return response;
 }
 
 bool IsServerFailure(const S3Error& error) {
