@@ -1,5 +1,6 @@
 #include "dispatch/plan_runner.h"
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -11,7 +12,12 @@ namespace stripeline {
 namespace {
 
 // A plan starts once it gets this fraction of its speed on idle links.
-constexpr double kMinSpeedFraction = 0.1;
+constexpr double kMinSpeedFraction = 0.15;
+// What all plans together take of a link. The rest is for the acknowledgements of plans in the
+// opposite direction, which could otherwise not start.
+constexpr double kTotalSpeedFraction = 0.92;
+// Small equal grants fill the links better than a few large ones. See journal/repair.md.
+constexpr size_t kMaxPlansPerLink = 4;
 // The ledger also frees capacity as time passes.
 constexpr Duration kRetryInterval = 200ms;
 
@@ -28,10 +34,12 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
 Task<PlanResult> PlanRunner::RunPlan(Plan plan, PlanBindings bindings) {
   if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
   const std::vector<Flow> flows = ListFlows(plan);
+  ++plan_count_;
   std::optional<Grant> grant;
   while (true) {
     ledger_.AdvanceTime(Clock::now());
-    grant = ledger_.Acquire(flows, kMinSpeedFraction);
+    const auto sharing_count = static_cast<double>(std::min(plan_count_, kMaxPlansPerLink));
+    grant = ledger_.Acquire(flows, kMinSpeedFraction, kTotalSpeedFraction / sharing_count);
     if (grant) break;
     co_await capacity_released_.WaitFor(kRetryInterval);
   }
@@ -53,6 +61,7 @@ Task<PlanResult> PlanRunner::RunPlan(Plan plan, PlanBindings bindings) {
                                                          std::move(granted_flows), release_flow);
   PlanResult result = co_await execution->Run();
   ledger_.Release(*grant);
+  --plan_count_;
   co_return result;
 }
 

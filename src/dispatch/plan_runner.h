@@ -36,6 +36,7 @@ class PlanRunner {
   ControlChannel& channel_;
   LinkLedger ledger_;
   TimePoint links_idle_at_;
+  size_t plan_count_ = 0;  // Running or waiting.
   Condition capacity_released_;
 };
 

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kQueueCapacity = 200'000;
 // Enough to keep the links busy, and few enough that an urgent group soon gets a turn.
-constexpr size_t kNodesPerRepair = 2;
+constexpr size_t kRepairsPerNode = 2;
 constexpr size_t kMinConcurrentRepairs = 8;
 constexpr size_t kMaxConcurrentRepairs = 2048;
 // Then the group goes back to the queue, with a backoff.
@@ -50,7 +50,7 @@ void Repairer::SetLostNodes(std::set<NodeId> lost_nodes) {
 size_t Repairer::GetConcurrencyLimit() const {
   // Until the directory has settled, running nodes look dead.
   if (!services_.runner.directory().is_settled()) return 0;
-  return std::clamp(topology().node_count() / kNodesPerRepair, kMinConcurrentRepairs,
+  return std::clamp(topology().node_count() * kRepairsPerNode, kMinConcurrentRepairs,
                     kMaxConcurrentRepairs);
 }
 

@@ -56,12 +56,14 @@ void LinkLedger::AdvanceTime(TimePoint now) {
   });
 }
 
-std::optional<Grant> LinkLedger::Acquire(std::span<const Flow> flows, double min_speed_fraction) {
+std::optional<Grant> LinkLedger::Acquire(std::span<const Flow> flows, double min_speed_fraction,
+                                         double max_speed_fraction) {
   Grant grant = CreateGrant(flows);
   const std::vector<LinkDemand> demand = ComputeDemand(grant);
-  const double speed = GetAvailableSpeed(demand, min_speed_fraction * GetIdleSpeed(demand));
+  const double idle_speed = GetIdleSpeed(demand);
+  const double speed = GetAvailableSpeed(demand, min_speed_fraction * idle_speed);
   if (speed <= 0) return std::nullopt;
-  RaiseSpeed(grant, speed);
+  RaiseSpeed(grant, std::min(speed, max_speed_fraction * idle_speed));
   return grant;
 }
 

@@ -69,9 +69,10 @@ class LinkLedger {
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
   void AdvanceTime(TimePoint now);
 
-  // Grants `flows` the highest common speed that fits. Returns nothing if that is below
-  // `min_speed_fraction` of their speed on idle links, or if a link has no budget.
-  std::optional<Grant> Acquire(std::span<const Flow> flows, double min_speed_fraction);
+  // Grants `flows` the highest common speed that fits, up to `max_speed_fraction` of their speed on
+  // idle links. Returns nothing below `min_speed_fraction` of that, or if a link has no budget.
+  std::optional<Grant> Acquire(std::span<const Flow> flows, double min_speed_fraction,
+                               double max_speed_fraction = 1);
 
   // Both are idempotent. Call only once the sender can no longer transmit.
   void ReleaseFlow(Grant& grant, size_t flow_index);

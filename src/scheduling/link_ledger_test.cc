@@ -37,6 +37,15 @@ TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
   EXPECT_EQ(ledger_.GetCharge(GetUplinkIn(2)), 0);
 }
 
+TEST_F(LinkLedgerTest, ALimitedGrantAdmitsAFlowInTheOppositeDirection) {
+  const std::vector<Flow> opposite = {{.source = 2, .destination = 0, .bytes = kMiB}};
+  Grant full = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  EXPECT_FALSE(ledger_.Acquire(opposite, 0.5).has_value());
+  ledger_.Release(full);
+  ASSERT_TRUE(ledger_.Acquire(crossing_, 0.5, 0.92).has_value());
+  EXPECT_TRUE(ledger_.Acquire(opposite, 0.5, 0.92).has_value());
+}
+
 TEST_F(LinkLedgerTest, HoldsAnAllowanceForOneWindowAfterRelease) {
   const TimePoint start = TimePoint() + 10s;
   ledger_.AdvanceTime(start);

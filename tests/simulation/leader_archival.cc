@@ -52,6 +52,7 @@ EngineOptions DrawEngineOptions(SeededRandom& random) {
 
 void ForgeFingerprints(proto::StripeCommit& commit) {
   std::vector<std::string> fingerprints;
+  fingerprints.reserve(kStripeBlockCount);
   for (size_t index = 0; index < kStripeBlockCount; ++index) {
     fingerprints.push_back(commit.pieces(static_cast<int>(index)).fingerprint());
   }
@@ -130,6 +131,7 @@ void Leader::StartAttempt(Admission admission) {
     parity = {.block_id = timeline.DrawId<BlockId>(), .copy_id = timeline.DrawId<CopyId>()};
   }
   std::vector<InputBinding> inputs;
+  inputs.reserve(kStripeBlockCount);
   for (size_t index = 0; index < kStripeBlockCount; ++index) {
     inputs.push_back(BindInput(batch_blocks_[admission.stripe.blocks[index]],
                                admission.plan.inputs[index], timeline));

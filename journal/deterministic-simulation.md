@@ -1,0 +1,101 @@
+# Deterministic simulation
+
+## Problem
+
+The races that lose data need a particular message to be late by a particular amount: a commit that
+arrives after its abort, a reconcile between a file and its record, a delete retried after the next
+write. A multi-process test takes ten seconds and hits such a window by luck, and a failure cannot be
+replayed.
+
+## What runs for real
+
+| Option | For | Against |
+|---|---|---|
+| Run the roles themselves, on a replaced clock, sockets and thread pools | Covers the Asio loops too | Asio's timers and `steady_clock` can only be replaced by interposing symbols; hash tables iterate in an order that differs between runs; a pause or crash needs one event loop per process. Not built |
+| A model checker | Exhaustive | Checks a model, not the code. `models/` does that for the log and the commit |
+| The I/O-free code under small simulated drivers | 29 ms per schedule; a seed reproduces | The drivers are a second version of the product's loops |
+
+The third was built. The metadata state machine, failure detector, leader election, lease issuer,
+grant holder, node directory, batch engine, planner, link ledger, plan compiler, commit protocol,
+reclaim queue, repair queue and step chooser are the product's. Simulated nodes run the compiled tasks
+on 40-70 byte blocks with real GF(2^8) arithmetic, and the checker recomputes parity with ISA-L.
+
+Not covered: the loops in `src/archiver`, `src/dispatch`, `src/maintenance`, `src/node` and
+`src/gateway`, byte-level pacing, reads, and the inside of the replicated log, which is one
+linearizable store that can be unreachable or leave an outcome unknown.
+
+A schedule has 18 or 21 nodes, two archivers and four customers, one of four placements, and 4-16 s
+of faults: crashes with unsynced writes lost, pauses, one-way and full partitions, power loss of a rack
+or the whole cluster, wiped, rolled-back and corrupt disks on at most two nodes, drains, wrong rows
+computed by a hop, message loss, duplication and delays of up to 4 s, and clocks 0.8% apart. After
+every transaction, deletion and grant it checks durability, placement, bytes, at-most-once changes
+and the sum of rates on each link. Afterwards the cluster must converge: everything archived,
+repaired, compacted and drained, no orphan, and every index equal to its recomputation.
+
+## Results
+
+RESULT_PLACEHOLDER
+
+## What it found
+
+**A stripe that stays degraded for ever** (3 of the first 5,000 seeds). Repair placed a rebuilt parity
+only in a rack without another parity, as archival does. With six racks of three nodes, every free
+node can be in such a rack; with four racks and one of them lost, it always is. The promise about
+parity racks concerns the commit, and for surviving a loss only the number of pieces per rack matters.
+Repair now falls back to any rack within that limit. In one of the three seeds the cause was hidden,
+because the last resort of verifying the damaged copy ran and failed; that now runs only when too few
+pieces are readable. No integration test had met this, since their clusters have free nodes everywhere.
+
+**A mistake in the checker** (1 seed in about 38,000). A file was corrupted, removed with its disk and
+brought back by a rollback. The checker had replaced its note "silently corrupt" by "missing, which the
+next reconcile sees", and blamed compaction for promoting it. It now keeps the stronger note. What
+the seed showed about the product stands: retiring a stripe makes existing spares live without reading
+them, so they are as trustworthy as any replica that the scrub has not reached.
+
+No schedule lost data or exceeded a cap.
+
+## Can it fail?
+
+Seven bugs are planted in the drivers, and the test requires each to be caught:
+
+| Bug | First seed | Reported as |
+|---|---|---|
+| Acknowledge before sync | 1 | Published copy is not durable |
+| Delete a replica before the commit | 1 | Deleted a copy in use |
+| Never abort a failed attempt | 1 | No convergence |
+| Delete parity after an unanswered commit | 8 | Published copy is not durable |
+| Commit with the expected fingerprints | 15 | Published copy has wrong bytes |
+| Reuse a silent node's capacity at once | 52 | Link cap exceeded |
+| A fresh request ID for each retry | 206 | Acknowledged write was undone |
+
+An eighth, a standby that takes over an unexpired lease, was *not* caught in 2,445 seeds and was
+removed. A new leader needs over a second to collect node leases, and simulated flows end within
+about that time, so the two leaders' grants never overlap. The wait between leaders is therefore
+checked only by its unit tests and by the lab.
+
+Checks were also removed from the product's code, one at a time, with 1,500 seeds each:
+
+| Removed | Failing seeds | Unit tests fail |
+|---|---|---|
+| A commit does not tombstone the copies that it publishes | 1,500 | yes |
+| Attempts of older epochs are aborted | 287 | yes |
+| Parity fingerprints | 124 | yes |
+| Spares go only with 14 live pieces | 103 | yes |
+| Repair output matches the recorded checksums | 35 | yes |
+| Stored responses for retries | 16 | yes |
+| An abandoned session keeps its capacity until it has expired | 8 | yes |
+| Three copies before a stripe is retired | 4 | yes |
+| A reservation protects its file from reconcile | 3 | yes |
+| The reporting node's incarnation | 1 | yes |
+| The block's version | 0 | yes |
+
+The last is redundant for safety in these schedules: the commit also checks that the block exists, is
+in no stripe and has its kept copy live. The three rarest show that the 300 seeds of the test suite are
+a smoke test; run many more after changing a protocol.
+
+## Getting the rare paths to run
+
+Counting events showed that the first version barely reached two of the cases that it was written for.
+In 300 schedules, 7 commits went unanswered and 5 spares were adopted. Giving one commit in ten a
+timeout of under 3 ms raised the first to 140. Holding reclaim back in 30% of the schedules raised the
+second to about 28. The test now fails if its sample reaches none of a list of such events.
