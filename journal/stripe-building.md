@@ -49,6 +49,21 @@ The same gathering serves racks whose node links are the limit. I expected three
 blocks on one node need 3 transfers instead of 11. On five generated scenarios it gave between 12% less
 and 3% more time: small racks have too few blocks per node, and the kept replicas must still be apart.
 
+## Slow sources
+
+In lab-thousand-nodes a slow rack's share was 100 blocks, spread over 59 possible partners. Almost none
+of its stripes got a second core, so its uplink had 1.5 times the planned load, and the planner relieved
+it with plans of ten crossings. Such a rack now takes only the blocks that have no much faster rack. Its
+uplink still fills, by price, from the stripes in which it is the partner.
+
+| | Before | After |
+|---|---|---|
+| lab-thousand-nodes: ratio, crossings | 1.102, 2.103 | 1.061, 2.030 |
+| The same in the flow-level model, without faults, four seeds | 72.7 s | 68.1 s |
+| lab-three-rack: ratio, crossings | 1.016, 2.011 | 1.020, 2.005 |
+
+The tables above were measured before this change.
+
 ## Sizes
 
 lab-three-rack with blocks of 64 KiB to 2 MiB, log-uniform. A band is the longest-to-shortest ratio

@@ -18,6 +18,13 @@ constexpr size_t kMinRemainderForStripe = 4;
 // Limits the search for blocks to pull in from one other rack.
 constexpr size_t kMaxPullScanCount = 4096;
 
+// A source rack is sparse if it has fewer blocks than this for each possible partner rack. Few of
+// its stripes then get a second core rack.
+constexpr size_t kMinBlocksPerPartner = 8;
+// A sparse rack leaves a block to a rack that is this many times faster. Its uplink does better to
+// send the parities of stripes in which it is the second core.
+constexpr double kMinYieldRateRatio = 4;
+
 // Assigns blocks to source racks.
 class SourceAssignment {
  public:
@@ -25,7 +32,8 @@ class SourceAssignment {
       : input_(input),
         loads_(input.topology().rack_count()),
         rack_blocks_(input.topology().rack_count()),
-        is_closed_(input.topology().rack_count()) {
+        is_closed_(input.topology().rack_count()),
+        is_sparse_(input.topology().rack_count()) {
     std::vector<RackId> sources(indexes.size(), kNoRack);
     for (int pass = 0; pass < kBalancingPassCount; ++pass) {
       for (size_t position = 0; position < indexes.size(); ++position) {
@@ -35,6 +43,7 @@ class SourceAssignment {
         source = FindLeastLoadedRack(indexes[position], racks);
         loads_[source] += GetLoad(indexes[position], racks, source);
       }
+      if (pass == 0) MarkSparseRacks(sources);
     }
     for (size_t position = 0; position < indexes.size(); ++position) {
       rack_blocks_[sources[position]].push_back(indexes[position]);
@@ -81,12 +90,28 @@ class SourceAssignment {
 
   size_t GetRemainder(RackId rack) const { return rack_blocks_[rack].size() % kStripeBlockCount; }
 
+  void MarkSparseRacks(std::span<const RackId> sources) {
+    std::vector<size_t> counts(is_sparse_.size());
+    for (const RackId source : sources) ++counts[source];
+    for (RackId rack = 0; rack < counts.size(); ++rack) {
+      is_sparse_[rack] = counts[rack] < kMinBlocksPerPartner * counts.size();
+    }
+  }
+
+  bool ShouldYield(RackId rack, const BlockRacks& racks) const {
+    return is_sparse_[rack] && std::ranges::any_of(racks, [&](RackId other) {
+             return !is_sparse_[other] && !is_closed_[other] &&
+                    input_.AllowsTwoCores(racks, other) &&
+                    input_.source_rate(other) >= kMinYieldRateRatio * input_.source_rate(rack);
+           });
+  }
+
   // Returns kNoRack if all of `racks` are closed.
   RackId FindLeastLoadedRack(BlockIndex index, const BlockRacks& racks) const {
     RackId best_rack = kNoRack;
     double best_time = kUnlimitedRate;
     for (const RackId rack : racks) {
-      if (is_closed_[rack]) continue;
+      if (is_closed_[rack] || ShouldYield(rack, racks)) continue;
       if (const double time = GetTime(rack, GetLoad(index, racks, rack)); time < best_time) {
         best_time = time;
         best_rack = rack;
@@ -139,6 +164,7 @@ class SourceAssignment {
   std::vector<double> loads_;
   std::vector<std::vector<BlockIndex>> rack_blocks_;
   std::vector<bool> is_closed_;
+  std::vector<bool> is_sparse_;
 };
 
 }  // namespace

@@ -74,14 +74,24 @@ TEST_F(StripePolicyTest, EveryBlockIsInOneStripeOrSkipped) {
 }
 
 TEST_F(StripePolicyTest, LocalityFindsTwoCoresAndBalancesUplinks) {
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 32000);
   const Striping striping = Build().value();
   EXPECT_LT(std::ranges::count(striping.stripes, kNoRack, &StripeGroup::alternate_rack),
             striping.stripes.size() / 20);
   for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
-    const double expected_count = 1600 * (rack < kFirstSlowRack ? 10 : 1) / 164.0;
+    const double expected_count = 3200 * (rack < kFirstSlowRack ? 10 : 1) / 164.0;
     EXPECT_NEAR(std::ranges::count(striping.stripes, rack, &StripeGroup::source_rack),
                 expected_count, 1.5);
   }
+}
+
+TEST_F(StripePolicyTest, SlowRackWithTooFewBlocksForTwoCoresIsRarelyASource) {
+  blocks_.resize(8000);
+  // By their uplinks the slow racks would get 20 stripes. About 28 blocks exist only there.
+  const auto slow_stripe_count = std::ranges::count_if(
+      Build().value().stripes,
+      [](const StripeGroup& stripe) { return stripe.source_rack >= kFirstSlowRack; });
+  EXPECT_LE(slow_stripe_count, 5);
 }
 
 TEST_F(StripePolicyTest, ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut) {
