@@ -6,10 +6,25 @@
 #include <cmath>
 #include <utility>
 
-#include "scheduling/tuning.h"
-
 namespace stripeline {
 namespace {
+
+// A smaller change of speed, or one this close to the attempt's end, is not worth its messages.
+constexpr double kMinIncreaseFactor = 1.08;
+constexpr double kMaxDecreaseFactor = 0.93;
+constexpr Duration kEndingTime = 100ms;
+
+// The range of a solved speed, relative to the target speed.
+constexpr double kMinSpeedFraction = 0.2;
+constexpr double kMaxSpeedFactor = 24;
+// An attempt without rates starts once this part of its solved speed is free.
+constexpr double kMinStartFraction = 0.3;
+constexpr double kUrgencyFactor = 1.3;
+constexpr double kMaxUrgency = 100;
+
+constexpr double kUncontendedBacklogFraction = 0.4;
+constexpr double kUncontendedRateFactor = 6;
+constexpr double kUncontendedFreeFraction = 0.1;
 
 constexpr double kDurationSmoothing = 0.05;
 
@@ -103,13 +118,13 @@ void AttemptTable::DecreaseRates(TimePoint now) {
       });
       if (flow.rate == 0 || factor >= 1) continue;
       flow.rate *= std::max(factor, 0.0);
-      grant.speed = std::min(grant.speed, flow.rate / flow.cost.wire_bytes);
+      grant.speed = std::min(grant.speed, flow.rate / flow.paced_bytes);
       attempt.is_decrease_pending = true;
     }
     if (!attempt.is_decrease_pending) continue;
     // The other flows cannot run ahead, so they return what they would not use.
     for (FlowGrant& flow : grant.flows) {
-      flow.rate = std::min(flow.rate, grant.speed * flow.cost.wire_bytes);
+      flow.rate = std::min(flow.rate, grant.speed * flow.paced_bytes);
     }
     MarkChanged(id, attempt);
   }
@@ -118,7 +133,7 @@ void AttemptTable::DecreaseRates(TimePoint now) {
 void AttemptTable::SolveSpeeds(TimePoint now) {
   std::vector<SpeedRequest> requests;
   std::vector<Attempt*> solved_attempts;
-  const double batch_s = std::max(context_.pricer->reference_backlog_s(), 1e-3);
+  const double batch_s = context_.pricer->reference_backlog_s();
   for (auto& [id, attempt] : attempts_) {
     attempt.solved_speed = 0;
     if (attempt.unreleased_count == 0 || attempt.is_decrease_pending) continue;
@@ -126,36 +141,38 @@ void AttemptTable::SolveSpeeds(TimePoint now) {
     const Candidate& candidate = *attempt.candidate;
     const double speed = candidate.grant.speed;
     if (candidate.target_speed <= 0) continue;
-    if (std::abs(attempt.remaining_fraction) < TUNE("FROZEN", 0.1) * speed) continue;
-    const double remaining_s =
-        std::abs(attempt.remaining_fraction) / std::max(speed, 0.5 * candidate.target_speed);
-    const double urgency = std::clamp(TUNE("URG", 1.3) * remaining_s / batch_s, 1.0, 100.0);
-    requests.push_back({.demand = GetOpenDemand(attempt),
-                        .weight = candidate.cost * std::pow(urgency, TUNE("URGP", 1)),
+    if (std::abs(attempt.remaining_fraction) < ToSeconds(kEndingTime) * speed) continue;
+    const double remaining_s = std::abs(attempt.remaining_fraction) /
+                               std::max(speed, kMinAdmissionSpeedFraction * candidate.target_speed);
+    // An attempt that would end after the rest of the batch outweighs the others.
+    const double urgency = std::clamp(kUrgencyFactor * remaining_s / batch_s, 1.0, kMaxUrgency);
+    requests.push_back({.demand = GetContendedDemand(attempt),
+                        .weight = candidate.cost * urgency,
                         .current_speed = speed,
-                        .max_speed = TUNE("MAXS", 12) * std::max(speed, candidate.target_speed)});
+                        .target_speed = candidate.target_speed,
+                        .max_speed = kMaxSpeedFactor * std::max(speed, candidate.target_speed)});
     solved_attempts.push_back(&attempt);
   }
   const std::vector<double> speeds = context_.solver->Solve(requests);
   for (size_t index = 0; index < speeds.size(); ++index)
     solved_attempts[index]->solved_speed = std::max(
-        speeds[index], TUNE("FLOOR", 0.2) * solved_attempts[index]->candidate->target_speed);
+        speeds[index], kMinSpeedFraction * solved_attempts[index]->candidate->target_speed);
 }
 
 void AttemptTable::DecreaseToSolvedSpeeds() {
-  attempts_below_solved_speed_.clear();
+  pending_increases_.clear();
   for (auto& [id, attempt] : attempts_) {
     Grant& grant = attempt.candidate->grant;
-    if (attempt.solved_speed > grant.speed) attempts_below_solved_speed_.push_back(id);
-    if (attempt.solved_speed == 0 || attempt.solved_speed > TUNE("HYST", 0.93) * grant.speed)
+    if (attempt.solved_speed > grant.speed) pending_increases_.push_back({.id = id});
+    if (attempt.solved_speed == 0 || attempt.solved_speed > kMaxDecreaseFactor * grant.speed)
       continue;
     grant.speed = attempt.solved_speed;
     for (FlowGrant& flow : grant.flows) {
       bool is_saturated = false;
       context_.ledger->VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
-        is_saturated |= ratio == 1 && context_.solver->IsSaturated(link);
+        is_saturated |= ratio >= 1 && context_.solver->IsSaturated(link);
       });
-      if (is_saturated) flow.rate = std::min(flow.rate, grant.speed * flow.cost.wire_bytes);
+      if (is_saturated) flow.rate = std::min(flow.rate, grant.speed * flow.paced_bytes);
     }
     // Rates that nobody has heard of yet are free at once.
     attempt.is_decrease_pending = attempt.is_announced;
@@ -165,15 +182,30 @@ void AttemptTable::DecreaseToSolvedSpeeds() {
 }
 
 void AttemptTable::IncreaseToSolvedSpeeds(TimePoint now) {
-  std::erase_if(attempts_below_solved_speed_, [&](AttemptId id) {
-    const auto entry = attempts_.find(id);
+  const LinkLedger& ledger = *context_.ledger;
+  std::erase_if(pending_increases_, [&](PendingIncrease& pending) {
+    if (pending.blocking_link != kNoLink &&
+        ledger.GetFreeRate(pending.blocking_link) < pending.needed_rate) {
+      return false;
+    }
+    const auto entry = attempts_.find(pending.id);
     if (entry == attempts_.end()) return true;
     Attempt& attempt = entry->second;
+    const double speed = attempt.candidate->grant.speed;
     if (attempt.unreleased_count == 0 || attempt.is_decrease_pending ||
-        attempt.solved_speed < TUNE("MININC", 1.08) * attempt.candidate->grant.speed) {
+        attempt.solved_speed < kMinIncreaseFactor * speed) {
       return true;
     }
-    if (IncreaseSpeed(attempt, attempt.solved_speed, now)) MarkChanged(id, attempt);
+    const double min_step = speed > 0 ? (kMinIncreaseFactor - 1) * speed
+                                      : (kMinIncreaseFactor - 1) * attempt.solved_speed;
+    for (const LinkDemand& demand : GetContendedDemand(attempt)) {
+      const double needed_rate = min_step * demand.paced_bytes;
+      if (ledger.GetFreeRate(demand.link) >= needed_rate) continue;
+      pending.blocking_link = demand.link;
+      pending.needed_rate = needed_rate;
+      return false;
+    }
+    if (IncreaseSpeed(attempt, attempt.solved_speed, now)) MarkChanged(pending.id, attempt);
     return false;
   });
 }
@@ -240,12 +272,12 @@ bool AttemptTable::IncreaseSpeed(Attempt& attempt, double max_speed, TimePoint n
   if (grant.speed > 0) {
     speed = ledger.GetReachableSpeed(grant, max_speed);
   } else {
-    const std::span<const LinkDemand> demand = GetOpenDemand(attempt);
+    const std::vector<LinkDemand> demand = ledger.ComputeDemand(grant);
     max_speed = std::min(max_speed, ledger.GetIdleSpeed(demand));
-    speed = std::min(max_speed, ledger.GetAvailableSpeed(demand, TUNE("STARTF", 0.3) * max_speed));
+    speed = std::min(max_speed, ledger.GetAvailableSpeed(demand, kMinStartFraction * max_speed));
   }
   // A further increase in the same poll needs no further message.
-  if (speed <= grant.speed * (attempt.is_changed ? 1.01 : TUNE("MININC", 1.08))) return false;
+  if (speed <= grant.speed * (attempt.is_changed ? 1 : kMinIncreaseFactor)) return false;
   UpdateProgress(attempt, now);
   const bool was_held = grant.speed == 0;
   ledger.RaiseSpeed(grant, speed);
@@ -253,25 +285,30 @@ bool AttemptTable::IncreaseSpeed(Attempt& attempt, double max_speed, TimePoint n
   return true;
 }
 
-std::span<const LinkDemand> AttemptTable::GetOpenDemand(Attempt& attempt) const {
+// Leaves out the flows that are released.
+std::span<const LinkDemand> AttemptTable::GetContendedDemand(Attempt& attempt) const {
   const Candidate& candidate = *attempt.candidate;
-  if (attempt.unreleased_count == candidate.grant.flows.size()) return candidate.demand;
-  if (attempt.open_demand.empty())
+  if (attempt.unreleased_count == candidate.grant.flows.size())
+    return candidate.GetContendedDemand();
+  if (attempt.open_demand.empty()) {
     attempt.open_demand = context_.ledger->ComputeDemand(candidate.grant);
+    attempt.open_demand.resize(context_.pricer->MoveContendedFirst(attempt.open_demand));
+  }
   return attempt.open_demand;
 }
 
 // A flow on links with little backlog gets several times the rate that it needs. That fills the
 // chain sooner, and later increases need messages only for the contended flows.
 void AttemptTable::RaiseUncontendedFlows(Grant& grant) const {
-  const double max_backlog_s = TUNE("SLACK", 0.4) * context_.pricer->longest_backlog_s();
+  const double max_backlog_s = kUncontendedBacklogFraction * context_.pricer->longest_backlog_s();
   for (FlowGrant& flow : grant.flows) {
     bool is_uncontended = flow.source != flow.destination;
     context_.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
       is_uncontended &= context_.pricer->GetBacklogSeconds(link) < max_backlog_s;
     });
     if (is_uncontended)
-      context_.ledger->RaiseFlowRate(flow, TUNE("GEN", 6) * flow.rate, TUNE("GENF", 0.1));
+      context_.ledger->RaiseFlowRate(flow, kUncontendedRateFactor * flow.rate,
+                                     kUncontendedFreeFraction);
   }
 }
 

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "scheduling/batch_types.h"
-#include "scheduling/candidate_pool.h"
+#include "scheduling/candidate.h"
 
 namespace stripeline {
 
@@ -18,7 +18,8 @@ class AttemptTable {
  public:
   explicit AttemptTable(const BatchContext& context) : context_(context) {}
 
-  // Grants `candidate` the `speed` that the pool found for it.
+  // Grants `candidate` the `speed` that the pool found for it. At zero, the attempt is announced
+  // only once IncreaseToSolvedSpeeds() has given it rates.
   void Start(std::unique_ptr<Candidate> candidate, double speed, TimePoint now);
   void ReleaseFlow(AttemptId id, size_t flow_index);
   void ReleaseFlows(AttemptId id);
@@ -55,6 +56,7 @@ class AttemptTable {
     std::vector<double> announced_rates;
     size_t unreleased_count = 0;
     // The fraction of the plan that is left at `progress_time`, if flows reach their rates.
+    // Negative once the attempt is overdue; its magnitude then serves as the estimate.
     double remaining_fraction = 1;
     TimePoint progress_time;
     double backlog_fraction = 1;  // The fraction of the demand that is in the pricer's backlog.
@@ -65,11 +67,19 @@ class AttemptTable {
     bool is_changed = false;
   };
 
+  // An attempt below its solved speed. It is not looked at until the link that last blocked it has
+  // `needed_rate` free.
+  struct PendingIncrease {
+    AttemptId id = 0;
+    LinkId blocking_link = kNoLink;
+    double needed_rate = 0;
+  };
+
   static void UpdateProgress(Attempt& attempt, TimePoint now);
   void SetBacklogFraction(Attempt& attempt, double fraction) const;
   void ReleaseFlow(Attempt& attempt, size_t flow_index);
   bool IncreaseSpeed(Attempt& attempt, double max_speed, TimePoint now) const;
-  std::span<const LinkDemand> GetOpenDemand(Attempt& attempt) const;
+  std::span<const LinkDemand> GetContendedDemand(Attempt& attempt) const;
   void RaiseUncontendedFlows(Grant& grant) const;
   void MarkChanged(AttemptId id, Attempt& attempt);
   Admission MakeAdmission(AttemptId id, Attempt& attempt) const;
@@ -77,7 +87,7 @@ class AttemptTable {
   BatchContext context_;
   absl::btree_map<AttemptId, Attempt> attempts_;
   std::vector<AttemptId> changed_attempts_;
-  std::vector<AttemptId> attempts_below_solved_speed_;
+  std::vector<PendingIncrease> pending_increases_;
   std::vector<AttemptId> unstarted_attempts_;
   AttemptId next_id_ = 1;
   size_t transferring_count_ = 0;

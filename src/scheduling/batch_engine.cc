@@ -5,27 +5,59 @@
 #include <utility>
 
 #include "planning/plan_validator.h"
-#include "scheduling/tuning.h"
 
 namespace stripeline {
 namespace {
 
+// journal/scheduling.md has the measurements behind these constants.
 constexpr Duration kMaxPollInterval = 250ms;
+
+constexpr double kRedistributionsPerAttempt = 6;
+constexpr double kMinRedistributionsPerBacklog = 8;
+constexpr Duration kMinRedistributionInterval = 100ms;
+
+constexpr double kRefreshesPerBacklog = 300;
 constexpr Duration kMinRefreshInterval = 50ms;
 constexpr Duration kMaxRefreshInterval = 10s;
-constexpr Duration kBudgetCheckInterval = 1s;
 
-// The batch is solved again when an uplink's budget has changed by this factor.
+constexpr Duration kRampTime = 2s;
+constexpr Duration kRampLead = 200ms;
+constexpr double kRampRateFactor = 1.5;
+constexpr double kMinRampAttemptCount = 8;
+
+// The batch is solved again when an uplink's budget has differed by this factor for this long.
 constexpr double kSolveRateFactor = 1.5;
-constexpr Duration kMinSolveInterval = 30s;
+constexpr Duration kMinDriftTime = 15s;
 constexpr size_t kSolveSampleSize = 20'000;
+
+// Stripes that only one slow uplink can send are long and cannot be moved later. So grouping sees
+// each slow outgoing uplink less a few blocks per batch; stripes that have a choice fill the rest.
+std::vector<double> GetGroupingRates(const Topology& topology, std::span<const Block> blocks,
+                                     const LedgerOptions& options) {
+  constexpr double kUplinkBlocksPerBlock = 0.2;
+  constexpr double kMarginBlockCount = 6;
+  constexpr double kSlowUplinkFactor = 2;  // Below the mean rate.
+  constexpr double kMinRateFraction = 0.6;
+  std::vector<double> rates = GetPayloadRates(topology, LinkLedger(topology, options));
+  double total_rate = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack)
+    total_rate += rates[GetUplinkOut(rack)];
+  const double margin = total_rate * kMarginBlockCount /
+                        (kUplinkBlocksPerBlock * static_cast<double>(blocks.size() + 1));
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    double& rate = rates[GetUplinkOut(rack)];
+    if (rate * kSlowUplinkFactor * static_cast<double>(topology.rack_count()) < total_rate)
+      rate = std::max(rate - margin, kMinRateFraction * rate);
+  }
+  return rates;
+}
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topology,
                                                                  std::vector<Block> blocks,
                                                                  const EngineOptions& options) {
-  const std::vector<double> rates = GetPayloadRates(topology, LinkLedger(topology, options.ledger));
+  const std::vector<double> rates = GetGroupingRates(topology, blocks, options.ledger);
   ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, rates, blocks, options.batch));
   return std::unique_ptr<BatchEngine>(
       new BatchEngine(std::move(topology), std::move(blocks), std::move(batch), options));
@@ -53,12 +85,19 @@ Decisions BatchEngine::Poll(TimePoint now) {
   ledger_.AdvanceTime(now);
   nodes_.AdvanceTime(now);
   queue_.RequeueDueRetries(now);
+  if (ledger_.SetThrottle(overload_guard_.UpdateThrottle(now))) {
+    have_budgets_changed_ = true;
+    may_be_overloaded_ = true;
+  }
   attempts_.WithdrawUnstarted(is_paused_);
   RefreshPrices(now);
   DecreaseRatesIfOverloaded(now);
 
   next_poll_time_ = now + kMaxPollInterval;
-  if (attempts_.transferring_count() == 0) next_redistribution_time_ = now;
+  if (attempts_.transferring_count() == 0) {
+    next_redistribution_time_ = now;
+    last_idle_time_ = now;
+  }
   attempts_.IncreaseToSolvedSpeeds(now);
   if (!is_paused_) AdmitStripes(now);
   if (now >= next_redistribution_time_) RedistributeRates(now);
@@ -94,7 +133,11 @@ void BatchEngine::FailAttempt(AttemptId attempt, const AttemptFailure& failure, 
   const std::unique_ptr<Candidate> candidate = attempts_.Finish(attempt);
   if (candidate == nullptr) return;
   ++progress_.failed_attempts;
-  if (failure.culprit != kNoNode) nodes_.ExcludeNode(failure.culprit, now);
+  if (failure.culprit != kNoNode) {
+    nodes_.ExcludeNode(failure.culprit, now);
+    if (!failure.counts_toward_limit)
+      overload_guard_.RecordLostNode(topology_.rack_of(failure.culprit), now);
+  }
   queue_.RetryLater(candidate->stripe, failure.cause, failure.counts_toward_limit, now);
 }
 
@@ -111,6 +154,7 @@ void BatchEngine::RemoveBlock(BlockIndex index) {
 void BatchEngine::UpdateTopology(const Topology& topology) {
   STRIPELINE_CHECK(topology.node_count() >= topology_.node_count() &&
                    topology.rack_count() >= topology_.rack_count());
+  attempts_.WithdrawUnstarted(true);
   const bool has_new_links = topology.links().size() > topology_.links().size();
   topology_ = topology;
   nodes_.ReadReportedStates();
@@ -182,29 +226,38 @@ BatchContext BatchEngine::GetContext() {
 }
 
 void BatchEngine::RefreshPrices(TimePoint now) {
-  if (have_budgets_changed_ && now >= next_budget_check_time_) {
-    have_budgets_changed_ = false;
-    next_budget_check_time_ = now + kBudgetCheckInterval;
+  if (std::exchange(have_budgets_changed_, false)) {
     pool_.RefreshTargetSpeeds();
-    const std::vector<double> rates = GetPayloadRates(topology_, ledger_);
-    const bool has_drifted = std::ranges::any_of(topology_.links(), [&](LinkId link) {
-      return IsUplink(link) && (rates[link] > kSolveRateFactor * solved_rates_[link] ||
-                                solved_rates_[link] > kSolveRateFactor * rates[link]);
-    });
-    if (has_drifted && now >= next_solve_time_) {
-      next_solve_time_ = now + kMinSolveInterval;
-      SolveRemainingBatch();
-    }
+    SolveIfBudgetsDrifted(now);
+    next_refresh_time_ = now;
+  } else if (drift_start_ && now >= *drift_start_ + kMinDriftTime) {
+    SolveIfBudgetsDrifted(now);
   }
   if (now < next_refresh_time_) return;
   attempts_.UpdateBacklog(now);
   pricer_.Refresh();
   next_refresh_time_ =
-      now + std::clamp(FromSeconds(pricer_.longest_backlog_s() / TUNE("REFRESH", 300)),
+      now + std::clamp(FromSeconds(pricer_.longest_backlog_s() / kRefreshesPerBacklog),
                        kMinRefreshInterval, kMaxRefreshInterval);
 }
 
+void BatchEngine::SolveIfBudgetsDrifted(TimePoint now) {
+  const std::vector<double> rates = GetPayloadRates(topology_, ledger_);
+  const bool has_drifted = std::ranges::any_of(topology_.links(), [&](LinkId link) {
+    return IsUplink(link) && (rates[link] > kSolveRateFactor * solved_rates_[link] ||
+                              solved_rates_[link] > kSolveRateFactor * rates[link]);
+  });
+  if (!has_drifted) {
+    drift_start_.reset();
+  } else if (!drift_start_ || nodes_.has_recent_outage()) {
+    drift_start_ = now;
+  } else if (now >= *drift_start_ + kMinDriftTime) {
+    SolveRemainingBatch();
+  }
+}
+
 void BatchEngine::SolveRemainingBatch() {
+  drift_start_.reset();
   solved_rates_ = GetPayloadRates(topology_, ledger_);
   const std::vector<StripeGroup> sample = queue_.SampleOpenStripes(kSolveSampleSize);
   pricer_.SetSolution(SolveBatch(topology_, solved_rates_, queue_.blocks(), sample, options_.batch),
@@ -219,13 +272,25 @@ void BatchEngine::DecreaseRatesIfOverloaded(TimePoint now) {
 }
 
 void BatchEngine::AdmitStripes(TimePoint now) {
-  queue_.RegroupBlocks(solved_rates_,
-                       queue_.queued_count() + pool_.size() <= attempts_.transferring_count());
+  queue_.RegroupBlocks(solved_rates_, queue_.queued_count() + pool_.size());
   if (pool_.Refill(now, attempts_.size() > 0)) next_poll_time_ = now;
-  if (attempts_.size() >= options_.max_attempts_in_flight) return;
+  if (!CanStartAttempt(now)) return;
   pool_.AdmitCandidates(now, [&](std::unique_ptr<Candidate> candidate, double speed) {
     return StartAttempt(std::move(candidate), speed, now);
   });
+}
+
+// After an idle time, attempts start at a multiple of the batch's mean rate and not all at once,
+// since their TLS handshakes would delay reads. The first ones get the links' whole capacity.
+bool BatchEngine::CanStartAttempt(TimePoint now) const {
+  if (attempts_.size() >= options_.max_attempts_in_flight) return false;
+  const Duration busy_time = now - last_idle_time_;
+  if (busy_time >= kRampTime) return true;
+  const double stripes_per_second =
+      static_cast<double>(queue_.open_count()) / std::max(pricer_.reference_backlog_s(), 1.0);
+  return static_cast<double>(attempts_.transferring_count()) <
+         kMinRampAttemptCount +
+             (kRampRateFactor * stripes_per_second * ToSeconds(busy_time + kRampLead));
 }
 
 bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now) {
@@ -237,16 +302,18 @@ bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double spee
     pricer_.AddBacklog(candidate->demand, -1);
     queue_.RetryLater(candidate->stripe, validity.ToString(), true, now);
   }
-  return attempts_.size() < options_.max_attempts_in_flight;
+  return CanStartAttempt(now);
 }
 
 void BatchEngine::RedistributeRates(TimePoint now) {
-  const double interval_s = std::max(0.1, std::min(attempts_.typical_duration_s() / TUNE("NUM", 6),
-                                                   pricer_.reference_backlog_s() / 8));
+  const double interval_s =
+      std::max(ToSeconds(kMinRedistributionInterval),
+               std::min(attempts_.typical_duration_s() / kRedistributionsPerAttempt,
+                        pricer_.reference_backlog_s() / kMinRedistributionsPerBacklog));
   next_redistribution_time_ = now + std::max(min_redistribution_interval_, FromSeconds(interval_s));
   attempts_.SolveSpeeds(now);
   const size_t attempt_count = attempts_.size();
-  if (!is_paused_ && attempt_count < options_.max_attempts_in_flight && TUNE("QUOTE", 1)) {
+  if (!is_paused_ && CanStartAttempt(now)) {
     pool_.AdmitByQuote([&](std::unique_ptr<Candidate> candidate, double speed) {
       return StartAttempt(std::move(candidate), speed, now);
     });

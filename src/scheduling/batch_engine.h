@@ -16,6 +16,7 @@
 #include "scheduling/link_ledger.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
+#include "scheduling/overload_guard.h"
 #include "scheduling/stripe_queue.h"
 
 namespace stripeline {
@@ -106,9 +107,11 @@ class BatchEngine {
 
   BatchContext GetContext();
   void RefreshPrices(TimePoint now);
+  void SolveIfBudgetsDrifted(TimePoint now);
   void SolveRemainingBatch();
   void DecreaseRatesIfOverloaded(TimePoint now);
   void AdmitStripes(TimePoint now);
+  bool CanStartAttempt(TimePoint now) const;
   bool StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now);
   void RedistributeRates(TimePoint now);
 
@@ -121,6 +124,7 @@ class BatchEngine {
   SpeedSolver solver_;
   CandidatePool pool_;
   AttemptTable attempts_;
+  OverloadGuard overload_guard_;
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.
@@ -129,11 +133,11 @@ class BatchEngine {
   Duration min_redistribution_interval_{};
   bool have_budgets_changed_ = false;
   bool may_be_overloaded_ = false;
+  TimePoint last_idle_time_;
   TimePoint next_poll_time_;
   TimePoint next_redistribution_time_;
   TimePoint next_refresh_time_;
-  TimePoint next_budget_check_time_;
-  TimePoint next_solve_time_;
+  std::optional<TimePoint> drift_start_;
 };
 
 }  // namespace stripeline

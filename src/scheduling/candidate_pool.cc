@@ -1,13 +1,9 @@
 #include "scheduling/candidate_pool.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/units.h"
-#include "placement/random.h"
-#include "planning/planner.h"
-#include "scheduling/tuning.h"
 
 namespace stripeline {
 namespace {
@@ -18,19 +14,29 @@ constexpr size_t kMaxPlansPerRefill = 512;
 
 constexpr Duration kHolderWaitTime = 1s;
 
+constexpr size_t kMaxScanCount = 16;
 constexpr uint64_t kMaxBackoffPolls = 16;
+constexpr double kMaxAdmissionSpeedFraction = 1.5;
+constexpr double kQuotedSpeedFraction = 0.9;
+
+constexpr size_t kMaxReplanCount = 4;
+constexpr double kReplanBalanceDivisor = 8;
+// A plan that fits now may cost this much more than the waiting one.
+constexpr double kMaxReplanCostFactor = 1.2;
 
 // Planner calls beyond each stripe's first are limited per stripe, per batch and per second.
-constexpr double kMaxPlannerCallsPerBatch = 2.5e6;
+constexpr double kMaxPlannerCallsPerStripe = 32;
+constexpr double kMaxPlannerCallsPerBatch = 1e6;
 constexpr double kMaxPlannerCallsPerSecond = 4000;
 constexpr double kMinPlannerCallBurst = 32;
 constexpr Duration kPlannerCallBurstTime = 50ms;
+// While most stripes are still queued, those that enter the pool do the balancing.
+constexpr double kRebalancingFraction = 0.4;
+constexpr double kLargeBatchRebalancingFraction = 0.05;
 
 }  // namespace
 
-#define kMinSpeedFraction TUNE("MINF", 0.5)
-
-CandidatePool::CandidatePool(const BatchContext& context) : context_(context) {
+CandidatePool::CandidatePool(const BatchContext& context) : context_(context), planner_(context) {
   RefreshTargetSpeeds();
 }
 
@@ -52,11 +58,13 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
     }
     full_count = 0;
     ++plan_count;
-    if (ShouldWaitForHolder(stripe)) {
+    // A plan without one of the holders can cost several times as much, often on a slow uplink. So
+    // a stripe waits out a short outage as long as other stripes keep the links busy.
+    if (size() >= rack_count && planner_.HasRecentlyDownHolder(stripe)) {
       queue.Postpone(stripe, now + kHolderWaitTime);
       continue;
     }
-    auto candidate = PlanCandidate(stripe, context_.pricer->GetBalancedPrices());
+    auto candidate = planner_.PlanCandidate(stripe, context_.pricer->GetBalancedPrices());
     if (candidate.ok()) {
       Insert(*std::move(candidate));
     } else {
@@ -99,8 +107,8 @@ void CandidatePool::AdmitByQuote(AdmitFunction admit) {
     std::erase_if(lists, [&](const auto& entry) {
       std::unique_ptr<Candidate> candidate = is_open ? FindByQuote(*entry.second) : nullptr;
       if (candidate == nullptr) return true;
-      context_.solver->AddQuotedAttempt(candidate->demand, candidate->cost,
-                                        TUNE("THETA", 0.9) * candidate->target_speed);
+      context_.solver->AddQuotedAttempt(candidate->GetContendedDemand(), candidate->cost,
+                                        kQuotedSpeedFraction * candidate->target_speed);
       context_.pricer->AddBacklog(candidate->demand, 1);
       is_open = admit(std::move(candidate), 0);
       return false;
@@ -109,32 +117,23 @@ void CandidatePool::AdmitByQuote(AdmitFunction admit) {
 }
 
 std::unique_ptr<Candidate> CandidatePool::FindByQuote(WaitList& list) {
-  const size_t count = std::min<size_t>(list.candidates.size(), TUNE("QSCAN", 16));
+  const size_t count = std::min(list.candidates.size(), kMaxScanCount);
   size_t best_index = count;
   double best_cost = 1;
   for (size_t index = 0; index < count; ++index) {
     const Candidate& candidate = *list.candidates[index];
     if (candidate.target_speed <= 0) continue;
-    const double cost = context_.solver->QuoteCost(candidate.demand, candidate.cost,
-                                                   TUNE("THETA", 0.9) * candidate.target_speed);
+    const double cost = context_.solver->QuoteCost(candidate.GetContendedDemand(), candidate.cost,
+                                                   kQuotedSpeedFraction * candidate.target_speed);
     if (cost >= best_cost) continue;
     best_cost = cost;
     best_index = index;
   }
   if (best_index == count) return nullptr;
   std::unique_ptr<Candidate> found = Extract(list, best_index);
-  if (context_.nodes->CanRunPlan(found->plan)) return found;
+  if (planner_.IsCurrent(*found)) return found;
   context_.queue->Requeue(found->stripe);
   return nullptr;
-}
-
-double CandidatePool::ComputeCost(const Candidate& candidate) const {
-  double duration_s = 0;
-  for (const LinkDemand& entry : candidate.demand) {
-    duration_s = std::max(duration_s, entry.wire_bytes / context_.ledger->GetBudget(entry.link));
-  }
-  return context_.pricer->GetCost(candidate.demand) +
-         (context_.pricer->peak_weight() * duration_s) + 1e-12;
 }
 
 void CandidatePool::DropStripe(StripeIndex stripe) {
@@ -147,15 +146,13 @@ void CandidatePool::DropStripe(StripeIndex stripe) {
 }
 
 void CandidatePool::RefreshTargetSpeeds() {
-  has_limited_disks_ = std::ranges::any_of(context_.topology->links(), [this](LinkId link) {
-    return GetLinkKind(link) == LinkKind::kDisk && !std::isinf(context_.ledger->GetBudget(link));
-  });
+  planner_.RefreshDisks();
   for (const auto& [link, list] : list_order_) {
     list->min_rate =
-        std::min(list->min_rate, kMinSpeedFraction * context_.ledger->GetBudget(link) /
+        std::min(list->min_rate, kMinAdmissionSpeedFraction * context_.ledger->GetBudget(link) /
                                      GetTargetConcurrency(context_.ledger->GetBudget(link)));
     for (const auto& candidate : list->candidates) {
-      candidate->target_speed = ComputeTargetSpeed(candidate->demand);
+      candidate->target_speed = planner_.ComputeTargetSpeed(candidate->demand);
     }
   }
 }
@@ -174,69 +171,12 @@ std::string CandidatePool::DescribeInsufficientBudget() const {
   return "";
 }
 
-absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(
-    StripeIndex stripe, std::span<const double> prices) {
-  const BatchOptions& options = *context_.options;
-  const StripeQueue& queue = *context_.queue;
-  // A link-blind strategy gets the same plan again unless an attempt has failed.
-  const uint64_t variant = UsesPrices(options.strategy)
-                               ? ++plan_count_
-                               : static_cast<uint64_t>(queue.failure_count(stripe));
-  const uint64_t seed = MixBits(MixBits(options.striping.seed + stripe) + variant);
-  const PlanningContext planning = {.topology = context_.topology,
-                                    .prices = prices,
-                                    .peak_weight = context_.pricer->peak_weight(),
-                                    .max_pieces_per_rack = options.striping.max_pieces_per_rack};
-  auto candidate = std::make_unique<Candidate>();
-  candidate->stripe = stripe;
-  ASSIGN_OR_RETURN(candidate->plan,
-                   PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()),
-                              planning, seed));
-  candidate->flows = ListFlows(candidate->plan);
-  std::vector<LinkBytes> disks;
-  if (has_limited_disks_) {
-    disks = ComputeLinkBytes(candidate->plan, *context_.topology);
-    std::erase_if(disks, [this](const LinkBytes& entry) {
-      return GetLinkKind(entry.link) != LinkKind::kDisk ||
-             std::isinf(context_.ledger->GetBudget(entry.link));
-    });
-  }
-  candidate->grant = context_.ledger->CreateGrant(candidate->flows, disks);
-  candidate->demand = context_.ledger->ComputeDemand(candidate->grant);
-  candidate->target_speed = ComputeTargetSpeed(candidate->demand);
-  candidate->cost = ComputeCost(*candidate);
-  return candidate;
-}
-
-// A plan without one of the holders can cost several times as much, often on a slow uplink. So a
-// stripe waits out a short outage as long as other stripes keep the links busy.
-bool CandidatePool::ShouldWaitForHolder(StripeIndex stripe) const {
-  const StripeQueue& queue = *context_.queue;
-  if (!context_.nodes->has_recent_outage() || size() < queue.queue_count()) return false;
-  return std::ranges::any_of(queue.group(stripe).blocks, [&](BlockIndex index) {
-    return std::ranges::any_of(queue.blocks()[index].holders, [&](NodeId node) {
-      return node != kNoNode && context_.nodes->IsRecentlyDown(node);
-    });
-  });
-}
-
-double CandidatePool::ComputeTargetSpeed(std::span<const LinkDemand> demand) const {
-  double speed = 1 / TUNE("DMIN", 2.0);
-  for (const LinkDemand& entry : demand) {
-    const double budget = context_.ledger->GetBudget(entry.link);
-    const double rate =
-        std::min(budget / GetTargetConcurrency(budget), budget - entry.allowance_bytes);
-    speed = std::min(speed, rate / entry.wire_bytes);
-  }
-  return std::max(speed, 0.0);
-}
-
 double CandidatePool::GetAdmissionSpeed(const Candidate& candidate) const {
   const double speed = context_.ledger->GetAvailableSpeed(
-      candidate.demand, kMinSpeedFraction * candidate.target_speed);
-  return std::min(speed,
-                  candidate.target_speed *
-                      (speed < TUNE("MAXF", 1.5) * candidate.target_speed ? TUNE("MAXF", 1.5) : 1));
+      candidate.demand, kMinAdmissionSpeedFraction * candidate.target_speed);
+  // Takes a remainder that would be too small for another plan.
+  return speed < kMaxAdmissionSpeedFraction * candidate.target_speed ? speed
+                                                                     : candidate.target_speed;
 }
 
 void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
@@ -256,7 +196,7 @@ void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
     list = std::make_unique<WaitList>();
     list_order_.emplace_back(dominant.link, list.get());
   }
-  list->min_rate = kMinSpeedFraction * candidate->target_speed * dominant.wire_bytes;
+  list->min_rate = kMinAdmissionSpeedFraction * candidate->target_speed * dominant.paced_bytes;
   dominant_links_[candidate->stripe] = dominant.link;
   ++rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
   list->candidates.push_back(std::move(candidate));
@@ -298,22 +238,20 @@ std::unique_ptr<Candidate> CandidatePool::FindFittingCandidate(LinkId link) {
   const double free_rate = context_.ledger->GetFreeRate(link);
   if (free_rate < list.min_rate) return nullptr;
   std::unique_ptr<Candidate> found;
-  for (size_t count = std::min<size_t>(list.candidates.size(), TUNE("SCAN", 16));
-       count > 0 && !found; --count) {
+  for (size_t count = std::min(list.candidates.size(), kMaxScanCount); count > 0 && !found;
+       --count) {
     if (GetAdmissionSpeed(*list.candidates.front()) <= 0) {
       list.candidates.push_back(std::move(list.candidates.front()));
       list.candidates.pop_front();
       continue;
     }
     found = Extract(list, 0);
-    if (!context_.nodes->CanRunPlan(found->plan)) {
+    if (!planner_.IsCurrent(*found)) {
       context_.queue->Requeue(std::exchange(found, nullptr)->stripe);
     }
   }
   if (found == nullptr) found = ReplanToFit(list);
-  list.backoff_polls =
-      found ? 0
-            : std::min((2 * list.backoff_polls) + 1, (uint64_t)TUNE("BACKOFF", kMaxBackoffPolls));
+  list.backoff_polls = found ? 0 : std::min((2 * list.backoff_polls) + 1, kMaxBackoffPolls);
   list.resume_poll = poll_count_ + list.backoff_polls;
   list.free_rate_at_failure = free_rate;
   return found;
@@ -321,12 +259,15 @@ std::unique_ptr<Candidate> CandidatePool::FindFittingCandidate(LinkId link) {
 
 std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
   // One list may use a part of the balance, so that the others get their turn.
-  const auto max_count =
-      static_cast<size_t>(std::min(TUNE("TRIES", 4), std::floor((admission_calls_ + 7) / 8)));
+  const size_t max_count =
+      admission_calls_ < 1
+          ? 0
+          : std::min(kMaxReplanCount,
+                     1 + static_cast<size_t>(admission_calls_ / kReplanBalanceDivisor));
   for (size_t count = std::min(list.candidates.size(), max_count); count > 0; --count) {
     admission_calls_ = std::max(0.0, admission_calls_ - 1);
     const Candidate& waiting = *list.candidates.front();
-    auto candidate = PlanCandidate(waiting.stripe, context_.pricer->GetCongestedPrices());
+    auto candidate = planner_.PlanCandidate(waiting.stripe, context_.pricer->GetCongestedPrices());
     if (candidate.ok() && GetAdmissionSpeed(**candidate) > 0 &&
         IsAffordable(**candidate, waiting)) {
       Extract(list, 0);
@@ -341,7 +282,8 @@ std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
 bool CandidatePool::IsAffordable(const Candidate& replacement, const Candidate& waiting) const {
   LinkPricer& pricer = *context_.pricer;
   pricer.AddBacklog(waiting.demand, -1);
-  const bool is_affordable = ComputeCost(replacement) <= TUNE("TOL", 1.2) * ComputeCost(waiting);
+  const bool is_affordable =
+      planner_.ComputeCost(replacement) <= kMaxReplanCostFactor * planner_.ComputeCost(waiting);
   pricer.AddBacklog(waiting.demand, 1);
   return is_affordable;
 }
@@ -350,14 +292,15 @@ void CandidatePool::EarnPlannerCalls(TimePoint now) {
   if (!UsesPrices(context_.options->strategy)) return;
   const StripeQueue& queue = *context_.queue;
   const double calls_per_stripe =
-      std::min(TUNE("CALLS", 32), kMaxPlannerCallsPerBatch * kStripeBlockCount /
-                                      static_cast<double>(queue.blocks().size() + 1));
-  const double stripes_per_second = static_cast<double>(queue.open_count()) /
-                                    std::max(context_.pricer->reference_backlog_s(), 1e-3);
+      std::min(kMaxPlannerCallsPerStripe, kMaxPlannerCallsPerBatch * kStripeBlockCount /
+                                              static_cast<double>(queue.blocks().size() + 1));
+  const double stripes_per_second =
+      static_cast<double>(queue.open_count()) / context_.pricer->reference_backlog_s();
   const double rate = std::min(kMaxPlannerCallsPerSecond, calls_per_stripe * stripes_per_second);
   const double limit = std::max(kMinPlannerCallBurst, rate * ToSeconds(kPlannerCallBurstTime));
   const double earned = rate * ToSeconds(now - std::exchange(last_poll_time_, now));
-  const double rebalancing_fraction = queue.queued_count() > size() ? 0.05 : TUNE("REB", 0.4);
+  const double rebalancing_fraction =
+      queue.queued_count() > size() ? kLargeBatchRebalancingFraction : kRebalancingFraction;
   admission_calls_ = std::min(limit, admission_calls_ + ((1 - rebalancing_fraction) * earned));
   rebalancing_calls_ = std::min(limit, rebalancing_calls_ + (rebalancing_fraction * earned));
 }
@@ -378,8 +321,8 @@ void CandidatePool::RebalanceCandidates() {
     WaitList& list = DrawListToRebalance();
     if (list.candidates.empty()) continue;
     std::unique_ptr<Candidate> waiting = Extract(list, 0);
-    auto candidate = PlanCandidate(waiting->stripe, context_.pricer->GetBalancedPrices());
-    waiting->cost = ComputeCost(*waiting);
+    auto candidate = planner_.PlanCandidate(waiting->stripe, context_.pricer->GetBalancedPrices());
+    waiting->cost = planner_.ComputeCost(*waiting);
     const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
     Insert(is_better ? *std::move(candidate) : std::move(waiting));
   }

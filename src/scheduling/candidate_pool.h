@@ -12,37 +12,9 @@
 
 #include "base/clock.h"
 #include "placement/random.h"
-#include "planning/batch.h"
-#include "planning/plan.h"
-#include "scheduling/link_ledger.h"
-#include "scheduling/link_pricer.h"
-#include "scheduling/node_tracker.h"
-#include "scheduling/speed_solver.h"
-#include "scheduling/stripe_queue.h"
+#include "scheduling/candidate.h"
 
 namespace stripeline {
-
-// A stripe with a plan and what the plan needs on each link.
-struct Candidate {
-  StripeIndex stripe = kNoStripe;
-  Plan plan;
-  std::vector<Flow> flows;
-  Grant grant;
-  std::vector<LinkDemand> demand;
-  double cost = 0;  // At the balanced prices when it was planned. Its weight for SpeedSolver.
-  double target_speed = 0;  // The speed at which it takes a fair part of its busiest link.
-};
-
-// The parts of a BatchEngine that its components share. All outlive the components.
-struct BatchContext {
-  const Topology* topology = nullptr;
-  const BatchOptions* options = nullptr;
-  LinkLedger* ledger = nullptr;
-  StripeQueue* queue = nullptr;
-  LinkPricer* pricer = nullptr;
-  NodeTracker* nodes = nullptr;
-  SpeedSolver* solver = nullptr;
-};
 
 // Holds a bounded number of planned stripes for each source rack, and chooses which to admit.
 //
@@ -83,17 +55,12 @@ class CandidatePool {
     uint64_t backoff_polls = 0;
   };
 
-  absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe,
-                                                           std::span<const double> prices);
-  bool ShouldWaitForHolder(StripeIndex stripe) const;
-  double ComputeTargetSpeed(std::span<const LinkDemand> demand) const;
   double GetAdmissionSpeed(const Candidate& candidate) const;
   void Insert(std::unique_ptr<Candidate> candidate);
   std::unique_ptr<Candidate> Extract(WaitList& list, size_t index);
   std::vector<LinkId> ListLinksToServe();
   std::unique_ptr<Candidate> FindFittingCandidate(LinkId link);
   std::unique_ptr<Candidate> FindByQuote(WaitList& list);
-  double ComputeCost(const Candidate& candidate) const;
   std::unique_ptr<Candidate> ReplanToFit(WaitList& list);
   bool IsAffordable(const Candidate& replacement, const Candidate& waiting) const;
   void EarnPlannerCalls(TimePoint now);
@@ -101,7 +68,7 @@ class CandidatePool {
   void RebalanceCandidates();
 
   BatchContext context_;
-  bool has_limited_disks_ = false;
+  CandidatePlanner planner_;
   absl::flat_hash_map<LinkId, std::unique_ptr<WaitList>> wait_lists_;
   std::vector<std::pair<LinkId, WaitList*>> list_order_;
   absl::flat_hash_map<StripeIndex, LinkId> dominant_links_;
@@ -109,7 +76,6 @@ class CandidatePool {
   size_t refill_cursor_ = 0;
   SeededRandom random_{0};
   uint64_t poll_count_ = 0;
-  uint64_t plan_count_ = 0;
   // The planner calls that may be made now.
   double admission_calls_ = 0;
   double rebalancing_calls_ = 0;

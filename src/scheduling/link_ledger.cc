@@ -6,13 +6,17 @@
 namespace stripeline {
 namespace {
 
-// Control traffic grows with the stripes per second, not with bytes, so its rate is nearly fixed.
-constexpr double kControlBaseRate = 40'000;
-constexpr double kControlCapFraction = 0.001;
-constexpr double kMaxControlCapFraction = 0.1;
+// A rack's control traffic grows with its stripes per second. On slow links, where blocks are
+// small, that follows the cap; on fast ones it is a far smaller part. See journal/grants.md.
+constexpr double kControlBaseRate = 6'000;
+constexpr double kControlCapFraction = 0.009;
+constexpr double kFastControlBaseRate = 40'000;
+constexpr double kFastControlCapFraction = 0.001;
+constexpr double kMaxControlCapFraction = 0.15;
 
-// Customers can slow archival to this fraction of its cap, but not stop it.
-constexpr double kMinBudgetFraction = 0.05;
+// Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
+// room for the acknowledgements of flows in the other direction.
+constexpr double kMinBudgetFraction = 0.2;
 constexpr double kHeadroomTolerance = 1.1;
 
 // Covers the rounding of LinkDemand to float.
@@ -21,8 +25,6 @@ constexpr double kRoundingMargin = 1e-5;
 constexpr double kMaxSpeed = 1e6;
 
 constexpr Duration kCapWindow = 1s;
-// The part of each flow's allowance that is proportional to its rate is taken from the budget.
-constexpr double kSlackFactor = 1 + ToSeconds(kPacingSlack) / ToSeconds(kCapWindow);
 
 }  // namespace
 
@@ -43,6 +45,13 @@ void LinkLedger::RefreshBudgets() {
 void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   customer_rates_[link] = rate;
   RefreshBudget(link);
+}
+
+bool LinkLedger::SetThrottle(double throttle) {
+  if (throttle == throttle_) return false;
+  throttle_ = throttle;
+  RefreshBudgets();
+  return true;
 }
 
 void LinkLedger::AdvanceTime(TimePoint now) {
@@ -85,9 +94,12 @@ Grant LinkLedger::CreateGrant(std::span<const Flow> flows, std::span<const LinkB
     double lowest_cap = kUnlimitedRate;
     topology_->VisitPath(flow.source, flow.destination,
                          [&](LinkId link) { lowest_cap = std::min(lowest_cap, GetCap(link)); });
-    grant.flows.push_back({.source = flow.source,
-                           .destination = flow.destination,
-                           .cost = GetFlowCost(flow.bytes, ChooseFrameSegments(lowest_cap))});
+    const bool is_within_rack =
+        topology_->rack_of(flow.source) == topology_->rack_of(flow.destination);
+    grant.flows.push_back(
+        {.source = flow.source,
+         .destination = flow.destination,
+         .cost = GetFlowCost(flow.bytes, ChooseFrameSegments(lowest_cap, is_within_rack))});
   }
   for (const LinkBytes& disk : disks) {
     const NodeId node = GetLinkOwner(disk.link);
@@ -95,6 +107,7 @@ Grant LinkLedger::CreateGrant(std::span<const Flow> flows, std::span<const LinkB
                            .destination = node,
                            .cost = {.wire_bytes = static_cast<double>(disk.bytes)}});
   }
+  for (FlowGrant& flow : grant.flows) flow.paced_bytes = flow.cost.wire_bytes;
   return grant;
 }
 
@@ -103,7 +116,7 @@ std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
   for (const FlowGrant& flow : grant.flows) {
     if (flow.is_released) continue;
     VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
-      AddDemand(link, ratio * flow.cost.wire_bytes, allowance);
+      AddDemand(link, ratio * flow.cost.wire_bytes, ratio * flow.paced_bytes, allowance);
     });
   }
   std::ranges::partition(demand_, [](const LinkDemand& entry) { return IsUplink(entry.link); });
@@ -117,8 +130,8 @@ double LinkLedger::GetAvailableSpeed(std::span<const LinkDemand> demand, double 
     const double free_rate =
         state.budget - state.rate -
         std::max(state.peak_allowance, state.allowance + entry.allowance_bytes);
-    if (free_rate >= speed * entry.wire_bytes) continue;
-    speed = free_rate / entry.wire_bytes;
+    if (free_rate >= speed * entry.paced_bytes) continue;
+    speed = free_rate / entry.paced_bytes;
     if (speed < min_speed || speed <= 0) return 0;
   }
   return speed;
@@ -127,7 +140,7 @@ double LinkLedger::GetAvailableSpeed(std::span<const LinkDemand> demand, double 
 double LinkLedger::GetIdleSpeed(std::span<const LinkDemand> demand) const {
   double speed = kMaxSpeed;
   for (const LinkDemand& entry : demand) {
-    speed = std::min(speed, (GetBudget(entry.link) - entry.allowance_bytes) / entry.wire_bytes);
+    speed = std::min(speed, (GetBudget(entry.link) - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(speed, 0.0);
 }
@@ -135,10 +148,10 @@ double LinkLedger::GetIdleSpeed(std::span<const LinkDemand> demand) const {
 double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
   demand_.clear();
   for (const FlowGrant& flow : grant.flows) {
-    const double extra_rate = (max_speed * flow.cost.wire_bytes) - flow.rate;
+    const double extra_rate = (max_speed * flow.paced_bytes) - flow.rate;
     if (flow.is_released || extra_rate <= 0) continue;
     VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
-      AddDemand(link, ratio * extra_rate, 0);
+      AddDemand(link, 0, ratio * extra_rate, 0);
     });
   }
   // The extra rate on a link is convex in the speed and zero at the current one, so a fraction of
@@ -150,7 +163,7 @@ double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
 void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
   grant.speed = speed;
   for (FlowGrant& flow : grant.flows) {
-    const double rate = speed * flow.cost.wire_bytes;
+    const double rate = speed * flow.paced_bytes;
     if (flow.is_released || rate <= flow.rate) continue;
     flow.rate = rate;
     SetChargedRate(flow, rate);
@@ -179,7 +192,8 @@ double LinkLedger::GetCap(LinkId link) const {
 double LinkLedger::GetControlRate(LinkId link) const {
   if (GetLinkKind(link) == LinkKind::kDisk) return 0;
   const double cap = GetCap(link);
-  return std::min(kMaxControlCapFraction * cap, kControlBaseRate + (kControlCapFraction * cap));
+  return std::min({kMaxControlCapFraction * cap, kControlBaseRate + (kControlCapFraction * cap),
+                   kFastControlBaseRate + (kFastControlCapFraction * cap)});
 }
 
 bool LinkLedger::IsOverloaded(LinkId link) const {
@@ -189,17 +203,15 @@ bool LinkLedger::IsOverloaded(LinkId link) const {
          charge > std::min(kHeadroomTolerance * state.budget, GetCapBudget(link));
 }
 
-double LinkLedger::GetCapBudget(LinkId link) const {
-  return (GetCap(link) - GetControlRate(link)) / kSlackFactor;
-}
+double LinkLedger::GetCapBudget(LinkId link) const { return GetCap(link) - GetControlRate(link); }
 
 void LinkLedger::RefreshBudget(LinkId link) {
   const double cap_budget = GetCapBudget(link) * (1 - kRoundingMargin);
   // A share above the headroom fraction is honored on a link without customers.
   const double headroom =
       std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
-  const double budget =
-      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
+  const double budget = throttle_ * std::clamp(headroom - customer_rates_[link],
+                                               kMinBudgetFraction * cap_budget, cap_budget);
   if (budget == links_[link].budget) return;
   links_[link].budget = budget;
   changed_links_.Insert(link);
@@ -221,13 +233,15 @@ void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {
   });
 }
 
-void LinkLedger::AddDemand(LinkId link, double wire_bytes, double allowance_bytes) {
+void LinkLedger::AddDemand(LinkId link, double wire_bytes, double paced_bytes,
+                           double allowance_bytes) {
   uint32_t& index = links_[link].demand_index;
   if (index >= demand_.size() || demand_[index].link != link) {
     index = static_cast<uint32_t>(demand_.size());
     demand_.push_back({.link = link});
   }
   demand_[index].wire_bytes += static_cast<float>(wire_bytes);
+  demand_[index].paced_bytes += static_cast<float>(paced_bytes);
   demand_[index].allowance_bytes += static_cast<float>(allowance_bytes);
 }
 

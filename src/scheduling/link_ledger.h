@@ -20,6 +20,8 @@ struct FlowGrant {
   NodeId source = kNoNode;
   NodeId destination = kNoNode;
   FlowCost cost;
+  // The rate at speed 1: wire_bytes, or more for a flow that must end early. See flow_pace.h.
+  double paced_bytes = 0;
   double rate = 0;
   double charged_rate = 0;  // Above `rate` until a decrease is confirmed.
   bool is_released = false;
@@ -29,14 +31,15 @@ struct FlowGrant {
 struct Grant {
   std::vector<FlowGrant> flows;  // In the order of ListFlows(), then any disks.
   // The fraction of the plan that is transferred per second. Each flow's rate is at least
-  // speed x wire_bytes.
+  // speed x paced_bytes.
   double speed = 0;
 };
 
-// What a plan needs on one link: `wire_bytes` x speed + `allowance_bytes`.
+// What a plan needs on one link: `paced_bytes` x speed + `allowance_bytes`.
 struct LinkDemand {
   LinkId link = kNoLink;
   float wire_bytes = 0;  // With the acknowledgements of flows in the other direction.
+  float paced_bytes = 0;
   float allowance_bytes = 0;
 };
 
@@ -50,9 +53,9 @@ struct LedgerOptions {
 // Accounts for the rates granted on every link of one traffic class. On each direction of each
 // link it keeps
 //
-//   granted rates + acknowledgements of the reverse flows
+//   granted rates with their pacing slack + acknowledgements of the reverse flows
 //     + the largest sum of per-flow allowances during the last second
-//     <= budget = min(cap - control rate, headroom - customer load) - pacing slack
+//     <= budget = min(cap - control rate, headroom - customer load)
 //
 // except between a decrease of the budget and the decreases of rates that answer it. With the
 // guarantee in wire_cost.h, no 1 s window then exceeds the cap.
@@ -66,6 +69,8 @@ class LinkLedger {
   void RefreshBudgets();
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
+  // Multiplies every budget by `throttle`, in (0, 1]. Returns whether that changes anything.
+  bool SetThrottle(double throttle);
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
   void AdvanceTime(TimePoint now);
 
@@ -89,7 +94,7 @@ class LinkLedger {
   // Returns a speed, at most `max_speed`, to which a grant of a speed above zero can be raised.
   double GetReachableSpeed(const Grant& grant, double max_speed);
 
-  // Raises each rate to at least `speed` x wire_bytes. `speed` comes from one of the calls above.
+  // Raises each rate to at least `speed` x paced_bytes. `speed` comes from one of the calls above.
   void RaiseSpeed(Grant& grant, double speed);
   // Raises one flow's rate by at most `free_fraction` of what is free on its path.
   void RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction);
@@ -112,7 +117,7 @@ class LinkLedger {
   // The links whose charge or budget has changed. The caller clears the set.
   LinkSet& changed_links() { return changed_links_; }
 
-  // Calls `visit(link, bytes per forward wire byte, allowance_bytes)` for each link that `flow`
+  // Calls `visit(link, charge per unit of rate, allowance_bytes)` for each link that `flow`
   // loads, in both directions.
   template <typename Visitor>
   void VisitCharges(const FlowGrant& flow, Visitor&& visit) const {
@@ -120,12 +125,17 @@ class LinkLedger {
       visit(GetDiskLink(flow.source), 1.0, 0.0);
       return;
     }
+    // The part of an allowance that is proportional to the rate is charged with the rate. It must
+    // be the same fraction for every flow, since a window can begin with some flows and end with
+    // others.
+    constexpr double kForwardRatio = 1 + ToSeconds(kPacingSlack);
+    const double reverse_ratio = kForwardRatio * flow.cost.reverse_ratio;
     const double forward = GetForwardAllowance(flow.cost, 0);
     const double reverse = GetReverseAllowance(flow.cost, 0);
     topology_->VisitPath(flow.source, flow.destination,
-                         [&](LinkId link) { visit(link, 1.0, forward); });
+                         [&](LinkId link) { visit(link, kForwardRatio, forward); });
     topology_->VisitPath(flow.destination, flow.source,
-                         [&](LinkId link) { visit(link, flow.cost.reverse_ratio, reverse); });
+                         [&](LinkId link) { visit(link, reverse_ratio, reverse); });
   }
 
  private:
@@ -141,10 +151,11 @@ class LinkLedger {
   double GetCapBudget(LinkId link) const;
   void RefreshBudget(LinkId link);
   void SetChargedRate(FlowGrant& flow, double rate);
-  void AddDemand(LinkId link, double wire_bytes, double allowance_bytes);
+  void AddDemand(LinkId link, double wire_bytes, double paced_bytes, double allowance_bytes);
 
   const Topology* topology_;
   LedgerOptions options_;
+  double throttle_ = 1;
   std::vector<LinkState> links_;
   std::vector<double> customer_rates_;
   std::vector<LinkDemand> demand_;  // Scratch space.

@@ -78,7 +78,7 @@ TEST_F(LinkLedgerTest, YieldsToCustomersWithoutStopping) {
   EXPECT_NEAR(ledger_.GetBudget(uplink_), 0.1 * kUplinkRate, 1);
   ledger_.SetCustomerLoad(uplink_, kUplinkRate);
   EXPECT_GT(ledger_.GetBudget(uplink_), 0);
-  EXPECT_LT(ledger_.GetBudget(uplink_), 0.1 * idle_budget);
+  EXPECT_LT(ledger_.GetBudget(uplink_), 0.25 * idle_budget);
 }
 
 TEST_F(LinkLedgerTest, UsesTheOverridingShare) {

@@ -4,15 +4,45 @@
 #include <cmath>
 #include <utility>
 
-#include "scheduling/tuning.h"
+#include "planning/planner.h"
 #include "scheduling/wire_cost.h"
 
 namespace stripeline {
 namespace {
 
-// Headers of the data, and one acknowledgement for every two segments in the other direction.
-constexpr double kWireBytesPerPayloadByte =
-    (kSegmentWireBytes + kPacketHeaderBytes / 2) / kSegmentPayloadBytes;
+// journal/scheduling.md has the measurements behind these constants.
+
+// Idle time between plans falls with their count and allowances grow with it, so the best count
+// goes with the square root of the budget.
+constexpr double kConcurrencyUnitRate = 120'000;
+constexpr double kMaxConcurrency = 8;
+
+// A backlog that is 1% longer than the batch's raises a link's price by this many percent.
+constexpr double kBacklogGain = 4;
+constexpr double kMaxBacklogExcess = 20;
+constexpr double kMinPriceFactor = 0.5;
+// In a batch of few stripes, backlogs say little.
+constexpr double kStripesForFullGain = 100;
+constexpr double kMinBacklogSeconds = 1e-3;
+// A link is priced as if it had this many more blocks, or this multiple of a plan's own bytes.
+constexpr double kMarginBlockCount = 4;
+constexpr double kDemandMargin = 1.5;
+
+// The surcharge starts when less than one plan's rate divided by kFullLinkFactor is free.
+constexpr double kFullLinkFactor = 2;
+constexpr double kCongestionSurcharge = 0.5;
+
+constexpr double kDominantFraction = 0.9;
+constexpr double kContendedBacklogFraction = 0.3;
+
+// Headers, an acknowledgement for every two segments in the other direction, and pacing slack.
+constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBytes / 2) /
+                                            kSegmentPayloadBytes * (1 + ToSeconds(kPacingSlack));
+
+// The batch's solution counts as much as this many planned stripes in predicting the queued ones.
+constexpr double kSolutionWeightInStripes = 256;
+
+constexpr size_t kLengthSampleSize = 1000;
 
 }  // namespace
 
@@ -25,19 +55,24 @@ std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& 
 }
 
 double GetTargetConcurrency(double budget) {
-  return std::clamp(budget / TUNE("KRATE", 300'000), 1.0, TUNE("KMAX", 4));
+  return std::clamp(std::sqrt(budget / kConcurrencyUnitRate), 1.0, kMaxConcurrency);
 }
 
 LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue)
     : topology_(&topology), ledger_(&ledger), queue_(&queue) {
-  for (const Block& block : queue.blocks()) block_bytes_ += block.length;
-  gain_ = TUNE("GAIN", 4) *
-          std::clamp((static_cast<double>(queue.blocks().size()) - 10) / 1000, 0.0, 1.0);
-  block_bytes_ /= static_cast<double>(std::max<size_t>(queue.blocks().size(), 1));
+  gain_ = kBacklogGain *
+          std::clamp((static_cast<double>(queue.open_count()) - 1) / kStripesForFullGain, 0.0, 1.0);
+  const std::vector<StripeGroup> sample = queue.SampleOpenStripes(kLengthSampleSize);
+  for (const StripeGroup& group : sample) {
+    const StripeBlocks blocks = GatherBlocks(group, queue.blocks());
+    block_bytes_ +=
+        std::ranges::max(blocks, {}, &Block::length).length / static_cast<double>(sample.size());
+  }
 }
 
 void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
   solution_ = std::move(solution);
+  if (first_makespan_s_ == 0) first_makespan_s_ = solution_.makespan_s;
   const size_t limit = topology_->link_id_limit();
   solution_.prices.resize(limit);
   solution_.link_bytes.resize(limit);
@@ -46,6 +81,7 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
   balanced_prices_.resize(limit);
   congested_prices_.resize(limit);
   const auto queued_count = static_cast<double>(queue_->queued_count());
+  inbound_bytes_per_stripe_ = 0;
   double uplink_budget = 0;
   double node_budget = 0;
   for (const LinkId link : topology_->links()) {
@@ -56,6 +92,7 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
       const size_t rack_count = std::max<size_t>(queue_->queued_count(GetLinkOwner(link)), 1);
       bytes *= queued_count / static_cast<double>(rack_count);
     }
+    if (GetLinkKind(link) == LinkKind::kUplinkIn) inbound_bytes_per_stripe_ += bytes;
     if (GetLinkKind(link) != LinkKind::kDisk) {
       (IsUplink(link) ? uplink_budget : node_budget) += ledger_->GetBudget(link);
     }
@@ -67,6 +104,8 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
 void LinkPricer::AddBacklog(std::span<const LinkDemand> demand, double weight) {
   for (const LinkDemand& entry : demand) {
     planned_bytes_[entry.link] += weight * entry.wire_bytes;
+    if (GetLinkKind(entry.link) == LinkKind::kUplinkIn)
+      planned_inbound_bytes_ += weight * entry.wire_bytes;
     ledger_->changed_links().Insert(entry.link);
   }
 }
@@ -81,7 +120,8 @@ void LinkPricer::Refresh() {
     weighted_budget += solution_.prices[link] * ledger_->GetBudget(link);
     longest_backlog_s_ = std::max(longest_backlog_s_, GetBacklogSeconds(link));
   }
-  reference_backlog_s_ = weighted_budget > 0 ? weighted_bytes / weighted_budget : 0;
+  reference_backlog_s_ =
+      std::max(kMinBacklogSeconds, weighted_budget > 0 ? weighted_bytes / weighted_budget : 0);
   for (const LinkId link : topology_->links()) UpdatePrices(link);
   ledger_->changed_links().Clear();
 }
@@ -100,23 +140,43 @@ double LinkPricer::GetCost(std::span<const LinkDemand> demand) const {
   double cost = 0;
   for (const LinkDemand& entry : demand) {
     cost += entry.wire_bytes *
-            ComputePrice(entry.link, std::max<double>(entry.wire_bytes * TUNE("LUMPC", 1.5),
-                                                      TUNE("LUMP", 2) * block_bytes_));
+            ComputePrice(entry.link, std::max<double>(entry.wire_bytes * kDemandMargin,
+                                                      kMarginBlockCount * block_bytes_));
   }
   return cost;
 }
 
+size_t LinkPricer::MoveContendedFirst(std::span<LinkDemand> demand) const {
+  double duration_s = 0;
+  for (const LinkDemand& entry : demand) {
+    duration_s = std::max(duration_s, entry.paced_bytes / ledger_->GetBudget(entry.link));
+  }
+  const auto others = std::ranges::partition(demand, [&](const LinkDemand& entry) {
+    const double budget = ledger_->GetBudget(entry.link);
+    return IsUplink(entry.link) || entry.paced_bytes >= kDominantFraction * duration_s * budget ||
+           GetBacklogBytes(entry.link) + entry.paced_bytes >=
+               kContendedBacklogFraction * reference_backlog_s_ * budget;
+  });
+  return demand.size() - others.size();
+}
+
 double LinkPricer::peak_weight() const {
-  return std::max(solution_.peak_weight,
-                  TUNE("PEAK", 1) / static_cast<double>(queue_->open_count() + 1));
+  return std::max(solution_.peak_weight, 1 / static_cast<double>(queue_->open_count() + 1));
 }
 
 double LinkPricer::GetBacklogBytes(LinkId link) const {
-  const size_t queued_count = GetLinkKind(link) == LinkKind::kUplinkOut
-                                  ? queue_->queued_count(GetLinkOwner(link))
-                                  : queue_->queued_count();
-  return std::max(0.0, planned_bytes_[link]) +
-         (static_cast<double>(queued_count) * bytes_per_queued_stripe_[link]);
+  const double planned_bytes = std::max(0.0, planned_bytes_[link]);
+  double bytes_per_stripe = bytes_per_queued_stripe_[link];
+  size_t queued_count = queue_->queued_count();
+  if (GetLinkKind(link) == LinkKind::kUplinkOut) {
+    queued_count = queue_->queued_count(GetLinkOwner(link));
+  } else if (GetLinkKind(link) == LinkKind::kUplinkIn && inbound_bytes_per_stripe_ > 0) {
+    // Destinations follow the prices, not the solution, so the planned stripes predict them.
+    bytes_per_stripe =
+        (planned_bytes + (kSolutionWeightInStripes * bytes_per_stripe)) /
+        ((planned_inbound_bytes_ / inbound_bytes_per_stripe_) + kSolutionWeightInStripes);
+  }
+  return planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
 }
 
 void LinkPricer::UpdateChangedPrices() {
@@ -127,23 +187,23 @@ void LinkPricer::UpdateChangedPrices() {
 double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   const double price = solution_.prices[link];
   const double backlog_s = (GetBacklogBytes(link) + added_bytes) / ledger_->GetBudget(link);
-  const double excess = (backlog_s / std::max(reference_backlog_s_, 1e-3)) - TUNE("KNEE", 1);
-  const double change = gain_ * std::min(excess, TUNE("EXMAX", 20));
+  const double excess = (backlog_s / reference_backlog_s_) - 1;
+  const double change = gain_ * std::min(excess, kMaxBacklogExcess);
   return change > 0 ? price + (std::max(price, mean_price_) * change)
-                    : price * std::max(1 + change, TUNE("DISC", 0.5));
+                    : price * std::max(1 + change, kMinPriceFactor);
 }
 
 void LinkPricer::UpdatePrices(LinkId link) {
   const double budget = ledger_->GetBudget(link);
   if (std::isinf(budget)) return;
   // Counting the next blocks keeps new work off a slow link near the end of the batch.
-  const double price = ComputePrice(link, TUNE("LUMP", 2) * block_bytes_);
+  const double price = ComputePrice(link, kMarginBlockCount * block_bytes_);
   balanced_prices_[link] = price;
   const double fullness = 1 - std::clamp(ledger_->GetFreeRate(link) * GetTargetConcurrency(budget) *
-                                             TUNE("FULL", 2) / budget,
+                                             kFullLinkFactor / budget,
                                          0.0, 1.0);
   congested_prices_[link] =
-      price + (fullness * (TUNE("CM", 0.5) * price + TUNE("CA", 0.5) * mean_price_));
+      price + (fullness * (kCongestionSurcharge * price + kCongestionSurcharge * mean_price_));
 }
 
 }  // namespace stripeline

@@ -35,14 +35,20 @@ class LinkPricer {
   // Returns the cost of `demand` at the balanced prices.
   double GetCost(std::span<const LinkDemand> demand) const;
 
+  // Puts the links that are likely to limit a plan's speed first, and returns their count.
+  size_t MoveContendedFirst(std::span<LinkDemand> demand) const;
+
   double GetBacklogBytes(LinkId link) const;
   double GetBacklogSeconds(LinkId link) const {
     return GetBacklogBytes(link) / ledger_->GetBudget(link);
   }
   // As of the last Refresh().
   double longest_backlog_s() const { return longest_backlog_s_; }
+  // The mean backlog time of the bottleneck links, weighted by price; above zero.
   double reference_backlog_s() const { return reference_backlog_s_; }
   double peak_weight() const;
+  // Of the solution for the whole batch.
+  double first_makespan_s() const { return first_makespan_s_; }
 
  private:
   double ComputePrice(LinkId link, double added_bytes) const;
@@ -56,11 +62,15 @@ class LinkPricer {
   // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
   std::vector<double> bytes_per_queued_stripe_;
   std::vector<double> planned_bytes_;
+  // The sums of the two arrays above over the incoming uplinks.
+  double inbound_bytes_per_stripe_ = 0;
+  double planned_inbound_bytes_ = 0;
   std::vector<double> balanced_prices_;
   std::vector<double> congested_prices_;
-  double block_bytes_ = 0;  // The mean.
+  double block_bytes_ = 0;  // The mean length of a parity.
   double mean_price_ = 0;
   double gain_ = 0;
+  double first_makespan_s_ = 0;
   double reference_backlog_s_ = 0;
   double longest_backlog_s_ = 0;
 };

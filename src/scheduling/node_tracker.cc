@@ -85,6 +85,16 @@ bool NodeTracker::CanStillRunPlan(const Plan& plan) const {
   return can_run;
 }
 
+size_t NodeTracker::CountLiveHolders(const Plan& plan) const {
+  size_t count = 0;
+  for (const PlanInput& input : plan.inputs) {
+    count += std::ranges::count_if(input.holders, [this](NodeId node) {
+      return node != kNoNode && topology_->node_state(node).alive;
+    });
+  }
+  return count;
+}
+
 void NodeTracker::ReserveSpace(const Plan& plan) {
   VisitNewPieces(plan, [this](NodeId node, uint64_t bytes) {
     nodes_[node].reserved_bytes += bytes;

@@ -31,6 +31,7 @@ class NodeTracker {
   bool CanRunPlan(const Plan& plan) const;
   // The same for a plan whose space is already reserved.
   bool CanStillRunPlan(const Plan& plan) const;
+  size_t CountLiveHolders(const Plan& plan) const;
   void ReserveSpace(const Plan& plan);
   void ReleaseSpace(const Plan& plan);
 

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
-#include "scheduling/tuning.h"
-
 namespace stripeline {
 namespace {
 
+constexpr int kSweepCount = 6;
+// Limits the sum of the target rates on a link, relative to its budget.
+constexpr double kMaxOversubscription = 1.6;
 constexpr double kSaturatedFraction = 0.9;
 // Keeps a link that has no capacity left from getting an infinite price.
 constexpr double kMinCapacity = 1;
@@ -16,7 +17,7 @@ constexpr double kMinCapacity = 1;
 std::vector<double> SpeedSolver::Solve(std::span<const SpeedRequest> requests) {
   CollectLinks(requests);
   CollectTerms(requests);
-  for (int sweep = 0; sweep < TUNE("SWEEPS", 6); ++sweep) {
+  for (int sweep = 0; sweep < kSweepCount; ++sweep) {
     for (const LinkId link : scarce_links_) AdjustPrice(links_[link]);
   }
   std::vector<double> speeds(requests.size());
@@ -30,8 +31,9 @@ double SpeedSolver::QuoteCost(std::span<const LinkDemand> demand, double weight,
                               double speed) const {
   double cost = 0;
   for (const LinkDemand& entry : demand) {
-    cost += (GetPrice(entry.link) + GetPriceIncrease(entry, speed)) * entry.wire_bytes * speed;
-    if (cost > weight) break;
+    cost += (GetPrice(entry.link) + GetPriceIncrease(entry, speed)) * entry.paced_bytes * speed;
+    // However high its weight, it must not crowd a link that enough attempts share already.
+    if (cost > weight || IsCrowded(entry, speed)) return kUnlimitedRate;
   }
   return cost / weight;
 }
@@ -46,9 +48,10 @@ void SpeedSolver::AddQuotedAttempt(std::span<const LinkDemand> demand, double we
       link.capacity = ledger_->GetFreeRate(entry.link);
       link.term_count = 1;
     }
-    const double rate = entry.wire_bytes * speed;
+    const double rate = entry.paced_bytes * speed;
     link.load = std::min(link.load + rate + entry.allowance_bytes, link.capacity);
     link.sensitivity += rate * rate / weight;
+    link.quoted_rate += rate;
   }
 }
 
@@ -70,9 +73,10 @@ void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests) {
         used_links_.Insert(entry.link);
         link.capacity = ledger_->GetFreeRate(entry.link);
       }
-      link.capacity += request.current_speed > 0 ? request.current_speed * entry.wire_bytes
+      link.capacity += request.current_speed > 0 ? request.current_speed * entry.paced_bytes
                                                  : -entry.allowance_bytes;
-      link.load += request.max_speed * entry.wire_bytes;
+      link.quoted_rate += request.target_speed * entry.paced_bytes;
+      link.load += request.max_speed * entry.paced_bytes;
     }
   }
   scarce_links_.clear();
@@ -102,8 +106,8 @@ void SpeedSolver::CollectTerms(std::span<const SpeedRequest> requests) {
       LinkState& link = links_[entry.link];
       if (link.term_count == 0) continue;
       terms_[--link.first_term] = {.request = static_cast<uint32_t>(weights_.size()),
-                                   .wire_bytes = entry.wire_bytes};
-      path_price += link.price * entry.wire_bytes;
+                                   .paced_bytes = entry.paced_bytes};
+      path_price += link.price * entry.paced_bytes;
     }
     weights_.push_back(request.weight);
     path_prices_.push_back(path_price);
@@ -116,7 +120,7 @@ void SpeedSolver::AdjustPrice(LinkState& link) {
   link.load = 0;
   link.sensitivity = 0;
   for (const Term& term : terms) {
-    const double bytes_per_price = term.wire_bytes / path_prices_[term.request];
+    const double bytes_per_price = term.paced_bytes / path_prices_[term.request];
     const double rate = weights_[term.request] * bytes_per_price;
     link.load += rate;
     link.sensitivity += rate * bytes_per_price;
@@ -129,14 +133,20 @@ void SpeedSolver::AdjustPrice(LinkState& link) {
   for (const Term& term : terms) {
     // Rounding must not take a price to zero when a large term is subtracted again.
     double& path_price = path_prices_[term.request];
-    path_price = std::max(path_price + (change * term.wire_bytes), min_path_prices_[term.request]);
+    path_price = std::max(path_price + (change * term.paced_bytes), min_path_prices_[term.request]);
   }
+}
+
+bool SpeedSolver::IsCrowded(const LinkDemand& entry, double speed) const {
+  const LinkState& link = links_[entry.link];
+  return link.quoted_rate + (entry.paced_bytes * speed) >
+         kMaxOversubscription * ledger_->GetBudget(entry.link);
 }
 
 // Returns the price at which the other attempts would make room for `entry` at `speed`.
 double SpeedSolver::GetPriceIncrease(const LinkDemand& entry, double speed) const {
   const LinkState& link = links_[entry.link];
-  const double rate = (entry.wire_bytes * speed) + entry.allowance_bytes;
+  const double rate = (entry.paced_bytes * speed) + entry.allowance_bytes;
   const double capacity = link.term_count > 0 ? link.capacity : ledger_->GetFreeRate(entry.link);
   const double remaining = capacity - rate;
   if (link.load <= remaining) return 0;

@@ -15,6 +15,7 @@ struct SpeedRequest {
   std::span<const LinkDemand> demand;
   double weight = 0;
   double current_speed = 0;  // Zero if the attempt holds neither rates nor allowances yet.
+  double target_speed = 0;
   double max_speed = 0;
 };
 
@@ -45,6 +46,7 @@ class SpeedSolver {
     double capacity = 0;     // What the requests can have together.
     double load = 0;         // What they have at the current prices.
     double sensitivity = 0;  // The decrease of the load per unit of price.
+    double quoted_rate = 0;  // What they would have at their target speeds.
     uint32_t first_term = 0;
     uint32_t term_count = 0;
   };
@@ -52,12 +54,13 @@ class SpeedSolver {
   // One request's use of a link.
   struct Term {
     uint32_t request = 0;
-    float wire_bytes = 0;
+    float paced_bytes = 0;
   };
 
   void CollectLinks(std::span<const SpeedRequest> requests);
   void CollectTerms(std::span<const SpeedRequest> requests);
   void AdjustPrice(LinkState& link);
+  bool IsCrowded(const LinkDemand& entry, double speed) const;
   double GetPriceIncrease(const LinkDemand& entry, double speed) const;
 
   const LinkLedger* ledger_;

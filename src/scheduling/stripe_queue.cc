@@ -18,6 +18,7 @@ constexpr Duration kMaxBackoff = 10s;
 
 // Regrouping runs inside Poll(), so one call handles a bounded number of blocks.
 constexpr size_t kRegroupBlockCount = 50'000;
+constexpr size_t kRegroupBlocksPerWaitingStripe = 5;
 
 }  // namespace
 
@@ -117,11 +118,10 @@ void StripeQueue::RemoveBlock(BlockIndex index) {
   if (stripes_[stripe].state == StripeState::kWaiting) DissolveStripe(stripe);
 }
 
-void StripeQueue::RegroupBlocks(std::span<const double> link_rates, bool is_urgent) {
-  if (!has_new_ungrouped_ ||
-      ungrouped_.size() < (is_urgent ? kStripeBlockCount : kRegroupBlockCount)) {
-    return;
-  }
+void StripeQueue::RegroupBlocks(std::span<const double> link_rates, size_t waiting_stripe_count) {
+  const size_t min_count = std::clamp<size_t>(waiting_stripe_count * kRegroupBlocksPerWaitingStripe,
+                                              kStripeBlockCount, kRegroupBlockCount);
+  if (!has_new_ungrouped_ || ungrouped_.size() < min_count) return;
   const size_t kept_count = ungrouped_.size() - std::min(ungrouped_.size(), kRegroupBlockCount);
   std::vector<BlockIndex> indexes(ungrouped_.begin() + static_cast<ptrdiff_t>(kept_count),
                                   ungrouped_.end());

@@ -41,8 +41,9 @@ class StripeQueue {
   void UpdateBlock(BlockIndex index, const Block& block);
   // The block's stripe is dissolved now, or when the caller returns it.
   void RemoveBlock(BlockIndex index);
-  // Forms stripes from ungrouped blocks if there are enough to group well, or if `is_urgent`.
-  void RegroupBlocks(std::span<const double> link_rates, bool is_urgent);
+  // Forms stripes from the ungrouped blocks once they are many, or a large part of the work that
+  // is left. Waiting gives better stripes, but one that needs a slow link must not come last.
+  void RegroupBlocks(std::span<const double> link_rates, size_t waiting_stripe_count);
   // Skips the ungrouped blocks if no stripe is left that could add to them.
   void SkipRemainder();
 

@@ -1,13 +1,10 @@
 #include "sim/flow_model.h"
 
 #include <algorithm>
-#include <array>
-#include <limits>
 #include <numeric>
 #include <utility>
 
 #include "planning/plan_validator.h"
-#include "scheduling/tuning.h"
 
 namespace stripeline {
 namespace {
@@ -15,7 +12,8 @@ namespace {
 // The latencies of the real processes, the same for every scenario. See journal/model.md.
 constexpr Duration kJobStartLatency = 300ms;
 constexpr Duration kPlanningTimePerBlock = 3us;
-#define kDispatchLatency FromSeconds(TUNE("LAT", 0.03))
+constexpr Duration kDispatchLatency = 30ms;
+constexpr Duration kConfirmationLatency = 5ms;
 constexpr Duration kCommitLatency = 100ms;
 constexpr Duration kReclaimLatency = 300ms;
 constexpr Duration kHeartbeatTimeout = 3s;
@@ -29,6 +27,8 @@ constexpr Duration kStallTimeout = 1h;
 constexpr Duration kNever = Duration::max();
 // Customers cannot take this fraction of a slowed link from archival.
 constexpr double kMinArchivalFraction = 0.1;
+// A live cluster reports its read rates but not the sizes of its reads.
+constexpr double kDefaultReadBytes = 48 * 1024;
 
 }  // namespace
 
@@ -38,7 +38,7 @@ absl::StatusOr<std::unique_ptr<FlowModel>> FlowModel::Create(
   ASSIGN_OR_RETURN(auto engine, BatchEngine::Create(topology, std::move(blocks), options));
   std::unique_ptr<FlowModel> model(new FlowModel(std::move(topology), std::move(engine)));
   model->max_pieces_per_rack_ = options.batch.striping.max_pieces_per_rack;
-  model->SetCustomerRates(customer_rates);
+  model->SetCustomerRates(customer_rates, kDefaultReadBytes);
   return model;
 }
 
@@ -71,35 +71,6 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
-    if (TUNE("TRACE", 0) > 0) {  // TRACE
-      static double next = 0;
-      if (ToSeconds(now_) > next) {
-        next += TUNE("TRACE", 0);
-        double u[4] = {}, b[4] = {}, mx = 0, mn = 1e9, nm = 0;
-        for (LinkId l : topology_.links()) {
-          auto x = engine_->GetLinkUsage(l);
-          if (!IsUplink(l)) {
-            nm = std::max(nm, x.remaining_bytes / x.budget);
-            continue;
-          }
-          int k = (GetLinkKind(l) == LinkKind::kUplinkIn) +
-                  2 * (topology_.link_rate(l) < topology_.link_rate(GetUplinkOut(0)));
-          u[k] += meter_.GetRate(l);
-          b[k] += x.budget;
-          if (k == 0) {
-            mx = std::max(mx, x.remaining_bytes / x.budget);
-            mn = std::min(mn, x.remaining_bytes / x.budget);
-          }
-        }
-        fprintf(stderr, "[msgs %d] ", dbg[1]);
-        for (auto& d : dbg) d = 0;
-        fprintf(
-            stderr,
-            "t=%.1f n=%zu out %.2f in %.2f slow %.2f %.2f backlog %.1f..%.1f node %.1f all %.1f\n",
-            ToSeconds(now_), attempts_.size(), u[0] / b[0], u[1] / b[1], u[2] / b[2], u[3] / b[3],
-            mn, mx, nm, ToSeconds(*engine_->GetProgress().remaining_time));
-      }
-    }  // TRACE
     if (!link_slowdowns_.empty()) {
       for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
     }
@@ -147,10 +118,15 @@ void FlowModel::SetLinkSlowdown(LinkId link, double factor) {
   for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
 }
 
-void FlowModel::SetCustomerRates(const std::vector<double>& rates) {
+void FlowModel::SetCustomerRates(const std::vector<double>& rates, double read_bytes) {
   customer_rates_ = rates;
   customer_rates_.resize(topology_.link_id_limit());
-  for (const LinkId link : topology_.links()) engine_->SetCustomerLoad(link, customer_rates_[link]);
+  pacing_efficiencies_.resize(topology_.link_id_limit());
+  for (const LinkId link : topology_.links()) {
+    engine_->SetCustomerLoad(link, customer_rates_[link]);
+    pacing_efficiencies_[link] = static_cast<float>(
+        GetPacingEfficiency(topology_.link_rate(link), customer_rates_[link], read_bytes));
+  }
 }
 
 void FlowModel::FailOverArchiver() {
@@ -180,6 +156,7 @@ std::vector<NodeId> FlowModel::ListNodesByLoad() const {
 Duration FlowModel::GetNextEventTime() const {
   Duration time = std::max(archiver_ready_time_, engine_->GetNextPollTime().time_since_epoch());
   if (!phase_ends_.empty()) time = std::min(time, phase_ends_.top().first);
+  if (!confirmations_.empty()) time = std::min(time, confirmations_.front().first);
   if (!actions_.empty()) time = std::min(time, actions_.begin()->first);
   return time;
 }
@@ -187,6 +164,9 @@ Duration FlowModel::GetNextEventTime() const {
 void FlowModel::HandleDueEvents() {
   while (!actions_.empty() && actions_.begin()->first <= now_) {
     actions_.extract(actions_.begin()).mapped()();
+  }
+  for (; !confirmations_.empty() && confirmations_.front().first <= now_; confirmations_.pop()) {
+    engine_->ConfirmRateDecrease(confirmations_.front().second);
   }
   while (!phase_ends_.empty()) {
     const auto [time, id] = phase_ends_.top();
@@ -200,22 +180,9 @@ void FlowModel::HandleDueEvents() {
 
 void FlowModel::StartAttempt(Admission admission) {
   Attempt& attempt = *(attempts_[admission.attempt] = std::make_unique<Attempt>());
-  attempt.costs.reserve(admission.flows.size());
-  // A frame passes through each hop of a chain before the next hop can send it.
-  std::array<double, std::numeric_limits<uint8_t>::max() + 1> fill_seconds;
-  std::fill_n(fill_seconds.begin(), admission.plan.chains.size(), 0.0);
-  double longest_fill_s = 0;
-  for (size_t index = 0; index < admission.flows.size(); ++index) {
-    const Flow& flow = admission.flows[index];
-    const double rate = admission.flow_rates[index];
-    const FlowCost cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]);
-    attempt.costs.push_back(cost);
-    meter_.ChangeRate(flow, cost, 0, rate);
-    if (flow.kind != FlowKind::kPartial) continue;
-    fill_seconds.at(flow.chain) += cost.frame_segments * kSegmentWireBytes / rate;
-    longest_fill_s = std::max(longest_fill_s, fill_seconds.at(flow.chain));
-  }
-  attempt.progress_time = now_ + kDispatchLatency + FromSeconds(longest_fill_s);
+  attempt.flows = ListModelFlows(admission);
+  for (const ModelFlow& flow : attempt.flows) meter_.ChangeRate(flow.flow, flow.cost, 0, flow.rate);
+  attempt.progress_time = now_ + kDispatchLatency + GetChainFillTime(attempt.flows);
   attempt.admission = std::move(admission);
   UpdateSpeed(attempt);
   FailIfNodeUnusable(attempt);
@@ -225,49 +192,50 @@ void FlowModel::ChangeRates(const RateChange& change) {
   Attempt& attempt = *attempts_.at(change.attempt);
   if (attempt.phase != Phase::kTransferring) return;
   for (const auto& [index, rate] : change.rates) {
-    meter_.ChangeRate(attempt.admission.flows[index], attempt.costs[index],
-                      std::exchange(attempt.admission.flow_rates[index], rate), rate);
+    ModelFlow& flow = attempt.flows[index];
+    meter_.ChangeRate(flow.flow, flow.cost, std::exchange(flow.rate, rate), rate);
   }
-  dbg[1] += change.rates.size();
-  if (change.is_decrease) {
-    Schedule(now_ + FromSeconds(TUNE("ACK", 0.005)),
-             [this, id = change.attempt] { engine_->ConfirmRateDecrease(id); });
-  }
+  if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change.attempt);
   UpdateSpeed(attempt);
 }
 
 void FlowModel::UpdateProgress(Attempt& attempt) const {
   if (now_ <= attempt.progress_time) return;
   const double sent_fraction = attempt.speed * ToSeconds(now_ - attempt.progress_time);
-  attempt.remaining_fraction = std::max(0.0, attempt.remaining_fraction - sent_fraction);
+  attempt.progress = std::min(1.0, attempt.progress + sent_fraction);
   attempt.progress_time = now_;
+}
+
+double FlowModel::GetDeliveredFraction(const Flow& flow) const {
+  double fraction = 1;
+  topology_.VisitPath(flow.source, flow.destination, [&](LinkId link) {
+    fraction = std::min<double>(fraction, pacing_efficiencies_[link]);
+    if (link_slowdowns_.empty() || !link_slowdowns_.contains(link)) return;
+    const double real_rate = topology_.link_rate(link) * link_slowdowns_.at(link);
+    const double free_rate =
+        std::max(real_rate - customer_rates_[link], kMinArchivalFraction * real_rate);
+    if (meter_.GetRate(link) > free_rate) {
+      fraction = std::min(fraction, free_rate / meter_.GetRate(link));
+    }
+  });
+  return fraction;
 }
 
 void FlowModel::UpdateSpeed(Attempt& attempt) {
   if (attempt.phase != Phase::kTransferring) return;
-  double speed = kUnlimitedRate;
-  for (size_t index = 0; index < attempt.costs.size(); ++index) {
-    const Flow& flow = attempt.admission.flows[index];
-    double factor = 1;
-    topology_.VisitPath(flow.source, flow.destination, [&](LinkId link) {
-      const auto slowdown =
-          link_slowdowns_.empty() ? link_slowdowns_.end() : link_slowdowns_.find(link);
-      if (slowdown == link_slowdowns_.end()) return;
-      const double real_rate = topology_.link_rate(link) * slowdown->second;
-      const double free_rate =
-          std::max(real_rate - customer_rates_[link], kMinArchivalFraction * real_rate);
-      if (meter_.GetRate(link) > free_rate)
-        factor = std::min(factor, free_rate / meter_.GetRate(link));
-    });
-    speed = std::min(
-        speed, factor * attempt.admission.flow_rates[index] / attempt.costs[index].wire_bytes);
-  }
-  if (speed == attempt.speed) return;
   UpdateProgress(attempt);
-  attempt.speed = speed;
+  attempt.speed = kUnlimitedRate;
+  attempt.next_release = 1;
+  for (const ModelFlow& flow : attempt.flows) {
+    if (flow.is_stopped) continue;
+    attempt.next_release = std::min(attempt.next_release, flow.release_progress);
+    attempt.speed = std::min(attempt.speed, GetDeliveredFraction(flow.flow) * flow.rate *
+                                                flow.end_progress / flow.cost.wire_bytes);
+  }
+  const double remaining = std::max(0.0, attempt.next_release - attempt.progress);
   SetPhase(
       attempt, Phase::kTransferring,
-      speed > 0 ? attempt.progress_time + FromSeconds(attempt.remaining_fraction / speed) : kNever);
+      attempt.speed > 0 ? attempt.progress_time + FromSeconds(remaining / attempt.speed) : kNever);
 }
 
 void FlowModel::SetPhase(Attempt& attempt, Phase phase, Duration end) {
@@ -280,10 +248,7 @@ void FlowModel::EndPhase(Attempt& attempt) {
   const AttemptId id = attempt.admission.attempt;
   switch (attempt.phase) {
     case Phase::kTransferring:
-      attempt.remaining_fraction = 0;
-      StopFlows(attempt);
-      engine_->ReleaseFlows(id);
-      SetPhase(attempt, Phase::kCommitting, std::max(now_, meta_ready_time_) + kCommitLatency);
+      ReleaseFinishedFlows(attempt);
       return;
     case Phase::kCommitting:
       Commit(attempt);
@@ -295,14 +260,29 @@ void FlowModel::EndPhase(Attempt& attempt) {
   attempts_.erase(id);
 }
 
-void FlowModel::StopFlows(Attempt& attempt) {
-  for (size_t index = 0; index < attempt.costs.size(); ++index) {
-    const Flow& flow = attempt.admission.flows[index];
-    meter_.ChangeRate(flow, attempt.costs[index], attempt.admission.flow_rates[index], 0);
-    if (topology_.rack_of(flow.source) == topology_.rack_of(flow.destination)) continue;
-    result_.cross_rack_bytes +=
-        static_cast<uint64_t>(static_cast<double>(flow.bytes) * (1 - attempt.remaining_fraction));
+void FlowModel::ReleaseFinishedFlows(Attempt& attempt) {
+  UpdateProgress(attempt);
+  attempt.progress = std::max(attempt.progress, attempt.next_release);
+  const AttemptId id = attempt.admission.attempt;
+  for (size_t index = 0; index < attempt.flows.size(); ++index) {
+    if (attempt.flows[index].release_progress > attempt.progress) continue;
+    StopFlow(attempt.flows[index], attempt.progress);
+    if (attempt.progress < 1) engine_->ReleaseFlow(id, index);
   }
+  if (attempt.progress < 1) {
+    UpdateSpeed(attempt);
+    return;
+  }
+  engine_->ReleaseFlows(id);
+  SetPhase(attempt, Phase::kCommitting, std::max(now_, meta_ready_time_) + kCommitLatency);
+}
+
+void FlowModel::StopFlow(ModelFlow& flow, double progress) {
+  if (std::exchange(flow.is_stopped, true)) return;
+  meter_.ChangeRate(flow.flow, flow.cost, flow.rate, 0);
+  if (topology_.rack_of(flow.flow.source) == topology_.rack_of(flow.flow.destination)) return;
+  result_.cross_rack_bytes += static_cast<uint64_t>(static_cast<double>(flow.flow.bytes) *
+                                                    std::min(1.0, progress / flow.end_progress));
 }
 
 void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
@@ -310,7 +290,8 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
   const Admission& admission = attempt.admission;
   const auto check_node = [&](NodeId node) {
     if (nodes_[node].outage_count == 0) return;
-    FailAfter(attempt, kLeaseExpiry, {.cause = "node unreachable", .culprit = node});
+    FailAfter(attempt, kLeaseExpiry,
+              {.cause = "node unreachable", .culprit = node, .counts_toward_limit = false});
   };
   for (const Flow& flow : admission.flows) check_node(flow.source);
   for (const KeptReplica& kept : admission.plan.kept) check_node(kept.node);
@@ -326,7 +307,7 @@ void FlowModel::FailAfter(Attempt& attempt, Duration delay, AttemptFailure failu
   if (attempt.phase == Phase::kFailing) return;
   if (attempt.phase == Phase::kTransferring) {
     UpdateProgress(attempt);
-    StopFlows(attempt);
+    for (ModelFlow& flow : attempt.flows) StopFlow(flow, attempt.progress);
   }
   attempt.failure = std::move(failure);
   SetPhase(attempt, Phase::kFailing, now_ + delay);

@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "scheduling/batch_engine.h"
+#include "sim/model_flow.h"
 #include "sim/wire_meter.h"
 
 namespace stripeline {
@@ -54,7 +55,8 @@ class FlowModel {
   void SetDiskFull(NodeId node, bool is_full);
   // Multiplies the link's real rate. The engine is not told.
   void SetLinkSlowdown(LinkId link, double factor);
-  void SetCustomerRates(const std::vector<double>& rates);
+  // `read_bytes` is the mean size of a read, weighted by bytes.
+  void SetCustomerRates(const std::vector<double>& rates, double read_bytes);
   // Aborts every attempt, and admits nothing until a standby has taken over and planned again.
   void FailOverArchiver();
   // Commits wait until another member leads.
@@ -72,10 +74,11 @@ class FlowModel {
 
   struct Attempt {
     Admission admission;
-    std::vector<FlowCost> costs;
+    std::vector<ModelFlow> flows;
     Phase phase = Phase::kTransferring;
     double speed = 0;
-    double remaining_fraction = 1;
+    double progress = 0;      // From 0 to 1, as of `progress_time`.
+    double next_release = 1;  // The progress at `phase_end`.
     Duration progress_time{};
     Duration phase_end{};
     AttemptFailure failure;
@@ -96,10 +99,12 @@ class FlowModel {
   void StartAttempt(Admission admission);
   void ChangeRates(const RateChange& change);
   void UpdateProgress(Attempt& attempt) const;
+  double GetDeliveredFraction(const Flow& flow) const;
   void UpdateSpeed(Attempt& attempt);
   void SetPhase(Attempt& attempt, Phase phase, Duration end);
   void EndPhase(Attempt& attempt);
-  void StopFlows(Attempt& attempt);
+  void ReleaseFinishedFlows(Attempt& attempt);
+  void StopFlow(ModelFlow& flow, double progress);
   void FailIfNodeUnusable(Attempt& attempt);
   void FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure);
   void Commit(Attempt& attempt);
@@ -114,11 +119,13 @@ class FlowModel {
   std::vector<NodeRecord> nodes_;
   size_t unusable_node_count_ = 0;
   std::vector<double> customer_rates_;
+  std::vector<float> pacing_efficiencies_;
   absl::flat_hash_map<LinkId, double> link_slowdowns_;
   std::vector<bool> is_block_deleted_;
   absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
+  std::queue<PhaseEnd> confirmations_;  // Of rate decreases.
   std::multimap<Duration, std::function<void()>> actions_;
   Duration now_{};
   Duration planning_time_{};

@@ -10,6 +10,8 @@ namespace {
 // A link is a bottleneck if the batch needs this fraction of the busiest link's time on it.
 constexpr double kBottleneckFraction = 0.9;
 constexpr size_t kMaxBottleneckCount = 16;
+// Covers the start and the end of the batch, which a higher share does not shorten.
+constexpr double kShareMargin = 1.08;
 // Shares are rounded up to whole percents.
 constexpr double kShareStep = 0.01;
 
@@ -20,8 +22,9 @@ std::vector<RequiredShare> ComputeRequiredShares(const ModelResult& result,
                                                  const Topology& topology, Duration window) {
   std::vector<RequiredShare> shares;
   for (const LinkUsage& usage : result.links) {
-    const double speedup = GetBusySeconds(usage) / GetBusySeconds(result.links.front()) *
-                           ToSeconds(result.elapsed) / std::max(ToSeconds(window), 1.0);
+    const double speedup = kShareMargin * GetBusySeconds(usage) /
+                           GetBusySeconds(result.links.front()) * ToSeconds(result.elapsed) /
+                           std::max(ToSeconds(window), 1.0);
     if (speedup <= 1) break;
     const double share = topology.link_share(usage.link);
     shares.push_back({.link_name = topology.GetLinkName(usage.link),

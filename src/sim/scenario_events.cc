@@ -84,6 +84,19 @@ std::vector<double> ComputeCustomerRates(const ScenarioReads& reads, Duration ti
   return rates;
 }
 
+// Returns the mean size of a read, weighted by bytes.
+double GetReadBytes(const ScenarioReads& reads) {
+  double bytes = 0;
+  double squared_bytes = 0;
+  for (const SizeRange& range : reads.sizes) {
+    const double size =
+        std::sqrt(static_cast<double>(range.min_bytes) * static_cast<double>(range.max_bytes));
+    bytes += range.weight * size;
+    squared_bytes += range.weight * size * size;
+  }
+  return bytes > 0 ? squared_bytes / bytes : 0;
+}
+
 // Deletes random blocks with Poisson arrivals, at most `remaining_count` of them.
 void ScheduleNextDelete(double rate, size_t remaining_count, SeededRandom random,
                         FlowModel& model) {
@@ -115,7 +128,8 @@ absl::Status ScheduleScenarioEvents(const Scenario& scenario, const std::vector<
   }
   const auto schedule_load_change = [&](Duration time) {
     model.Schedule(time, [&, time] {
-      model.SetCustomerRates(ComputeCustomerRates(scenario.reads, time, read_rates, write_rates));
+      model.SetCustomerRates(ComputeCustomerRates(scenario.reads, time, read_rates, write_rates),
+                             GetReadBytes(scenario.reads));
     });
   };
   schedule_load_change({});

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "planning/bounds.h"
-#include "scheduling/tuning.h"
 #include "sim/forecast.h"
 #include "sim/scenario_events.h"
 #include "sim/workload.h"
@@ -42,7 +41,6 @@ void AddRunFigures(const ModelResult& result, json& report) {
   report["cap_peak_ratio"] = result.cap_peak_ratio;
   report["footprint_ratio"] = get_ratio(progress.archived_bytes + result.parity_bytes);
   report["max_stripes_in_flight"] = progress.max_stripes_in_flight;
-  report["msgs"] = dbg[1];
   report["failed_attempts"] = progress.failed_attempts;
   report["promise_violations"] = result.promise_violations;
   json& shapes = report["plan_shapes"] = json::array();
@@ -65,7 +63,7 @@ void AddRunFigures(const ModelResult& result, json& report) {
 void AddUplinkUse(const ModelResult& result, const Topology& topology, json& report) {
   json& use = report["uplink_use"] = json::object();
   for (const LinkUsage& usage : result.links) {
-    if (!IsUplink(usage.link) && !getenv("ALL_LINKS")) continue;
+    if (!IsUplink(usage.link)) continue;
     use[topology.GetLinkName(usage.link)] =
         usage.completed_bytes / usage.budget / ToSeconds(result.elapsed);
   }

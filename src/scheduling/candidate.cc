@@ -1,0 +1,104 @@
+#include "scheduling/candidate.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "placement/random.h"
+#include "planning/planner.h"
+#include "scheduling/flow_pace.h"
+
+namespace stripeline {
+namespace {
+
+// A shorter attempt would lose too large a part of its grant to its start and end.
+constexpr Duration kMinTargetDuration = 2s;
+// A plan with many flows on a link takes a larger part of it, so that allowances stay below 3%.
+constexpr double kMinRatePerAllowance = 35;
+constexpr double kMinCost = 1e-12;
+
+}  // namespace
+
+void CandidatePlanner::RefreshDisks() {
+  has_limited_disks_ = std::ranges::any_of(context_.topology->links(), [this](LinkId link) {
+    return GetLinkKind(link) == LinkKind::kDisk && !std::isinf(context_.ledger->GetBudget(link));
+  });
+}
+
+absl::StatusOr<std::unique_ptr<Candidate>> CandidatePlanner::PlanCandidate(
+    StripeIndex stripe, std::span<const double> prices) {
+  const BatchOptions& options = *context_.options;
+  const StripeQueue& queue = *context_.queue;
+  // A link-blind strategy gets the same plan again unless an attempt has failed.
+  const uint64_t variant = UsesPrices(options.strategy)
+                               ? ++plan_count_
+                               : static_cast<uint64_t>(queue.failure_count(stripe));
+  const uint64_t seed = MixBits(MixBits(options.striping.seed + stripe) + variant);
+  const PlanningContext planning = {.topology = context_.topology,
+                                    .prices = prices,
+                                    .peak_weight = context_.pricer->peak_weight(),
+                                    .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                                    .makespan_s = context_.pricer->first_makespan_s()};
+  auto candidate = std::make_unique<Candidate>();
+  candidate->stripe = stripe;
+  ASSIGN_OR_RETURN(candidate->plan,
+                   PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()),
+                              planning, seed));
+  candidate->live_holder_count = context_.nodes->CountLiveHolders(candidate->plan);
+  candidate->flows = ListFlows(candidate->plan);
+  std::vector<LinkBytes> disks;
+  if (has_limited_disks_) {
+    disks = ComputeLinkBytes(candidate->plan, *context_.topology);
+    std::erase_if(disks, [this](const LinkBytes& entry) {
+      return GetLinkKind(entry.link) != LinkKind::kDisk ||
+             std::isinf(context_.ledger->GetBudget(entry.link));
+    });
+  }
+  candidate->grant = context_.ledger->CreateGrant(candidate->flows, disks);
+  for (size_t index = 0; index < candidate->flows.size(); ++index) {
+    candidate->grant.flows[index].paced_bytes /=
+        GetFlowTimeFraction(candidate->plan, candidate->flows[index]);
+  }
+  candidate->demand = context_.ledger->ComputeDemand(candidate->grant);
+  candidate->contended_count = context_.pricer->MoveContendedFirst(candidate->demand);
+  candidate->target_speed = ComputeTargetSpeed(candidate->demand);
+  candidate->cost = ComputeCost(*candidate);
+  return candidate;
+}
+
+bool CandidatePlanner::IsCurrent(const Candidate& candidate) const {
+  return context_.nodes->CanRunPlan(candidate.plan) &&
+         context_.nodes->CountLiveHolders(candidate.plan) <= candidate.live_holder_count;
+}
+
+bool CandidatePlanner::HasRecentlyDownHolder(StripeIndex stripe) const {
+  const StripeQueue& queue = *context_.queue;
+  if (!context_.nodes->has_recent_outage()) return false;
+  return std::ranges::any_of(queue.group(stripe).blocks, [&](BlockIndex index) {
+    return std::ranges::any_of(queue.blocks()[index].holders, [&](NodeId node) {
+      return node != kNoNode && context_.nodes->IsRecentlyDown(node);
+    });
+  });
+}
+
+double CandidatePlanner::ComputeTargetSpeed(std::span<const LinkDemand> demand) const {
+  double speed = 1 / ToSeconds(kMinTargetDuration);
+  for (const LinkDemand& entry : demand) {
+    const double budget = context_.ledger->GetBudget(entry.link);
+    const double rate = std::min(std::max(budget / GetTargetConcurrency(budget),
+                                          kMinRatePerAllowance * entry.allowance_bytes),
+                                 budget - entry.allowance_bytes);
+    speed = std::min(speed, rate / entry.paced_bytes);
+  }
+  return std::max(speed, 0.0);
+}
+
+double CandidatePlanner::ComputeCost(const Candidate& candidate) const {
+  double duration_s = 0;
+  for (const LinkDemand& entry : candidate.demand) {
+    duration_s = std::max(duration_s, entry.wire_bytes / context_.ledger->GetBudget(entry.link));
+  }
+  return context_.pricer->GetCost(candidate.demand) +
+         (context_.pricer->peak_weight() * duration_s) + kMinCost;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "planning/plan.h"
+#include "planning/plan_flows.h"
+
+namespace stripeline {
+
+// Returns the part of an attempt's transfer time within which `flow` must end, in (0, 1].
+//
+// A hop folds its inputs in the order of their offsets. A flow that carries a short block therefore
+// has to keep up with the longest one and end early; spread over the whole time, it would double
+// that time. A very short flow may delay its chain a little rather than claim the full rate.
+inline double GetFlowTimeFraction(const Plan& plan, const Flow& flow) {
+  constexpr double kMinFraction = 1.0 / 32;
+  if (flow.kind == FlowKind::kMove) return 1;
+  const Chain& chain = plan.chains[flow.chain];
+  const int row_count = flow.kind == FlowKind::kPartial ? std::popcount(chain.rows) : 1;
+  const double full_bytes = row_count * static_cast<double>(chain.end - chain.begin);
+  return std::clamp(static_cast<double>(flow.bytes) / full_bytes, kMinFraction, 1.0);
+}
+
+}  // namespace stripeline

@@ -1,0 +1,61 @@
+#include "sim/model_flow.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "scheduling/flow_pace.h"
+
+namespace stripeline {
+namespace {
+
+constexpr double kMaxCustomerUtilization = 0.9;
+
+}  // namespace
+
+std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
+  std::vector<ModelFlow> flows;
+  flows.reserve(admission.flows.size());
+  for (size_t index = 0; index < admission.flows.size(); ++index) {
+    const Flow& flow = admission.flows[index];
+    const double end_progress = GetFlowTimeFraction(admission.plan, flow);
+    flows.push_back({.flow = flow,
+                     .cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]),
+                     .rate = admission.flow_rates[index],
+                     .end_progress = end_progress,
+                     .release_progress = end_progress});
+  }
+  for (ModelFlow& flow : flows) {
+    if (flow.end_progress == 1) continue;
+    for (const ModelFlow& other : flows) {
+      if (other.flow.source == flow.flow.source || other.flow.destination == flow.flow.source) {
+        flow.release_progress = std::max(flow.release_progress, other.end_progress);
+      }
+    }
+  }
+  return flows;
+}
+
+Duration GetChainFillTime(std::span<const ModelFlow> flows) {
+  double longest_s = 0;
+  double chain_s = 0;
+  uint8_t chain = 0;
+  for (const ModelFlow& flow : flows) {
+    if (flow.flow.kind != FlowKind::kPartial || flow.rate <= 0) continue;
+    if (flow.flow.chain != chain) chain_s = 0;
+    chain = flow.flow.chain;
+    chain_s += static_cast<double>(ChooseRecordBytes(flow.flow.bytes)) / flow.rate;
+    longest_s = std::max(longest_s, chain_s);
+  }
+  return FromSeconds(longest_s);
+}
+
+// The link is busy with reads for the fraction `utilization` of the time. The rest of a read that a
+// frame meets is taken as exponentially distributed; the part beyond the slack is lost.
+double GetPacingEfficiency(double link_rate, double customer_rate, double read_bytes) {
+  if (customer_rate <= 0 || read_bytes <= 0) return 1;
+  const double utilization = std::min(customer_rate / link_rate, kMaxCustomerUtilization);
+  const double residual_s = read_bytes / link_rate / 2;
+  return 1 - (utilization * std::exp(-ToSeconds(kPacingSlack) / residual_s));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,128 @@
+#include "sim/simulation.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "sim/forecast.h"
+#include "sim/workload.h"
+
+namespace stripeline {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+constexpr const char* kScenario = R"(name = "test"
+seed = 7
+[[racks]]
+count = 9
+nodes_per_rack = 5
+node_mbit_s = 1000
+uplink_mbit_s = 80
+[[racks]]
+count = 4
+nodes_per_rack = 5
+node_mbit_s = 50
+uplink_mbit_s = 8
+[data]
+cold_size = "3000MiB"
+block_sizes = [["1MiB", 1.0]]
+placement = "three-rack"
+[reads]
+mbit_s = 50
+bursts = [{ at_s = 5, duration_s = 2, factor = 2.0 }]
+[archive]
+link_share = 0.3
+)";
+
+Scenario MakeScenario(const std::string& suffix = "") {
+  return ParseScenario(kScenario + suffix, "test.toml").value();
+}
+
+json Simulate(const Scenario& scenario, Strategy strategy = Strategy::kAuto) {
+  return SimulateScenario(scenario, strategy).value();
+}
+
+TEST(ScenarioTest, NamesTheLineAndCauseOfBadInput) {
+  const auto get_error = [](const char* from, const char* to) {
+    const std::string text = absl::StrReplaceAll(kScenario, {{from, to}});
+    return std::string(ParseScenario(text, "test.toml").status().message());
+  };
+  EXPECT_THAT(get_error("seed", "sead"), HasSubstr("test.toml:2"));
+  EXPECT_THAT(get_error("uplink_mbit_s = 80", "uplink_mbit_s = 0"), HasSubstr("uplink_mbit_s"));
+  EXPECT_THAT(get_error("0.3", "1.5"), HasSubstr("link_share"));
+  EXPECT_THAT(get_error("\"1MiB\"", "\"2MiB..1MiB\""), HasSubstr("ascending"));
+  EXPECT_THAT(get_error("three-rack", "ring"), HasSubstr("placement"));
+  EXPECT_THAT(get_error("factor", "factr"), HasSubstr("factr"));
+}
+
+TEST(SimulationTest, RejectsAFaultOnAnUnknownNode) {
+  const Scenario scenario = MakeScenario("[[faults]]\nat_s=1\nkind='kill'\ntarget='node:r99n0'");
+  EXPECT_THAT(SimulateScenario(scenario, Strategy::kAuto).status().ToString(), HasSubstr("r99n0"));
+}
+
+TEST(SimulationTest, FinishesNearTheBoundAndIsDeterministic) {
+  const json report = Simulate(MakeScenario());
+  EXPECT_EQ(report["archived_bytes"], report["cold_bytes"]);
+  EXPECT_GT(report["elapsed_s"], report["bound_s"]);
+  EXPECT_LT(report["elapsed_s"], 1.4 * report["bound_s"].get<double>());
+  EXPECT_DOUBLE_EQ(report["footprint_ratio"], 1.4);
+  EXPECT_TRUE(report["promise_violations"].empty());
+  EXPECT_EQ(report, Simulate(MakeScenario()));
+}
+
+TEST(SimulationTest, AutoIsFasterThanEveryOtherStrategy) {
+  const double auto_elapsed_s = Simulate(MakeScenario())["elapsed_s"];
+  for (const Strategy strategy : std::span(kAllStrategies).subspan(1)) {
+    const json report = Simulate(MakeScenario(), strategy);
+    EXPECT_GT(report["elapsed_s"], auto_elapsed_s) << GetStrategyName(strategy);
+    EXPECT_TRUE(report["promise_violations"].empty()) << GetStrategyName(strategy);
+  }
+}
+
+TEST(SimulationTest, FaultsCostTimeButNoBlock) {
+  const double undisturbed_s = Simulate(MakeScenario())["elapsed_s"];
+  for (const char* fault : {"kind='kill'\ntarget='node:busiest'\ncount=2",
+                            "kind='partition'\ntarget='rack:r0'\nduration_s=10",
+                            "kind='slow-link'\ntarget='rack:r1'\nfactor=0.1\nduration_s=10",
+                            "kind='kill'\ntarget='archiver:leader'\nduration_s=5"}) {
+    const json report = Simulate(MakeScenario(absl::StrCat("[[faults]]\nat_s=4\n", fault)));
+    EXPECT_EQ(report["faults_fired"].size(), 1) << fault;
+    EXPECT_EQ(report["archived_bytes"], report["cold_bytes"]) << fault;
+    EXPECT_GT(report["elapsed_s"], undisturbed_s) << fault;
+    EXPECT_TRUE(report["promise_violations"].empty()) << fault;
+  }
+}
+
+TEST(SimulationTest, AccountsForEveryBlockUnderDeletes) {
+  const json report = Simulate(MakeScenario("[writes]\ndeletes_per_s=3"));
+  uint64_t bytes = report["archived_bytes"];
+  ASSERT_FALSE(report["skipped"].empty());
+  for (const json& summary : report["skipped"]) bytes += summary["bytes"].get<uint64_t>();
+  EXPECT_EQ(bytes, report["cold_bytes"]);
+}
+
+TEST(ForecastTest, NamesTheSharesThatMeetAMissedWindow) {
+  Scenario scenario = MakeScenario();
+  scenario.data.placement = "two-rack";
+  const Workload workload = GenerateWorkload(scenario).value();
+  ForecastRequest request = {.topology = workload.topology, .blocks = workload.cold_blocks};
+  request.window = ComputeForecast(request).value().elapsed * 3 / 4;
+
+  const Forecast missed = ComputeForecast(request).value();
+  EXPECT_FALSE(missed.is_window_met);
+  EXPECT_GT(missed.bytes_left_at_window_end, 0);
+  EXPECT_EQ(missed.freed_bytes, missed.archived_bytes * 16 / 10);
+  EXPECT_THAT(missed.bottleneck_links.at(0), testing::MatchesRegex("r(9|1[012]).uplink.out"));
+  for (const RequiredShare& share : missed.required_shares) {
+    const LinkId link = request.topology.FindLink(share.link_name).value_or(kNoLink);
+    ASSERT_TRUE(request.topology.SetLinkShare(link, share.required_share).ok());
+  }
+  EXPECT_TRUE(ComputeForecast(request).value().is_window_met);
+}
+
+}  // namespace
+}  // namespace stripeline
