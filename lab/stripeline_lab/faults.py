@@ -22,7 +22,7 @@ from .workers import Worker
 
 _LOGGER = logging.getLogger(__name__)
 _DISK_FORMAT_TIMEOUT_S = 30
-_STATUS_TIMEOUT_S = 0.5
+_STATUS_TIMEOUT_S = 2
 
 
 class PlannedFault(NamedTuple):

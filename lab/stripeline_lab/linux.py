@@ -58,7 +58,7 @@ def set_parent_death_signal(signal_number: int) -> None:
 def raise_priority() -> None:
     """Lets a measuring process run ahead of the cluster. Only real root is allowed to."""
     with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, _MEASUREMENT_NICENESS)
+        os.nice(_MEASUREMENT_NICENESS)
 
 
 def _open_current_namespace() -> int:

@@ -21,7 +21,11 @@ _TPACKET_V2 = 1
 _TP_STATUS_USER = 1
 _SO_ATTACH_FILTER = 26
 _ETH_P_ALL = 3
-_MAC_OFFSET = 76
+# The IP header has a fixed offset in a frame, with an Ethernet header before it or, on tun, none.
+_ETHERNET_HEADER_BYTES = 14
+_IP_OFFSET = 90
+_MAC_OFFSETS = {_IP_OFFSET - _ETHERNET_HEADER_BYTES, _IP_OFFSET}
+_IP_HEADER_BYTES = 20
 _CAPTURED_BYTES = 48
 # One ring for all cores costs a tenth of a busy cluster's CPU time, mostly on the ring's lock.
 _MAX_RING_COUNT = 16
@@ -38,10 +42,11 @@ _FRAME_FIELDS = {
     "nanoseconds": ("=u4", 20),
     "interface": ("=i4", 36),
     "packet_type": ("u1", 42),
-    "gso_size": ("=u2", _MAC_OFFSET - 6),
-    "source_port": (">u2", _MAC_OFFSET + 34),
-    "destination_port": (">u2", _MAC_OFFSET + 36),
-    "tcp_header_words": ("u1", _MAC_OFFSET + 46),
+    "ethernet_gso_size": ("=u2", _IP_OFFSET - _ETHERNET_HEADER_BYTES - 6),
+    "tun_gso_size": ("=u2", _IP_OFFSET - 6),
+    "source_port": (">u2", _IP_OFFSET + 20),
+    "destination_port": (">u2", _IP_OFFSET + 22),
+    "tcp_header_words": ("u1", _IP_OFFSET + 32),
 }
 _FRAME = np.dtype(
     {
@@ -52,10 +57,13 @@ _FRAME = np.dtype(
     }
 )
 
+_Counts = npt.NDArray[np.int64]
+
 # Classic BPF opcodes, and the offsets at which a program loads a packet's metadata.
 _LOAD_WORD, _LOAD_HALF, _LOAD_BYTE = 0x20, 0x28, 0x30
 _JUMP_EQUAL, _JUMP_AT_LEAST, _RETURN = 0x15, 0x35, 0x06
-_PACKET_TYPE_OFFSET, _INTERFACE_OFFSET = 0xFFFFF004, 0xFFFFF008
+_PROTOCOL_OFFSET, _PACKET_TYPE_OFFSET, _INTERFACE_OFFSET = 0xFFFFF000, 0xFFFFF004, 0xFFFFF008
+_IP_HEADER_OFFSET = 0xFFF00000
 
 
 def _assemble_filter(ports: range, first_receiving_interface: int) -> bytes:
@@ -65,14 +73,14 @@ def _assemble_filter(ports: range, first_receiving_interface: int) -> bytes:
         (_JUMP_EQUAL, 2, 0, socket.PACKET_OUTGOING),
         (_LOAD_WORD, 0, 0, _INTERFACE_OFFSET),
         (_JUMP_AT_LEAST, 0, 11, first_receiving_interface),
-        (_LOAD_HALF, 0, 0, 12),
+        (_LOAD_HALF, 0, 0, _PROTOCOL_OFFSET),
         (_JUMP_EQUAL, 0, 9, 0x0800),  # IPv4
-        (_LOAD_BYTE, 0, 0, 23),
+        (_LOAD_BYTE, 0, 0, _IP_HEADER_OFFSET + 9),
         (_JUMP_EQUAL, 0, 7, socket.IPPROTO_TCP),
-        (_LOAD_HALF, 0, 0, 34),  # Source port
+        (_LOAD_HALF, 0, 0, _IP_HEADER_OFFSET + 20),  # Source port
         (_JUMP_AT_LEAST, 0, 1, ports.start),
         (_JUMP_AT_LEAST, 0, 3, ports.stop),
-        (_LOAD_HALF, 0, 0, 36),  # Destination port
+        (_LOAD_HALF, 0, 0, _IP_HEADER_OFFSET + 22),  # Destination port
         (_JUMP_AT_LEAST, 0, 2, ports.start),
         (_JUMP_AT_LEAST, 1, 0, ports.stop),
         (_RETURN, 0, 0, _CAPTURED_BYTES),
@@ -133,6 +141,16 @@ class PacketCapture:
         if drop_count := sum(ring.take_drop_count() for ring in self._rings):
             raise LabError(f"the packet capture's ring overflowed: drop_count={drop_count}")
         frames = np.frombuffer(b"".join(chunks), _FRAME)
-        if np.any(frames["mac_offset"] != _MAC_OFFSET):
-            raise LabError(f"unexpected packet ring layout: mac_offset={frames['mac_offset'][0]}")
+        if offsets := set(np.unique(frames["mac_offset"])) - _MAC_OFFSETS:
+            raise LabError(f"a link is neither Ethernet nor tun: mac_offset={offsets.pop()}")
         return frames
+
+
+def measure_frames(frames: npt.NDArray[np.void]) -> tuple[_Counts, _Counts]:
+    """Returns each packet's TCP payload bytes, and its bytes as Ethernet frames on a wire."""
+    link_header_bytes = _IP_OFFSET - frames["mac_offset"].astype(np.int64)
+    header_bytes = _IP_HEADER_BYTES + (frames["tcp_header_words"] >> 4).astype(np.int64) * 4
+    payload_bytes = frames["length"] - link_header_bytes - header_bytes
+    gso_size = np.where(link_header_bytes, frames["ethernet_gso_size"], frames["tun_gso_size"])
+    segment_count = np.where(gso_size > 0, -(-payload_bytes // np.maximum(gso_size, 1)), 1)
+    return payload_bytes, payload_bytes + segment_count * (_ETHERNET_HEADER_BYTES + header_bytes)

@@ -95,6 +95,8 @@ def build_report(run: Observations) -> dict[str, Any]:
         ),
         *(Violation("crash", crash) for crash in run.crashes),
     ]
+    if archived_bytes and not crossing_bytes:
+        violations.append(Violation("cap", "stripes were committed, but no packet was counted"))
     link_loads = _compute_link_loads(run, elapsed_s)
     report: dict[str, Any] = {
         "cold_bytes": sum(value.size for value in run.dataset.cold),

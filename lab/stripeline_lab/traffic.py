@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from .linux import raise_priority
-from .packet_capture import PacketCapture
+from .packet_capture import PacketCapture, measure_frames
 from .topology import Link
 
 INTERVAL_S = 0.1
@@ -25,8 +25,6 @@ INTERVALS_PER_S = 10
 CUSTOMER, ARCHIVAL, REPAIR = range(3)
 _CLASS_COUNT = 3
 
-_ETHERNET_HEADER_BYTES = 14
-_IP_HEADER_BYTES = 20
 POLL_INTERVAL_S = 0.05
 
 
@@ -119,15 +117,7 @@ class TrafficRecorder:
         is_counted = (links >= 0) & (classes >= 0)
         frames, links, classes = frames[is_counted], links[is_counted], classes[is_counted]
 
-        header_bytes = (
-            _ETHERNET_HEADER_BYTES
-            + _IP_HEADER_BYTES
-            + (frames["tcp_header_words"] >> 4).astype(np.int64) * 4
-        )
-        payload_bytes = frames["length"] - header_bytes
-        gso_size = frames["gso_size"]
-        segment_count = np.where(gso_size > 0, -(-payload_bytes // np.maximum(gso_size, 1)), 1)
-        wire_bytes = payload_bytes + segment_count * header_bytes
+        payload_bytes, wire_bytes = measure_frames(frames)
         offsets_s = (frames["seconds"] - self._start_time) + frames["nanoseconds"] * 1e-9
         intervals = np.maximum(offsets_s // INTERVAL_S, 0).astype(int)
 

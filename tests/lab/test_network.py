@@ -1,6 +1,7 @@
 """The lab's network and its byte counts, against the kernel's own shaper statistics."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -28,3 +29,13 @@ def test_counts_shapers_and_partitions(discipline: str, capfd: pytest.CaptureFix
         "r0 one_way=True": [False, True, True],
         "r0n0 one_way=True": [False, True, False],
     }
+
+
+@pytest.mark.usefixtures("require_namespaces")
+@pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
+def test_counts_on_a_link_without_ethernet_headers(capfd: pytest.CaptureFixture[str]) -> None:
+    status = run_in_sandbox([str(Path(__file__).with_name("tun_probe.py"))])
+    output = capfd.readouterr()
+    assert status == 0, output.err
+    result = json.loads(output.out)
+    assert result["wire_bytes"] == [result["ip_bytes"] + 14] * 2

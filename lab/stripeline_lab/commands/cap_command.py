@@ -48,6 +48,8 @@ def check_interface(arguments: argparse.Namespace) -> int:
         "archival_payload_bytes_out": int(traffic.archival_payload_bytes[0]),
     }
     print(json.dumps(summary))
+    if not any(wire_bytes):
+        raise LabError(f"no archival packet was seen on interface={arguments.interface}")
     if result.violations:
         raise LabError(f"the cap was exceeded: {result.violations[0].detail}")
     return 0
