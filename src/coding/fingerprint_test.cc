@@ -58,6 +58,7 @@ TEST(FingerprintTest, IgnoresPaddingButNotPosition) {
 
 TEST(FingerprintTest, CommutesWithEncodingAndDetectsABitFlipInAnyPiece) {
   std::vector<std::string> blocks;
+  blocks.reserve(kDataPieceCount);
   for (size_t index = 0; index < kDataPieceCount; ++index) {
     blocks.push_back(MakeRandomBytes(1 + index * 5003, index));
   }

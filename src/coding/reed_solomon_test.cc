@@ -19,6 +19,7 @@ TEST(ReedSolomonTest, UsesTheCauchyMatrixOfTheFormat) {
 TEST(ReedSolomonTest, FoldingEqualsAPlainEncodeAtEveryShortLength) {
   for (size_t length = 0; length <= 200; ++length) {
     std::vector<std::string> blocks;
+    blocks.reserve(kDataPieceCount);
     for (size_t index = 0; index < kDataPieceCount; ++index) {
       blocks.push_back(MakeRandomBytes(length * (index + 1) / kDataPieceCount, length + index));
     }

@@ -21,6 +21,13 @@ bool IsIpv6(const Socket& socket) {
   return socket.local_endpoint(ignored).address().is_v6();
 }
 
+absl::Status SetTcpOption(Socket& socket, int option, int value) {
+  if (setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value)) == 0) {
+    return absl::OkStatus();
+  }
+  return MakeErrnoStatus("setsockopt");
+}
+
 }  // namespace
 
 FlowConnection::FlowConnection(Socket socket, const TlsContext& context, Address peer)
@@ -32,15 +39,23 @@ absl::StatusOr<TransportSample> FlowConnection::Sample() {
   return SampleTransport(tls.socket().native_handle(), written_bytes, is_ipv6);
 }
 
+absl::StatusOr<size_t> FlowConnection::SendFrame(size_t size, const TransportSample& sample) {
+  const bool should_cork = size > sample.segment_bytes && size % sample.segment_bytes == 0 &&
+                           size < tls.ciphertext().size();
+  if (should_cork && !is_corked) RETURN_IF_ERROR(SetTcpOption(tls.socket(), TCP_CORK, 1));
+  const size_t probe_bytes =
+      should_cork && sample.unsent_bytes == 0 && size + 1 < tls.ciphertext().size() ? 1 : 0;
+  ASSIGN_OR_RETURN(const size_t count, tls.SendCiphertext(size + probe_bytes));
+  if (!should_cork && is_corked) RETURN_IF_ERROR(SetTcpOption(tls.socket(), TCP_CORK, 0));
+  is_corked = should_cork;
+  written_bytes += count;
+  return count;
+}
+
 absl::Status FlowConnection::SetKeepAlive(std::chrono::seconds interval) {
   const auto seconds = static_cast<int>(interval.count());
-  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
-    if (setsockopt(tls.socket().native_handle(), IPPROTO_TCP, option, &seconds, sizeof(seconds)) !=
-        0) {
-      return MakeErrnoStatus("setsockopt");
-    }
-  }
-  return absl::OkStatus();
+  RETURN_IF_ERROR(SetTcpOption(tls.socket(), TCP_KEEPIDLE, seconds));
+  return SetTcpOption(tls.socket(), TCP_KEEPINTVL, seconds);
 }
 
 std::unique_ptr<FlowConnection> FlowConnectionCache::Take(const Address& destination) {

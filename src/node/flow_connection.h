@@ -17,6 +17,13 @@ struct FlowConnection {
 
   absl::StatusOr<TransportSample> Sample();
 
+  // Sends `size` bytes of ciphertext and returns how many the kernel took, which may be one more.
+  //
+  // When a frame of several segments waits a few milliseconds in a queue, the kernel suspects a
+  // loss and sends a probe: new data if it has any, otherwise a whole segment again, into the same
+  // queue. So while more ciphertext follows, one byte of it is left corked in the socket.
+  absl::StatusOr<size_t> SendFrame(size_t size, const TransportSample& sample);
+
   // Makes the kernel probe the peer after `interval` of silence.
   absl::Status SetKeepAlive(std::chrono::seconds interval);
 
@@ -24,6 +31,7 @@ struct FlowConnection {
   const bool is_ipv6;
   TlsSocket tls;
   uint64_t written_bytes = 0;
+  bool is_corked = false;
 };
 
 // Keeps a few connections whose flows have ended, so that the next flow to the same node needs no

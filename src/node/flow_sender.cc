@@ -168,9 +168,8 @@ absl::StatusOr<TimePoint> FlowSender::SendFrame() {
   const FlowPacer::Decision decision =
       pacer_.Decide(sample, connection_->tls.ciphertext().size(), now);
   if (decision.write_bytes == 0) return decision.retry_at;
-  ASSIGN_OR_RETURN(const size_t count, connection_->tls.SendCiphertext(decision.write_bytes));
+  ASSIGN_OR_RETURN(const size_t count, connection_->SendFrame(decision.write_bytes, sample));
   pacer_.RecordWrite(sample, count);
-  connection_->written_bytes += count;
   options_.sent_bytes->Increment(static_cast<double>(count));
   return count > 0 ? TimePoint::min() : decision.retry_at;
 }

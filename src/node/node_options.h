@@ -17,6 +17,9 @@ struct NodeOptions {
   int write_threads = 6;
   // Threads that read and fold for tasks. As many again verify whole copies.
   int task_threads = 2;
+  // kIdle lowers read p99 by another fifth when cores are scarce. It is not the default because any
+  // load that fills the cores then starves repair; use it on a machine that runs only this node.
+  // See journal/pacing.md.
   BackgroundPriority task_priority = BackgroundPriority::kLow;
   // A task whose buffers would exceed this is refused.
   uint64_t task_memory_bytes = 128 * kMiB;

@@ -63,6 +63,7 @@ class PlanExecutionTest : public testing::Test {
     std::map<std::string, std::string> reported = RunRequests();
     EXPECT_EQ(reported.size(), kStripePieceCount);
     std::vector<std::string_view> fingerprints;
+    fingerprints.reserve(kStripePieceCount);
     for (size_t piece = 0; piece < kStripePieceCount; ++piece) {
       fingerprints.push_back(reported[GetPieceCopyId(piece).ToBytes()]);
     }
@@ -151,6 +152,7 @@ TEST_F(PlanExecutionTest, AWrongCoefficientBlocksTheCommit) {
 
 TEST_F(PlanExecutionTest, ADecodeChainRebuildsShortAndLongPieces) {
   std::vector<std::string> blocks;
+  blocks.reserve(kDataPieceCount);
   for (size_t index = 0; index < kDataPieceCount; ++index) {
     blocks.push_back(MakeRandomBytes(index * 9001, index));
   }

@@ -26,6 +26,7 @@ absl::StatusOr<TransportSample> SampleTransport(int descriptor, uint64_t written
       .is_closed = info.tcpi_state == kTcpStateClosed,
       // The SYN counts as one acknowledged byte.
       .unacknowledged_bytes = written_bytes + 1 - info.tcpi_bytes_acked,
+      .unsent_bytes = info.tcpi_notsent_bytes,
       .sent_bytes = info.tcpi_bytes_sent,
       .sent_packet_count = info.tcpi_segs_out,
       .received_bytes = info.tcpi_bytes_received,

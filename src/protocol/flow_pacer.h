@@ -11,7 +11,8 @@ namespace stripeline {
 struct TransportSample {
   bool is_closed = false;             // Reset or timed out.
   uint64_t unacknowledged_bytes = 0;  // Written, whether or not they were sent.
-  uint64_t sent_bytes = 0;            // Retransmissions included.
+  uint64_t unsent_bytes = 0;
+  uint64_t sent_bytes = 0;  // Retransmissions included.
   uint64_t sent_packet_count = 0;
   uint64_t received_bytes = 0;
   uint64_t received_packet_count = 0;
