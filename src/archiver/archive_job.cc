@@ -12,9 +12,10 @@ namespace stripeline {
 namespace {
 
 // The first segment is small, so that stripes start within seconds whatever the size of the batch.
-// The rest is listed and priced meanwhile, as one segment unless it would exceed about 5 GB.
+// Each further one is listed and priced while the previous one runs. The largest takes about 5 GB.
 constexpr size_t kFirstSegmentBlocks = 250'000;
-constexpr size_t kSegmentBlocks = 32'000'000;
+constexpr size_t kSegmentGrowthFactor = 8;
+constexpr size_t kMaxSegmentBlocks = 32'000'000;
 
 // Blocks that failed or were unreachable get further passes, this far apart.
 constexpr int kMaxPassCount = 4;
@@ -123,14 +124,16 @@ Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
   SelectionLoader loader(services_.meta, selection_, record_.started_ms(),
                          record_.last_write_sequence());
   PreparedRun next;
-  co_await PrepareRun(loader, kFirstSegmentBlocks, next);
+  size_t segment_blocks = kFirstSegmentBlocks;
+  co_await PrepareRun(loader, segment_blocks, next);
   const bool has_several_segments = !loader.is_finished();
   while (!is_stopping_.is_set()) {
     CO_ASSIGN_OR_RETURN(std::unique_ptr<BatchRun> run, std::move(next.run));
     const bool is_last = loader.is_finished();
     if (!is_last) {
       next.is_ready.Reset();
-      Spawn(services_.executor, PrepareRun(loader, kSegmentBlocks, next));
+      segment_blocks = std::min(kSegmentGrowthFactor * segment_blocks, kMaxSegmentBlocks);
+      Spawn(services_.executor, PrepareRun(loader, segment_blocks, next));
     }
     if (run) co_await ExecuteRun(std::move(run));
     if (is_last) break;

@@ -8,8 +8,8 @@ from support.archival import (
     BUCKET,
     ENDED_STATES,
     count_skipped_blocks,
-    create_slow_topology,
     get_job_status,
+    get_share,
     upload_blocks,
     verify_archived_cluster,
     wait_for_job,
@@ -21,13 +21,14 @@ TIME_ZONE = "Asia/Kathmandu"
 
 def open_window(cluster: Cluster, duration: timedelta, cap_bytes_per_s: float) -> None:
     """Restarts the archivers with a window that starts now."""
+    cluster.run("archive", "set-share", get_share(cap_bytes_per_s))
     start = datetime.now(ZoneInfo(TIME_ZONE))
     nightly = (
         f'[nightly]\nstart = "{start:%H:%M:%S}"\nend = "{start + duration:%H:%M:%S}"\n'
         f'time_zone = "{TIME_ZONE}"\nolder_than = "0s"\nbucket = "{BUCKET}"'
     )
-    cluster.initialize(**create_slow_topology(cap_bytes_per_s, nightly))
-    cluster.stop()
+    cluster.initialize(settings=nightly)
+    cluster.stop("archiver0", "archiver1")
     cluster.start()
 
 
