@@ -1,6 +1,7 @@
 #include "metalog/backup.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -79,6 +80,11 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
   pb::SyncedIndexRequest request;
   *request.mutable_minimum() = MakeLogIndex(required.generation(), required.index());
   CO_RETURN_IF_ERROR((co_await client.Call<pb::LogIndex>(address, request)).status());
+  // The metadata holds every object's name and user metadata.
+  CO_RETURN_IF_ERROR(CreateDirectories(output_directory));
+  if (chmod(output_directory.c_str(), S_IRWXU) != 0) {
+    co_return MakeErrnoStatus("cannot chmod " + output_directory.string());
+  }
   BlockingPool pool(kDownloadThreadCount);
   CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, output_directory, pool));
   co_return co_await pool.Run([&] { return FinishBackup(output_directory); });

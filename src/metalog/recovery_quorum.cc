@@ -13,6 +13,15 @@ absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, Re
   const auto pristine_count = std::ranges::count_if(voters, &pb::MemberStatus::is_pristine);
   if (verified_count >= kCommitQuorum || pristine_count == kMetaVoterCount) return absl::OkStatus();
 
+  // An empty log would start a new cluster, which every node refuses, and outrank the real one.
+  const auto has_log = [](const pb::MemberStatus& voter) { return voter.position().index() > 0; };
+  if (mode == RecoveryMode::kForced && std::ranges::none_of(voters, has_log)) {
+    return absl::UnavailableError(absl::StrFormat(
+        "no reachable voter holds metadata: reachable_voters=%d; start a voter that does, or "
+        "restore a backup",
+        reachable_count));
+  }
+
   int required_reachable = kMetaVoterCount;
   if (mode == RecoveryMode::kOneVoterAbsent) required_reachable = kMetaVoterCount - 1;
   if (mode == RecoveryMode::kForced) required_reachable = kCommitQuorum;

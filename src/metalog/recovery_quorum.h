@@ -16,7 +16,7 @@ enum class RecoveryMode : uint8_t {
   kAllVoters,
   // One voter may be absent; used after waiting for it.
   kOneVoterAbsent,
-  // The operator accepts the loss of acknowledged writes: any three voters suffice.
+  // The operator accepts the loss of acknowledged writes: three voters, one with a log, suffice.
   kForced,
 };
 

@@ -5,7 +5,7 @@
 namespace stripeline::metalog {
 namespace {
 
-// One letter for each reachable voter: verified, joined, empty or pristine.
+// One letter for each reachable voter: verified, joined, restored, empty or pristine.
 bool HasQuorum(std::string_view states, RecoveryMode mode) {
   std::vector<pb::MemberStatus> voters;
   for (const char state : states) {
@@ -13,6 +13,7 @@ bool HasQuorum(std::string_view states, RecoveryMode mode) {
     voter.set_is_verified(state == 'v');
     voter.set_has_joined(state == 'v' || state == 'j');
     voter.set_is_pristine(state == 'p');
+    voter.mutable_position()->set_index(voter.has_joined() || state == 'r' ? 1 : 0);
   }
   return CheckRecoveryQuorum(voters, mode).ok();
 }
@@ -31,11 +32,18 @@ TEST(RecoveryQuorumTest, AcceptsAfterWaitingForTheFifthVoter) {
 }
 
 TEST(RecoveryQuorumTest, AcceptsOnlyWhenForced) {
-  for (const char* states : {"jjj", "vvj", "vvee", "jjeee", "jjppp", "eeeee", "ppppe", "pppp"}) {
+  for (const char* states : {"jjj", "vvj", "vvee", "jjeee", "jjppp", "reeee", "rpp"}) {
     EXPECT_FALSE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
     EXPECT_TRUE(HasQuorum(states, RecoveryMode::kForced)) << states;
   }
   EXPECT_FALSE(HasQuorum("vv", RecoveryMode::kForced));
+}
+
+TEST(RecoveryQuorumTest, RefusesToForceWithoutAnyLog) {
+  for (const char* states : {"eee", "eeeee", "ppppe", "pppp"}) {
+    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
+    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kForced)) << states;
+  }
 }
 
 TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {

@@ -12,12 +12,18 @@ def count_piece_files(cluster: Cluster) -> int:
     return len(list(cluster.directory.glob("r*n*/pieces/*")))
 
 
+def wait_for_reachable_voters(cluster: Cluster, voter_count: int) -> None:
+    expected = f"reachable_voters={voter_count}"
+    wait_until(lambda: expected in cluster.run("metadata", "status", check=False).stderr, expected)
+
+
 def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Path) -> None:
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket="media")
     objects = upload_objects(s3, "media", [10_000] * 20)
     backup = tmp_path / "backup"
     assert cluster.run_json("metadata", "backup", "--output", backup)["size_bytes"] > 0
+    assert backup.stat().st_mode & 0o077 == 0
     assert "exists" in cluster.run("metadata", "backup", "--output", backup, check=False).stderr
     upload_objects(s3, "media", [10_000] * 5, prefix="after-backup-")
     file_count = count_piece_files(cluster)
@@ -37,12 +43,13 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert "Corruption" in cluster.run(*restore, damaged, check=False).stderr
 
     cluster.run(*restore, backup)
+    force_recover = ("metadata", "force-recover", "--accept-data-loss")
+    cluster.start(*(name for name in VOTERS if name != VOTERS[2]), wait=False)
+    wait_for_reachable_voters(cluster, 4)
+    assert "no reachable voter holds metadata" in cluster.run(*force_recover, check=False).stderr
     cluster.start(*VOTERS, wait=False)
-    wait_until(
-        lambda: "reachable_voters=5" in cluster.run("metadata", "status", check=False).stderr,
-        "the voters wait for the operator",
-    )
-    cluster.run("metadata", "force-recover", "--accept-data-loss")
+    wait_for_reachable_voters(cluster, 5)
+    cluster.run(*force_recover)
     cluster.start()
     assert cluster.run_json("metadata", "status")["has_writer"]
     verify_objects(s3, "media", objects)
