@@ -91,7 +91,7 @@ struct ScenarioFault {
   bool is_one_way = false;
 };
 
-// A cluster with its data, customers and faults. The file format is in scenarios/README.md.
+// A cluster with its data, customers and faults. The file format is in docs/lab.md.
 struct Scenario {
   std::string name;
   uint64_t seed = 1;

@@ -1,0 +1,70 @@
+# Grants: what a link is charged for
+
+## Problem
+
+Archival bytes must stay under the cap in every 1 s window, yet a batch may take only 1.25 times a
+bound that counts payload alone. Every reserve comes out of those 25%.
+
+## The invariant, and two mistakes on the way
+
+A flow puts at most the integral of its rate plus an allowance into a window, and the allowance
+counts only if the flow ran when the window began.
+
+- **Charging current allowances is not enough.** If twenty flows end and one takes the whole budget,
+  a window holds twenty allowances and a full second of rate. The ledger holds each link's peak
+  allowance for one to two seconds. Found on paper.
+- **The slack must be one fraction for all flows.** To try a longer slack on slow paths, the ledger
+  charged each flow its own. The window test then measured 1.00001 of the cap: a window began with
+  flows that have 2% of slack and ended with acknowledgements that had less. Reverted.
+
+A lowered rate stays charged until its sender confirms it. An attempt that is held at rate zero
+gives up its allowances, or a very low share would deadlock.
+
+## Where the 25% go
+
+lab-three-rack, fast uplink, relative to the payload:
+
+| Item | Cost |
+|---|---|
+| Packet headers, TLS, handshakes | 5.0% |
+| Acknowledgements | 2.5% |
+| Pacing slack | 2.0% |
+| Control reserve | 1.2% |
+| Allowances of about 9 flows each way | 2.2% |
+| Crossings above 2.0 | 1% |
+| Dispatch and chain fill, 50 ms of 3 s | 1.7% |
+| Capacity between plans, unused slow uplinks | about 3% |
+| Start and end | about 3% |
+
+## Allowances (modelled, elapsed / bound, before redistribution existed)
+
+The first guess for a utilization of 0.82 on lab-fixed-stripes was bad packing. It was allowances:
+27 flows a link at 0.43% each.
+
+| Allowance | three-rack | two-rack | fixed-stripes |
+|---|---|---|---|
+| Two frames, reverse handshake | 1.445 | 1.351 | 1.519 |
+| One frame (kept) | 1.439 | 1.329 | 1.449 |
+| One frame, no handshake | 1.370 | 1.305 | 1.405 |
+| None | 1.340 | 1.287 | 1.324 |
+
+The handshake stays: paying for it in advance at the reverse rate would idle a flow for 50 KB.
+
+## Control reserve
+
+The first reserve was 40 KB/s, at most 10% of the cap. Subtracting acknowledgements from the lab's
+counters showed about 3 KB/s of control traffic into a slow rack. Raising the reserve to 60 KB/s and
+25% cost time (half-size three-rack in the lab: 1.267 to 1.288). Lowering it to 6 KB/s + 0.9% of the
+cap took the modelled three-rack from 1.280 to 1.236.
+
+## Slow links that also carry reads
+
+On a 5 Mbit/s uplink one 64 KiB read takes 105 ms. A flow stops meanwhile and can make up only its
+slack, so about a tenth of the grant is lost. A longer slack is charged to the cap and gains nothing:
+on a reduced two-rack lab, 20, 50 and 100 ms all delivered 0.83 to 0.84 of the cap. This loss is
+what separates lab-two-rack from its bound.
+
+## The budget's floor
+
+At 5% of the cap, customer writes into a slow rack left no room for the acknowledgements of flows
+out of it, and those attempts lived for 100 s. The floor is 20%.

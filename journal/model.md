@@ -1,0 +1,36 @@
+# The model
+
+## Problem
+
+A forecast must be within 10% of the real time, and a night of 1.8 million stripes must run in five
+minutes: 160 µs a stripe, planner included.
+
+## Options
+
+- **Packets:** 10^12 of them. No.
+- **A fluid assignment:** instant, but blind to admission, allowances and the tail, which were
+  most of the first version's 1.50. It would also be a second copy of the logic.
+- **Flows under the real engine:** kept. Senders are paced below the links' rates, so flows do not
+  compete in the network, and an attempt needs only one speed and a few events.
+
+## Constants
+
+The engine logged how late attempts ended against their grants. On a machine with spare CPU that was
+40 to 60 ms, which 30 ms of dispatch and one TLS record a hop reproduce. Jobs took 0.1 to 0.35 s from
+the command to the first admission. The commit, reclaim and per-block planning times are estimates.
+No constant depends on the scenario.
+
+## Wrong guesses
+
+- **All flows of an attempt end together.** The model gave 39 s for a reduced node-bound, the lab
+  74 s. Both model and engine were wrong about short blocks. With flows that end early: 50.7 s and
+  51.5 s.
+- **A flow reaches its grant.** On slow uplinks with reads it reached 0.89 of it at 28% customer load
+  and 0.76 at 45%. The model loses load x exp(-slack / half a read's time), which gives 0.85 and
+  0.76, and nothing on fast links.
+
+## Speed
+
+The first profile had retries of rate increases at 12% and the solver at 20%. Now a blocked increase
+waits on one link, the solver sees only contended links, and extra planner calls are limited to a
+million a batch. The profile is flat after that and bound by memory access.
