@@ -4,7 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
-from support.cluster import BINARY_DIRECTORY, Cluster, wait_until
+from support.cluster import Cluster, wait_until
+from support.lab import run_lab
 
 SCENARIO = """
 [[racks]]
@@ -35,23 +36,25 @@ def test_checker_passes_a_correct_cluster_and_catches_changed_parity(
 ) -> None:
     (tmp_path / "scenario.toml").write_text(SCENARIO)
 
-    def run_lab(command_line: str) -> subprocess.CompletedProcess[str]:
-        command = [BINARY_DIRECTORY / "stripeline-lab", *command_line.split()]
-        command += ["--cluster", cluster.directory / "cluster.json"]
-        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=600)
+    def run_command(command_line: str) -> subprocess.CompletedProcess[str]:
+        cluster_file = cluster.directory / "cluster.json"
+        return run_lab(*command_line.split(), "--cluster", cluster_file, directory=tmp_path)
 
     def list_failed_checks() -> list[str]:
-        run_lab("inventory --output files.jsonl").check_returncode()
+        run_command("inventory --output files.jsonl").check_returncode()
         (tmp_path / "report.json").unlink(missing_ok=True)
-        run_lab("check scenario.toml --history h --inventory files.jsonl --report report.json")
+        run_command("check scenario.toml --history h --inventory files.jsonl --report report.json")
         return list(json.loads((tmp_path / "report.json").read_text())["violation_counts"])
 
-    run_lab("load scenario.toml").check_returncode()
-    run_lab("inventory --output loaded.jsonl").check_returncode()
-    assert json.loads(run_lab("bound scenario.toml --inventory loaded.jsonl").stdout)["bound_s"] > 0
-    run_lab("clients scenario.toml --history h --duration 1").check_returncode()
+    run_command("load scenario.toml").check_returncode()
+    run_command("inventory --output loaded.jsonl").check_returncode()
+    assert (
+        json.loads(run_command("bound scenario.toml --inventory loaded.jsonl").stdout)["bound_s"]
+        > 0
+    )
+    run_command("clients scenario.toml --history h --duration 1").check_returncode()
     cluster.run("archive", "run", "--older-than", "0s", "--bucket", "cold")
-    run_lab("clients scenario.toml --history h --duration 1").check_returncode()
+    run_command("clients scenario.toml --history h --duration 1").check_returncode()
     wait_until(lambda: not list_failed_checks(), "the cluster is quiet and passes every check")
 
     parity_path = Path(cluster.run_json("stripe", "list")["stripes"][0]["pieces"][13]["file"])

@@ -1,85 +1,16 @@
 """Whole lab runs on a small cluster."""
 
-import json
+import os
+import signal
 import subprocess
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from support.cluster import BINARY_DIRECTORY
+from support.lab import SCENARIO, run_lab, run_scenario
 
 pytestmark = pytest.mark.usefixtures("require_namespaces")
-
-SCENARIO = """
-seed = 7
-
-[[racks]]
-count = 7
-nodes_per_rack = 3
-node_mbit_s = 200
-uplink_mbit_s = 20
-
-[data]
-cold_size = "80MiB"
-hot_size = "8MiB"
-block_sizes = [["256KiB", 0.8], ["16KiB..1MiB", 0.2]]
-
-[reads]
-mbit_s = 5
-sizes = [["16KiB", 1.0]]
-zipf = 0.8
-cold_fraction = 0.5
-"""
-# They fire at once, so that they hit the job however fast or slow the machine is.
-FAULTS = """
-[writes]
-mbit_s = 1
-deletes_per_s = 1
-overwrites_per_s = 1
-
-[[faults]]
-at_s = 0
-kind = "corrupt"
-target = "node:any"
-
-[[faults]]
-at_s = 0.5
-kind = "wipe"
-target = "node:busiest"
-duration_s = 1
-
-[[faults]]
-at_s = 0.5
-kind = "disk-full"
-target = "node:any"
-duration_s = 2
-
-[[faults]]
-at_s = 1
-kind = "rollback"
-target = "meta:any"
-duration_s = 1
-
-[[faults]]
-at_s = 1
-kind = "partition"
-target = "rack:any"
-duration_s = 2
-"""
-
-
-def run_lab(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [BINARY_DIRECTORY / "stripeline-lab", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=900)
-
-
-def run_scenario(directory: Path, text: str, *options: str) -> tuple[int, dict[str, Any]]:
-    scenario_path, report_path = directory / "scenario.toml", directory / "report.json"
-    scenario_path.write_text(text)
-    result = run_lab("run", scenario_path, "--quick", "--report", report_path, *options)
-    assert report_path.exists(), result.stderr
-    return result.returncode, json.loads(report_path.read_text())
 
 
 def test_archival_keeps_every_promise(tmp_path: Path) -> None:
@@ -103,8 +34,40 @@ def test_archival_without_the_pacer_is_reported(tmp_path: Path) -> None:
     assert set(report["violation_counts"]) == {"cap"}
 
 
-def test_promises_hold_under_faults_and_writes(tmp_path: Path) -> None:
-    status, report = run_scenario(tmp_path, SCENARIO + FAULTS)
-    assert (report["promise_violations"], report["job_failure"], status) == ([], "", 0)
-    assert len(report["faults_fired"]) == 5
-    assert report["archived_bytes"] > 0
+def test_sweep_reports_a_run_that_cannot_start(tmp_path: Path) -> None:
+    (tmp_path / "small.toml").write_text(SCENARIO)
+    result = run_lab(
+        *"sweep small.toml --vary archive.link_share=0.9,0 --directory reports".split(),
+        "--run-options=--quick --set data.cold_size=8MiB",
+        directory=tmp_path,
+    )
+    _, _, valid_row, invalid_row = result.stdout.splitlines()
+    assert valid_row.startswith("| small archive.link_share=0.9 | auto | 1 |")
+    assert valid_row.endswith("| 0 | 0 |")
+    assert invalid_row.endswith("| no report |")
+    assert result.returncode != 0
+
+
+def test_interrupt_leaves_no_process_and_no_data(tmp_path: Path) -> None:
+    (tmp_path / "small.toml").write_text(SCENARIO)
+    temporary_directory = tmp_path / "temporary"
+    temporary_directory.mkdir()
+    command = [BINARY_DIRECTORY / "stripeline-lab", "run", "small.toml", "--report", "report.json"]
+
+    def count_cluster_processes() -> int:
+        listing = subprocess.run(["ps", "-eww", "-o", "args"], capture_output=True, text=True)
+        return listing.stdout.count(str(temporary_directory))
+
+    with subprocess.Popen(
+        [*command, "--storage", "disk"],
+        cwd=tmp_path,
+        env=os.environ | {"TMPDIR": str(temporary_directory)},
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as process:
+        assert any("loading" in line for line in process.stderr or ())
+        assert count_cluster_processes() > 30
+        process.send_signal(signal.SIGTERM)
+        assert process.wait() == 130
+    assert count_cluster_processes() == 0
+    assert list(temporary_directory.iterdir()) == []

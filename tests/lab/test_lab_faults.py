@@ -1,0 +1,53 @@
+"""A whole lab run with faults and writes."""
+
+from pathlib import Path
+
+import pytest
+
+from support.lab import SCENARIO, run_scenario
+
+pytestmark = pytest.mark.usefixtures("require_namespaces")
+
+# They fire at once, so that they hit the job however fast or slow the machine is.
+FAULTS = """
+[writes]
+mbit_s = 1
+deletes_per_s = 1
+overwrites_per_s = 1
+
+[[faults]]
+at_s = 0
+kind = "corrupt"
+target = "node:any"
+
+[[faults]]
+at_s = 0.5
+kind = "wipe"
+target = "node:busiest"
+duration_s = 1
+
+[[faults]]
+at_s = 0.5
+kind = "disk-full"
+target = "node:any"
+duration_s = 2
+
+[[faults]]
+at_s = 1
+kind = "rollback"
+target = "meta:any"
+duration_s = 1
+
+[[faults]]
+at_s = 1
+kind = "partition"
+target = "rack:any"
+duration_s = 2
+"""
+
+
+def test_promises_hold_under_faults_and_writes(tmp_path: Path) -> None:
+    status, report = run_scenario(tmp_path, SCENARIO + FAULTS)
+    assert (report["promise_violations"], report["job_failure"], status) == ([], "", 0)
+    assert len(report["faults_fired"]) == 5
+    assert report["archived_bytes"] > 0
