@@ -37,7 +37,8 @@ No run broke a promise. Every finding is about lost time.
 
 - `--scale` left `overwrites_per_s` unscaled, which saturated the slow downlinks and timed out PUTs.
 - With an equal share of the cores, 1,000 nodes starved `meta` until its writer changed six times in 40 s.
-  Nodes now run at a lower priority, since in a real cluster they do not share cores with it.
+  Above 256 hosts, nodes now run at a lower priority, since in a real cluster they do not share cores with
+  it. Doing so at every size let other programs starve small labs: a 22 s test took 83 s on a busy machine.
 - On machines joined by tun links, `stripeline-lab cap` looked for an Ethernet header, counted nothing and
   passed. It now parses from the IP header, and a run with no archival packet fails.
 

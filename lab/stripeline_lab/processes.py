@@ -20,6 +20,7 @@ _HOSTS_PER_START = 128
 _SIGNAL_POLL_S = 0.002
 # The other roles have machines of their own in a real cluster. With an equal share of the cores,
 # a thousand nodes starve them until leases and elections time out.
+_MAX_HOSTS_AT_EQUAL_PRIORITY = 256
 _NODE_NICENESS = 10
 
 
@@ -52,7 +53,7 @@ class ClusterProcesses:
         if name in self._running:
             return
         command = self._admin.build_command(self._hosts[name].role, "--name", name)
-        if self._hosts[name].role == "node":
+        if self._hosts[name].role == "node" and len(self._hosts) > _MAX_HOSTS_AT_EQUAL_PRIORITY:
             command = ["nice", f"--adjustment={_NODE_NICENESS}", *command]
         with self._namespaces[name].enter(), self._get_log_path(name).open("ab") as log:
             self._running[name] = subprocess.Popen(
