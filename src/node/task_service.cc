@@ -172,8 +172,6 @@ Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connectio
 }
 
 void TaskService::ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration) {
-  // First for a lease that lapsed unnoticed, then for one that the reply replaces.
-  RemoveTasksWithoutLease();
   context_.grants.ApplyRenewal(lease, asked_at, duration);
   RemoveTasksWithoutLease();
   lease_changed_.NotifyAll();

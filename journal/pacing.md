@@ -1,0 +1,102 @@
+# Pacing
+
+## Problem
+
+Archival bytes on every link must stay under the cap in every 1 s window, counted on the wire as they
+leave the link. Reads on FIFO links should not notice. And the job's time is inversely proportional to
+the share of the cap that carries payload, so every reserve is a cost. Earlier probes had shown that a
+token bucket with 64 KiB writes, and `SO_MAX_PACING_RATE`, each break the cap on a slow link (1.78 and
+2.47) and double or triple read p99.
+
+## The bound
+
+A byte that crosses a link in a window was either earned in that window, or was paid for and not yet
+acknowledged when the window began. So one limit covers both bursts and queues: a flow's balance plus its
+unacknowledged bytes never exceeds an *allowance*. The balance starts empty, so handing a rate from one
+flow to the next adds nothing.
+
+| Option | Verdict |
+|---|---|
+| Separate limits for burst and window | Two reserves per flow instead of one. |
+| Return each byte's credit 1 s after its acknowledgement | No reserve at all for a long flow, but it does not compose across handovers and rate changes. Not built. |
+| Acknowledgements from the application | More reverse bytes, and a slow consumer would look like a queue. |
+| **One allowance, with the kernel's counters from `TCP_INFO`** | Chosen. The same counters charge retransmissions and the peer's acknowledgements. |
+
+The allowance is one frame plus 20 ms of the rate. It was first two frames, and the handshake was guessed
+at 1,600 reverse bytes. In the model the two reserves cost 13% of every uplink with dictated stripes. The
+second frame was only needed because the pacer looked for the acknowledgement too late, and the handshake
+measured 1,000 bytes.
+
+The pacer cuts the TLS ciphertext, not the plaintext, into frames. A record per two-segment frame would
+cost 0.76% where a 16 KiB record costs 0.13%, and the handshake would go unpaced.
+
+## Frames
+
+A write is paid for in advance, so its size is a delay at each hop. In-rack frames of 71 KB at a typical
+grant of 2.7 MB/s would hold an uplink's grant idle for 26 ms per hop (computed, not measured). Writes now
+start at one TLS record and grow.
+
+One-segment frames need an acknowledgement each, and the receiving process must wake up to send it.
+Forced on `lab-three-rack --scale 0.4`, they gave p99 ratios of 1.18 and 1.23, but the job took 1.79 and
+1.92 times the bound against 1.47-1.51, with a fifth more node CPU or worse. They remain for caps under
+500 KB/s.
+
+Two-segment frames had a cost that was not in the plan. With more than one packet in flight, Linux sends a
+tail loss probe after twice the round trip plus 2 ms, which is less than one 64 KiB read takes on a lab
+uplink. So 1.7-1.9% of all bytes were retransmitted, into the very queue that delayed them. The probe
+cannot be turned off per socket, but it prefers new data. The sender now leaves one byte corked in the
+socket, and the probe carries that: retransmissions are 0.00%. It did not measurably change p99.
+
+## Read p99
+
+A queue model (Poisson reads at 16% of a 50 Mbit/s link, 30% share, one frame in flight per flow) gave the
+p99 during archival over the p99 before:
+
+| Flows on the link | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| Two-segment frames | 1.06 | 1.10 | 1.13 | 1.16 | 1.18 |
+
+In that model, with four flows, limiting the catch-up rate changed nothing, and a slack of 10 or 40 ms
+instead of 20 changed p99 by at most 0.01. Pausing for as long as the last frame had queued gained
+0.02-0.05 and cost 1-3% of the throughput. None was built.
+
+The lab showed two things that the model lacks.
+
+**CPU.** On an 8-core VM at full rate, p99 went from 17.5 ms to 383 ms. The links were not the cause: a
+node served reads on the loop that also ran flows, and that loop waited for a core behind 99 others.
+Archival now has its own loop and threads. `lab-three-rack`, 4 GiB, 8-core VMs of unequal speed, two runs
+each, p99 before 18-19 ms:
+
+| `task_priority` | p99 during, ms | Time / bound |
+|---|---|---|
+| One shared loop (5 GiB, one run) | 383 | 1.42 |
+| `normal` | 41, 74 | 1.44, 1.49 |
+| `low` (default) | 33, 31 | 1.61, 1.54 |
+| `idle` | 27, 24 | 1.70, 1.46 |
+
+`idle` is best for reads, but under it any load that fills the cores starves repair.
+
+**Interleaving.** At `--scale 0.4` the cores are not full. The ratio was 1.36, 1.34 and 1.18 on FIFO
+links and 1.06 with priority queues, so the rest is queueing. The median 64 KiB read is 4 ms slower, where
+the model expects almost nothing. The likely cause is that the model queues a response at once, while TCP
+restarts slowly after an idle period and lets archival frames in between. And one frame in flight yields
+only to a queue that lasts longer than the flow's frame interval: with eight flows on the link that
+interval is 33 ms, and the read takes 25. The remaining lever is fewer, faster flows per link.
+
+## Use of the grant
+
+Wire bytes over the integral of the granted rate:
+
+| Where | Result |
+|---|---|
+| One flow on loopback at MTU 1500, 5 to 100 Mbit/s | 0.98-1.00 |
+| The same at 3 Gb/s, 256 MiB | 0.94-1.00 |
+| Cross-rack flows in the lab, cores not full | 0.97-0.99; about 1% each for the handshake and for filling the chain |
+| The same with the cores full | 0.79-0.94 |
+
+## A link slower than declared
+
+There is no separate controller. A flow sends one frame per round trip, so it slows down by itself and
+adds at most one frame to the queue. A controller that halves the rate on a standing queue was considered
+and not built: it would save a read those few frames, on a link where the read is already ten times
+slower, and it would take a stalled receiver for congestion.
