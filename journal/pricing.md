@@ -86,3 +86,8 @@ for a rack with one holder. It now charges the full fan-in.
 With dictated stripes `auto` was steadily 1% slower than `central-priced`: its hops lowered a node-link
 peak that the uplink's pace hid anyway, and each added pipeline delay. The peak now counts only above the
 time that the feeds need on the uplink: lab-fixed-stripes 85.0 s to 84.6 s, against 84.3 s.
+
+Afterwards, with three seeds per scenario, `auto` was at worst 2.7% slower than another strategy on
+generated scenarios 1 to 20. On 41 to 60, which I had not tuned on, one missed the 3% goal with 5.7%;
+over 20 seeds its gap is 1.7%. Where `auto` and `central-priced` make nearly the same plans, a single run
+of either can still lose by 10% or more, depending on which stripe ends last.
