@@ -90,7 +90,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("--pieces", piece_count, "Pieces per node");
   CLI11_PARSE(app, argument_count, arguments);
   const stripeline::ClusterConfig config = stripeline::LoadClusterConfig(config_path).value();
-  const absl::Status status = stripeline::EventLoop().Run(stripeline::LoadPieces(config, piece_count));
+  const absl::Status status =
+      stripeline::EventLoop().Run(stripeline::LoadPieces(config, piece_count));
   absl::PrintF("%s\n", status.ToString());
   return status.ok() ? 0 : 1;
 }

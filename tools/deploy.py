@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Copies each host's configuration and keys from a `stripeline init` directory and starts its roles.
+"""Copies configuration and keys from a `stripeline init` directory to each host; starts its roles.
 
 Stripeline must be installed on every host. Roles that already run are left running.
 """

@@ -73,6 +73,7 @@ TEST_F(RpcTest, ConcurrentCallsKeepTheirOwnMessagesAndPayloads) {
   const std::vector<size_t> sizes = {0, 1, 16367, 16368, 16384, 100'000, kMaxRpcPayloadBytes, 5};
   std::vector<std::string> payloads(sizes.size());
   std::vector<Task<absl::StatusOr<BytesValue>>> calls;
+  calls.reserve(sizes.size());
   for (size_t index = 0; index < sizes.size(); ++index) {
     calls.push_back(CallEcho(std::string(index * 5000, 'm'),
                              {.payload = std::make_shared<std::string>(sizes[index], 'a' + index),

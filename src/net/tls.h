@@ -8,7 +8,7 @@
 #include "config/cluster_config.h"
 
 namespace boost::asio::ssl {
-class context;
+class context;  // NOLINT(readability-identifier-naming): Asio chose the name.
 }
 
 namespace stripeline {

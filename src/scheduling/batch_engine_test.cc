@@ -29,6 +29,7 @@ class EngineDriver {
                uint64_t free_bytes = kUnlimitedBytes) {
     const ReplicaPlacer placer(topology, {});
     std::vector<Block> blocks;
+    blocks.reserve(block_count);
     for (uint64_t seed = 0; seed < block_count; ++seed) {
       blocks.push_back({.length = kBlockLength, .holders = *placer.ChooseReplicas(seed, 1)});
     }
