@@ -54,7 +54,7 @@ def start_loaded_cluster(create_cluster, history: History) -> tuple[Cluster, lis
     cluster.initialize(rack_count=5, nodes_per_rack=5, settings=settings)
     cluster.start()
     gateways = [
-        create_gateway_client(cluster, process["port"])
+        create_gateway_client(cluster.get_summary(), f"http://{cluster.host}:{process['port']}")
         for process in cluster.list_processes("gateway")
     ]
     gateways[0].create_bucket(Bucket=BUCKET)

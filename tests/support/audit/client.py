@@ -14,7 +14,6 @@ import botocore.config
 import botocore.exceptions
 
 from support.audit.history import ABSENT, Operation, find_unexplained_operations
-from support.cluster import Cluster
 
 BUCKET = "audit"
 KIB = 1024
@@ -47,10 +46,10 @@ def get_http_status(error: Exception) -> int | None:
     return status
 
 
-def create_gateway_client(cluster: Cluster, port: int) -> Any:
+def create_gateway_client(summary: dict[str, Any], endpoint: str) -> Any:
     """Returns a client whose put_object takes `Conditions`, a dictionary of headers.
 
-    Debian's botocore predates conditional writes.
+    `summary` is the cluster's cluster.json. Debian's botocore predates conditional writes.
     """
 
     def save_conditions(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
@@ -59,10 +58,9 @@ def create_gateway_client(cluster: Cluster, port: int) -> Any:
     def add_conditions(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
         params["headers"].update(context["conditions"])
 
-    summary = cluster.get_summary()
     client = boto3.session.Session().client(
         "s3",
-        endpoint_url=f"http://{cluster.host}:{port}",
+        endpoint_url=endpoint,
         aws_access_key_id=summary["access_key"],
         aws_secret_access_key=summary["secret_key"],
         region_name="us-east-1",
