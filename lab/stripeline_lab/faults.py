@@ -128,6 +128,17 @@ class FaultInjector:
         for result in self._results:
             result.result()
 
+    def list_unreachable_hosts(self) -> set[str]:
+        """Returns the hosts that are still dead, paused or cut off."""
+        targets = [
+            target
+            for fault in self.fired_faults
+            if fault.end_time is None and fault.kind in ("pause", "partition")
+            for target in fault.targets
+        ]
+        stopped_hosts = self._testbed.processes.list_stopped_hosts()
+        return stopped_hosts.union(_expand_racks(targets, self._testbed.hosts))
+
     def _run_fault(self, index: int, start_time: float) -> None:
         fault, targets = self._planned_faults[index]
         if self._job_ended.wait(start_time + fault.at_s - _STATUS_TIMEOUT_S - time.time()):

@@ -114,7 +114,7 @@ class LabRun:
                 get_node_racks(self._scenario),
                 self._scenario.archive.max_pieces_per_rack,
                 injector.corrupted_files,
-                self._processes.list_stopped_hosts(),
+                injector.list_unreachable_hosts(),
             )
         )
         traffic: Traffic = testbed.traffic_worker.call("finish")
