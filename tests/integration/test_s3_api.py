@@ -217,4 +217,6 @@ def test_unsupported_requests_change_nothing(s3: Any, bucket: str) -> None:
     ]:
         with expect_error("NotImplemented"):
             operation(**target, **arguments)
+    url = s3.generate_presigned_url("put_object", target)
+    assert fetch_url(url, "PUT", data=b"x", headers={"Content-Range": "bytes 1-1/8"})[0] == 501
     assert read_object(s3, bucket, "key") == b"original"

@@ -105,6 +105,8 @@ Scope GetScope(const Target& target) {
 }
 
 bool IsSupportedHeader(absl::string_view name, absl::string_view value) {
+  // Ignoring it would replace a whole object with the fragment of a partial PUT.
+  if (name == "content-range") return false;
   if (!absl::ConsumePrefix(&name, "x-amz-")) return true;
   // With one account, both of these mean what always holds.
   if (name == "acl") return value == "private" || value == "bucket-owner-full-control";
