@@ -24,6 +24,7 @@ endforeach()
 
 stripeline_programs(benchmarks "*_benchmark.cc")
 stripeline_programs(fuzz "*_fuzzer.cc" -fsanitize=fuzzer)
+stripeline_programs(examples "*.cc")
 add_subdirectory(tests/simulation)
 
 set(LAB_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/lab)

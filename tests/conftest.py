@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from support.cluster import Cluster
+from support.s3 import create_bucket
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -45,6 +46,18 @@ def create_cluster(tmp_path: Path) -> Iterator[ClusterFactory]:
 def cluster(create_cluster: ClusterFactory) -> Cluster:
     """Returns a running cluster of six racks with four nodes each."""
     return create_cluster()
+
+
+@pytest.fixture
+def s3(cluster: Cluster) -> Any:
+    """Returns a boto3 client of `cluster`."""
+    return cluster.create_s3_client()
+
+
+@pytest.fixture
+def bucket(s3: Any) -> str:
+    """Returns the name of a new, empty bucket."""
+    return create_bucket(s3)
 
 
 @pytest.fixture(scope="module")

@@ -1,39 +1,34 @@
 #include "archiver/archiver_metrics.h"
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-
 #include <algorithm>
 #include <string>
 
+#include "net/metric_factory.h"
 #include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {
 
-constexpr const char* kPrefix = "stripeline_archiver_";
-
 // Registers each metric on first use.
 class MetricWriter {
  public:
-  explicit MetricWriter(prometheus::Registry& registry) : registry_(registry) {}
+  explicit MetricWriter(prometheus::Registry& registry)
+      : factory_(registry, "stripeline_archiver_") {}
 
   template <typename Number>
   void SetGauge(const std::string& name, const char* help, Number value,
                 const prometheus::Labels& labels = {}) {
-    auto& family = prometheus::BuildGauge().Name(kPrefix + name).Help(help).Register(registry_);
-    family.Add(labels).Set(static_cast<double>(value));
+    factory_.AddGaugeFamily(name, help).Add(labels).Set(static_cast<double>(value));
   }
 
   template <typename Number>
   void SetCounter(const std::string& name, const char* help, Number total) {
-    auto& family = prometheus::BuildCounter().Name(kPrefix + name).Help(help).Register(registry_);
-    prometheus::Counter& counter = family.Add({});
+    prometheus::Counter& counter = factory_.AddCounter(name, help);
     counter.Increment(static_cast<double>(total) - counter.Value());
   }
 
  private:
-  prometheus::Registry& registry_;
+  MetricFactory factory_;
 };
 
 void ExportJobMetrics(const proto::JobStatus& job, MetricWriter& writer) {

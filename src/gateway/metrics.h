@@ -1,13 +1,9 @@
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/histogram.h>
-#include <prometheus/registry.h>
-
 #include <string>
 
 #include "base/clock.h"
+#include "net/metric_factory.h"
 
 namespace stripeline::gateway {
 
@@ -27,6 +23,9 @@ struct GatewayMetrics {
   prometheus::Counter& decoded_reads;
   prometheus::Counter& bad_copies;
   prometheus::Counter& replaced_replicas;
+
+ private:
+  explicit GatewayMetrics(const MetricFactory& factory);
 };
 
 }  // namespace stripeline::gateway

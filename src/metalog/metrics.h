@@ -1,9 +1,6 @@
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/histogram.h>
-#include <prometheus/registry.h>
+#include "net/metric_factory.h"
 
 namespace stripeline::metalog {
 
@@ -25,6 +22,9 @@ struct Metrics {
   prometheus::Histogram& transaction_seconds;
   prometheus::Histogram& etcd_append_seconds;
   prometheus::Histogram& snapshot_seconds;
+
+ private:
+  explicit Metrics(const MetricFactory& factory);
 };
 
 }  // namespace stripeline::metalog

@@ -41,10 +41,6 @@ absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name) {
   return ParseEnumName<PlacementPolicy>(kPolicyNames, name, "placement");
 }
 
-const char* GetPlacementPolicyName(PlacementPolicy policy) {
-  return kPolicyNames[static_cast<size_t>(policy)];
-}
-
 ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
     : topology_(&topology), options_(options), rack_nodes_(topology.rack_count()) {
   std::vector<NodeId> nodes(topology.node_count());

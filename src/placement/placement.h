@@ -23,9 +23,8 @@ enum class PlacementPolicy : uint8_t {
   kAnyNode,    // Three distinct nodes, racks ignored.
 };
 
-// Convert from and to "three-rack", "two-rack", "copyset" and "any-node".
+// Parses "three-rack", "two-rack", "copyset" and "any-node".
 absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name);
-const char* GetPlacementPolicyName(PlacementPolicy policy);
 
 struct PlacementOptions {
   PlacementPolicy policy = PlacementPolicy::kThreeRack;

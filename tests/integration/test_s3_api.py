@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from support.cluster import Cluster, wait_until
-from support.s3 import KIB, MIB, create_bucket, expect_error, read_object
+from support.s3 import KIB, MIB, expect_error, read_object
 
 BLOCK_SIZE = 2 * MIB + 512 * KIB
 MIN_PART_SIZE = 5 * MIB
@@ -21,16 +21,6 @@ MIN_PART_SIZE = 5 * MIB
 def cluster(create_module_cluster) -> Cluster:
     settings = f"[cluster]\nmax_block_size = {BLOCK_SIZE}"
     return create_module_cluster(settings=settings)
-
-
-@pytest.fixture
-def s3(cluster: Cluster) -> Any:
-    return cluster.create_s3_client()
-
-
-@pytest.fixture
-def bucket(s3: Any) -> str:
-    return create_bucket(s3)
 
 
 def fetch_url(url: str, method: str = "GET", **arguments: Any) -> tuple[int, bytes]:

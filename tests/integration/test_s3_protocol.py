@@ -19,7 +19,6 @@ from support.s3 import (
     MIB,
     RawRequest,
     connect_to_gateway,
-    create_bucket,
     expect_error,
     get_gateway_metric,
     read_object,
@@ -38,16 +37,6 @@ PAYLOAD = random.Random(1).randbytes(MIB + 100_001)
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
     return create_module_cluster(settings=SETTINGS)
-
-
-@pytest.fixture
-def s3(cluster: Cluster) -> Any:
-    return cluster.create_s3_client()
-
-
-@pytest.fixture
-def bucket(s3: Any) -> str:
-    return create_bucket(s3)
 
 
 def receive_response(connection: socket.socket) -> tuple[int, str]:
