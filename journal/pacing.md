@@ -78,10 +78,20 @@ each, p99 before 18-19 ms:
 
 **Interleaving.** At `--scale 0.4` the cores are not full. The ratio was 1.36, 1.34 and 1.18 on FIFO
 links and 1.06 with priority queues, so the rest is queueing. The median 64 KiB read is 4 ms slower, where
-the model expects almost nothing. The likely cause is that the model queues a response at once, while TCP
-restarts slowly after an idle period and lets archival frames in between. And one frame in flight yields
-only to a queue that lasts longer than the flow's frame interval: with eight flows on the link that
-interval is 33 ms, and the read takes 25. The remaining lever is fewer, faster flows per link.
+the model expects almost nothing. The model queues a response at once, while Reno restarts slowly after an
+idle period and lets archival frames in between. Reno had been forced on every socket, on the guess that BBR
+would spread a response out. The opposite holds for connections that are mostly idle. At `--scale 0.5`:
+
+| Customer connections | Median 64 KiB read, added by archival | p99 ratio |
+|---|---|---|
+| Reno (one run, on the fastest VM) | 3.3 ms | 1.32 |
+| BBR (two runs) | 0.6, 2.1 ms | 1.24, 1.17 |
+
+Customer sockets now keep the system's default, and only flows force Reno.
+
+What remains is inherent in many slow flows. One frame in flight yields only to a queue that lasts longer
+than the flow's frame interval: with eight flows on the link that interval is 33 ms, and the read takes 25.
+The lever for that is fewer, faster flows per link.
 
 ## Use of the grant
 

@@ -33,8 +33,9 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
   const auto set_option = [&](int level, int name, int value) {
     return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
   };
-  // Reno is the only algorithm that every process may select. A model-based one such as BBR would
-  // spread a response over its estimate of the rate, and add its own pacing to ours.
+  // Low-priority traffic is paced by its sender, to which BBR would add pacing of its own. Reno is
+  // the only algorithm that every process may select. Other sockets keep the system's default: BBR
+  // has no slow start after an idle period, which protects reads. See journal/pacing.md.
   constexpr std::string_view kCongestionControl = "reno";
   if (set_option(IPPROTO_TCP, TCP_NODELAY, 1) && set_option(SOL_SOCKET, SO_KEEPALIVE, 1) &&
       set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds) &&
@@ -42,8 +43,9 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
       set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                  static_cast<int>(ToMilliseconds(options.user_timeout))) &&
       set_option(IPPROTO_IP, IP_TOS, options.is_low_priority ? IPTOS_CLASS_CS1 : 0) &&
-      setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-                 kCongestionControl.size()) == 0) {
+      (!options.is_low_priority ||
+       setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+                  kCongestionControl.size()) == 0)) {
     return absl::OkStatus();
   }
   return MakeErrnoStatus("setsockopt");
