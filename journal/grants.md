@@ -57,6 +57,11 @@ counters showed about 3 KB/s of control traffic into a slow rack. Raising the re
 25% cost time (half-size three-rack in the lab: 1.267 to 1.288). Lowering it to 6 KB/s + 0.9% of the
 cap took the modelled three-rack from 1.280 to 1.236.
 
+That was measured on racks of five nodes, and was wrong for racks of 17: lab-thousand-nodes on 60
+machines went from 76 s with faults to 96 s without, with 3,446 stripes in flight, their flows done,
+waiting for their reports. The reserve now grows with the rack. The model has no control messages
+and showed a gain.
+
 ## Slow links that also carry reads
 
 On a 5 Mbit/s uplink one 64 KiB read takes 105 ms. A flow stops meanwhile and can make up only its

@@ -156,7 +156,11 @@ Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_coun
     if (segment.blocks.empty()) co_return nullptr;
     CO_RETURN_IF_ERROR(co_await WaitUntilClusterFits());
     if (is_stopping_.is_set()) co_return nullptr;
-    co_return co_await BatchRun::Create(services_, id_, selection_, std::move(segment));
+    std::optional<Duration> window;
+    if (record_.deadline_ms() != 0) {
+      window = std::chrono::milliseconds(record_.deadline_ms() - GetUnixMilliseconds());
+    }
+    co_return co_await BatchRun::Create(services_, id_, selection_, std::move(segment), window);
   };
   prepared.run = co_await prepare();
   prepared.is_ready.Set();

@@ -43,10 +43,11 @@ NodeId FindCulprit(const PlanFailure& failure, const proto::LookupBlocksResponse
 
 Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
     LeaderServices& services, JobId job_id, const proto::ArchiveSelection& selection,
-    Segment segment) {
+    Segment segment, std::optional<Duration> window) {
   auto run = std::make_unique<BatchRun>(services, job_id, std::move(segment));
-  const EngineOptions options =
+  EngineOptions options =
       MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
+  options.window = window;
   Topology topology = services.directory.topology();
   run->topology_revision_ = services.directory.topology_revision();
   CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {

@@ -26,7 +26,7 @@ class BatchRun {
   // Groups and prices the segment off the event loop. Returns the errors of BatchEngine::Create().
   static Task<absl::StatusOr<std::unique_ptr<BatchRun>>> Create(
       LeaderServices& services, JobId job_id, const proto::ArchiveSelection& selection,
-      Segment segment);
+      Segment segment, std::optional<Duration> window);
 
   BatchRun(LeaderServices& services, JobId job_id, Segment segment);
 

@@ -70,7 +70,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
       nodes_(topology_),
       ledger_(topology_, options.ledger),
       queue_(topology_, std::move(blocks), batch, options.batch),
-      pricer_(topology_, ledger_, queue_),
+      pricer_(topology_, ledger_, queue_, options.window),
       solver_(ledger_),
       pool_(GetContext()),
       attempts_(GetContext()),

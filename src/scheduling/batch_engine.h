@@ -24,6 +24,9 @@ namespace stripeline {
 struct EngineOptions {
   BatchOptions batch;  // Strategy, stripe policy, seed and max_pieces_per_rack.
   LedgerOptions ledger;
+  // The time after which the job is stopped, if any. An uplink that is busy for most of it counts
+  // as a bottleneck, even if slower links determine when the batch would end.
+  std::optional<Duration> window;
   // Bounds the attempts between admission and commit, and with them memory and reserved space.
   size_t max_attempts_in_flight = 20'000;
 };

@@ -10,6 +10,7 @@ namespace {
 // small, that follows the cap; on fast ones it is a far smaller part. See journal/grants.md.
 constexpr double kControlBaseRate = 6'000;
 constexpr double kControlCapFraction = 0.009;
+constexpr double kControlRackNodeCount = 5;
 constexpr double kFastControlBaseRate = 40'000;
 constexpr double kFastControlCapFraction = 0.001;
 constexpr double kMaxControlCapFraction = 0.15;
@@ -192,7 +193,12 @@ double LinkLedger::GetCap(LinkId link) const {
 double LinkLedger::GetControlRate(LinkId link) const {
   if (GetLinkKind(link) == LinkKind::kDisk) return 0;
   const double cap = GetCap(link);
-  return std::min({kMaxControlCapFraction * cap, kControlBaseRate + (kControlCapFraction * cap),
+  // In a larger rack a stripe involves more nodes, and messages to one node are batched less.
+  const size_t node_count =
+      IsUplink(link) ? topology_->nodes_in_rack(GetLinkOwner(link)).size() : 1;
+  const double scale = std::max(1.0, static_cast<double>(node_count) / kControlRackNodeCount);
+  return std::min({kMaxControlCapFraction * cap,
+                   scale * (kControlBaseRate + (kControlCapFraction * cap)),
                    kFastControlBaseRate + (kFastControlCapFraction * cap)});
 }
 

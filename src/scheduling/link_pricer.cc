@@ -32,6 +32,8 @@ constexpr double kDemandMargin = 1.5;
 constexpr double kFullLinkFactor = 2;
 constexpr double kCongestionSurcharge = 0.5;
 
+constexpr double kWindowBusyFraction = 0.9;
+
 constexpr double kDominantFraction = 0.9;
 constexpr double kContendedBacklogFraction = 0.3;
 
@@ -42,6 +44,8 @@ constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBy
 // The batch's solution counts as much as this many planned stripes in predicting the queued ones.
 constexpr double kSolutionWeightInStripes = 256;
 
+// A smaller sample of a rack's stripes says too little about its nodes.
+constexpr double kMinPlannedBlockCount = 200;
 constexpr size_t kLengthSampleSize = 1000;
 
 }  // namespace
@@ -58,8 +62,9 @@ double GetTargetConcurrency(double budget) {
   return std::clamp(std::sqrt(budget / kConcurrencyUnitRate), 1.0, kMaxConcurrency);
 }
 
-LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue)
-    : topology_(&topology), ledger_(&ledger), queue_(&queue) {
+LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue,
+                       std::optional<Duration> window)
+    : topology_(&topology), ledger_(&ledger), queue_(&queue), window_(window) {
   gain_ = kBacklogGain *
           std::clamp((static_cast<double>(queue.open_count()) - 1) / kStripesForFullGain, 0.0, 1.0);
   const std::vector<StripeGroup> sample = queue.SampleOpenStripes(kLengthSampleSize);
@@ -98,7 +103,18 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
     }
   }
   mean_price_ = 1 / std::min(uplink_budget, node_budget);
+  if (window_) RaisePricesForWindow();
   Refresh();
+}
+
+// The solution takes links that finish before the slowest ones for free, and plans spend them on
+// moves for read speed. If such a link is busy when the window ends, that costs archived bytes.
+void LinkPricer::RaisePricesForWindow() {
+  for (const LinkId link : topology_->links()) {
+    if (IsUplink(link) && GetBacklogSeconds(link) > kWindowBusyFraction * ToSeconds(*window_)) {
+      solution_.prices[link] = std::max(solution_.prices[link], mean_price_);
+    }
+  }
 }
 
 void LinkPricer::AddBacklog(std::span<const LinkDemand> demand, double weight) {
@@ -176,7 +192,18 @@ double LinkPricer::GetBacklogBytes(LinkId link) const {
         (planned_bytes + (kSolutionWeightInStripes * bytes_per_stripe)) /
         ((planned_inbound_bytes_ / inbound_bytes_per_stripe_) + kSolutionWeightInStripes);
   }
-  return planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
+  const double bytes = planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
+  if (IsUplink(link) || queued_count == 0) return bytes;
+  // Plans that pile up on one node would fill its rack's part of the pool long before the
+  // solution's estimate shows it. So they stand for the rack's queued stripes as they do on its
+  // uplink.
+  const RackId rack = topology_->rack_of(GetLinkOwner(link));
+  const LinkId uplink = GetUplinkOut(rack);
+  const double queued_uplink_bytes =
+      static_cast<double>(queue_->queued_count(rack)) * bytes_per_queued_stripe_[uplink];
+  const double planned_uplink_bytes =
+      std::max(planned_bytes_[uplink], (kMinPlannedBlockCount * block_bytes_) + 1);
+  return std::max(bytes, planned_bytes * (1 + (queued_uplink_bytes / planned_uplink_bytes)));
 }
 
 void LinkPricer::UpdateChangedPrices() {

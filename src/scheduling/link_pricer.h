@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,7 +22,8 @@ namespace stripeline {
 // The arguments of the constructor must outlive the pricer.
 class LinkPricer {
  public:
-  LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue);
+  LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue,
+             std::optional<Duration> window);
 
   // Adopts a solution for `stripe_count` stripes that are typical of the open ones.
   void SetSolution(BatchSolution solution, size_t stripe_count);
@@ -52,12 +54,14 @@ class LinkPricer {
 
  private:
   double ComputePrice(LinkId link, double added_bytes) const;
+  void RaisePricesForWindow();
   void UpdateChangedPrices();
   void UpdatePrices(LinkId link);
 
   const Topology* topology_;
   LinkLedger* ledger_;
   const StripeQueue* queue_;
+  std::optional<Duration> window_;
   BatchSolution solution_;
   // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
   std::vector<double> bytes_per_queued_stripe_;

@@ -38,6 +38,7 @@ std::vector<RequiredShare> ComputeRequiredShares(const ModelResult& result,
 }  // namespace
 
 absl::StatusOr<Forecast> ComputeForecast(ForecastRequest request) {
+  request.engine.window = request.window;
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(request.topology), std::move(request.blocks),
                                      request.customer_rates, request.engine));

@@ -96,6 +96,7 @@ json FormatFaults(const std::vector<FiredFault>& fired_faults) {
 absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy) {
   EngineOptions options;
   options.batch.strategy = strategy;
+  options.window = scenario.archive.window;
   StripingOptions& striping = options.batch.striping;
   ASSIGN_OR_RETURN(striping.policy, ParseStripePolicy(scenario.archive.stripe_policy));
   striping.seed = scenario.seed;
