@@ -13,7 +13,7 @@ replayed.
 |---|---|---|
 | Run the roles themselves, on a replaced clock, sockets and thread pools | Covers the Asio loops too | Asio's timers and `steady_clock` can only be replaced by interposing symbols; hash tables iterate in an order that differs between runs; a pause or crash needs one event loop per process. Not built |
 | A model checker | Exhaustive | Checks a model, not the code. `models/` does that for the log and the commit |
-| The I/O-free code under small simulated drivers | 29 ms per schedule; a seed reproduces | The drivers are a second version of the product's loops |
+| The I/O-free code under small simulated drivers | 29-37 ms per schedule; a seed reproduces | The drivers are a second version of the product's loops |
 
 The third was built. The metadata state machine, failure detector, leader election, lease issuer,
 grant holder, node directory, batch engine, planner, link ledger, plan compiler, commit protocol,
@@ -34,7 +34,18 @@ repaired, compacted and drained, no orphan, and every index equal to its recompu
 
 ## Results
 
-RESULT_PLACEHOLDER
+Seeds 1-100,000 passed, and after further changes to repair and scheduling so did the fresh seeds
+100,001-200,000. The second run simulated 19 days: 401,602 committed stripes, 421,060 aborted attempts,
+49,599 unanswered commits, 129,401 leader elections, 587,650 repairs and 52,328 compactions. The runs
+took 6 and 8 minutes on an 8-core virtual machine.
+
+```sh
+STRIPELINE_SIMULATION_FIRST_SEED=100001 STRIPELINE_SIMULATION_SEED_COUNT=100000 \
+  build/bin/simulation_test --gtest_filter='*Schedules*'
+```
+
+A seed reproduces its schedule on the same commit. Any change to the planner or scheduler changes what
+a seed does, so debug a failure on the commit that showed it.
 
 ## What it found
 
@@ -56,7 +67,8 @@ No schedule lost data or exceeded a cap.
 
 ## Can it fail?
 
-Seven bugs are planted in the drivers, and the test requires each to be caught:
+Seven bugs are planted in the drivers, and the test requires each to be caught. The seeds are those
+of the first version:
 
 | Bug | First seed | Reported as |
 |---|---|---|
@@ -67,6 +79,9 @@ Seven bugs are planted in the drivers, and the test requires each to be caught:
 | Commit with the expected fingerprints | 15 | Published copy has wrong bytes |
 | Reuse a silent node's capacity at once | 52 | Link cap exceeded |
 | A fresh request ID for each retry | 206 | Acknowledged write was undone |
+
+The last later needed 448 seeds, over eight minutes under the sanitizers, so its test now delays a fifth
+of all messages.
 
 An eighth, a standby that takes over an unexpired lease, was *not* caught in 2,445 seeds and was
 removed. A new leader needs over a second to collect node leases, and simulated flows end within
@@ -90,7 +105,7 @@ Checks were also removed from the product's code, one at a time, with 1,500 seed
 | The block's version | 0 | yes |
 
 The last is redundant for safety in these schedules: the commit also checks that the block exists, is
-in no stripe and has its kept copy live. The three rarest show that the 300 seeds of the test suite are
+in no stripe and has its kept copy live. The three rarest show that the 200 seeds of the test suite are
 a smoke test; run many more after changing a protocol.
 
 ## Getting the rare paths to run

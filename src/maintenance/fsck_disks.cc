@@ -58,6 +58,7 @@ class NodeCheck {
 
   Task<absl::Status> CheckPage(const proto::ListCopiesResponse& page) {
     for (const proto::CopyRecord& copy : page.copies()) {
+      if (AreDeletesFrozen() && copy.block_id().empty()) continue;
       const auto file = std::ranges::lower_bound(file_ids_, copy.copy_id());
       if (file != file_ids_.end() && *file == copy.copy_id()) {
         is_indexed_[file - file_ids_.begin()] = true;
@@ -85,6 +86,10 @@ class NodeCheck {
     }
     co_return absl::OkStatus();
   }
+
+  // After a recovery, the file of a write that the metadata has as open or aborted may hold data
+  // whose commit was lost. It then counts as an orphan, so that fsck does not unfreeze deletes.
+  bool AreDeletesFrozen() const { return context_.cluster.view().cluster().deletes_frozen(); }
 
   bool IsListed(const proto::SourceCopy& copy) const {
     return std::ranges::binary_search(file_ids_, copy.copy_id());
@@ -126,7 +131,7 @@ class NodeCheck {
     query.set_node_id(node_);
     query.set_copy_id(copy_id);
     CO_ASSIGN_OR_RETURN(const auto answer, co_await context_.meta.Call(std::move(query)));
-    if (answer.known()) co_return absl::OkStatus();
+    if (AreDeletesFrozen() ? answer.was_committed() : answer.known()) co_return absl::OkStatus();
     context_.report.AddProblem("orphan_file", absl::StrCat(name_, " copy_id=", EncodeHex(copy_id)));
     if (!context_.options.report_to_meta) co_return absl::OkStatus();
     proto::ReconcileNodeRequest request;

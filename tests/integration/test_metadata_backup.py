@@ -6,6 +6,7 @@ from pathlib import Path
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
 from support.objects import upload_objects, verify_objects
+from support.storage import run_fsck
 
 
 def count_piece_files(cluster: Cluster) -> int:
@@ -56,3 +57,11 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert s3.list_objects_v2(Bucket="media")["KeyCount"] == len(objects)
     # Every node has reconciled, and the files that the backup does not know are still there.
     assert count_piece_files(cluster) == file_count > 0
+
+    # fsck names them, and only the operator's explicit choice lets them be deleted.
+    report = run_fsck(cluster)
+    assert report["problem_counts"] == {"orphan_file": 15} and report["deletes_frozen"]
+    assert count_piece_files(cluster) == file_count
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
+    wait_until(lambda: run_fsck(cluster)["ok"], "the orphans to be deleted")
+    verify_objects(s3, "media", objects)

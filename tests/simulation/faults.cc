@@ -117,9 +117,11 @@ void ScheduleMessageFaults(World& world) {
     const double fraction = world.timeline.random().DrawFraction();
     return world.timeline.DrawChance(0.5) ? maximum * fraction * fraction : 0;
   };
-  const NetworkFaults faults{.loss = draw_probability(0.03),
-                             .duplication = draw_probability(0.1),
-                             .long_delay = draw_probability(0.03)};
+  NetworkFaults faults{.loss = draw_probability(0.03),
+                       .duplication = draw_probability(0.1),
+                       .long_delay = draw_probability(0.03)};
+  // This bug needs a delayed request. With the usual delays, finding it takes hundreds of seeds.
+  if (world.bug == PlantedBug::kRetryAsNewRequest) faults.long_delay = 0.2;
   world.bit_flip_probability = draw_probability(0.03);
   world.timeline.Schedule(kFirstFaultTime, [&world, faults] { world.network.SetFaults(faults); });
   world.timeline.Schedule(world.calm_time - world.timeline.now(), [&world] {

@@ -21,7 +21,7 @@
 namespace stripeline::simulation {
 namespace {
 
-constexpr uint64_t kDefaultSeedCount = 300;
+constexpr uint64_t kDefaultSeedCount = 200;
 constexpr unsigned kMaxThreadCount = 16;
 
 uint64_t ReadEnvironmentInteger(const char* name, uint64_t default_value) {

@@ -89,8 +89,9 @@ absl::StatusOr<proto::ListStripesResponse> ListSparseStripes(
 absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
                                                        const proto::IsCopyKnownRequest& request) {
   proto::IsCopyKnownResponse response;
-  response.set_known(state.FindCopy(request.node_id(), request.copy_id()) ||
-                     state.Contains(MakeKey(Table::kReservation, request.copy_id())));
+  const auto copy = state.FindCopy(request.node_id(), request.copy_id());
+  response.set_was_committed(copy && !copy->block_id().empty());
+  response.set_known(copy || state.Contains(MakeKey(Table::kReservation, request.copy_id())));
   return response;
 }
 

@@ -1,0 +1,96 @@
+# Repair and compaction
+
+## Problem
+
+Lost replicas, lost pieces, corrupt files, drains and deleted data all end in the same thing: make a
+verified copy somewhere valid, and then drop another. They must survive a change of leader, race safely
+with archival and deletes, run most endangered first, and use their own share of each link.
+
+## One loop with no stored plan
+
+| Option | Problem |
+|---|---|
+| A durable task for each repair | Goes stale when a node returns or an object is deleted, and needs its own recovery |
+| Each node repairs what it lacks | A dead node cannot, and nothing sees the links' shares |
+| Look the group up, choose one step, commit it, repeat | A lookup per step |
+
+The third needs no recovery: the metadata is the only state, and a step is committed only if the block
+has the version that it was chosen from. A drain is a node whose copies do not count. Compaction is a
+few more steps of the same chooser, so it cannot race with the repair of its own stripe.
+
+A dead node's copies are not marked in the metadata. That would be 500,000 transactions to undo when
+it returns; instead the leader reads the node's copy index and treats the copies as absent.
+
+`repair_delay` is 30 s, not the minutes that large stores often wait. Repair stops when the node returns
+and is bounded by its share, so a reboot wastes at most a few minutes of that share, while every second
+of delay is spent below three copies.
+
+## Speed
+
+`benchmarks/repair_speed.py`: 30 nodes in ten racks on one 8-core virtual machine, 2,000 blocks of
+512 KiB, 5 MB/s of repair share per uplink. Measured, in MiB/s of rebuilt data, including about a second
+to find the work and to notice its end. Each figure is one run. Nine whole uplinks carry about 38 MiB/s
+of payload, and a decode crosses racks several times.
+
+| Version | Lost replicas | Lost pieces | Drain |
+|---|---|---|---|
+| Idle prices, 15 repairs at a time, each takes all that is free | 13.0 | 4.5 | 4.3 |
+| The same with 60 at a time | 15.2 | 4.5 | 3.8 |
+| Prices rise with the plans on a link, 15 at a time | 14.9 | 4.8 | 9.2 |
+| The same with 60 at a time | 15.4 | 5.3 | 9.6 |
+| Prices, 15 at a time, 7% of each link left free | 19.8, 20.0 | 4.7, 4.3 | 8.6, 8.0 |
+| Prices, 15 at a time, each at most 23% of a link | 12.9, 12.7 | 4.8, 5.0 | 9.2, 8.8 |
+| **Prices, 60 at a time, each at most 23% of a link** | 22.4, 24.5 | 5.4, 5.5 | 7.0, 7.4 |
+
+The first guess for the low replica rate was too little concurrency, and the second was the start-up
+cost of short flows. Four times the concurrency changed little, and blocks of 4 MiB gave 14.3 MiB/s, so
+both were wrong. The log showed a steady rate of just under half the share, and that was the hint: a
+plan that takes all of an uplink leaves nothing for the acknowledgements of a plan in the opposite
+direction, so each rack either sent or received. Limiting a plan to 23% leaves that room and packs
+better, but only with enough plans to fill the links; by itself it was no faster than the first version.
+
+Prices doubled the drain because they send some pieces to nodes of the same rack and others out through
+the uplink, instead of all along the one cheapest path. The final version drains about a fifth slower than
+the best one; it was chosen because a lost node is the urgent case.
+
+Decoding has not improved much. A chain through ten pieces holds both directions of several uplinks at
+once, so few fit together. Giving repair the batch engine's admission, which raises the rates of running
+plans, is the next thing to try.
+
+## Scrub
+
+A fixed rate rereads a small cluster continuously, and a fixed interval overloads a large one. The scrub
+takes the slower of the two, spread evenly. It stores no position: copy IDs are random, so a leader that
+starts at a random ID favors none.
+
+In lab-faults that pace was too slow for a node with many corrupt files. They were found one at a time
+over four minutes, each by an archival attempt that it aborted, and 9-23 were still undetected at the end.
+A whole pass at full speed after each finding would read 16 TB because of one flipped bit. Each finding
+now buys 512 fast reads on that node, so the scrub goes on exactly as long as it keeps finding damage.
+
+## fsck after a restore
+
+The first fsck passed on a restored cluster that had five objects written after the backup, and so
+unfroze deletes. Gateways open writes ahead of time, so the backup listed those files as pending, and
+a pending file is no orphan; they would have been deleted when the writes expired. While deletes are
+frozen, fsck now counts every file that was never committed.
+
+## Compaction
+
+A stripe with L of ten equal blocks left takes 14 blocks of space.
+
+| Option | Space afterwards | Crossings | Cost in code |
+|---|---|---|---|
+| Replicate the L blocks, retire the stripe, let the next job archive them | 3L, then 1.4L | 2L, then 0.2-0.3 L | Two small transactions |
+| Encode blocks of several sparse stripes into a new one directly | 1.4L | About L, since single copies share no core rack | A block in two stripes at once, in every reader and in repair |
+| Update the parities to exclude a deleted block | L + 4 | 4 per deleted block | Mutable parities, and stripes of varying width |
+
+These are estimates; only the first was built. It frees space at once for L of 4 or less and costs one
+block for L = 5, the default threshold, until the next job.
+
+The new replicas are added as spares, and the stripe is marked so that reclaim leaves them alone. The
+stripe protects the blocks until one transaction has checked three copies of each and retired it.
+
+A stripe that has lost five pieces leaves its surviving blocks with one copy each. Replicating them
+automatically was rejected: during an outage of several racks it would triple everything still readable
+and fill the remaining disks. Such a stripe is compacted once the lost objects have been deleted.
