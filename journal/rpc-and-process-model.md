@@ -34,6 +34,7 @@ processes from sharing a directory.
 
 ## Congestion control
 
-The development kernel defaults to BBR, which paces by its own estimate of the rate. Sockets select Reno,
+The development kernel defaults to BBR, which paces by its own estimate of the rate. Sockets first selected Reno,
 the one algorithm that an unprivileged process may always choose, so behaviour does not depend on the
-host's default. This was chosen by reasoning; see `pacing.md` for what was measured on top of it.
+host's default. This was chosen by reasoning, and the lab showed it to be wrong for reads: only archival
+and repair sockets now select Reno. See `pacing.md`.
