@@ -29,10 +29,12 @@ from support.storage import flip_byte, list_stripes
 SEED = int(os.environ.get("AUDIT_SEED", 1))
 ROUND_COUNT = int(os.environ.get("AUDIT_ROUND_COUNT", 3))
 CLIENT_COUNT = 6
+PLACEMENTS = ("two-rack", "three-rack", "any-node")
 SECOND_GATEWAY_PORT = 6996
 # Background work runs every few seconds, and the low share keeps stripes in flight.
 SETTINGS = f"""
 [cluster]
+placement = "{PLACEMENTS[SEED % len(PLACEMENTS)]}"
 max_block_size = {BLOCK_SIZE}
 [archive]
 link_share = {get_share(600e3)}
