@@ -87,7 +87,9 @@ Task<absl::Status> NodeAgent::Register() {
     response = co_await meta_.Call(request);
   }
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
-  if (request.stored_cluster_id().empty()) {
+  // The ID changes if the metadata was restored from a backup that predates this node.
+  if (request.stored_cluster_id().empty() ||
+      request.stored_node_id() != response->node().node_id()) {
     CO_RETURN_IF_ERROR(co_await context_.write_pool.Run([&] {
       return SaveDiskIdentity(
           role_.process.data_directory,

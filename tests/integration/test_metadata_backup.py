@@ -65,3 +65,26 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     wait_until(lambda: run_fsck(cluster)["ok"], "the orphans to be deleted")
     verify_objects(s3, "media", objects)
+
+
+def test_nodes_added_after_the_backup_rejoin_in_any_order(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    cluster.initialize(rack_count=5, nodes_per_rack=1)
+    cluster.start("r3n0")
+    cluster.start("r4n0")
+    cluster.stop()
+    for name in VOTERS:
+        shutil.rmtree(cluster.directory / name)
+    cluster.run("metadata", "restore", "--name", VOTERS[0], "--from", tmp_path / "backup")
+    cluster.start(*VOTERS, wait=False)
+    wait_for_reachable_voters(cluster, 5)
+    cluster.run("metadata", "force-recover", "--accept-data-loss")
+
+    # The two nodes swap their IDs, and keep the new ones once deletes are unfrozen.
+    cluster.start("r4n0")
+    cluster.start()
+    assert not cluster.run_json("fsck")["deletes_frozen"]
+    cluster.stop("r3n0", "r4n0")
+    cluster.start()
+    assert cluster.run_json("fsck")["node_count"] == 5

@@ -24,8 +24,19 @@ absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
       node.link_share()));
 }
 
+bool HoldsBlocks(const Reader& state, NodeId node_id) {
+  bool holds_blocks = false;
+  state.store().ScanPrefix(
+      MakeKey(Table::kCopy, node_id), [&](std::string_view, std::string_view value) {
+        const auto copy_state = ParseRecord<proto::CopyRecord>(value).state();
+        holds_blocks = copy_state != proto::COPY_PENDING && copy_state != proto::COPY_TOMBSTONED;
+        return !holds_blocks;
+      });
+  return holds_blocks;
+}
+
 // Every file of a foreign disk would be deleted as unknown.
-absl::Status CheckDiskIdentity(const proto::RegisterNodeRequest& request,
+absl::Status CheckDiskIdentity(const Reader& state, const proto::RegisterNodeRequest& request,
                                const proto::ClusterRecord& cluster, NodeId node_id) {
   if (request.stored_cluster_id().empty()) return absl::OkStatus();
   const std::string& name = request.declaration().name();
@@ -35,9 +46,12 @@ absl::Status CheckDiskIdentity(const proto::RegisterNodeRequest& request,
         EncodeHex(request.stored_cluster_id()), ", not to ", EncodeHex(cluster.cluster_id())));
   }
   // Metadata restored from a backup may predate the node, which then gets a new ID.
-  const bool is_forgotten =
-      node_id == cluster.node_count() && request.stored_node_id() >= cluster.node_count();
-  if (request.stored_node_id() == node_id || is_forgotten) return absl::OkStatus();
+  // Deletes are frozen after a restore, so fsck reports its files before any is deleted.
+  if (request.stored_node_id() == node_id ||
+      (state.AreDeletesFrozen() && !HoldsBlocks(state, node_id)) ||
+      (node_id == cluster.node_count() && request.stored_node_id() >= cluster.node_count())) {
+    return absl::OkStatus();
+  }
   return absl::FailedPreconditionError(
       absl::StrCat("the data directory of node ", name,
                    " belongs to node_id=", request.stored_node_id(), ", not to ", node_id));
@@ -64,17 +78,6 @@ void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::No
   state.Put(MakeKey(Table::kNode, node.node_id()), node);
 }
 
-bool HoldsBlocks(const Reader& state, NodeId node_id) {
-  bool holds_blocks = false;
-  state.store().ScanPrefix(
-      MakeKey(Table::kCopy, node_id), [&](std::string_view, std::string_view value) {
-        const auto copy_state = ParseRecord<proto::CopyRecord>(value).state();
-        holds_blocks = copy_state != proto::COPY_PENDING && copy_state != proto::COPY_TOMBSTONED;
-        return !holds_blocks;
-      });
-  return holds_blocks;
-}
-
 void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
                         const std::string& copy_id) {
   std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), copy_id);
@@ -97,7 +100,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   const std::string name_key = MakeKey(Table::kNodeName, declaration.name());
   const std::optional<std::string> known_id = state.store().Get(name_key);
   const NodeId node_id = known_id ? DecodeKeyInteger<NodeId>(*known_id) : cluster.node_count();
-  RETURN_IF_ERROR(CheckDiskIdentity(request, cluster, node_id));
+  RETURN_IF_ERROR(CheckDiskIdentity(state, request, cluster, node_id));
 
   proto::RegisterNodeResponse response;
   proto::NodeRecord& node = *response.mutable_node();
