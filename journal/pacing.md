@@ -89,7 +89,9 @@ would spread a response out. The opposite holds for connections that are mostly 
 
 Customer sockets now keep the system's default, and only flows force Reno. With that, single runs gave 1.17
 on `lab-three-rack` and on `lab-fixed-stripes` at `--scale 0.5`, and 1.28 (16.2 to 20.7 ms) on
-`lab-three-rack` at full rate with 5 GiB, which misses the goal of 1.2.
+`lab-three-rack` at full rate with 5 GiB, which misses the goal of 1.2. `lab-two-rack` misses it by more:
+21.6 ms before, 34.5 during and 31.0 after. Since most of that stays after the job, it is probably blocks
+that can now be read only from slow racks, not pacing.
 
 What remains is inherent in many slow flows. One frame in flight yields only to a queue that lasts longer
 than the flow's frame interval: with eight flows on the link that interval is 33 ms, and the read takes 25.
