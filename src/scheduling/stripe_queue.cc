@@ -203,7 +203,7 @@ void StripeQueue::AddSkippedBlock(const SkippedBlock& skipped) {
       SkipBlock(skipped.block, reason, "the parities would be as large as the spare replicas");
       break;
     case SkipReason::kNoLiveReplica:
-      SkipBlock(skipped.block, reason, "every holder of the block is down");
+      SkipBlock(skipped.block, reason, "every replica is corrupt or on a node that is down");
       break;
   }
 }

@@ -69,6 +69,7 @@ def test_unreadable_block_is_reported_and_the_others_finish(cluster) -> None:
 
     assert (status["state"], status["archived_blocks"]) == ("done", 30)
     assert count_skipped_blocks(status) == {"no-live-replica": 1}
+    assert "corrupt" in status["skipped"][0]["detail"]
     assert "reason=no-live-replica" in cluster.read_log(status["leader"])
     assert all(path.exists() for path in lost_files)
     del objects[lost_key]
