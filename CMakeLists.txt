@@ -13,6 +13,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 enable_testing()
 include(cmake/dependencies.cmake)
+include(cmake/allocator.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)

@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,7 +12,6 @@
 #include "gateway/api/service.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
-#include "gateway/storage/transfer_window.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -21,13 +19,6 @@ namespace {
 constexpr Duration kStartPollInterval = 20ms;
 // An upload computes up to two slow digests at once.
 constexpr int kDigestThreadsPerWorker = 2;
-
-// By default glibc returns each freed slice to the kernel, and the next one faults its pages in.
-void RetainFreedSlices() {
-  mallopt(M_MMAP_THRESHOLD, 4 * kSliceBytes);
-  mallopt(M_TRIM_THRESHOLD, 64 * kSliceBytes);
-  mallopt(M_TOP_PAD, 16 * kSliceBytes);
-}
 
 HttpLimits GetWorkerLimits(const GatewayOptions& options) {
   HttpLimits limits = options.http_limits;
@@ -100,7 +91,6 @@ Task<absl::Status> RunGateway(RoleContext& context) {
                                                 {.user_timeout = Duration::zero()}));
   const asio::ip::tcp protocol = acceptor.local_endpoint().protocol();
 
-  RetainFreedSlices();
   SharedResources shared{
       .config = context.config,
       .cluster_tls = context.tls,
