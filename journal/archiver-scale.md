@@ -4,12 +4,13 @@
 
 Julebrook needs 83 stripes/s. The goals are three times that at 2,400 nodes, 1,000 stripes/s at
 10,000 nodes beside 1,000 block writes/s, and a first stripe within 60 s for 18 million blocks.
-**The two rates are missed:** one leader reaches 179 and 138 stripes/s.
+The first is met, with 332 stripes/s. **The second is missed:** 10,000 nodes reach 238 stripes/s over
+a whole job, and 380 between its start-up and its tail, beside 864 writes/s.
 
 `archiver_benchmark` drives a real archiver and five real metadata members with stub nodes over TLS.
 Stubs answer each task after the time that its grants imply. Their uplinks are 40 Gbit/s, so that the
-links are not the limit. All figures are single runs with everything on one 8-core virtual machine
-and the metadata on tmpfs. A rate is stripes over the whole job, start-up and reclaim included.
+links are not the limit. Figures are single runs with the metadata on tmpfs and, unless marked,
+everything on one 8-core virtual machine. A rate is stripes over the whole job, start-up and reclaim included.
 
 ## Rate at 2,400 nodes
 
@@ -18,14 +19,39 @@ and the metadata on tmpfs. A rate is stripes over the whole job, start-up and re
 | Heartbeats on the main loop | 11 | Collapsed, on an overloaded machine; see leases.md. |
 | Lease thread, purges batched across nodes | 126 | No aborts, but 5,086 attempts in flight and status replies seconds late. Shared the machine with another run for its first 20 s. |
 | + attempts limited to 750 while the loop lags, task requests built once, rate changes batched per node | 154 | These three were measured together. Peak memory fell from 652 to 359 MB. 67 requests per stripe. |
-| + rates redistributed at most every 2 s while the loop lags | **179** | About 50 requests per stripe. The current code. |
+| + rates redistributed at most every 2 s while the loop lags | 179 | About 50 requests per stripe. |
 | The same with `glibc.malloc.mxfast=0` | 182 | Wrong guess: `malloc_consolidate` is 5 to 8% of the profile, but disabling fast bins gains nothing. |
 | The same with jemalloc preloaded in all processes | 237 | The allocator falls from about 30% to 10% of the main thread. Without the previous change: 154 to 192. |
 
-At 10,000 nodes the current code reaches 138 stripes/s beside 415 block writes/s. The lease thread
+At 10,000 nodes the 179 version reached 138 stripes/s beside 415 block writes/s. The lease thread
 takes about 65% of a core, and the metadata writer's main thread is at 91%, with 10,000 heartbeats/s.
 
-## Where the time goes
+## Allocator and I/O threads
+
+At 250 stripes/s the one machine was 76 to 86% busy, and the five metadata members took four of its
+cores. From the third row on they therefore have a second machine. "Sustained" is the rate between
+about 10% and 90% of the stripes.
+
+| Change | 2,400 nodes: stripes/s, sustained, writes/s | 10,000 nodes |
+|---|---|---|
+| Before, measured again | 169, -, 812 | 138 (above) |
+| [jemalloc](allocator.md), linked | 201 and 196, 240, 877 and 998 | 182, 208, 768 |
+| + metadata on a second machine (no change of code) | 223, -, 997 | not run |
+| **+ TLS, serialization and sockets of node requests on two threads** | **331 and 333, 430, 997** | **238, 380, 864** |
+| + rates redistributed every 8 s instead of 2 s while the loop lags (rejected) | 360, 495, 997 | not run |
+
+- The linked allocator gained 17%, not the 32% of the preloaded run above. I did not find out why.
+- The threads gained 49% and cost 26% more CPU for the job. The kernel and OpenSSL fell from 31% to 7%
+  of the main thread, which is still the limit at 2,400 nodes, at 84% busy and 45 requests per stripe.
+- The longer interval removes only 7 of those requests. It would also apply to a starved lab machine,
+  where rates matter more than messages, so 9% was not worth it.
+- At 10,000 nodes, 13 s of the 101 s pass before the first stripe and 21 s go to the last nine. A stub
+  acknowledges a higher rate but keeps its first one, which probably makes that tail. No thread of the
+  leader is saturated (main 77%, leases 74%), and the writers fall behind, so the metadata writer is the
+  likely limit. On one machine its main thread was 59% busy at 240 stripes/s, with 29% of that in RocksDB
+  lookups and about 25% in the three stacked `std::map` write buffers.
+
+## Where the time went before that
 
 I expected 25 requests per stripe at 25 us each. It is about 50 at about 90 us, all in. Roughly half
 are tasks, report collections and deletes, and the rest are rate changes. The profile of the main
@@ -34,8 +60,8 @@ coroutine, RPC and protobuf overhead. So planning is not the limit; the fan-out 
 
 What would reach 1,000 stripes/s, none of it built:
 
-1. The per-rack agents of the design, or as a smaller step several RPC threads that each own some
-   racks' connections. A stripe would then cost the engine's thread a few messages, not 50.
+1. The per-rack agents of the design. A stripe would then cost the engine's thread a few messages, not
+   45 coroutines.
 2. Rates that cover a whole chain inside a rack, so that a change is one message, not one per hop.
 3. A cheaper commit. The metadata writer's main thread is at 65% at 200 stripes/s and 1,000 writes/s,
    so it is the next limit.

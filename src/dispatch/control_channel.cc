@@ -8,6 +8,7 @@ namespace stripeline {
 namespace {
 
 constexpr double kRpcHeaderBytes = 16;
+constexpr int kIoThreadCount = 2;
 // A node that was only late has a new session by then, and answers its pending calls itself. That
 // frees its capacity at once and saves a handshake.
 constexpr Duration kDisconnectDelay = 1s;
@@ -24,12 +25,13 @@ std::pair<double, double> GetWireBytes(size_t message_bytes) {
 
 }  // namespace
 
-ControlChannel::ControlChannel(const Executor& executor, TlsContext tls, NodeDirectory& directory,
-                               int port_offset, const LedgerOptions& ledger_options)
+ControlChannel::ControlChannel(const Executor& executor, const TlsContext& tls,
+                               NodeDirectory& directory, int port_offset,
+                               const LedgerOptions& ledger_options)
     : executor_(executor),
       directory_(directory),
       port_offset_(port_offset),
-      client_(executor, std::move(tls)),
+      client_(tls, kIoThreadCount),
       ledger_(directory.topology(), ledger_options),
       pacer_(directory.topology(), ledger_),
       is_handshake_charged_(directory.topology().node_count()) {

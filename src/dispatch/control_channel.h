@@ -14,7 +14,7 @@
 #include "base/status.h"
 #include "dispatch/node_directory.h"
 #include "net/async.h"
-#include "net/rpc.h"
+#include "net/threaded_rpc_client.h"
 #include "proto/node.pb.h"
 #include "protocol/archival/control_pacer.h"
 #include "scheduling/link_ledger.h"
@@ -39,7 +39,7 @@ inline constexpr ControlOptions kUrgentCall = {.priority = ControlPriority::kUrg
 class ControlChannel {
  public:
   // `port_offset` selects the traffic class, and `ledger_options` its share.
-  ControlChannel(const Executor& executor, TlsContext tls, NodeDirectory& directory,
+  ControlChannel(const Executor& executor, const TlsContext& tls, NodeDirectory& directory,
                  int port_offset, const LedgerOptions& ledger_options);
 
   // Calls WaitForCapacity and then Send.
@@ -91,7 +91,7 @@ class ControlChannel {
   Executor executor_;
   NodeDirectory& directory_;
   int port_offset_;
-  RpcClient client_;
+  ThreadedRpcClient client_;
   LinkLedger ledger_;  // Only for its control reserves.
   ControlPacer pacer_;
   absl::node_hash_map<std::pair<RackId, ControlPriority>, Semaphore> rack_queues_;

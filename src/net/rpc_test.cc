@@ -8,14 +8,18 @@
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <numeric>
+#include <thread>
 
 #include "net/frame_channel.h"
+#include "net/threaded_rpc_client.h"
 
 namespace stripeline {
 namespace {
 
 using google::protobuf::BytesValue;
 using google::protobuf::Empty;
+using google::protobuf::Int32Value;
 using google::protobuf::StringValue;
 using testing::HasSubstr;
 
@@ -137,6 +141,46 @@ TEST_F(RpcTest, MalformedFramesGetErrorsAndServerKeepsServing) {
   channel->Send({.call_id = 3, .message = std::string(kMaxRpcMessageBytes + 1, 'x')});
   EXPECT_FALSE(loop_.Run(channel->Receive()).ok());
   EXPECT_EQ(loop_.Run(CallEcho("alive"))->value(), "alive");
+}
+
+TEST_F(RpcTest, ThreadedCallsArriveInOrderAndResumeOnTheCallingThread) {
+  std::vector<int> received;
+  server_->Register<Int32Value>([&](Int32Value request) -> Task<absl::StatusOr<Int32Value>> {
+    received.push_back(request.value());
+    co_return request;
+  });
+  ThreadedRpcClient client(tls_, 2);
+  const std::thread::id calling_thread = std::this_thread::get_id();
+  const auto call = [&](int value) -> Task<int> {
+    Int32Value request;
+    Int32Value response;
+    request.set_value(value);
+    EXPECT_TRUE((co_await client.Invoke(address_, request, response, {.timeout = 60s})).ok());
+    EXPECT_EQ(std::this_thread::get_id(), calling_thread);
+    co_return response.value();
+  };
+  std::vector<int> expected(1000);
+  std::iota(expected.begin(), expected.end(), 1);
+  std::vector<Task<int>> calls;
+  std::ranges::transform(expected, std::back_inserter(calls), std::ref(call));
+
+  EXPECT_EQ(loop_.Run(WhenAll(std::move(calls))), expected);
+  EXPECT_EQ(received, expected);
+}
+
+TEST_F(RpcTest, ThreadedDisconnectFailsEarlierCallsOnly) {
+  ThreadedRpcClient client(tls_, 2);
+  const Empty request;
+  Empty response;
+  const auto call = [&] { return client.Invoke(address_, request, response, {.timeout = 60s}); };
+  const auto call_and_disconnect = [&]() -> Task<absl::Status> {
+    // Runs once the call has suspended.
+    Spawn(loop_.executor(), [&]() -> Task<void> { co_return client.Disconnect(address_); });
+    co_return co_await call();
+  };
+  EXPECT_TRUE(absl::IsUnavailable(loop_.Run(call_and_disconnect())));
+  release_.Set();
+  EXPECT_TRUE(loop_.Run(call()).ok());
 }
 
 }  // namespace
