@@ -247,7 +247,6 @@ absl::Status RunBenchmark(const std::string& config_path, const Options& options
 }  // namespace
 }  // namespace stripeline::benchmarks
 
-// NOLINTNEXTLINE(bugprone-exception-escape)
 int main(int argument_count, char** arguments) {
   stripeline::benchmarks::Options options;
   std::string config_path;

@@ -196,7 +196,7 @@ void MeasureFlow(const Options& options) {
 }  // namespace
 }  // namespace stripeline
 
-int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
   stripeline::Options options;
   CLI::App app("Measures flows and hops");
   app.require_subcommand(1)->fallthrough();

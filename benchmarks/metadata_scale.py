@@ -24,14 +24,14 @@ CLIENT_PROCESSES_PER_REPLICA = 2
 DURATION_S = 5
 
 
-def report(name: str, value: object) -> None:
+def print_result(name: str, value: object) -> None:
     print(f"{name}: {value}", flush=True)
 
 
 def report_duration(name: str, action: Callable[[], object]) -> None:
     start_time = time.monotonic()
     action()
-    report(f"{name}_s", round(time.monotonic() - start_time, 2))
+    print_result(f"{name}_s", round(time.monotonic() - start_time, 2))
 
 
 def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) -> None:
@@ -57,7 +57,7 @@ def load_records(metas: MetalogCluster, record_count: int) -> None:
     command = [*metas.get_command(VOTERS[0]), "load", "--records", str(record_count)]
     report_duration("load", lambda: subprocess.run(command, check=True))
     tables = metas.get_directory(VOTERS[0]).glob("database-*/*.sst")
-    report("table_bytes", sum(path.stat().st_size for path in tables))
+    print_result("table_bytes", sum(path.stat().st_size for path in tables))
     clone_replica(metas, VOTERS[0], VOTERS[1:] + READ_REPLICAS)
 
 
@@ -73,7 +73,7 @@ def measure_lookups(
         for name in list(names) * CLIENT_PROCESSES_PER_REPLICA
     ]
     results = [json.loads(client.communicate()[0]) for client in clients]
-    report(
+    print_result(
         f"lookups replicas={len(names)} blocks_per_request={blocks_per_request}",
         {
             "blocks_per_s": blocks_per_request * sum(result["per_s"] for result in results),
@@ -117,7 +117,7 @@ def measure_commits(metas: MetalogCluster) -> None:
     for client_count, record_count in ((1, 1), (64, 15), (256, 15), (1024, 1)):
         path = f"/commit/{client_count}/{DURATION_S}/{record_count}"
         name = f"commits clients={client_count} records_per_transaction={record_count}"
-        report(name, metas.request(writer, path, timeout_s=60)[1])
+        print_result(name, metas.request(writer, path, timeout_s=60)[1])
     metas.kill(writer)
     report_duration("writer_failover", lambda: metas.put("failover"))
 

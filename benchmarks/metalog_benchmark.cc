@@ -10,7 +10,7 @@
 #include "benchmarks/metalog_benchmark/lookup_client.h"
 #include "benchmarks/metalog_benchmark/workload_server.h"
 
-int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
   CLI::App root("Benchmark of the replicated metadata store");
   root.require_subcommand(1);
   std::string config_path;

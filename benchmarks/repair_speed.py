@@ -33,7 +33,7 @@ def count_copy_bytes(cluster: Cluster, node: str) -> int:
     return sum(b["length"] for b in blocks for copy in b["copies"] if copy["node"] == node)
 
 
-def report(name: str, copy_bytes: int, elapsed_s: float, reference_s: float) -> None:
+def print_result(name: str, copy_bytes: int, elapsed_s: float, reference_s: float) -> None:
     print(
         f"{name}: {copy_bytes / 2**20:.0f} MiB in {elapsed_s:.1f} s, reference {reference_s:.1f} s"
     )
@@ -48,7 +48,9 @@ def measure_loss(cluster: Cluster, name: str, node: str) -> None:
     wait_until(lambda: any(message in cluster.read_log(name) for name in archivers), message)
     start_time = time.monotonic()
     wait_until_evacuated(cluster, {node})
-    report(name, copy_bytes, time.monotonic() - start_time, copy_bytes / (RACK_COUNT * UPLINK_CAP))
+    print_result(
+        name, copy_bytes, time.monotonic() - start_time, copy_bytes / (RACK_COUNT * UPLINK_CAP)
+    )
 
 
 def measure_drain(cluster: Cluster, node: str) -> None:
@@ -56,7 +58,9 @@ def measure_drain(cluster: Cluster, node: str) -> None:
     copy_bytes = count_copy_bytes(cluster, node)
     start_time = time.monotonic()
     cluster.run("drain", node)
-    report("drain of pieces", copy_bytes, time.monotonic() - start_time, copy_bytes / UPLINK_CAP)
+    print_result(
+        "drain of pieces", copy_bytes, time.monotonic() - start_time, copy_bytes / UPLINK_CAP
+    )
 
 
 def main() -> None:

@@ -82,7 +82,7 @@ Task<absl::Status> LoadPieces(const ClusterConfig& config, int piece_count) {
 }  // namespace
 }  // namespace stripeline
 
-int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
   std::filesystem::path config_path;
   int piece_count = 500'000;
   CLI::App app("Loads pieces for the measurement of a node's restart");

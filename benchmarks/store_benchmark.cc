@@ -71,7 +71,7 @@ void MeasureStore(const std::filesystem::path& parent, uint64_t length) {
 }  // namespace
 }  // namespace stripeline
 
-int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
   using stripeline::kKiB;
   std::filesystem::path directory = std::filesystem::temp_directory_path();
   CLI::App app("Measures coding and the piece store");

@@ -9,7 +9,7 @@
 namespace stripeline {
 
 void ReachStopPoint(std::string_view name) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  // Thread-safe: nothing changes the environment.
   static const char* const kDirectory = std::getenv("STRIPELINE_STOP_POINT_DIRECTORY");
   std::error_code error;
   if (kDirectory != nullptr &&

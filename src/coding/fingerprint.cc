@@ -66,7 +66,7 @@ uint32_t RaiseInverseOfX(uint64_t exponent) {
 
 void PieceDigester::Update(std::string_view bytes) {
   length_ += bytes.size();
-  alignas(64) std::array<char, kDegree + kSegmentBytes> polynomial;  // NOLINT(*-member-init)
+  alignas(64) std::array<char, kDegree + kSegmentBytes> polynomial;  // Not initialized.
   while (!bytes.empty()) {
     const std::string_view segment = bytes.substr(0, kSegmentBytes);
     bytes.remove_prefix(segment.size());

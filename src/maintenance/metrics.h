@@ -1,8 +1,6 @@
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/registry.h>
+#include "net/metric_factory.h"
 
 namespace stripeline {
 
@@ -15,6 +13,9 @@ struct MaintenanceMetrics {
   prometheus::Counter& scrub_bad_copies;
   prometheus::Gauge& queued_groups;
   prometheus::Gauge& lost_nodes;
+
+ private:
+  explicit MaintenanceMetrics(const MetricFactory& factory);
 };
 
 }  // namespace stripeline

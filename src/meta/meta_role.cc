@@ -8,6 +8,7 @@
 
 #include "meta/meta_service.h"
 #include "metalog/replicated_store.h"
+#include "net/metric_factory.h"
 #include "net/rpc.h"
 #include "protocol/metadata/state_machine.h"
 
@@ -18,10 +19,9 @@ namespace {
 class RequestCounters {
  public:
   explicit RequestCounters(prometheus::Registry& registry)
-      : family_(prometheus::BuildCounter()
-                    .Name("stripeline_meta_requests_total")
-                    .Help("Metadata requests received, by method")
-                    .Register(registry)) {}
+      : family_(MetricFactory(registry, "stripeline_")
+                    .AddCounterFamily("meta_requests_total",
+                                      "Metadata requests received, by method")) {}
 
   void Increment(const std::string& method) {
     const auto [entry, is_new] =
@@ -37,10 +37,9 @@ class RequestCounters {
 
 // Exports each space counter as stripeline_space{counter="..."}.
 void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
-  auto& family = prometheus::BuildGauge()
-                     .Name("stripeline_space")
-                     .Help("Cluster-wide counts and payload bytes, as known to this member")
-                     .Register(context.metrics);
+  auto& family = MetricFactory(context.metrics, "stripeline_")
+                     .AddGaugeFamily(
+                         "space", "Cluster-wide counts and payload bytes, as known to this member");
   context.update_metrics = [&family, &store, update_others = std::move(context.update_metrics)] {
     update_others();
     const auto space = metadata::Reader(*store.GetLocalSnapshot())

@@ -1,5 +1,7 @@
 #include "placement/placement.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <numeric>
 #include <tuple>
@@ -14,10 +16,6 @@ constexpr std::array kPolicyNames = {"three-rack", "two-rack", "copyset", "any-n
 
 // Weighted draws that may be rejected before a linear scan takes over.
 constexpr int kMaxDrawCount = 32;
-
-bool Contains(std::span<const NodeId> nodes, NodeId node) {
-  return std::ranges::find(nodes, node) != nodes.end();
-}
 
 bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::any_of(
@@ -107,7 +105,8 @@ absl::StatusOr<NodeId> ReplicaPlacer::ChooseReplacement(uint64_t seed, uint64_t 
 }
 
 bool ReplicaPlacer::IsEligible(const Request& request, NodeId node) const {
-  return topology_->CanStore(node, request.length) && !Contains(request.excluded, node);
+  return topology_->CanStore(node, request.length) &&
+         !absl::c_linear_search(request.excluded, node);
 }
 
 const ReplicaNodes* ReplicaPlacer::DrawCopyset(Request& request) const {
@@ -136,8 +135,8 @@ NodeId ReplicaPlacer::DrawNextNode(Request& request, std::span<const NodeId> hol
 NodeId ReplicaPlacer::DrawNode(Request& request, const WeightedNodes& candidates,
                                std::span<const NodeId> holders, bool require_new_rack) const {
   const auto is_accepted = [&](NodeId node) {
-    return IsEligible(request, node) &&
-           !(require_new_rack ? SharesRack(*topology_, holders, node) : Contains(holders, node));
+    return IsEligible(request, node) && !(require_new_rack ? SharesRack(*topology_, holders, node)
+                                                           : absl::c_linear_search(holders, node));
   };
   for (int draw = 0; draw < kMaxDrawCount && !candidates.nodes.empty(); ++draw) {
     const NodeId node =

@@ -39,7 +39,7 @@ absl::StatusOr<std::vector<CopyId>> ListCopyFiles(const File& directory) {
   std::vector<std::pair<ino_t, CopyId>> entries;
   while (true) {
     errno = 0;
-    const dirent* entry = readdir(stream.get());  // NOLINT(concurrency-mt-unsafe): own stream.
+    const dirent* entry = readdir(stream.get());  // Thread-safe: own stream.
     if (entry == nullptr) break;
     if (const auto id = CopyId::FromHex(entry->d_name); id.ok()) {
       entries.emplace_back(entry->d_ino, *id);

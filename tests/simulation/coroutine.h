@@ -10,7 +10,7 @@ namespace stripeline::simulation {
 template <typename Result>
 struct CoroutineResult {
   void return_value(Result result) { value.emplace(std::move(result)); }
-  Result Take() { return std::move(value).value(); }  // NOLINT(bugprone-unchecked-optional-access)
+  Result Take() { return std::move(value).value(); }
 
   std::optional<Result> value;
 };

@@ -25,7 +25,7 @@ constexpr uint64_t kDefaultSeedCount = 200;
 constexpr unsigned kMaxThreadCount = 16;
 
 uint64_t ReadEnvironmentInteger(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets variables.
+  const char* text = std::getenv(name);  // Thread-safe: nothing sets variables.
   uint64_t value = default_value;
   EXPECT_TRUE(text == nullptr || absl::SimpleAtoi(text, &value)) << name << "=" << text;
   return value;

@@ -66,7 +66,7 @@ def define_commands(subparsers: Subparsers) -> None:
         "--storage",
         choices=STORAGE_KINDS,
         default="auto",
-        help="where data is kept; auto is tmpfs if it fits in memory; disk is " "under $TMPDIR",
+        help="where data is kept; auto is tmpfs if it fits in memory; disk is under $TMPDIR",
     )
     parser.add_argument(
         "--queues",

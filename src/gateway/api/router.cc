@@ -1,5 +1,6 @@
 #include "gateway/api/router.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
@@ -95,10 +96,6 @@ const std::vector<Route>& GetRoutes() {
   return kRoutes;
 }
 
-bool Contains(const auto& names, absl::string_view name) {
-  return std::ranges::find(names, name) != std::ranges::end(names);
-}
-
 Scope GetScope(const Target& target) {
   if (target.bucket.empty()) return Scope::kService;
   return target.key.empty() ? Scope::kBucket : Scope::kObject;
@@ -111,14 +108,14 @@ bool IsSupportedHeader(absl::string_view name, absl::string_view value) {
   // With one account, both of these mean what always holds.
   if (name == "acl") return value == "private" || value == "bucket-owner-full-control";
   if (name == "bucket-object-lock-enabled") return absl::EqualsIgnoreCase(value, "false");
-  return absl::StartsWith(name, "meta-") || Contains(kSupportedHeaders, name);
+  return absl::StartsWith(name, "meta-") || absl::c_linear_search(kSupportedHeaders, name);
 }
 
 absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const FieldMap& headers) {
   for (const auto& [name, value] : query) {
     const bool is_known = (!name.empty() && name == route.required_parameter) ||
-                          Contains(route.optional_parameters, name) ||
-                          Contains(kCommonParameters, name);
+                          absl::c_linear_search(route.optional_parameters, name) ||
+                          absl::c_linear_search(kCommonParameters, name);
     if (!is_known || (name == "versionId" && value != "null")) {
       return MakeS3Error(kNotImplemented, absl::StrCat("the query parameter is not supported: ",
                                                        EncodeUriComponent(name)));

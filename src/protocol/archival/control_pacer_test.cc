@@ -22,7 +22,7 @@ class ControlPacerTest : public testing::Test {
 };
 
 TEST_F(ControlPacerTest, SaturatingSendersFillButNeverExceedAnyOneSecondWindow) {
-  std::mt19937 random(1);  // NOLINT(cert-msc51-cpp,cert-msc32-c)
+  std::mt19937 random(1);
   std::vector<std::pair<TimePoint, double>> sent;
   double total_bytes = 0;
   for (TimePoint now = kStart; now < kStart + 20s; now += 3ms) {

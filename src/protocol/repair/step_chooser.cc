@@ -1,5 +1,7 @@
 #include "protocol/repair/step_chooser.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -19,11 +21,6 @@ InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& hold
     }
   }
   return binding;
-}
-
-template <typename Range, typename Value>
-bool Contains(const Range& range, const Value& value) {
-  return std::ranges::find(range, value) != std::ranges::end(range);
 }
 
 }  // namespace
@@ -98,7 +95,7 @@ StepChooser::Choice StepChooser::Compact() const {
     if (piece.deleted()) continue;
     std::vector<NodeId> holders;
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (IsReadable(copy, topology_) && !Contains(holders, copy.node_id())) {
+      if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id())) {
         holders.push_back(copy.node_id());
       }
     }
@@ -176,7 +173,7 @@ absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& bloc
   size_t holder_count = 0;
   for (const proto::BlockCopy& copy : block.copies()) {
     if (IsReadable(copy, topology_) && holder_count < source.holders.size() &&
-        !Contains(source.holders, copy.node_id())) {
+        !absl::c_linear_search(source.holders, copy.node_id())) {
       source.holders[holder_count++] = copy.node_id();
     }
   }
@@ -249,7 +246,7 @@ StripePieces StepChooser::GetStripePieces(std::span<const uint8_t> replaced_inde
   for (const proto::BlockRecord& block : group_.blocks) {
     StripePiece& piece = pieces[block.piece_index()];
     piece.length = block.length();
-    if (Contains(replaced_indexes, block.piece_index())) continue;
+    if (absl::c_linear_search(replaced_indexes, block.piece_index())) continue;
     for (const proto::BlockCopy& copy : block.copies()) {
       if (copy.state() == proto::COPY_LIVE) piece.node = copy.node_id();
     }
