@@ -44,8 +44,6 @@ constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBy
 // The batch's solution counts as much as this many planned stripes in predicting the queued ones.
 constexpr double kSolutionWeightInStripes = 256;
 
-// A smaller sample of a rack's stripes says too little about its nodes.
-constexpr double kMinPlannedBlockCount = 200;
 constexpr size_t kLengthSampleSize = 1000;
 
 }  // namespace
@@ -192,18 +190,7 @@ double LinkPricer::GetBacklogBytes(LinkId link) const {
         (planned_bytes + (kSolutionWeightInStripes * bytes_per_stripe)) /
         ((planned_inbound_bytes_ / inbound_bytes_per_stripe_) + kSolutionWeightInStripes);
   }
-  const double bytes = planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
-  if (IsUplink(link) || queued_count == 0) return bytes;
-  // Plans that pile up on one node would fill its rack's part of the pool long before the
-  // solution's estimate shows it. So they stand for the rack's queued stripes as they do on its
-  // uplink.
-  const RackId rack = topology_->rack_of(GetLinkOwner(link));
-  const LinkId uplink = GetUplinkOut(rack);
-  const double queued_uplink_bytes =
-      static_cast<double>(queue_->queued_count(rack)) * bytes_per_queued_stripe_[uplink];
-  const double planned_uplink_bytes =
-      std::max(planned_bytes_[uplink], (kMinPlannedBlockCount * block_bytes_) + 1);
-  return std::max(bytes, planned_bytes * (1 + (queued_uplink_bytes / planned_uplink_bytes)));
+  return planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
 }
 
 void LinkPricer::UpdateChangedPrices() {
