@@ -38,6 +38,11 @@ In a batch larger than the pool, a slow incoming uplink stayed idle (0.22 of its
 its backlog was predicted from the batch's solution and so never looked short. Predicting it from
 the pool gave 0.9, and 1.162 to 1.157 on a 60 TB night.
 
+On model-one-uplink-two-rack the fast uplinks looked free, since the slow ones end last, and went
+to moves for read speed. Pricing the links that are busy when the window ends took the crossings from
+3.24 to 3.00 and the bytes archived at six hours from 85.4% to 95.0%. The cost is more blocks that
+can be read only from slow racks.
+
 ## What failed
 
 - **Greedy increases beside the solver:** no gain (1.301 against 1.302) for a tenth of the CPU time.
@@ -47,6 +52,11 @@ the pool gave 0.9, and 1.162 to 1.157 on a 60 TB night.
 - **Admitting at a quarter of the target speed:** more flows and allowances; fixed-stripes 1.52 to 1.58.
 - **Freezing attempts whose estimated remainder is zero:** one that was late and slow stayed slow for
   15 minutes. The estimate now goes negative, and its magnitude is used.
+- **Predicting node backlogs from the pool.** On the full model-four-uplinks-two-rack, the use of the
+  slow uplinks sinks from 0.92 to 0.70, and `auto` takes 3.25 h against 2.63 h for `central-priced`.
+  A 40 TB batch does not show it. The guess is that plans pile up on a few slow nodes and fill their
+  rack's part of the pool. Extrapolating node backlogs from the pool made a night take 263 s of CPU
+  in place of 180 s, and was reverted. The gap is open.
 
 ## What only the lab showed
 
