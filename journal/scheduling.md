@@ -54,9 +54,10 @@ can be read only from slow racks.
   15 minutes. The estimate now goes negative, and its magnitude is used.
 - **Predicting node backlogs from the pool.** On the full model-four-uplinks-two-rack, the use of the
   slow uplinks sinks from 0.92 to 0.70, and `auto` takes 3.25 h against 2.63 h for `central-priced`.
-  A 40 TB batch does not show it. The guess is that plans pile up on a few slow nodes and fill their
-  rack's part of the pool. Extrapolating node backlogs from the pool made a night take 263 s of CPU
-  in place of 180 s, and was reverted. The gap is open.
+  A 40 TB batch does not show it. Plans pile up on a few slow nodes and fill their rack's part of the
+  pool: extrapolating node backlogs from the pool gave 2.67 h. But it made the nights take 1.4 to 2
+  times as long to compute (180 s to 263 s, 277 s to 415 s), and was reverted. The gap is open. Using
+  that estimate for prices alone, and not to decide which links are contended, may avoid the cost.
 
 ## What only the lab showed
 
