@@ -7,6 +7,8 @@ what goes wrong, not how fast the product is.
 |---|---|---|---|---|
 | `lab-faults`, seeds 1-10, full size | 0 | 0 | 0 | 0 (172-302 s) |
 | `lab-faults` x 0.4 with a smaller batch, 4 placements x 3 stripe policies | 0 | 0 | 0 | 2, both `two-rack` |
+| `lab-faults`, seeds 11-20, full size, after the fixes below | 0 | 0 | 0 | 0 (173-318 s) |
+| The same 12 combinations after the fixes, two labs to a machine | 0 in the 11 that finished | 0 | 0 | 1, `two-rack` with `locality` |
 | `stripeline-lab generate`, 51 seeds | 0 | 0 | 0 | 0 |
 
 No run broke a promise. Every finding is about lost time.
@@ -16,11 +18,21 @@ No run broke a promise. Every finding is about lost time.
 | Symptom | Cause, from the logs | Outcome |
 |---|---|---|
 | 260 of 646 aborted attempts failed on "No such file" | A block deleted after selection was noticed only when a node opened its file | In the next run 20 of 163 did; that run also had a third of the deletes, so the gain is not isolated |
-| A 70 s tail, and 9-23 corrupt copies still in use at the end | A node with every piece corrupt was discovered one piece per failed attempt, about 10 s each on a slow uplink | One damaged copy now makes the node verify its next 512 at once |
-| Read p99 of 4.4-5.2 s in 5 of 10 seeds | In the two seeds examined, two restarted voters had not rejoined 4.5 s later, when the writer was killed; the next proposal then waited 5 s | A failed proposal is retried at once. Why the voters took 4.5 s is not explained. |
-| Two `two-rack` jobs unfinished | Slow uplinks carried 19-54% customer load outward and bursts of writes inward; archival got 3-9% of the link. An attempt lasted 75-110 s, long enough for a delete to invalidate it | See the last section |
-| `three-rack`: fast uplinks idle for the last 55 of 144 s | A few stripes with 2 MiB blocks pulled through slow uplinks | Open |
+| A 70 s tail, and 9-23 corrupt copies still in use at the end | A node with every piece corrupt was discovered one piece per failed attempt, about 10 s each on a slow uplink | One damaged copy now makes the node verify its next 512 at once. None was left in seeds 11-20. |
+| Read p99 of 4.4-5.2 s in 5 of 10 seeds | In the two seeds examined, two restarted voters had not rejoined 4.5 s later, when the writer was killed; the next proposal then waited 5 s | A failed proposal is retried at once. One of seeds 11-20 still has a fault with a p99 of 5 s. Why the voters took 4.5 s is not explained. |
+| Two `two-rack` jobs unfinished | Slow uplinks carried 19-54% customer load outward and bursts of writes inward; archival got 3-9% of the link. An attempt lasted 75-110 s, long enough for a delete to invalidate it | Open; see below |
+| `three-rack`: fast uplinks idle for the last 55 of 144 s | A few stripes with 2 MiB blocks pulled through slow uplinks | 93 s in all after the scheduler's work on the tail |
 | 1,000 nodes took 75 s to start, or never did | On shared cores their TLS handshakes with `meta` timed out and were all repeated | The lab starts 128 at a time: 21-27 s |
+
+## Open: slow-only stripes under deletes
+
+    stripeline-lab run scenarios/lab-faults.toml --seed 20 --scale 0.4 --set data.cold_size=4GiB --quick --report R
+
+This reaches 91% in about 110 s and then crawls. Of three runs on successive commits, one finished in 233 s and
+two were stopped, at 400 and 560 s. The last stripes exist only in slow racks whose uplinks customers keep busy.
+Archival yields, an attempt takes 60-100 s, and a delete or overwrite of any of its ten blocks aborts it at the
+commit. Two remedies, neither built: commit a stripe whose block was deleted meanwhile, keeping that block pinned
+as if it had been deleted just afterwards; or run one attempt at a time on such a link.
 
 ## Wrong guesses
 
