@@ -1,6 +1,7 @@
 #include "archiver/archiver.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -25,8 +26,23 @@ namespace {
 
 constexpr Duration kLeadershipPollInterval = 20ms;
 
+// Closing any descriptor of the lock file in `data_directory` releases the process lock, and
+// `cluster up` and `cluster down` would take the process for stopped. So each restart keeps one
+// more.
+absl::Status KeepLockAcrossExec(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const std::filesystem::path target = std::filesystem::read_symlink(entry, error);
+    if (std::filesystem::equivalent(target.parent_path(), data_directory, error) &&
+        fcntl(std::stoi(entry.path().filename()), F_SETFD, 0) != 0) {
+      return MakeErrnoStatus("fcntl " + target.string());
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Replaces the process with a fresh start of the same command. Returns only on failure.
-absl::Status RestartProcess() {
+absl::Status RestartProcess(const ProcessConfig& process) {
   ASSIGN_OR_RETURN(const std::string command_line, ReadWholeFile("/proc/self/cmdline", kMiB));
   std::vector<std::string> arguments = absl::StrSplit(command_line, absl::ByChar('\0'));
   arguments.pop_back();  // The text after the last terminator.
@@ -37,6 +53,7 @@ absl::Status RestartProcess() {
   if (close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), CLOSE_RANGE_CLOEXEC) != 0) {
     return MakeErrnoStatus("close_range");
   }
+  RETURN_IF_ERROR(KeepLockAcrossExec(process.data_directory));
   execv("/proc/self/exe", pointers.data());
   return MakeErrnoStatus("execv /proc/self/exe");
 }
@@ -73,7 +90,7 @@ class Archiver {
       leadership_ = lease_service->PollStatus();
     }
     spdlog::warn("Deposed; restarting as a standby: new_leader={}", leadership_.leader_name);
-    co_return RestartProcess();
+    co_return RestartProcess(context_.process);
   }
 
  private:

@@ -1,6 +1,10 @@
 """Jobs that lose a node or their leader mid-stripe, or race with deletes."""
 
+import fcntl
+import time
 from pathlib import Path
+
+import pytest
 
 from support.archival import (
     BLOCK_SIZE,
@@ -17,7 +21,7 @@ from support.archival import (
     wait_for_job,
     wait_for_stripes_in_flight,
 )
-from support.cluster import Cluster, wait_until
+from support.cluster import DEFAULT_TIMEOUT_S, Cluster, wait_until
 from support.objects import verify_objects
 
 
@@ -67,6 +71,19 @@ def test_job_goes_on_around_a_paused_node(create_cluster) -> None:
     verify_archived_cluster(cluster, objects)
 
 
+def assert_locked_until_restarted(cluster: Cluster, name: str) -> None:
+    """The process lock is how `cluster up` and `cluster down` find a running process."""
+    deadline = time.monotonic() + DEFAULT_TIMEOUT_S
+    remaining_poll_count = 1000
+    with open(cluster.directory / name / "process.lock") as lock:
+        while remaining_poll_count > 0:
+            assert time.monotonic() < deadline, f"{name} was not deposed"
+            with pytest.raises(BlockingIOError):
+                fcntl.lockf(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            remaining_poll_count -= "Deposed" in cluster.read_log(name)
+            time.sleep(0.001)
+
+
 def test_stalled_leader_cannot_commit_and_returns_as_a_standby(
     create_cluster, monkeypatch, tmp_path: Path
 ) -> None:
@@ -79,7 +96,7 @@ def test_stalled_leader_cannot_commit_and_returns_as_a_standby(
     new_leader = wait_for_job(cluster)["leader"]
     stripes = list_stripes(cluster)
     cluster.resume(old_leader)
-    wait_until(lambda: "Deposed" in cluster.read_log(old_leader), "the old leader's restart")
+    assert_locked_until_restarted(cluster, old_leader)
 
     assert new_leader != old_leader and list_stripes(cluster) == stripes
     verify_archived_cluster(cluster, objects)
