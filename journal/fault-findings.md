@@ -8,10 +8,13 @@ what goes wrong, not how fast the product is.
 | `lab-faults`, seeds 1-10, full size | 0 | 0 | 0 | 0 (172-302 s) |
 | `lab-faults` x 0.4 with a smaller batch, 4 placements x 3 stripe policies | 0 | 0 | 0 | 2, both `two-rack` |
 | `lab-faults`, seeds 11-20, full size, after the fixes below | 0 | 0 | 0 | 0 (173-318 s) |
-| The same 12 combinations after the fixes, two labs to a machine | 0 in the 11 that finished | 0 | 0 | 1, `two-rack` with `locality` |
+| The same 12 combinations after the fixes, two labs to a machine | 0 in the 11 that finished; 8 `orphan` findings in the other | 0 | 0 | 1, `two-rack` with `locality` |
 | `stripeline-lab generate`, 51 seeds | 0 | 0 | 0 | 0 |
 
-No run broke a promise. Every finding is about lost time.
+No run broke one of the five promises. The orphans were counted 120 s after that job was cancelled, with a
+shortened `--settle-timeout`. Compaction was still retiring stripes, the count was falling (21, 15, 8), and the
+files listed were pairs of new replicas or unfinished files, so they are probably its copies in flight. That was
+not confirmed by waiting longer.
 
 ## Findings in the product
 
