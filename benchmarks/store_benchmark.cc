@@ -36,8 +36,8 @@ void MeasureCoding() {
   std::vector<std::string> rows(kParityPieceCount, block);
   const std::array<char*, kParityPieceCount> buffers = {rows[0].data(), rows[1].data(),
                                                         rows[2].data(), rows[3].data()};
-  const Folder folder(std::span(GetParityCoefficients(0)).first(kParityPieceCount));
-  Measure("fold into four rows", block.size(), 1, [&] { folder.Fold(block, buffers); });
+  const RowEncoder encoder(std::span(GetParityCoefficients(0)).first(kParityPieceCount));
+  Measure("fold into four rows", block.size(), 1, [&] { encoder.Fold(block, buffers); });
   Measure("chunk checksums", block.size(), 1, [&] { ComputeChunkChecksums({}, 0, block); });
   Measure("fingerprint and CRC32C", block.size(), 1, [&] { ComputeFingerprint(block); });
 }

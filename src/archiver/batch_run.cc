@@ -32,11 +32,11 @@ std::vector<GrantedFlow> ListGrantedFlows(const Admission& admission) {
 }
 
 // A disk with one bad copy often has more, but a copy of a deleted block is rightly absent.
-NodeId FindCulprit(const PlanFailure& failure, const proto::LookupBlocksResponse& records) {
+NodeId FindFailedNode(const PlanFailure& failure, const proto::LookupBlocksResponse& records) {
   const bool is_disk_suspect =
       failure.kind == PlanFailure::Kind::kBadCopy &&
       std::ranges::count_if(records.blocks(), IsArchivable) == kStripeBlockCount;
-  return is_disk_suspect ? failure.node : failure.GetCulprit();
+  return is_disk_suspect ? failure.node : failure.GetFailedNode();
 }
 
 }  // namespace
@@ -242,7 +242,7 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   for (const BlockIndex index : attempt.stripe.blocks) RefreshBlock(index, records);
   engine_->FailAttempt(attempt.id,
                        {.cause = cause,
-                        .culprit = FindCulprit(failure, records),
+                        .failed_node = FindFailedNode(failure, records),
                         .counts_toward_limit = failure.CanRecur()},
                        Clock::now());
 }

@@ -65,13 +65,13 @@ absl::StatusOr<CoefficientRow> GetDecodeCoefficients(std::span<const int> source
 
 // ISA-L does not modify its inputs but does not declare them const.
 
-Folder::Folder(std::span<const uint8_t> coefficients) : row_count_(coefficients.size()) {
+RowEncoder::RowEncoder(std::span<const uint8_t> coefficients) : row_count_(coefficients.size()) {
   STRIPELINE_CHECK(row_count_ >= 1 && row_count_ <= kParityPieceCount);
   ec_init_tables(/*k=*/1, static_cast<int>(row_count_), const_cast<uint8_t*>(coefficients.data()),
                  tables_.data());
 }
 
-void Folder::Fold(std::string_view input, std::span<char* const> rows) const {
+void RowEncoder::Fold(std::string_view input, std::span<char* const> rows) const {
   STRIPELINE_CHECK(rows.size() == row_count_);
   STRIPELINE_CHECK(input.size() <= std::numeric_limits<int>::max());
   std::array<uint8_t*, kParityPieceCount> outputs{};
@@ -96,7 +96,7 @@ std::string CombinePieces(std::span<const uint8_t> coefficients,
   std::string sum(length, '\0');
   const std::array<char*, 1> rows = {sum.data()};
   for (size_t index = 0; index < sources.size(); ++index) {
-    Folder(coefficients.subspan(index, 1)).Fold(sources[index].substr(0, length), rows);
+    RowEncoder(coefficients.subspan(index, 1)).Fold(sources[index].substr(0, length), rows);
   }
   return sum;
 }

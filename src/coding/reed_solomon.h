@@ -30,9 +30,9 @@ absl::StatusOr<CoefficientRow> GetDecodeCoefficients(std::span<const int> source
                                                      int target_index);
 
 // Folds one input into up to four rows: rows[r] ^= coefficients[r] * input. Immutable.
-class Folder {
+class RowEncoder {
  public:
-  explicit Folder(std::span<const uint8_t> coefficients);
+  explicit RowEncoder(std::span<const uint8_t> coefficients);
 
   // `rows` has one buffer of at least input.size() bytes per coefficient, of any alignment.
   // Folding the same input twice cancels it.

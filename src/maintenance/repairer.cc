@@ -165,8 +165,8 @@ Task<absl::Status> Repairer::RunPlan(const RepairStep& step, std::vector<NodeId>
       CO_RETURN_IF_ERROR(
           co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
     }
-    if (result.failure->GetCulprit() != kNoNode) {
-      excluded_nodes.push_back(result.failure->GetCulprit());
+    if (result.failure->GetFailedNode() != kNoNode) {
+      excluded_nodes.push_back(result.failure->GetFailedNode());
     }
     co_return result.failure->status;
   }

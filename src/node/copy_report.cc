@@ -21,7 +21,7 @@ absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::Sou
   ASSIGN_OR_RETURN(expected.copy_id, CopyId::FromBytes(source.copy_id()));
   ASSIGN_OR_RETURN(expected.block_id, BlockId::FromBytes(source.block_id()));
   absl::StatusOr<PieceReader> reader = store.OpenPiece(expected);
-  RETURN_IF_ERROR(BlameSource(reader.status(), source.copy_id()));
+  RETURN_IF_ERROR(AttributeToSource(reader.status(), source.copy_id()));
   return reader;
 }
 
@@ -29,12 +29,12 @@ absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
                                                const proto::SourceCopy& source) {
   ASSIGN_OR_RETURN(const PieceReader reader, OpenSource(store, source));
   const absl::StatusOr<PieceDigester> digests = reader.Verify();
-  RETURN_IF_ERROR(BlameSource(digests.status(), source.copy_id()));
+  RETURN_IF_ERROR(AttributeToSource(digests.status(), source.copy_id()));
   return MakeReport(reader.info().copy_id, *digests);
 }
 
 absl::StatusOr<proto::CopyReport> CommitOutput(const PieceStore& store, PieceWriter& writer) {
-  RETURN_IF_ERROR(BlameDisk(writer.ChecksumAndCommit()));
+  RETURN_IF_ERROR(AttributeToDisk(writer.ChecksumAndCommit()));
   ASSIGN_OR_RETURN(const PieceReader reader, store.OpenPiece(writer.info()));
   ASSIGN_OR_RETURN(const PieceDigester digests, reader.Verify());
   return MakeReport(writer.info().copy_id, digests);

@@ -6,10 +6,10 @@
 
 namespace stripeline {
 
-// Opens `source` and compares its footer with it. Errors blame the copy. Blocks.
+// Opens `source` and compares its footer with it. Errors name the copy. Blocks.
 absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::SourceCopy& source);
 
-// Reads `source` in full and checks all its checksums. Errors blame the copy. Blocks.
+// Reads `source` in full and checks all its checksums. Errors name the copy. Blocks.
 absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
                                                const proto::SourceCopy& source);
 

@@ -34,7 +34,7 @@ StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPo
   for (const proto::StepInput& description : step.inputs()) {
     Input input{.description = &description};
     if (const std::string& coefficients = description.coefficients(); !coefficients.empty()) {
-      input.folder.emplace(
+      input.encoder.emplace(
           std::span(reinterpret_cast<const uint8_t*>(coefficients.data()), coefficients.size()));
     }
     (description.has_flow() ? flow_inputs_ : source_inputs_).push_back(input);
@@ -71,7 +71,7 @@ absl::Status StepRunner::FoldSources(uint64_t position, uint64_t size) {
     if (length == 0) continue;
     const absl::StatusOr<std::string_view> bytes =
         source.ReadVerified(step_.offset() + position, length, source_buffer_);
-    if (!bytes.ok()) return BlameSource(bytes.status(), source.info().copy_id.ToBytes());
+    if (!bytes.ok()) return AttributeToSource(bytes.status(), source.info().copy_id.ToBytes());
     AddToRows(input, *bytes, 1, position);
   }
   return absl::OkStatus();
@@ -109,7 +109,7 @@ absl::Status StepRunner::WriteOutputs(uint64_t position, uint64_t size) {
     const PieceWriter& writer = *ports_.outputs[output->output_index()];
     const uint64_t length = Clip(position, size, ClipToStep(step_, writer.info().length));
     if (length == 0) continue;
-    RETURN_IF_ERROR(BlameDisk(writer.WritePayload(
+    RETURN_IF_ERROR(AttributeToDisk(writer.WritePayload(
         step_.offset() + position, {GetRow(output->first_row(), position), length})));
   }
   return absl::OkStatus();
@@ -119,8 +119,8 @@ void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t 
                            uint64_t position) {
   std::array<char*, kParityPieceCount> rows{};
   for (uint32_t row = 0; row < step_.row_count(); ++row) rows[row] = GetRow(row, position);
-  if (input.folder) {
-    input.folder->Fold(bytes, std::span(rows).first(step_.row_count()));
+  if (input.encoder) {
+    input.encoder->Fold(bytes, std::span(rows).first(step_.row_count()));
     return;
   }
   const size_t width = bytes.size() / row_count;

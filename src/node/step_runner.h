@@ -50,7 +50,7 @@ class StepRunner {
   // Adds an input to the rows: multiplied by its coefficients, or unchanged if it has none.
   struct Input {
     const proto::StepInput* description;
-    std::optional<Folder> folder;
+    std::optional<RowEncoder> encoder;
   };
 
   // Positions are relative to the step's offset.

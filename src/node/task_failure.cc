@@ -7,42 +7,42 @@
 namespace stripeline {
 namespace {
 
-constexpr const char* kCulpritPayload = "stripeline/culprit";
+constexpr const char* kOriginPayload = "stripeline/origin";
 
-absl::Status AttachCulprit(absl::Status status, const proto::TaskFailure& culprit) {
-  status.SetPayload(kCulpritPayload, absl::Cord(ToAbsl(culprit.SerializeAsString())));
+absl::Status AttachOrigin(absl::Status status, const proto::TaskFailure& origin) {
+  status.SetPayload(kOriginPayload, absl::Cord(ToAbsl(origin.SerializeAsString())));
   return status;
 }
 
 }  // namespace
 
-absl::Status BlameSource(absl::Status status, const std::string& copy_id) {
+absl::Status AttributeToSource(absl::Status status, const std::string& copy_id) {
   if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
-  proto::TaskFailure culprit;
-  culprit.set_bad_copy_id(copy_id);
-  return AttachCulprit(std::move(status), culprit);
+  proto::TaskFailure origin;
+  origin.set_bad_copy_id(copy_id);
+  return AttachOrigin(std::move(status), origin);
 }
 
-absl::Status BlameDisk(absl::Status status) {
+absl::Status AttributeToDisk(absl::Status status) {
   if (!absl::IsResourceExhausted(status)) return status;
-  proto::TaskFailure culprit;
-  culprit.set_disk_full(true);
-  return AttachCulprit(std::move(status), culprit);
+  proto::TaskFailure origin;
+  origin.set_disk_full(true);
+  return AttachOrigin(std::move(status), origin);
 }
 
-absl::Status BlamePeer(const absl::Status& status, const proto::TaskFlow& flow) {
+absl::Status AttributeToPeer(const absl::Status& status, const proto::TaskFlow& flow) {
   if (!absl::IsUnavailable(status)) return status;
-  proto::TaskFailure culprit;
-  culprit.set_peer_node_id(flow.peer_node_id());
-  return AttachCulprit(AddContext(status, absl::StrFormat("flow_index=%d peer_node_id=%d",
-                                                          flow.index(), flow.peer_node_id())),
-                       culprit);
+  proto::TaskFailure origin;
+  origin.set_peer_node_id(flow.peer_node_id());
+  return AttachOrigin(AddContext(status, absl::StrFormat("flow_index=%d peer_node_id=%d",
+                                                         flow.index(), flow.peer_node_id())),
+                      origin);
 }
 
 proto::TaskFailure ToTaskFailure(const absl::Status& status) {
   proto::TaskFailure failure;
-  if (const auto culprit = status.GetPayload(kCulpritPayload)) {
-    STRIPELINE_CHECK(failure.ParseFromString(std::string(*culprit)));
+  if (const auto origin = status.GetPayload(kOriginPayload)) {
+    STRIPELINE_CHECK(failure.ParseFromString(std::string(*origin)));
   }
   failure.set_code(static_cast<int>(status.code()));
   failure.set_message(std::string(status.message()));

@@ -1,6 +1,6 @@
 #pragma once
 
-// Errors of a task carry their culprit as a status payload, up to the TaskFailure of the response.
+// Errors of a task carry their origin as a status payload, up to the TaskFailure of the response.
 
 #include <string>
 
@@ -10,12 +10,12 @@
 
 namespace stripeline {
 
-// Blames `copy_id` if `status` says that it is absent or corrupt.
-absl::Status BlameSource(absl::Status status, const std::string& copy_id);
-// Blames the disk if `status` says that it is full.
-absl::Status BlameDisk(absl::Status status);
-// Names the flow, and blames its peer if `status` is a network error.
-absl::Status BlamePeer(const absl::Status& status, const proto::TaskFlow& flow);
+// Attributes `status` to `copy_id` if it says that it is absent or corrupt.
+absl::Status AttributeToSource(absl::Status status, const std::string& copy_id);
+// Attributes `status` to the disk if it says that it is full.
+absl::Status AttributeToDisk(absl::Status status);
+// Names the flow, and attributes `status` to its peer if it is a network error.
+absl::Status AttributeToPeer(const absl::Status& status, const proto::TaskFlow& flow);
 
 proto::TaskFailure ToTaskFailure(const absl::Status& status);
 

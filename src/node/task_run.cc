@@ -150,7 +150,7 @@ Task<absl::Status> TaskRun::Send(const proto::TaskFlow& flow) {
   if (const absl::Status status = co_await sender.Run(); !status.ok()) {
     // The task may have failed while this flow was still connecting.
     sender.Abort();
-    co_return BlamePeer(status, flow);
+    co_return AttributeToPeer(status, flow);
   }
   ++sent_flow_count_;
   progressed_.NotifyAll();
@@ -159,7 +159,7 @@ Task<absl::Status> TaskRun::Send(const proto::TaskFlow& flow) {
 
 Task<absl::Status> TaskRun::Receive(const proto::TaskFlow& flow) {
   auto connection = co_await ports_.receivers.at(flow.index()).Run();
-  CO_RETURN_IF_ERROR(BlamePeer(connection.status(), flow));
+  CO_RETURN_IF_ERROR(AttributeToPeer(connection.status(), flow));
   connections_.await_next_flow(*std::move(connection));
   co_return absl::OkStatus();
 }
@@ -173,7 +173,7 @@ absl::Status TaskRun::OpenFiles() {
     ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(output.copy_id()));
     ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(output.block_id()));
     auto writer = context_.store.CreatePiece(copy_id, block_id, output.length());
-    RETURN_IF_ERROR(BlameDisk(writer.status()));
+    RETURN_IF_ERROR(AttributeToDisk(writer.status()));
     ports_.outputs.push_back(*std::move(writer));
   }
   return absl::OkStatus();

@@ -155,7 +155,7 @@ TEST_F(TaskServiceTest, AFlowNeverQueuesBehindOneThatIsStillUnread) {
   ExpectCopied();
 }
 
-TEST_F(TaskServiceTest, CancelResetsTheFlowAndThePeerIsBlamed) {
+TEST_F(TaskServiceTest, CancelResetsTheFlowAndTheFailureNamesThePeer) {
   SetInitialRate(kSlowRate);
   StartAndWaitForPayload();
   cluster_.Run(cluster_.Cancel(kReceiver, requests_[kReceiver].task_id()));

@@ -133,10 +133,10 @@ void BatchEngine::FailAttempt(AttemptId attempt, const AttemptFailure& failure, 
   const std::unique_ptr<Candidate> candidate = attempts_.Finish(attempt);
   if (candidate == nullptr) return;
   ++progress_.failed_attempts;
-  if (failure.culprit != kNoNode) {
-    nodes_.ExcludeNode(failure.culprit, now);
+  if (failure.failed_node != kNoNode) {
+    nodes_.ExcludeNode(failure.failed_node, now);
     if (!failure.counts_toward_limit)
-      overload_guard_.RecordLostNode(topology_.rack_of(failure.culprit), now);
+      overload_guard_.RecordLostNode(topology_.rack_of(failure.failed_node), now);
   }
   queue_.RetryLater(candidate->stripe, failure.cause, failure.counts_toward_limit, now);
 }

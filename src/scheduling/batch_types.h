@@ -48,8 +48,8 @@ struct Decisions {
 
 struct AttemptFailure {
   std::string cause;  // Reported if the stripe is given up.
-  // The node to blame, if known. Plans avoid it for a time that grows with its failures.
-  NodeId culprit = kNoNode;
+  // The node that failed, if known. Plans avoid it for a time that grows with its failures.
+  NodeId failed_node = kNoNode;
   // False for a failure that says nothing about the stripe, such as a lost lease or a pause.
   bool counts_toward_limit = true;
 };

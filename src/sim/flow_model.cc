@@ -291,7 +291,7 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
   const auto check_node = [&](NodeId node) {
     if (nodes_[node].outage_count == 0) return;
     FailAfter(attempt, kLeaseExpiry,
-              {.cause = "node unreachable", .culprit = node, .counts_toward_limit = false});
+              {.cause = "node unreachable", .failed_node = node, .counts_toward_limit = false});
   };
   for (const Flow& flow : admission.flows) check_node(flow.source);
   for (const KeptReplica& kept : admission.plan.kept) check_node(kept.node);
@@ -299,7 +299,7 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
   for (const PlanOutput& output : admission.plan.outputs) {
     check_node(output.node);
     if (nodes_[output.node].disk_full_count == 0) continue;
-    FailAfter(attempt, kDispatchLatency, {.cause = "disk full", .culprit = output.node});
+    FailAfter(attempt, kDispatchLatency, {.cause = "disk full", .failed_node = output.node});
   }
 }
 

@@ -167,7 +167,7 @@ Coroutine<> Leader::RunAttempt(StripeAttempt attempt, AttemptIds ids, AttemptId 
     for (const BlockIndex index : stripe.blocks) RefreshBlock(index, *found);
     const PlanFailure failure = attempt.GetFailure();
     engine_->FailAttempt(
-        id, {.culprit = failure.GetCulprit(), .counts_toward_limit = failure.CanRecur()},
+        id, {.failed_node = failure.GetFailedNode(), .counts_toward_limit = failure.CanRecur()},
         process_.now());
   }
   runs_.erase(id);

@@ -175,7 +175,7 @@ Coroutine<bool> Node::FoldInput(Task& task, const proto::TaskStep& step,
       XorBytes(input_rows[row], rows[row].data());
     } else {
       const std::array coefficient = {static_cast<uint8_t>(input.coefficients()[row])};
-      Folder(coefficient).Fold(input_rows.front(), std::array{rows[row].data()});
+      RowEncoder(coefficient).Fold(input_rows.front(), std::array{rows[row].data()});
     }
   }
   co_return true;

@@ -9,7 +9,7 @@ namespace {
 
 using Kind = PlanFailure::Kind;
 
-Kind GetKindWithoutCulprit(const absl::Status& status) {
+Kind GetKindWithoutOrigin(const absl::Status& status) {
   const bool is_interruption = absl::IsCancelled(status) || absl::IsAborted(status) ||
                                absl::IsFailedPrecondition(status) || absl::IsNotFound(status);
   return is_interruption ? Kind::kInterrupted : Kind::kTaskError;
@@ -19,17 +19,17 @@ PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
   const auto code = static_cast<absl::StatusCode>(failure.code());
   const absl::Status status(code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code,
                             failure.message());
-  switch (failure.culprit_case()) {
+  switch (failure.origin_case()) {
     case proto::TaskFailure::kBadCopyId:
       return {.status = status, .kind = Kind::kBadCopy, .node = node};
     case proto::TaskFailure::kPeerNodeId:
       return {.status = status, .kind = Kind::kFlowBroken, .node = failure.peer_node_id()};
     case proto::TaskFailure::kDiskFull:
       return {.status = status, .kind = Kind::kTaskError, .node = node};
-    case proto::TaskFailure::CULPRIT_NOT_SET:
+    case proto::TaskFailure::ORIGIN_NOT_SET:
       break;
   }
-  return {.status = status, .kind = GetKindWithoutCulprit(status), .node = node};
+  return {.status = status, .kind = GetKindWithoutOrigin(status), .node = node};
 }
 
 absl::Status CollectReport(NodeId node, const std::string& copy_id, const std::string& block_id,
@@ -63,7 +63,7 @@ absl::Status CollectReports(NodeId node, const proto::NodeTask& task,
 
 }  // namespace
 
-NodeId PlanFailure::GetCulprit() const {
+NodeId PlanFailure::GetFailedNode() const {
   const bool is_node_at_fault = kind == Kind::kFlowBroken || kind == Kind::kTimeout ||
                                 kind == Kind::kTaskError || kind == Kind::kNodeLost;
   return is_node_at_fault ? node : kNoNode;
@@ -78,7 +78,7 @@ PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause) {
 }
 
 PlanFailure MakeRefusalFailure(NodeId node, const absl::Status& refusal) {
-  return {.status = refusal, .kind = GetKindWithoutCulprit(refusal), .node = node};
+  return {.status = refusal, .kind = GetKindWithoutOrigin(refusal), .node = node};
 }
 
 PlanFailure MakeTimeoutFailure(NodeId node) {

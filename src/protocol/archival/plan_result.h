@@ -31,7 +31,7 @@ struct PlanFailure {
   NodeId node = kNoNode;
 
   // Returns the node that later plans should avoid, or kNoNode.
-  NodeId GetCulprit() const;
+  NodeId GetFailedNode() const;
   // Returns false if the failure says nothing about the plan's blocks.
   bool CanRecur() const;
 };

@@ -95,7 +95,7 @@ TEST(PlanResultTest, NodesOwnFailureOutranksTheBrokenFlowsThatItCauses) {
   result.AddFailure({.kind = Kind::kTaskError, .node = 2});
   result.AddFailure({.kind = Kind::kInterrupted, .node = 3});
   result.AddFailure({.kind = Kind::kTaskError, .node = 4});
-  EXPECT_EQ(result.failure.value_or(PlanFailure()).GetCulprit(), 2);
+  EXPECT_EQ(result.failure.value_or(PlanFailure()).GetFailedNode(), 2);
 }
 
 TEST(PlanResultTest, ResponseThatLacksACopyIsAFailure) {
