@@ -28,6 +28,9 @@ No constant depends on the scenario.
 - **A flow reaches its grant.** On slow uplinks with reads it reached 0.89 of it at 28% customer load
   and 0.76 at 45%. The model loses load x exp(-slack / half a read's time), which gives 0.85 and
   0.76, and nothing on fast links.
+- **A margin of 8% makes the required shares sufficient.** For 3,000 blocks and a window of 3/4 of the
+  job, they met the window in 1 of 10 cases (five seeds, two placements) and missed it by up to 28%.
+  `archive plan` now checks them with further runs and raises them: 10 of 10.
 
 ## Speed
 

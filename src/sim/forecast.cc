@@ -14,6 +14,10 @@ constexpr size_t kMaxBottleneckCount = 16;
 constexpr double kShareMargin = 1.08;
 // Shares are rounded up to whole percents.
 constexpr double kShareStep = 0.01;
+// The start and the end of a small batch can exceed kShareMargin, so its shares are checked by
+// further runs of the model. For a large batch each of those would take minutes.
+constexpr size_t kMaxRefinedBlockCount = 200'000;
+constexpr int kMaxRefinementCount = 5;
 
 double GetBusySeconds(const LinkUsage& usage) { return usage.completed_bytes / usage.budget; }
 
@@ -35,15 +39,45 @@ std::vector<RequiredShare> ComputeRequiredShares(const ModelResult& result,
   return shares;
 }
 
-}  // namespace
-
-absl::StatusOr<Forecast> ComputeForecast(ForecastRequest request) {
+absl::StatusOr<Forecast> RunModel(ForecastRequest request) {
   request.engine.window = request.window;
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(request.topology), std::move(request.blocks),
                                      request.customer_rates, request.engine));
   ASSIGN_OR_RETURN(const ModelResult result, model->Run(request.window));
   return SummarizeRun(result, model->topology(), request.window);
+}
+
+// Runs `request` with `shares` applied, and raises them for as long as the window is missed.
+absl::Status RefineRequiredShares(ForecastRequest request, std::vector<RequiredShare>& shares) {
+  for (int round = 0; round < kMaxRefinementCount; ++round) {
+    if (shares.empty() || shares.front().required_share > 1) break;
+    for (const RequiredShare& share : shares) {
+      const LinkId link = request.topology.FindLink(share.link_name).value();
+      RETURN_IF_ERROR(request.topology.SetLinkShare(link, share.required_share));
+    }
+    ASSIGN_OR_RETURN(const Forecast forecast, RunModel(request));
+    if (forecast.is_window_met) break;
+    for (const RequiredShare& raised : forecast.required_shares) {
+      const auto share = std::ranges::find(shares, raised.link_name, &RequiredShare::link_name);
+      if (share == shares.end()) {
+        shares.push_back(raised);
+      } else {
+        share->required_share = raised.required_share;
+      }
+    }
+    std::ranges::sort(shares, std::greater(), &RequiredShare::required_share);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Forecast> ComputeForecast(ForecastRequest request) {
+  if (request.blocks.size() > kMaxRefinedBlockCount) return RunModel(std::move(request));
+  ASSIGN_OR_RETURN(Forecast forecast, RunModel(request));
+  RETURN_IF_ERROR(RefineRequiredShares(std::move(request), forecast.required_shares));
+  return forecast;
 }
 
 Forecast SummarizeRun(const ModelResult& result, const Topology& topology,
