@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,9 @@ def manage_clusters(directory: Path) -> Iterator[ClusterFactory]:
     finally:
         for cluster in clusters:
             cluster.stop()
+            # Each etcd member preallocates 128 MB. The logs stay, for diagnosing a failure.
+            for process in cluster.list_processes():
+                shutil.rmtree(process["data_directory"], ignore_errors=True)
     assert [line for cluster in clusters for line in cluster.list_crashes()] == []
 
 
