@@ -55,9 +55,10 @@ can be read only from slow racks.
 - **Predicting node backlogs from the pool.** On the full model-four-uplinks-two-rack, the use of the
   slow uplinks sinks from 0.92 to 0.70, and `auto` takes 3.25 h against 2.63 h for `central-priced`.
   A 40 TB batch does not show it. Plans pile up on a few slow nodes and fill their rack's part of the
-  pool: extrapolating node backlogs from the pool gave 2.67 h. But it made the nights take 1.4 to 2
-  times as long to compute (180 s to 263 s, 277 s to 415 s), and was reverted. The gap is open. Using
-  that estimate for prices alone, and not to decide which links are contended, may avoid the cost.
+  pool: extrapolating node backlogs from the pool gave 2.67 h. It was reverted in d59d6b0 because that
+  run took 263 s to compute a night in place of 180 s. That was probably a wrong guess: the reverted
+  code then took over 290 s on the same kind of machine, so the machines' speed varied by more than
+  the difference. Time the two alternately on a quiet machine, and restore it if they are close.
 
 ## What only the lab showed
 
