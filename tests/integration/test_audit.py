@@ -20,11 +20,11 @@ from botocore.response import StreamingBody
 
 from support.archival import get_share, run_job
 from support.audit.client import BLOCK_SIZE, BUCKET, KEYS, Client, History, create_gateway_client
-from support.audit.disks import check_protection, check_stripe, list_leaked_files, list_records
+from support.audit.disks import check_protection, check_stripe, list_leaked_files
 from support.audit.faults import FaultInjector
 from support.audit.history import ABSENT, Operation, find_unexplained_operations
 from support.cluster import Cluster, wait_until
-from support.storage import flip_byte, list_stripes
+from support.storage import flip_byte, list_blocks, list_stripes
 
 SEED = int(os.environ.get("AUDIT_SEED", 1))
 ROUND_COUNT = int(os.environ.get("AUDIT_ROUND_COUNT", 3))
@@ -147,7 +147,7 @@ def test_disk_checks_find_planted_violations(create_cluster) -> None:
     cluster.stop("archiver0", "archiver1")
     assert check_protection(cluster) == []
 
-    block = next(block for block in list_records(cluster, "block") if block["stripe"] is None)
+    block = next(block for block in list_blocks(cluster) if block["stripe"] is None)
     stripes = list_stripes(cluster)
     os.unlink(block["copies"][0]["file"])
     os.unlink(stripes[0]["pieces"][3]["file"])

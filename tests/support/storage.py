@@ -10,9 +10,13 @@ Record = dict[str, Any]
 TRANSIENT_COPY_COUNTERS = ("spare_copy_count", "damaged_copy_count", "tombstoned_copy_count")
 
 
-def list_blocks(cluster: Cluster) -> list[Record]:
+def list_records(cluster: Cluster, record_type: str) -> list[Record]:
     records = map(json.loads, cluster.run("block", "list", "--json").stdout.splitlines())
-    return [record for record in records if record["type"] == "block"]
+    return [record for record in records if record["type"] == record_type]
+
+
+def list_blocks(cluster: Cluster) -> list[Record]:
+    return list_records(cluster, "block")
 
 
 def list_stripes(cluster: Cluster) -> list[Record]:

@@ -1,14 +1,13 @@
 """Checks the piece files against docs/on-disk-format.md and the placement promises."""
 
 import functools
-import json
 import operator
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from support.cluster import Cluster
-from support.storage import Record, list_piece_files, list_stripes
+from support.storage import Record, list_piece_files, list_records, list_stripes
 
 DATA_PIECE_COUNT = 10
 MAX_PIECES_PER_RACK = 4
@@ -66,11 +65,6 @@ def check_stripe(stripe: Record) -> list[str]:
     if node_count != 14 or max(rack_counts.values()) > MAX_PIECES_PER_RACK:
         violations.append(f"unsafe placement: {stripe}")
     return violations
-
-
-def list_records(cluster: Cluster, record_type: str) -> list[Record]:
-    records = map(json.loads, cluster.run("block", "list", "--json").stdout.splitlines())
-    return [record for record in records if record["type"] == record_type]
 
 
 def check_protection(cluster: Cluster) -> list[str]:
