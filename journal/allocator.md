@@ -28,6 +28,11 @@ machine with 32 connections, and their runs alternated.
 The cost is 1 MiB per idle node, or 1 GiB for a lab of 1,000 nodes. The gateway's `mallopt` calls
 ([S3 performance](s3-performance.md)) are gone: jemalloc keeps freed pages for 10 s by itself.
 
+In the lab the allocator changes little. On `lab-three-rack` at half size, with the archiver's I/O threads
+too, a job took 1.27 times its bound against 1.26, and the nodes' peak RSS was 62 MiB against 57. Six
+alternated runs each with 2 GiB used 91 s of node CPU on average against 86; their bound ratios, 1.5 to 3.6
+against 1.5 to 2.8, vary too much to compare.
+
 ## Rejected
 
 - `MALLOC_CONF=thp:always,metadata_thp:always` gave 233 stripes/s, 17% more, but raised the archiver's

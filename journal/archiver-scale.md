@@ -35,10 +35,10 @@ about 10% and 90% of the stripes.
 | Change | 2,400 nodes: stripes/s, sustained, writes/s | 10,000 nodes |
 |---|---|---|
 | Before, measured again | 169, -, 812 | 138 (above) |
-| [jemalloc](allocator.md), linked | 201 and 196, 240, 877 and 998 | 182, 208, 768 |
+| [jemalloc](allocator.md), linked | 201 and 196, 238 (first run), 877 and 998 | 182, 206, 768 |
 | + metadata on a second machine (no change of code) | 223, -, 997 | not run |
-| **+ TLS, serialization and sockets of node requests on two threads** | **331 and 333, 430, 997** | **238, 380, 864** |
-| + rates redistributed every 8 s instead of 2 s while the loop lags (rejected) | 360, 495, 997 | not run |
+| **+ TLS, serialization and sockets of node requests on two threads** | **331 and 333, 418 and 455, 997** | **238, 380, 864** |
+| + rates redistributed every 8 s instead of 2 s while the loop lags (rejected) | 360, 496, 997 | not run |
 
 - The linked allocator gained 17%, not the 32% of the preloaded run above. I did not find out why.
 - The threads gained 49% and cost 26% more CPU for the job. The kernel and OpenSSL fell from 31% to 7%
@@ -48,8 +48,8 @@ about 10% and 90% of the stripes.
 - At 10,000 nodes, 13 s of the 101 s pass before the first stripe and 21 s go to the last nine. A stub
   acknowledges a higher rate but keeps its first one, which probably makes that tail. No thread of the
   leader is saturated (main 77%, leases 74%), and the writers fall behind, so the metadata writer is the
-  likely limit. On one machine its main thread was 59% busy at 240 stripes/s, with 29% of that in RocksDB
-  lookups and about 25% in the three stacked `std::map` write buffers.
+  likely limit. On one machine its main thread was 59% busy at 240 stripes/s, with 28% of that in RocksDB,
+  14% in the three stacked `std::map` write buffers and 12% in the `memcmp` calls of both.
 
 ## Where the time went before that
 

@@ -83,10 +83,11 @@ Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& reques
   const absl::Cleanup finish = [this] { --query_count_; };
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
   const auto query = [&] { return metadata::RunQuery(*snapshot, request); };
-  if (query_count_ > kMaxInlineQueryCount || IsLongQuery(kind, request.body().size())) {
-    co_return co_await scan_pool_.Run(query);
-  }
-  co_return query();
+  if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
+  if (query_count_ <= kMaxInlineQueryCount) co_return query();
+  Result result;
+  co_await short_queries_.Run([&] { result = query(); });
+  co_return result;
 }
 
 Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& request) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "meta/batching_executor.h"
 #include "meta/node_health.h"
 #include "metalog/replicated_store.h"
 #include "net/async.h"
@@ -37,6 +38,7 @@ class MetaService {
   NodeHealthTable health_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
+  BatchingExecutor short_queries_{scan_pool_};
   int query_count_ = 0;  // In progress.
 };
 

@@ -1,0 +1,34 @@
+#include "meta/batching_executor.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+#include <vector>
+
+namespace stripeline {
+namespace {
+
+TEST(BatchingExecutorTest, EachFunctionRunsOnceOnThePoolBeforeItsCallReturns) {
+  EventLoop loop;
+  BlockingPool pool(4);
+  BatchingExecutor executor(pool);
+  const std::thread::id loop_thread = std::this_thread::get_id();
+  const auto count_runs = [&]() -> Task<int> {
+    int run_count = 0;
+    co_await executor.Run([&] {
+      EXPECT_NE(std::this_thread::get_id(), loop_thread);
+      ++run_count;
+    });
+    co_return run_count;
+  };
+  constexpr size_t kFull = BatchingExecutor::kMaxBatchSize;
+  for (const size_t call_count : {size_t{1}, kFull - 1, kFull, kFull + 1, 20 * kFull}) {
+    std::vector<Task<int>> calls;
+    calls.reserve(call_count);
+    while (calls.size() < call_count) calls.push_back(count_runs());
+    EXPECT_EQ(loop.Run(WhenAll(std::move(calls))), std::vector<int>(call_count, 1));
+  }
+}
+
+}  // namespace
+}  // namespace stripeline
