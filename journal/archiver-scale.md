@@ -4,8 +4,8 @@
 
 Julebrook needs 83 stripes/s. The goals are three times that at 2,400 nodes, 1,000 stripes/s at
 10,000 nodes beside 1,000 block writes/s, and a first stripe within 60 s for 18 million blocks.
-The first is met, with 332 stripes/s. **The second is missed:** 10,000 nodes reach 238 stripes/s over
-a whole job, and 380 between its start-up and its tail, beside 864 writes/s.
+The first is met, with 332 stripes/s. **The second is missed:** two runs at 10,000 nodes reached 238
+and 314 stripes/s over the job (380 and 419 between start-up and tail), beside 864 and 548 writes/s.
 
 `archiver_benchmark` drives a real archiver and five real metadata members with stub nodes over TLS.
 Stubs answer each task after the time that its grants imply. Their uplinks are 40 Gbit/s, so that the
@@ -45,7 +45,10 @@ about 10% and 90% of the stripes.
   of the main thread, which is still the limit at 2,400 nodes, at 84% busy and 45 requests per stripe.
 - The longer interval removes only 7 of those requests. It would also apply to a starved lab machine,
   where rates matter more than messages, so 9% was not worth it.
-- At 10,000 nodes, 13 s of the 101 s pass before the first stripe and 21 s go to the last nine. A stub
+- A later run at 10,000 nodes, with batched metadata queries and a newer scheduler, had no tail: 314
+  stripes/s, 419 sustained, but only 548 writes/s. Archival takes the writer's time from customer
+  writes, and nothing gives them priority.
+- In the first run at 10,000 nodes, 13 s of the 101 s pass before the first stripe and 21 s go to the last nine. A stub
   acknowledges a higher rate but keeps its first one, which probably makes that tail. No thread of the
   leader is saturated (main 77%, leases 74%), and the writers fall behind, so the metadata writer is the
   likely limit. On one machine its main thread was 59% busy at 240 stripes/s, with 28% of that in RocksDB,
