@@ -69,8 +69,6 @@ def test_deletes_and_overwrites_race_with_archival(create_cluster) -> None:
 
     s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in objects]})
     wait_until(lambda: not list_piece_files(cluster), "every file to be deleted")
-    wait_until_settled(cluster)
-    space = get_space(cluster)
-    # Gateways keep a few writes open ahead of time.
-    del space["pending_copy_count"]
-    assert set(space.values()) == {0}
+    # The gateway aborts its unused pre-opened writes after a delay, which turns pending copies into
+    # tombstones. Only a snapshot in which both counts are zero is final.
+    wait_until(lambda: set(get_space(cluster).values()) == {0}, "every space counter to be zero")
