@@ -1,0 +1,144 @@
+# Audit of the promises
+
+The problem: every fault test so far was written by the author of the code that it tests. This audit was
+done by a model that wrote none of the product. It read the delete, commit, reclaim, reconcile, compaction,
+guard and gateway paths, and wrote a second client and checker, `tests/integration/test_audit.py`.
+
+## Method
+
+Six clients on two gateways send puts, conditional puts, multipart uploads, copies, deletes, reads, range
+reads and paged listings to 192 keys, three of them hot. Objects have 0 to 82 blocks of 64 KiB. Nothing is
+retried. Archival runs without a break, and reconcile, scrub, repair and compaction run every few seconds.
+
+A round wipes, rolls back or corrupts two of 25 nodes at once, wipes or rolls back one or two voters, drains a
+node, and twice kills or pauses up to six processes of each of two roles, all five voters included, for 0.1 to
+5 s. That range straddles the node lease, the repair delay and the leadership lease. Checks:
+
+- Each key's history is linearizable. A listing counts as a read of every key under its prefix, and a write
+  without an answer may take effect once or never.
+- Each body, also one that breaks off, equals the version that its ETag names.
+- After each round the nodes are paused under load. Every block must then have three equal replicas, or a
+  stripe of 14 files on 14 nodes, at most four in a rack, whose parity equals the audit's own encoding.
+- At the end every key is read with two nodes and two voters down. Then all are deleted, and the disks must
+  become empty.
+
+The cap needs shaped links, so the lab checked it, with five new kinds of schedule on clusters of 30 to 42
+nodes: the archiver leader stalled for about its lease; the metadata writer failing every few seconds; the
+busiest nodes stalled for about their lease; all five voters killed, then a rack lost; and flapping racks.
+
+### The checker can fail
+
+Planted histories, bodies and files are part of the test. In addition, one bug at a time was compiled into
+the product:
+
+| Bug | Reported as |
+|---|---|
+| The gateway skips the chunk checksums | `wrong bytes`, 19 times |
+| Preconditions are ignored at the commit | `not linearizable`, 3 keys |
+| Compaction retires a stripe with two replicas | `fewer than three equal replicas`, 12 blocks |
+| A completed upload keeps its unlisted parts | The disks never became empty |
+| Lookups skip the read barrier | 14 violations, from a stale part list to a history that is not linearizable |
+
+## Runs
+
+The last commit audited is 02964af. All local runs were on a busy machine.
+
+| Code | Runs | Recorded operations | Violations |
+|---|---|---|---|
+| While the findings were being fixed | Audit seeds 11-19 with 10 rounds, and 21, 23, 24, 26, 27, 29, 30 and 32 with 12 | 211,291, of which 179 writes had an unknown outcome; 3,226 stripes | 0 |
+| 360dcd9, after the last fix | Seeds 4101-4103 with 10 rounds | 43,237 | 0 |
+| 02964af | Seeds 4201-4203 with 4 rounds | 13,932 | 0 |
+| The default test, before and after the fixes | Seed 1 with 3 rounds, twice | 5,574 | 0 |
+| Before the scheduler's last tuning | Lab seeds 9101-9130 | Peak 0.951 of the cap; every job finished | 0 |
+| 99cc7f5 | Lab seeds 9201, 9202, 9204, 9205, 9207, 9208 | Peak 0.950 of the cap; every job finished | 0 |
+| 32 nodes on separate machines | The audit's client alone, for 200 s | 36,738, across four outages of 3 to 8 s | 0 |
+
+One lab read failed (seed 9118): a hot block with `any-node` placement was unreadable while a rack was down,
+which guarantees.md allows. The run on separate machines covered power losses, with unsynced writes dropped,
+of all racks, of all voters and of everything. It began too late for the earlier losses of that exercise,
+its bucket was never archived, and it checked the history but not the disks.
+
+## Verdicts
+
+"Held" means that no run above broke it.
+
+| Promise | Source | Verdict |
+|---|---|---|
+| 1. Replicas are deleted only after a commit with four parities on distinct racks | design, guarantees | Held |
+| 2. A stripe is whole or invisible; reads return the exact bytes | design, guarantees | Held |
+| 3. Any two nodes may be lost, metadata voters included | design, guarantees | Held |
+| 4. Archival stays under its share in every 1 s window | design, README | Held (lab) |
+| 5. 14 pieces on 14 nodes, at most four in a rack | design, guarantees | Held |
+| Operations on a key and listings are linearizable, across gateways | guarantees, s3 | Held |
+| A failed write takes effect at most once; a refused one never | guarantees, s3 | Held |
+| Conditional writes are atomic; a GET never mixes versions | s3 | Held |
+| Archival keeps the ETag; a server failure is a 503 | s3 | Held |
+| An unsupported request gets 501 and changes nothing | s3 | Finding 4, fixed |
+| Corrupt, truncated, absent, wiped and rolled-back copies are repaired | repair | Held |
+| Compaction and drain keep the protection; `fsck` is safe under load | repair | Held |
+| Nothing leaks | guarantees | Held, with two delays that the page now states |
+| A job outlives a failover of any role | archival | Held (lab) |
+| A deposed leader returns as a standby; `cluster up` starts only what is not running | archival, operations | Finding 5, fixed |
+| A voter with an old or empty disk catches up first; two may be damaged | metadata | Held |
+| A corrupt voter gives no wrong answer | guarantees | Held for flipped bytes in the log, a table, `MANIFEST` and `MEMBER`; the last two need an operator |
+| Restore and forced recovery resume from the best copy, with deletes frozen | metadata | Findings 1 and 3, fixed |
+| Internal ports need a cluster certificate; the status page needs its password | operations | Held on all nine TLS ports |
+| A presigned URL cannot be turned into a copy | s3 | Held |
+| Secrets and data are readable by their owner only | configuration, operations | Findings 2 and 6, fixed |
+| An acknowledged write was synced on three nodes and three voters | guarantees, s3 | Held under real power losses |
+| Nightly windows, `set-share` within 2 s, size limits, forecasts | archival, s3 | Not audited; their own tests only |
+| Read p99 within 1.2x, and the other speed goals | design | Not audited; see docs/performance.md |
+
+## Findings
+
+All are in recovery procedures and at the edges. The recorded histories showed no wrong answer and no loss.
+
+1. **A forced recovery could start an empty cluster.** If the restored voter was not up yet, four empty ones
+   resumed from index 0. The restored voter then replaced its database with theirs, keeping its own in
+   `diverged/`. It is now refused unless a reachable voter has a log.
+2. **A backup was readable by every user** (mode 755), with all object names. It is now 700.
+3. **Nodes added after a backup could not start after a restore.** They get new IDs in order of arrival, but
+   kept the old ID on disk and were refused once another node had it. They now store the new one.
+4. **A PUT with `Content-Range` replaced the whole object with the fragment**, and returned 200. Now 501.
+5. **A deposed archiver released its process lock while it restarted.** `cluster up` then started a second
+   one and failed. An audit run hit this by chance. The lock now survives the `exec`.
+6. **The documented key rotation revoked nothing.** Deploying leaves running processes alone, and they kept
+   trusting the old CA. The procedure now restarts them and replaces the S3 keys too.
+
+Findings 1 to 5 have a test each.
+
+### Open
+
+- S3 is plain HTTP by default, so an eavesdropper sees data and can replay a request for 15 minutes. A default
+  certificate would make every client fail until it is given the CA.
+- Every cluster certificate has full access, and peers check the CA but not the name. One compromised node can
+  delete everything. That is outside the stated fault model; the fix is a role in the certificate.
+- A cold start waits only 2 s for the fifth voter, so a slow boot counts as an absent voter. With two damaged
+  disks at the same time, that is three faults and can lose the latest writes. A longer wait would lengthen
+  every cold start that has a dead voter.
+- Rolling back three or more voters is not detected, and newer files are then deleted as garbage. The manual
+  now warns of it. Nodes could detect it by storing the highest log position that they have seen.
+- A checkpoint comes only from the writer. If one of its tables is corrupt and unread, an empty voter rejects
+  every copy until the writer changes. Found by reading; not reproduced.
+- `IP_TOS` does not mark IPv6 packets. Nothing depends on the mark.
+
+## Assumptions about other software
+
+These were compared with the known semantics of the installed versions and with runs, not with their source.
+
+| Assumption | Result |
+|---|---|
+| etcd 3.4.23: ranges are linearizable by default, and an absent key has `mod_revision` 0 | Used correctly. `--unsafe-no-fsync` is safe only because a directory is never reused, and `Membership::Start` removes it. |
+| etcd listens on 0.0.0.0 when the host is a name | Both ports refuse a client without a certificate |
+| RocksDB 7.8.3: a synced write syncs the earlier ones; point-in-time recovery keeps a prefix | A flipped log byte acted as an old disk. A read error stops the process and never looks like an absent key. |
+| `VerifyChecksum` covers tables only | Enough: a checkpoint flushes first, and its position is checked too |
+| ISA-L 2.30: the Cauchy coefficient is 1 / (i XOR j), and `ec_encode_data_update` takes any length | Equal to the audit's encoder on every stripe, with lengths from 1 byte |
+| File sync, rename, directory sync, then the reply | In that order; start-up syncs the directory again. `SYNC_FILE_RANGE_WRITE` alone does not consume a write error. |
+| `TCP_USER_TIMEOUT` bounds a paused sender's retransmissions | The cap held with nodes stalled around their lease |
+| Keys with spaces, line breaks, control bytes, `//` and `..` survive listing, copy and XML deletion | 20 such keys; each delete removed exactly its key |
+
+## Wrong guesses
+
+These looked like races and are closed: a node wiped between its sync and the commit (incarnations); reconcile
+calling a new parity unknown (reservations); a slice decoded with the piece index of an earlier stripe after
+compaction (block and stripe are replaced together); and a hedged commit applied twice (recorded results).
