@@ -1,0 +1,41 @@
+# Runs on separate machines
+
+## Problem
+
+One machine cannot show two things. SIGKILL keeps the page cache, so it does not test `fsync`. And
+1,000 node processes need more cores than the lab had: on 14 cores lab-thousand-nodes ran at a third of
+its rate. Both were therefore run on virtual machines, with the lab's `load`, `clients`, `cap`,
+`inventory` and `check` commands. Their network is a tunnel with an MTU of 60,000 and about 2 ms of
+round trip, so packet headers cost less than in the lab.
+
+## 1,000 nodes on 60 machines
+
+One two-core machine per rack, capped at 30 or 3 Mbit/s each way; node links are not shaped. The bound is
+46.6 s. "Faults" are one machine partitioned for 10 s and then another losing power for 5 s.
+
+| Run | Faults | Time | Peak in flight | Read p99 before / during / after, ms | Cap |
+|---|---|---|---|---|---|
+| Control reserve of 10% of a slow cap | yes | 75.7 s | 359 | 70 / 85 / 91 | not measured |
+| Reserve trimmed to 6 KB/s + 0.9% (dfb84fa) | no | 96.3 s | 3,446 | 74 / 85 / 54 | 0.967 |
+| Reserve grows with the rack (75966e0) | yes | 68.3 s | 332 | 76 / 86 / 198 | 0.933 |
+
+The checker passed and no read failed in all three. Other tuning changed between the runs too.
+
+- **A check that could not fail.** In the first run `cap` reported a peak of 0.0 on every machine and
+  exited with success. It parsed an Ethernet header, and a tunnel has none. It now starts at the IP header
+  and fails if it saw no archival packet.
+- **A gain in the model and the lab was a loss here.** The smaller control reserve was tuned on racks of
+  five. With 16 nodes a rack, requests batch less, and stripes whose flows had finished queued for their
+  verification. The first guess, from the count in flight, was unbounded admission; the progress log
+  showed links finishing near 60 s and commits trailing.
+- The p99 after the last run, 198 ms, is unexplained. Its p50 was unchanged, and the phase is only 15 s.
+
+## Power loss
+
+32 nodes on eight machines, five metas on five, gateways and archivers on one; 3 GiB archived while
+clients read, write, overwrite and delete. Power is cut, dropping unsynced writes, on one rack, then all
+racks, all metas, and everything, twice. Every rack holds both parities and kept replicas.
+
+In the first run the job finished with no operator, no acknowledged write was lost and no read was wrong.
+The checker reported one orphan: the file of a write whose gateway had lost power. Such a write stays open
+for ten minutes, and the disks were listed after four. `docs/guarantees.md` now states that delay.
