@@ -124,7 +124,8 @@ Findings 1 to 5 have a test each.
 
 ## Assumptions about other software
 
-These were compared with the known semantics of the installed versions and with runs, not with their source.
+The RocksDB write and recovery options and the ISA-L calls were compared with the installed headers. The rest rests
+on runs and on the auditor's knowledge of the interfaces: the etcd, kernel and S3 documents were not opened.
 
 | Assumption | Result |
 |---|---|
