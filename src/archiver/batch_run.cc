@@ -243,7 +243,8 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   engine_->FailAttempt(attempt.id,
                        {.cause = cause,
                         .failed_node = FindFailedNode(failure, records),
-                        .counts_toward_limit = failure.CanRecur()},
+                        .counts_toward_limit = failure.CanRecur(),
+                        .suspends_writes = failure.IsPersistentNodeFault()},
                        Clock::now());
 }
 

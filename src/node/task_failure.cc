@@ -24,6 +24,10 @@ absl::Status AttributeToSource(absl::Status status, const std::string& copy_id) 
 }
 
 absl::Status AttributeToDisk(absl::Status status) {
+  // The archiver reads NotFound as an interrupted task, which says nothing about the node.
+  if (absl::IsNotFound(status) || absl::IsPermissionDenied(status)) {
+    return absl::InternalError(status.message());
+  }
   if (!absl::IsResourceExhausted(status)) return status;
   proto::TaskFailure origin;
   origin.set_disk_full(true);

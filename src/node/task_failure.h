@@ -12,7 +12,8 @@ namespace stripeline {
 
 // Attributes `status` to `copy_id` if it says that it is absent or corrupt.
 absl::Status AttributeToSource(absl::Status status, const std::string& copy_id);
-// Attributes `status` to the disk if it says that it is full.
+// Attributes `status`, the result of writing an output, to the disk if it says that it is full.
+// Turns a missing or read-only directory into an Internal error.
 absl::Status AttributeToDisk(absl::Status status);
 // Names the flow, and attributes `status` to its peer if it is a network error.
 absl::Status AttributeToPeer(const absl::Status& status, const proto::TaskFlow& flow);

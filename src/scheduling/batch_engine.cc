@@ -135,6 +135,7 @@ void BatchEngine::FailAttempt(AttemptId attempt, const AttemptFailure& failure, 
   ++progress_.failed_attempts;
   if (failure.failed_node != kNoNode) {
     nodes_.ExcludeNode(failure.failed_node, now);
+    if (failure.suspends_writes) nodes_.SuspendWrites(failure.failed_node, now);
     if (!failure.counts_toward_limit)
       overload_guard_.RecordLostNode(topology_.rack_of(failure.failed_node), now);
   }

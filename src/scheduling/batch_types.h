@@ -52,6 +52,8 @@ struct AttemptFailure {
   NodeId failed_node = kNoNode;
   // False for a failure that says nothing about the stripe, such as a lost lease or a pause.
   bool counts_toward_limit = true;
+  // True if `failed_node` should also receive no new pieces for longer than the retries last.
+  bool suspends_writes = false;
 };
 
 // The blocks that stay replicated for one reason.

@@ -11,6 +11,7 @@ constexpr Duration kMaxExclusionTime = 8s;
 // A node that has not failed for this long starts again at kMinExclusionTime.
 constexpr Duration kFailureMemory = 30s;
 constexpr Duration kShortOutageTime = 15s;
+constexpr Duration kWriteSuspensionTime = 60s;
 
 // Calls `visit(node, bytes)` for each file that `plan` creates.
 template <typename Visitor>
@@ -47,8 +48,22 @@ void NodeTracker::ExcludeNode(NodeId node, TimePoint now) {
   PublishState(node);
 }
 
+void NodeTracker::SuspendWrites(NodeId node, TimePoint now) {
+  write_suspension_ends_[node] = now + kWriteSuspensionTime;
+  PublishState(node);
+}
+
 void NodeTracker::AdvanceTime(TimePoint now) {
   now_ = now;
+  for (auto entry = write_suspension_ends_.begin(); entry != write_suspension_ends_.end();) {
+    const auto [node, end] = *entry;
+    if (now < end) {
+      ++entry;
+      continue;
+    }
+    entry = write_suspension_ends_.erase(entry);
+    PublishState(node);
+  }
   std::erase_if(excluded_nodes_, [&](NodeId node) {
     if (now < nodes_[node].exclusion_end) return false;
     nodes_[node].is_excluded = false;
@@ -119,6 +134,7 @@ void NodeTracker::PublishState(NodeId node) {
   if (state.free_bytes != kUnlimitedBytes) {
     state.free_bytes -= std::min(state.free_bytes, record.reserved_bytes);
   }
+  if (write_suspension_ends_.contains(node)) state.free_bytes = 0;
   topology_->SetNodeState(node, state);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/clock.h"
@@ -22,6 +23,8 @@ class NodeTracker {
 
   // Excludes `node` from plans for a time that doubles with each recent exclusion.
   void ExcludeNode(NodeId node, TimePoint now);
+  // Shows `node` as full for longer than the retries of one stripe last. It remains a source.
+  void SuspendWrites(NodeId node, TimePoint now);
   void AdvanceTime(TimePoint now);
   // Returns whether `node` became unusable so recently that it may well be back soon.
   bool IsRecentlyDown(NodeId node) const;
@@ -51,6 +54,7 @@ class NodeTracker {
   Topology* topology_;
   std::vector<NodeRecord> nodes_;
   std::vector<NodeId> excluded_nodes_;
+  std::map<NodeId, TimePoint> write_suspension_ends_;
   TimePoint now_;
   TimePoint recent_outage_until_;
 };

@@ -73,6 +73,10 @@ bool PlanFailure::CanRecur() const {
   return kind != Kind::kInterrupted && kind != Kind::kNodeLost && kind != Kind::kCancelled;
 }
 
+bool PlanFailure::IsPersistentNodeFault() const {
+  return kind == Kind::kTaskError && absl::IsInternal(status);
+}
+
 PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause) {
   return {.status = cause, .kind = Kind::kNodeLost, .node = node};
 }

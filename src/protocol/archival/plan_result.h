@@ -34,6 +34,9 @@ struct PlanFailure {
   NodeId GetFailedNode() const;
   // Returns false if the failure says nothing about the plan's blocks.
   bool CanRecur() const;
+  // Returns whether `node` has a fault of its own that a retry is unlikely to clear, such as an
+  // unwritable data directory.
+  bool IsPersistentNodeFault() const;
 };
 
 PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause);
