@@ -33,6 +33,11 @@ def mount_image(image: Path, mount_point: Path) -> Iterator[None]:
     finally:
         # An etcd member may outlive its killed parent by a moment.
         wait_until(lambda: subprocess.run(["umount", mount_point]).returncode == 0, "umount")
+        # A mount namespace that a parallel test created meanwhile keeps the stopped file system
+        # alive, and mounting the same file again would return it. A copy has the same bytes.
+        copy = image.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", image, copy], check=True)
+        copy.replace(image)
 
 
 def cut_power(mount_point: Path) -> None:
