@@ -1,0 +1,39 @@
+# The baseline
+
+`e926af89d5db5968bbbeee5affaefdf6d0d9328b`, "Baseline: archive a live, shaped cluster through parity
+chains", is the version that later ones are measured against. The main job first ran some thirty commits
+earlier; this is the commit at which the demo and the three lab scenarios were checked. It already has
+repair and a first round of tuning, so the gains below understate those of the other entries.
+
+## Its lab figures
+
+| Scenario | Machine | Archived | Time | / bound | Crossings | Cap peak | Footprint | Read p99 before / during / after, ms |
+|---|---|---|---|---|---|---|---|---|
+| lab-three-rack, seed 101 | 16 cores | 99.98% | 69.0 s | 1.23 | 2.03 | 0.949 | 1.411 | 19 / 31 / 19 |
+| lab-two-rack, seed 101 | 16 cores | 99.98% | 78.1 s | 1.42 | 3.33 | 0.931 | 1.422 | 27 / 55 / 26 |
+| lab-fixed-stripes, seed 1 | 8 cores | 99.85% | 88.0 s | 1.39 | 9.32 | 0.913 | 1.411 | 21 / 71 / 21 |
+
+No run had a wrong read or a violation. With `--no-pacing`, a later commit's lab-fixed-stripes reports a cap
+peak of 3.3 and 33 violations.
+
+## Against 69eedfe
+
+Alternating runs on an otherwise idle 32-core machine, the two scenarios side by side on 16 cores each, seeds
+101, 102 and 103. Each commit ran its own lab; the baseline's runs the nodes at a lower priority.
+
+| Scenario | Commit | Time, s | Read p99 during / before |
+|---|---|---|---|
+| lab-three-rack | baseline | 69.0, 73.4, 72.3 | 1.63, 1.40, 1.44 |
+| | 69eedfe | 66.9, 67.5, 66.9 | 1.18, 1.25, 1.21 |
+| lab-two-rack | baseline | 78.1, 77.0, 74.6 | 2.05, 1.25, 1.59 |
+| | 69eedfe | 74.9, 74.6, 70.2 | 1.40, 0.92, 1.35 |
+
+Three-rack gained 7%, more than the baseline's range. Two-rack gained 3%, which is inside that range. CPU time
+did not change measurably. The baseline's first run waited for host CPUs, which may have raised its p99.
+
+## A wrong reading
+
+On 8 cores, a commit just before the baseline took 3.6 times the bound on lab-three-rack at `--scale 0.8`, with
+a p99 of 440 ms. That looked like a scheduler fault and was CPU: nodes, gateways and metas together filled the
+machine, leases expired and attempts were aborted. It led to the low-priority archival loop and to reused flow
+connections (`pacing.md`). Full-size lab timings need more than 8 cores.
