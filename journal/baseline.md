@@ -1,7 +1,7 @@
 # The baseline
 
 `e926af89d5db5968bbbeee5affaefdf6d0d9328b`, "Baseline: archive a live, shaped cluster through parity
-chains", is the version that later ones are measured against. The main job first ran some thirty commits
+chains", is the version that later ones are measured against. The main job first ran over forty commits
 earlier; this is the commit at which the demo and the three lab scenarios were checked. It already has
 repair and a first round of tuning, so the gains below understate those of the other entries.
 

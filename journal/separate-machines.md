@@ -39,3 +39,7 @@ racks, all metas, and everything, twice. Every rack holds both parities and kept
 In the first run the job finished with no operator, no acknowledged write was lost and no read was wrong.
 The checker reported one orphan: the file of a write whose gateway had lost power. Such a write stays open
 for ten minutes, and the disks were listed after four. `docs/guarantees.md` now states that delay.
+
+The second run (360dcd9) had eight power losses and listed the disks after those ten minutes: no violation in
+44,484 requests, no orphan, and a clean `fsck`. 1,672 reads and 132 writes failed, in a run where every
+machine was down three times.
