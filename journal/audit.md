@@ -41,7 +41,7 @@ the product:
 
 ## Runs
 
-The last commit audited is 02964af. All local runs were on a busy machine.
+The last commit audited is b925627. All local runs were on a busy machine.
 
 | Code | Runs | Recorded operations | Violations |
 |---|---|---|---|
@@ -143,3 +143,12 @@ on runs and on the auditor's knowledge of the interfaces: the etcd, kernel and S
 These looked like races and are closed: a node wiped between its sync and the commit (incarnations); reconcile
 calling a new parity unknown (reservations); a slice decoded with the piece index of an earlier stripe after
 compaction (block and stripe are replaced together); and a hedged commit applied twice (recorded results).
+
+## Repeat on b925627
+
+Seeds 5301-5304, with 3 rounds each, recorded 4,638, 3,324, 3,402 and 7,189 operations on b925627 (18,553 in all,
+14 with an unknown outcome) and found no violation. A review of fd0c3f6 found no way to lose data or give a wrong
+answer, but one stall remains open: `ENOTDIR` from creating a piece file becomes `FailedPrecondition`, which the
+archiver reads as an interruption, so it neither avoids the node nor counts the failure. With `incoming` replaced
+by a regular file on five nodes, a job of ten stripes was still retrying its last one after 75 s and 105 aborted
+attempts.
