@@ -148,7 +148,8 @@ compaction (block and stripe are replaced together); and a hedged commit applied
 
 Seeds 5301-5304, with 3 rounds each, recorded 4,638, 3,324, 3,402 and 7,189 operations on b925627 (18,553 in all,
 14 with an unknown outcome) and found no violation. A review of fd0c3f6 found no way to lose data or give a wrong
-answer, but one stall remains open: `ENOTDIR` from creating a piece file becomes `FailedPrecondition`, which the
+answer, but one stall: `ENOTDIR` from creating a piece file became `FailedPrecondition`, which the
 archiver reads as an interruption, so it neither avoids the node nor counts the failure. With `incoming` replaced
 by a regular file on five nodes, a job of ten stripes was still retrying its last one after 75 s and 105 aborted
 attempts.
+Such errors now count as a fault of the node, and that case is a test. The audit was not repeated after this fix.

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "store/piece_store.h"
+
 namespace stripeline {
 namespace {
 
@@ -24,8 +26,10 @@ absl::Status AttributeToSource(absl::Status status, const std::string& copy_id) 
 }
 
 absl::Status AttributeToDisk(absl::Status status) {
-  // The archiver reads NotFound as an interrupted task, which says nothing about the node.
-  if (absl::IsNotFound(status) || absl::IsPermissionDenied(status)) {
+  if (IsDeletedCopy(status)) return status;
+  // The archiver would read these as an interrupted task, which says nothing about the node.
+  if (absl::IsNotFound(status) || absl::IsPermissionDenied(status) ||
+      absl::IsFailedPrecondition(status) || absl::IsUnavailable(status)) {
     return absl::InternalError(status.message());
   }
   if (!absl::IsResourceExhausted(status)) return status;

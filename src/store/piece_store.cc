@@ -19,6 +19,8 @@
 namespace stripeline {
 namespace {
 
+constexpr const char* kDeletedCopyPayload = "stripeline/deleted-copy";
+
 constexpr size_t kRememberedDeleteCount = 100'000;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
@@ -197,7 +199,14 @@ absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
 
 absl::Status PieceStore::CheckNotDeleted(CopyId copy_id) const {
   if (!deleted_.Contains(copy_id)) return absl::OkStatus();
-  return absl::FailedPreconditionError("the copy was deleted: copy_id=" + copy_id.ToHex());
+  absl::Status status =
+      absl::FailedPreconditionError("the copy was deleted: copy_id=" + copy_id.ToHex());
+  status.SetPayload(kDeletedCopyPayload, absl::Cord());
+  return status;
+}
+
+bool IsDeletedCopy(const absl::Status& status) {
+  return status.GetPayload(kDeletedCopyPayload).has_value();
 }
 
 absl::StatusOr<std::optional<uint64_t>> PieceStore::GetStoredBytes(CopyId copy_id) const {

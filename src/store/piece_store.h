@@ -92,4 +92,7 @@ class PieceStore {
   RecentSet<CopyId> deleted_;
 };
 
+// Returns whether a write failed because its copy had been deleted, and not because of the disk.
+bool IsDeletedCopy(const absl::Status& status);
+
 }  // namespace stripeline

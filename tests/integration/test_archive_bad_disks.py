@@ -76,11 +76,17 @@ def test_unreadable_block_is_reported_and_the_others_finish(cluster) -> None:
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
-def test_attempt_with_an_unwritable_parity_target_is_repeated_elsewhere(cluster) -> None:
+@pytest.mark.parametrize("is_replaced_by_file", [False, True])
+def test_attempt_with_an_unwritable_parity_target_is_repeated_elsewhere(
+    cluster, is_replaced_by_file: bool
+) -> None:
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 100)
     unwritable_nodes = {"r0n0", "r1n0", "r2n0", "r3n0", "r4n0"}
     for name in unwritable_nodes:
-        shutil.rmtree(Path(cluster.get_process(name)["data_directory"]) / "incoming")
+        incoming_path = Path(cluster.get_process(name)["data_directory"]) / "incoming"
+        shutil.rmtree(incoming_path)
+        if is_replaced_by_file:
+            incoming_path.touch()
 
     status = run_job(cluster)
 
