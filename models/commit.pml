@@ -4,7 +4,7 @@
  * One block has three replicas. Two archivers each try to archive it, keeping different replicas.
  * One parity copy stands for the other 13 pieces of an attempt's stripe. Each atomic step on
  * `states` is one metadata transaction. A commit request may arrive arbitrarily late or never, nodes
- * lose unsynced files at any time, and one node loses its disk.
+ * lose unsynced files at any time, one node loses its disk, and the block's object may be deleted.
  *
  * Defining a BUG_ or REACH_ macro must make the check fail.
  */
@@ -24,6 +24,8 @@ mtype attempts[2] = UNUSED;
 byte incarnations[COPY_COUNT];
 byte block_version;
 byte stripe = NONE;
+byte pin = NONE; /* The attempt that pins the block. */
+bool is_deleted;
 
 /* Disks. */
 mtype files[COPY_COUNT] = { SYNCED, SYNCED, SYNCED, ABSENT, ABSENT };
@@ -41,19 +43,39 @@ CommitRequest requests[2];
 #define IS_STRIPE_COMPLETE \
   (stripe != NONE && states[PARITY(stripe)] == LIVE && COUNT_REPLICAS(states, LIVE) >= 1)
 
+#define IS_ERASED (COUNT_REPLICAS(states, TOMBSTONED) == REPLICA_COUNT && is_deleted)
+
+inline erase_block_if(condition) {
+  if
+  :: is_deleted && stripe == NONE && (condition) ->
+     states[0] = TOMBSTONED; states[1] = TOMBSTONED; states[2] = TOMBSTONED
+  :: else
+  fi
+}
+
+inline unpin_block(attempt) {
+  pin = (pin == attempt -> NONE : pin);
+#ifndef BUG_UNPIN_KEEPS_DELETED_BLOCK
+  erase_block_if(pin == NONE)
+#endif
+}
+
 inline abort_attempt(attempt) {
   if
-  :: attempts[attempt] == OPEN -> attempts[attempt] = ABORTED; states[PARITY(attempt)] = TOMBSTONED
+  :: attempts[attempt] == OPEN ->
+     attempts[attempt] = ABORTED;
+     states[PARITY(attempt)] = TOMBSTONED;
+     unpin_block(attempt)
   :: else
   fi
 }
 
 proctype Archiver(byte attempt) {
   atomic {
-    stripe == NONE;
+    stripe == NONE && !is_deleted;
     attempts[attempt] = OPEN;
     states[PARITY(attempt)] = PENDING;
-    requests[attempt].block_version = block_version
+    pin = attempt
   }
   files[PARITY(attempt)] = UNSYNCED;
 #ifndef BUG_REPORT_BEFORE_SYNC
@@ -67,7 +89,7 @@ proctype Archiver(byte attempt) {
     files[KEPT(attempt)] != ABSENT;
     requests[attempt].kept_incarnation = incarnations[KEPT(attempt)]
   }
-  requests[attempt].is_sent = true;
+  atomic { requests[attempt].block_version = block_version; requests[attempt].is_sent = true }
 #ifdef BUG_DELETE_BEFORE_COMMIT
   states[2] = TOMBSTONED;
 #endif
@@ -91,7 +113,8 @@ proctype Abort(byte attempt) {
 #define IS_BLOCK_UNCHANGED(attempt) true
 #else
 #define IS_BLOCK_UNCHANGED(attempt) \
-  (requests[attempt].block_version == block_version && states[KEPT(attempt)] == LIVE)
+  (requests[attempt].block_version == block_version && stripe == NONE && \
+   states[KEPT(attempt)] == LIVE)
 #endif
 #ifdef BUG_SKIP_INCARNATION_CHECK
 #define ARE_REPORTS_CURRENT(attempt) true
@@ -107,6 +130,9 @@ proctype Commit(byte attempt) {
     requests[attempt].is_sent;
     if
     :: IS_OPEN(attempt) && IS_BLOCK_UNCHANGED(attempt) && ARE_REPORTS_CURRENT(attempt) ->
+#ifdef REACH_COMMIT_AFTER_DELETE
+       assert(!is_deleted);
+#endif
        attempts[attempt] = COMMITTED;
        stripe = attempt;
        block_version++;
@@ -114,9 +140,23 @@ proctype Commit(byte attempt) {
          states[copy] = (states[copy] == LIVE -> SPARE : states[copy])
        }
        states[KEPT(attempt)] = LIVE;
-       states[PARITY(attempt)] = LIVE
+       states[PARITY(attempt)] = LIVE;
+       unpin_block(attempt)
     :: else -> abort_attempt(attempt)
     fi
+  }
+}
+
+/* A block in a stripe stays, since the stripe's other blocks need it to decode. */
+proctype DeleteObject() {
+  atomic {
+    is_deleted = true;
+    block_version++;
+#ifdef BUG_DELETE_IGNORES_PIN
+    erase_block_if(true)
+#else
+    erase_block_if(pin == NONE)
+#endif
   }
 }
 
@@ -138,7 +178,7 @@ proctype Maintain(byte copy) {
   :: atomic { states[copy] == SPARE && COUNT_REPLICAS(states, LIVE) == 0 -> states[copy] = LIVE }
   :: atomic {
        states[copy] == TOMBSTONED && files[copy] != ABSENT ->
-       assert(copy >= REPLICA_COUNT || stripe != NONE); /* Promise 1. */
+       assert(copy >= REPLICA_COUNT || stripe != NONE || IS_ERASED); /* Promise 1. */
        files[copy] = ABSENT
      }
   :: atomic { /* Power loss. */
@@ -173,7 +213,9 @@ proctype CheckInvariants() {
     for (copy : 0 .. COPY_COUNT - 1) { assert(states[copy] != LIVE || files[copy] == SYNCED) }
     /* The block is readable or decodable. */
     assert(COUNT_REPLICAS(files, SYNCED) >= 1 ||
-           (stripe != NONE && files[PARITY(stripe)] == SYNCED));
+           (stripe == NONE -> IS_ERASED : files[PARITY(stripe)] == SYNCED));
+    /* A deleted block outside a stripe stays exactly as long as it is pinned. */
+    assert(!is_deleted || stripe != NONE || IS_ERASED == (pin == NONE));
 #ifdef REACH_RECLAIMED
     assert(!(IS_STRIPE_COMPLETE && COUNT_REPLICAS(files, SYNCED) == 1));
 #endif
@@ -186,6 +228,7 @@ init {
     for (index : 0 .. 1) { run Archiver(index); run Commit(index); run Abort(index) }
     for (index : 0 .. COPY_COUNT - 1) { run Maintain(index) }
     run LoseDisk();
+    run DeleteObject();
     run CheckInvariants()
   }
 }

@@ -8,6 +8,7 @@
 
 #include "archiver/meta_retry.h"
 #include "archiver/stop_point.h"
+#include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
 namespace {
@@ -244,7 +245,7 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
                        {.cause = cause,
                         .failed_node = FindFailedNode(failure, records),
                         .counts_toward_limit = failure.CanRecur(),
-                        .suspends_writes = failure.IsPersistentNodeFault()},
+                        .suspends_writes = failure.kind == PlanFailure::Kind::kDiskFault},
                        Clock::now());
 }
 

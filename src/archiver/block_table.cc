@@ -5,10 +5,6 @@
 
 namespace stripeline {
 
-bool IsArchivable(const proto::BlockRecord& record) {
-  return record.stripe_id().empty() && !record.deleted();
-}
-
 void ExcludeUnknownHolders(const Topology& topology, Block& block) {
   for (NodeId& holder : block.holders) {
     if (holder >= topology.node_count()) holder = kNoNode;

@@ -15,9 +15,6 @@
 
 namespace stripeline {
 
-// Returns whether `record` is a replicated block of an existing object.
-bool IsArchivable(const proto::BlockRecord& record);
-
 // Removes the holders that registered after `topology` was taken.
 void ExcludeUnknownHolders(const Topology& topology, Block& block);
 

@@ -9,6 +9,7 @@
 #include "archiver/meta_retry.h"
 #include "planning/strategy.h"
 #include "protocol/archival/job_state.h"
+#include "protocol/metadata/block_copies.h"
 #include "striping/stripe_policy.h"
 
 namespace stripeline {

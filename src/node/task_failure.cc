@@ -26,15 +26,13 @@ absl::Status AttributeToSource(absl::Status status, const std::string& copy_id) 
 }
 
 absl::Status AttributeToDisk(absl::Status status) {
-  if (IsDeletedCopy(status)) return status;
-  // The archiver would read these as an interrupted task, which says nothing about the node.
-  if (absl::IsNotFound(status) || absl::IsPermissionDenied(status) ||
-      absl::IsFailedPrecondition(status) || absl::IsUnavailable(status)) {
-    return absl::InternalError(status.message());
-  }
-  if (!absl::IsResourceExhausted(status)) return status;
+  if (status.ok() || IsDeletedCopy(status)) return status;
   proto::TaskFailure origin;
-  origin.set_disk_full(true);
+  if (absl::IsResourceExhausted(status)) {
+    origin.set_disk_full(true);
+  } else {
+    origin.set_disk_fault(true);
+  }
   return AttachOrigin(std::move(status), origin);
 }
 

@@ -1,6 +1,7 @@
 #include "tests/simulation/archiver.h"
 
 #include "protocol/archival/lease_timing.h"
+#include "tests/simulation/invariants.h"
 #include "tests/simulation/leader.h"
 #include "tests/simulation/meta_server.h"
 
@@ -19,13 +20,17 @@ Coroutine<> Archiver::RunElection() {
                           {.port = static_cast<uint16_t>(index_)});
   for (;; co_await Sleep(kLeadershipRenewalInterval)) {
     const TimePoint sent_at = now();
-    const auto response = co_await world_.meta->Call(*this, election.MakeRequest(sent_at), 1s);
+    const Duration clock_error =
+        world_.bug == PlantedBug::kTakeOverUnexpiredLease ? kLeadershipDuration / 2 : Duration();
+    const auto response =
+        co_await world_.meta->Call(*this, election.MakeRequest(sent_at + clock_error), 1s);
     if (!response.ok()) continue;
     election.OnResponse(*response, sent_at, now());
     if (election.state() == LeaderElection::State::kDeposed) break;
     if (election.state() != LeaderElection::State::kLeader) continue;
     if (!leader_) {
       world_.Count("leader_elected");
+      world_.invariants->CheckElection(election.epoch());
       leader_ = std::make_unique<Leader>(world_, *this, election.epoch(), election.links_idle_at());
     }
     leader_->leases().ExtendLeadership(election.valid_until(), now());
@@ -34,6 +39,11 @@ Coroutine<> Archiver::RunElection() {
     Crash();
     Restart();
   });
+}
+
+std::optional<uint64_t> Archiver::GetLeadingEpoch() const {
+  if (!leader_ || !leader_->leases().GetLeadingSince(now())) return std::nullopt;
+  return leader_->leases().epoch();
 }
 
 Coroutine<absl::StatusOr<proto::RenewLeaseResponse>> Archiver::RenewLease(

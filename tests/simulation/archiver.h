@@ -17,6 +17,9 @@ class Archiver final : public Process {
   Archiver(World& world, size_t index);
   ~Archiver() override;
 
+  // Returns the epoch in which this archiver would issue a node lease right now, if any.
+  std::optional<uint64_t> GetLeadingEpoch() const;
+
   Coroutine<absl::StatusOr<proto::RenewLeaseResponse>> RenewLease(proto::RenewLeaseRequest request);
 
  private:

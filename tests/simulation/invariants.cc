@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/metadata/block_copies.h"
+#include "tests/simulation/archiver.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
@@ -163,6 +164,7 @@ void Invariants::CheckStripe(const Reader& after, const std::string& stripe_id, 
     world_.Fail("incomplete stripe was committed: stripe_id=" + EncodeHex(stripe_id));
   }
   if (is_new) world_.Count("stripe_committed");
+  if (is_new && stripe.stripe().deleted_bytes() > 0) world_.Count("deleted_block_committed");
 }
 
 void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
@@ -186,6 +188,21 @@ void Invariants::CheckLinkCaps() {
           world_.Fail("link cap exceeded: link=" + topology.GetLinkName(link));
         }
       });
+    }
+  }
+}
+
+void Invariants::CheckElection(uint64_t epoch) {
+  for (const auto& archiver : world_.archivers) {
+    if (archiver->GetLeadingEpoch().value_or(epoch) < epoch) {
+      world_.Fail(absl::StrCat("earlier epoch still has a leader: epoch=", epoch));
+    }
+  }
+  for (NodeId node = 0; node < world_.nodes.size(); ++node) {
+    const GrantLease lease = world_.nodes[node]->GetLease();
+    if (lease != GrantLease() && lease.epoch < epoch) {
+      world_.Fail(
+          absl::StrCat("earlier epoch still has a node lease: epoch=", epoch, " node_id=", node));
     }
   }
 }

@@ -32,6 +32,8 @@ class Invariants {
   void CheckTransaction(const metadata::Reader& before, const BufferedTransaction& after);
   void CheckDeletion(NodeId node, const std::string& copy_id);
   void CheckLinkCaps();
+  // The leader of `epoch` takes every link to be free, so no earlier epoch may still grant or send.
+  void CheckElection(uint64_t epoch);
 
   // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
   std::string FindUnfinishedWork() const;

@@ -177,7 +177,7 @@ Coroutine<> Leader::RunAttempt(StripeAttempt attempt, AttemptIds ids, AttemptId 
 void Leader::RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& found) {
   const auto record = std::ranges::find(found.blocks(), batch_blocks_[index].block_id(),
                                         &proto::BlockRecord::block_id);
-  if (record == found.blocks().end() || IsStriped(*record)) return engine_->RemoveBlock(index);
+  if (record == found.blocks().end() || !IsArchivable(*record)) return engine_->RemoveBlock(index);
   batch_blocks_[index] = *record;
   engine_->UpdateBlock(index, MakeBlock(*record));
 }

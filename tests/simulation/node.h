@@ -30,6 +30,8 @@ class Node final : public Process {
 
   Disk& disk() { return disk_; }
   proto::RegisterNodeRequest MakeRegistration() const;
+  // Returns the lease under which the node may send right now.
+  GrantLease GetLease() const { return grants_.GetLease(now()); }
   // The flows that may be on the wire right now.
   std::vector<ActiveFlow> ListActiveFlows() const;
 

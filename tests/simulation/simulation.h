@@ -24,6 +24,7 @@ enum class PlantedBug : uint8_t {
   kReuseCapacityAtOnce,   // Does not wait for the lease of a silent node to expire.
   kRetryAsNewRequest,     // Gives each retry of a metadata call a fresh request ID.
   kNeverAbortAttempts,
+  kTakeOverUnexpiredLease,  // A standby waits only half of the leadership duration.
 };
 
 struct Outcome {

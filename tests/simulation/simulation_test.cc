@@ -54,9 +54,10 @@ TEST(SimulationTest, FaultSchedulesKeepEveryInvariantAndConverge) {
                absl::StrJoin(event_counts, " ", absl::PairFormatter("=")));
 
   if (seed_count < kDefaultSeedCount) return;
-  for (const char* event : {"stripe_committed", "attempt_aborted", "commit_unanswered",
-                            "session_abandoned", "repair_copy", "repair_decode", "repair_adopt",
-                            "repair_retire_stripe", "bit_flip", "fault_rollback"}) {
+  for (const char* event :
+       {"stripe_committed", "deleted_block_committed", "attempt_aborted", "commit_unanswered",
+        "session_abandoned", "repair_copy", "repair_decode", "repair_adopt", "repair_retire_stripe",
+        "bit_flip", "fault_rollback"}) {
     EXPECT_GT(event_counts[event], 0) << "no schedule reached " << event;
   }
 }
@@ -99,7 +100,8 @@ INSTANTIATE_TEST_SUITE_P(
         BugCase{"SkipFingerprintCheck", PlantedBug::kSkipFingerprintCheck, "wrong bytes"},
         BugCase{"ReuseCapacityAtOnce", PlantedBug::kReuseCapacityAtOnce, "cap exceeded"},
         BugCase{"RetryAsNewRequest", PlantedBug::kRetryAsNewRequest, "was undone"},
-        BugCase{"NeverAbortAttempts", PlantedBug::kNeverAbortAttempts, "no convergence"}),
+        BugCase{"NeverAbortAttempts", PlantedBug::kNeverAbortAttempts, "no convergence"},
+        BugCase{"TakeOverUnexpiredLease", PlantedBug::kTakeOverUnexpiredLease, "earlier epoch"}),
     [](const testing::TestParamInfo<BugCase>& info) { return info.param.name; });
 
 }  // namespace

@@ -3,6 +3,7 @@
 // Checks that every index, queue and counter of a metadata store follows from its primary records,
 // by recomputing them from scratch.
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -34,6 +35,7 @@ class ConsistencyChecker {
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
              "wrong entries in table " + prefix);
     }
+    CheckPins();
     CheckCounters();
     return inconsistency_;
   }
@@ -76,7 +78,12 @@ class ConsistencyChecker {
       Expect(owned_block_ids_.erase(block.block_id()) == 1, "a block has no owner");
     }
     if (block.stripe_id().empty()) {
-      ExpectKey(Table::kUnarchived, block.write_sequence());
+      if (block.deleted()) {
+        Expect(state_.Contains(MakeKey(Table::kPin, block.block_id())),
+               "a deleted block is neither in a stripe nor pinned");
+      } else {
+        ExpectKey(Table::kUnarchived, block.write_sequence());
+      }
       Count("replicated_block_count", 1);
       Count("replicated_bytes", block.length());
     } else {
@@ -135,6 +142,17 @@ class ConsistencyChecker {
       Count("damaged_copy_count", 1);
       ExpectKey(Table::kDamaged, copy.block_id());
     }
+  }
+
+  void CheckPins() {
+    state_.store().ScanPrefix(MakeKey(Table::kPin), [&](auto key, std::string_view attempt_id) {
+      const auto attempt =
+          state_.GetOrDefault<proto::OperationRecord>(MakeKey(Table::kOperation, attempt_id));
+      Expect(attempt.state() == proto::OPERATION_OPEN &&
+                 std::ranges::count(attempt.pinned_block_ids(), GetTrailingId(key)) > 0,
+             "a pin has no open attempt");
+      return true;
+    });
   }
 
   void CheckCounters() {

@@ -26,6 +26,8 @@ PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
       return {.status = status, .kind = Kind::kFlowBroken, .node = failure.peer_node_id()};
     case proto::TaskFailure::kDiskFull:
       return {.status = status, .kind = Kind::kTaskError, .node = node};
+    case proto::TaskFailure::kDiskFault:
+      return {.status = status, .kind = Kind::kDiskFault, .node = node};
     case proto::TaskFailure::ORIGIN_NOT_SET:
       break;
   }
@@ -65,16 +67,13 @@ absl::Status CollectReports(NodeId node, const proto::NodeTask& task,
 
 NodeId PlanFailure::GetFailedNode() const {
   const bool is_node_at_fault = kind == Kind::kFlowBroken || kind == Kind::kTimeout ||
-                                kind == Kind::kTaskError || kind == Kind::kNodeLost;
+                                kind == Kind::kTaskError || kind == Kind::kDiskFault ||
+                                kind == Kind::kNodeLost;
   return is_node_at_fault ? node : kNoNode;
 }
 
 bool PlanFailure::CanRecur() const {
   return kind != Kind::kInterrupted && kind != Kind::kNodeLost && kind != Kind::kCancelled;
-}
-
-bool PlanFailure::IsPersistentNodeFault() const {
-  return kind == Kind::kTaskError && absl::IsInternal(status);
 }
 
 PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause) {

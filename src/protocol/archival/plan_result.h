@@ -20,6 +20,7 @@ struct PlanFailure {
     kFlowBroken,   // A peer lost its connection to `node`.
     kTimeout,      // The task of `node` did not finish.
     kTaskError,    // `node` reported an error of its own, such as a full disk.
+    kDiskFault,    // `node` cannot write a file, and a retry is unlikely to clear that.
     kNodeLost,     // `node` has no lease or does not answer.
     kBadCopy,      // A copy on `node` is absent or corrupt.
     kRejected,     // The metadata service refused the attempt.
@@ -34,9 +35,6 @@ struct PlanFailure {
   NodeId GetFailedNode() const;
   // Returns false if the failure says nothing about the plan's blocks.
   bool CanRecur() const;
-  // Returns whether `node` has a fault of its own that a retry is unlikely to clear, such as an
-  // unwritable data directory.
-  bool IsPersistentNodeFault() const;
 };
 
 PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause);

@@ -51,6 +51,7 @@ proto::OpenAttemptsRequest::Attempt StripeAttempt::MakeOpenEntry() const {
   for (size_t index = 0; index < plan_.kept.size(); ++index) {
     const KeptReplica& kept = plan_.kept[index];
     if (kept.is_move()) AddCopy(bindings_.inputs[index].move_copy_id, kept.node, entry);
+    entry.add_input_block_ids(bindings_.inputs[index].block_id.ToBytes());
   }
   return entry;
 }

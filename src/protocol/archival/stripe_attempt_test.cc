@@ -44,6 +44,12 @@ TEST(StripeAttemptTest, MoveIsListedAndWaitsForTheOpenRequest) {
   EXPECT_EQ(MakeAttempt(true).MakeOpenEntry().copies(4).copy_id(), CopyId(2, 0).ToBytes());
 }
 
+TEST(StripeAttemptTest, OpenRequestPinsTheInputs) {
+  const proto::OpenAttemptsRequest::Attempt entry = MakeAttempt().MakeOpenEntry();
+  ASSERT_EQ(entry.input_block_ids_size(), 10);
+  EXPECT_EQ(entry.input_block_ids(7), BlockId(1, 7).ToBytes());
+}
+
 TEST(StripeAttemptTest, UnknownCommitOutcomeIsDecidedByTheRecordedState) {
   for (const bool has_committed : {false, true}) {
     StripeAttempt attempt = MakeCommittingAttempt();
@@ -96,6 +102,20 @@ TEST(PlanResultTest, NodesOwnFailureOutranksTheBrokenFlowsThatItCauses) {
   result.AddFailure({.kind = Kind::kInterrupted, .node = 3});
   result.AddFailure({.kind = Kind::kTaskError, .node = 4});
   EXPECT_EQ(result.failure.value_or(PlanFailure()).GetFailedNode(), 2);
+}
+
+TEST(PlanResultTest, DiskFaultIsRecognizedByItsOriginWhateverItsCode) {
+  proto::RunTaskResponse response;
+  response.mutable_failure()->set_code(static_cast<int>(absl::StatusCode::kFailedPrecondition));
+  const auto collect_failure = [&] {
+    PlanResult result;
+    return CollectTaskResponse(1, {}, response, result).value_or(PlanFailure());
+  };
+  EXPECT_EQ(collect_failure().GetFailedNode(), kNoNode);
+  response.mutable_failure()->set_disk_fault(true);
+  EXPECT_EQ(collect_failure().kind, Kind::kDiskFault);
+  EXPECT_EQ(collect_failure().GetFailedNode(), 1);
+  EXPECT_TRUE(collect_failure().CanRecur());
 }
 
 TEST(PlanResultTest, ResponseThatLacksACopyIsAFailure) {

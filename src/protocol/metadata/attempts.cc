@@ -8,6 +8,7 @@
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
+#include "protocol/metadata/pins.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -31,15 +32,23 @@ absl::Status CheckAttemptEpoch(const proto::OperationRecord& attempt, uint64_t e
       absl::StrCat("the attempt was opened in epoch=", attempt.archiver_epoch(), ", not ", epoch));
 }
 
-absl::Status ListAttemptCopies(Transaction& state, proto::OperationRecord& attempt,
-                               const proto::OpenAttemptsRequest::Attempt& request) {
+absl::Status OpenAttempt(Transaction& state, proto::OperationRecord& attempt,
+                         const proto::OpenAttemptsRequest::Attempt& request,
+                         proto::AttemptResult& result) {
+  RETURN_IF_ERROR(CheckCount("input_block_ids", request.input_block_ids_size(), kDataPieceCount));
   for (const std::string& copy_id : request.reserved_copy_ids()) {
     RETURN_IF_ERROR(ReserveCopy(state, attempt, copy_id));
   }
   for (const proto::CopyLocation& copy : request.copies()) {
     RETURN_IF_ERROR(ListCopy(state, attempt, copy.node_id(), copy.copy_id()));
   }
-  StoreOpenOperation(state, attempt);
+  if (const absl::Status status = PinBlocks(state, attempt, request.input_block_ids());
+      status.ok()) {
+    StoreOpenOperation(state, attempt);
+  } else {
+    result.set_cause(std::string(status.message()));
+    FinishOperation(state, attempt, proto::OPERATION_ABORTED);
+  }
   return absl::OkStatus();
 }
 
@@ -58,15 +67,16 @@ absl::StatusOr<proto::AttemptResults> OpenAttempts(Transaction& state,
   proto::AttemptResults response;
   for (const auto& entry : request.attempts()) {
     ASSIGN_OR_RETURN(auto attempt, LoadAttempt(state, request.epoch(), entry.attempt_id()));
+    proto::AttemptResult& result = *response.add_results();
     if (!IsFinished(attempt)) {
       RETURN_IF_ERROR(CheckAttemptEpoch(attempt, request.epoch()));
-      RETURN_IF_ERROR(ListAttemptCopies(state, attempt, entry));
+      RETURN_IF_ERROR(OpenAttempt(state, attempt, entry, result));
     } else if (attempt.state() == proto::OPERATION_ABORTED) {
       for (const proto::CopyLocation& copy : entry.copies()) {
         RETURN_IF_ERROR(ResolveUnknownFile(state, copy.node_id(), copy.copy_id()));
       }
     }
-    SetResult(state, attempt, *response.add_results());
+    SetResult(state, attempt, result);
   }
   return response;
 }

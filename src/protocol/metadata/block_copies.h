@@ -15,6 +15,11 @@ inline constexpr int kLiveReplicaCount = 3;
 
 inline bool IsStriped(const proto::BlockRecord& block) { return !block.stripe_id().empty(); }
 
+// Returns whether `block` is a replicated block of an existing object.
+inline bool IsArchivable(const proto::BlockRecord& block) {
+  return !IsStriped(block) && !block.deleted();
+}
+
 inline int GetRequiredCopyCount(const proto::BlockRecord& block) {
   return IsStriped(block) ? 1 : kLiveReplicaCount;
 }

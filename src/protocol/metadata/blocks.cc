@@ -68,8 +68,8 @@ void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
 
 void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
                            const proto::BlockRecord& after) {
-  const bool was_listed = !before.block_id().empty() && !IsStriped(before);
-  const bool is_listed = !after.block_id().empty() && !IsStriped(after);
+  const bool was_listed = !before.block_id().empty() && IsArchivable(before);
+  const bool is_listed = !after.block_id().empty() && IsArchivable(after);
   if (is_listed && !was_listed) {
     proto::UnarchivedRecord entry;
     entry.set_block_id(after.block_id());
@@ -97,20 +97,21 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
   if (!after.block_id().empty()) CountBlock(state, after, 1);
 }
 
-void ReleaseStripedBlock(Transaction& state, const proto::BlockRecord& block) {
+void MarkBlockDeleted(Transaction& state, const proto::BlockRecord& block) {
   proto::BlockRecord deleted = block;
   deleted.set_deleted(true);
   deleted.clear_bucket();
   deleted.clear_key();
   UpdateBlock(state, block, deleted, proto::TOMBSTONE_OBJECT_DELETED);
+}
 
-  const std::string stripe_key = MakeKey(Table::kStripe, block.stripe_id());
-  auto stripe = state.Get<proto::StripeRecord>(stripe_key);
+void ReleaseStripedBlock(Transaction& state, const proto::BlockRecord& block) {
+  MarkBlockDeleted(state, block);
+  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, block.stripe_id()));
   stripe.set_deleted_bytes(stripe.deleted_bytes() + block.length());
   // Blocks are never empty, so equal byte counts mean that all ten are deleted.
   if (stripe.deleted_bytes() < stripe.data_bytes()) {
-    state.Put(stripe_key, stripe);
-    state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+    PutStripe(state, stripe);
     return;
   }
   for (const std::string& block_id : stripe.block_ids()) {
@@ -139,6 +140,11 @@ void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::Tomb
   state.Delete(MakeKey(Table::kBlock, block.block_id()));
 }
 
+void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
+  state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
+  if (stripe.deleted_bytes() > 0) state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+}
+
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {
   for (const Table table : {Table::kStripe, Table::kSpareStripe, Table::kSparseStripe}) {
     state.Delete(MakeKey(table, stripe.stripe_id()));
@@ -161,6 +167,8 @@ void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids) {
     const proto::BlockRecord block = state.GetBlock(block_id);
     if (IsStriped(block)) {
       ReleaseStripedBlock(state, block);
+    } else if (state.Contains(MakeKey(Table::kPin, block_id))) {
+      MarkBlockDeleted(state, block);
     } else {
       EraseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
     }

@@ -22,15 +22,18 @@ void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::Bl
 // Removes a block and tombstones all of its copies.
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
 
+// Stores a stripe, and queues it for compaction if it has deleted blocks.
+void PutStripe(Transaction& state, const proto::StripeRecord& stripe);
+
 // Removes a stripe whose pieces have been erased or turned into replicated blocks.
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);
 
 // Marks a live or spare copy DAMAGED. Ignores any other copy.
 void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id);
 
-// Releases blocks that no object or part uses any more. A replicated block is erased; a striped
-// one stays until its stripe is retired. Beyond a bounded number, the work is left in the release
-// queue for CollectGarbage.
+// Releases blocks that no object or part uses any more. A striped block stays until its stripe is
+// retired and a pinned one until its attempt ends; any other is erased. Beyond a bounded number,
+// the work is left in the release queue for CollectGarbage.
 void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids);
 
 }  // namespace stripeline::metadata

@@ -52,7 +52,7 @@ absl::StatusOr<proto::MetaAck> ReportReads(Transaction& state,
     // Only replicated blocks have a record, so the block is examined only on its first read.
     if (reads.last_read_at_unix_ms() == 0) {
       const std::optional<proto::BlockRecord> block = state.FindBlock(read.block_id());
-      if (!block || IsStriped(*block)) continue;
+      if (!block || !IsArchivable(*block)) continue;
     }
     reads.set_read_bytes_per_second(
         GetDecayedReadRate(reads, state.now_unix_ms()) +

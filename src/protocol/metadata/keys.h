@@ -33,6 +33,7 @@ enum class Table : char {
   kOperation = 'w',     // operation ID -> OperationRecord
   kListedCopy = 'p',    // operation ID, copy ID -> ListedCopyRecord
   kReservation = 'v',   // copy ID -> operation ID
+  kPin = 'i',           // block ID -> attempt ID
   kOpenAttempt = 'a',   // epoch, operation ID -> nothing
   kExpiry = 'e',        // Unix time, operation ID -> nothing
   kResult = 'g',        // issue time, request ID -> the serialized response

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/metadata/pins.h"
+
 namespace stripeline::metadata {
 namespace {
 
@@ -139,6 +141,7 @@ void FinishOperation(Transaction& state, proto::OperationRecord& operation,
   if (IsFinished(operation)) return;
   if (operation.copy_count() > 0) ReleaseListedCopies(state, operation.operation_id());
   if (operation.archiver_epoch() != 0) {
+    UnpinBlocks(state, operation);
     state.Delete(
         MakeKey(Table::kOpenAttempt, operation.archiver_epoch(), operation.operation_id()));
   }

@@ -35,8 +35,8 @@ void StoreOpenOperation(Transaction& state, proto::OperationRecord& operation);
 absl::Status CheckCopyIsListed(const Reader& state, std::string_view operation_id, NodeId node_id,
                                std::string_view copy_id);
 
-// Moves an unfinished operation to `final_state`, and tombstones those of its copies that have
-// not been added to a block. Does nothing to a finished one.
+// Moves an unfinished operation to `final_state`, removes its pins, and tombstones those of its
+// copies that have not been added to a block. Does nothing to a finished one.
 void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state);
 

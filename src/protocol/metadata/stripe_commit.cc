@@ -47,6 +47,9 @@ absl::StatusOr<Blocks> LoadDataBlocks(const Reader& state, const proto::StripeCo
     blocks.push_back(*std::move(block));
   }
   if (!result.stale_block_ids().empty()) return MakeStaleBlocksError(result);
+  if (std::ranges::all_of(blocks, &proto::BlockRecord::deleted)) {
+    return absl::FailedPreconditionError("all ten blocks were deleted after planning");
+  }
   return blocks;
 }
 
@@ -156,12 +159,15 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
     stripe.add_block_ids(pieces[index].block_id());
     if (index < kDataPieceCount) {
       stripe.set_data_bytes(stripe.data_bytes() + pieces[index].length());
+      if (pieces[index].deleted()) {
+        stripe.set_deleted_bytes(stripe.deleted_bytes() + pieces[index].length());
+      }
       UpdateBlock(state, data_blocks[index], pieces[index], proto::TOMBSTONE_CAUSE_UNSPECIFIED);
     } else {
       InsertBlock(state, pieces[index]);
     }
   }
-  state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
+  PutStripe(state, stripe);
   state.AddSpace(proto::SpaceCounters::kStripeCountFieldNumber, 1);
   CountInJob(state, stripe, pieces);
 }
