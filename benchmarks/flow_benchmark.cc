@@ -155,7 +155,8 @@ void MeasureBacklog(const Options& options) {
 void WriteKeys(const Options& options) {
   const ClusterConfig config{.directory = options.keys};
   const KeyPair authority = CreateCertificateAuthority().value();
-  const KeyPair identity = IssueCertificate(authority, kAdminIdentity, options.host).value();
+  const KeyPair identity =
+      IssueCertificate(authority, kAdminIdentity, options.host, {kControlPrivilege}).value();
   absl::Status status = CreateDirectories(config.GetCaCertificatePath().parent_path());
   status.Update(WriteFileAtomically(config.GetCaCertificatePath(), authority.certificate));
   status.Update(

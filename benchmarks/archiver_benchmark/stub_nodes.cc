@@ -208,7 +208,8 @@ std::string GetStubFingerprint() { return std::string(kFingerprintBytes, '\0'); 
 
 Task<absl::Status> RunStubNodes(const ClusterConfig& config, StubOptions options,
                                 int process_index) {
-  CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, config.nodes.front().name));
+  // The certificate of a node speaks for that node only.
+  CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
   StubProcess process(co_await asio::this_coro::executor, tls, config, options);
   std::vector<Task<absl::Status>> starts;
   for (int index = process_index; index < options.node_count; index += options.process_count) {

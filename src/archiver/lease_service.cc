@@ -42,6 +42,7 @@ Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor execut
         if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
         co_return status_.node_leases->RenewLease(request, Clock::now());
       });
+  server.AllowStorageNodes<proto::RenewLeaseRequest>();
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   MetaClient meta(executor, context.tls, context.config);

@@ -34,10 +34,6 @@ PageResponse AnswerRequest(const PageRequest& request, const std::string& expect
 absl::Status ServeStatusPage(const RoleContext& context, std::function<std::string()> render_page) {
   const ClusterConfig& config = context.config;
   ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(config));
-  if (credentials.status_page_password.empty()) {
-    return absl::InvalidArgumentError(config.GetCredentialsPath().string() +
-                                      ": status_page_password must not be empty");
-  }
   ASSIGN_OR_RETURN(TlsContext tls, LoadServerTls(config.GetCertificatePath(context.process.name),
                                                  config.GetPrivateKeyPath(context.process.name)));
   std::string authorization =

@@ -49,7 +49,10 @@ absl::StatusOr<ClusterConfig> LoadOrCreateCluster(const ClusterOptions& options)
     if (std::ranges::any_of(options.shape_options, [](auto* option) { return !option->empty(); })) {
       std::cerr << "Note: " << options.directory << " holds a cluster, which keeps its shape.\n";
     }
-    return LoadClusterConfig(options.GetConfigPath());
+    ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(options.GetConfigPath()));
+    // A directory from `cluster export` has no CA key.
+    if (fs::exists(config.GetPrivateKeyPath("ca"))) RETURN_IF_ERROR(WriteCertificates(config));
+    return config;
   }
   LocalTopologyOptions shape = options.shape;
   if (!options.host.empty()) shape.host = options.host;

@@ -9,6 +9,7 @@
 #include "cli/role_sections.h"
 #include "config/files.h"
 #include "net/certificates.h"
+#include "net/privileges.h"
 #include "net/process_lock.h"
 
 namespace stripeline {
@@ -35,19 +36,20 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
-absl::Status WriteCertificates(const ClusterConfig& config) {
-  RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));
-  ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
-  const auto issue_if_needed = [&](const std::string& name, const std::string& host) {
-    const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
-    if (existing.ok() && IsCertificateValidFor(*existing, host)) return absl::OkStatus();
-    const absl::StatusOr<KeyPair> key_pair = IssueCertificate(authority, name, host);
-    return key_pair.ok() ? WriteKeyPair(config, name, *key_pair) : key_pair.status();
-  };
-  for (const ProcessConfig* process : config.ListProcesses()) {
-    RETURN_IF_ERROR(issue_if_needed(process->name, process->address.host));
+// Keeps a certificate that has the host and the privileges of `process`, which is null for the
+// admin.
+absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
+                              const ProcessConfig* process) {
+  const std::string name = process != nullptr ? process->name : kAdminIdentity;
+  const std::string host = process != nullptr ? process->address.host : "localhost";
+  const std::vector<std::string> privileges = ListPrivileges(process);
+  const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
+  if (existing.ok() && IsCertificateValidFor(*existing, host) &&
+      ReadPrivileges(*existing) == privileges) {
+    return absl::OkStatus();
   }
-  return issue_if_needed(kAdminIdentity, "localhost");
+  ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));
+  return WriteKeyPair(config, name, key_pair);
 }
 
 absl::Status WriteCredentials(const ClusterConfig& config) {
@@ -80,6 +82,15 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
 
 }  // namespace
 
+absl::Status WriteCertificates(const ClusterConfig& config) {
+  RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));
+  ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
+  for (const ProcessConfig* process : config.ListProcesses()) {
+    RETURN_IF_ERROR(WriteCertificate(config, authority, process));
+  }
+  return WriteCertificate(config, authority, nullptr);
+}
+
 absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text,
                                                 const fs::path& topology_path,
                                                 const fs::path& directory) {
@@ -97,12 +108,17 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
 
 absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config) {
   ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(config));
-  ASSIGN_OR_RETURN(const std::string endpoint, GetS3Endpoint(config));
+  ASSIGN_OR_RETURN(const S3Endpoint endpoint, GetS3Endpoint(config));
   const std::string config_path = config.directory / kConfigFileName;
-  nlohmann::json summary = {{"endpoint", endpoint},
+  nlohmann::json summary = {{"endpoint", endpoint.url},
                             {"access_key", credentials.access_key},
                             {"secret_key", credentials.secret_key},
                             {"config", config_path}};
+  std::string ca_export;
+  if (endpoint.uses_cluster_ca) {
+    summary["ca_bundle"] = config.GetCaCertificatePath().string();
+    ca_export = FormatShellExport("AWS_CA_BUNDLE", config.GetCaCertificatePath());
+  }
   for (const ProcessConfig* process : config.ListProcesses()) {
     summary["processes"].push_back(DescribeProcess(*process));
   }
@@ -113,7 +129,7 @@ absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config) 
   RETURN_IF_ERROR(WriteFileAtomically(
       config.directory / "env",
       absl::StrCat(FormatShellExport("STRIPELINE_CONFIG", config_path),
-                   FormatShellExport("AWS_ENDPOINT_URL", endpoint),
+                   FormatShellExport("AWS_ENDPOINT_URL", endpoint.url), ca_export,
                    FormatShellExport("AWS_ACCESS_KEY_ID", credentials.access_key),
                    FormatShellExport("AWS_SECRET_ACCESS_KEY", credentials.secret_key),
                    FormatShellExport("AWS_DEFAULT_REGION", "us-east-1"),

@@ -19,6 +19,10 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
                                                 const std::filesystem::path& topology_path,
                                                 const std::filesystem::path& directory);
 
+// Creates the CA if there is none, and issues each certificate that is absent or no longer has its
+// process's host and privileges.
+absl::Status WriteCertificates(const ClusterConfig& config);
+
 // Writes cluster.json and env, with the IDs of the processes that run on this machine, and returns
 // the contents of the former. Both hold the S3 secret and are readable by their owner only.
 absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config);

@@ -16,10 +16,12 @@ absl::Status ValidateRoleSections(const ClusterConfig& config) {
   return gateway::ParseGatewayOptions(config).status();
 }
 
-absl::StatusOr<std::string> GetS3Endpoint(const ClusterConfig& config) {
+absl::StatusOr<S3Endpoint> GetS3Endpoint(const ClusterConfig& config) {
   ASSIGN_OR_RETURN(const gateway::GatewayOptions options, gateway::ParseGatewayOptions(config));
-  const std::string scheme = options.tls_certificate.empty() ? "http://" : "https://";
-  return scheme + config.gateways.front().address.ToString();
+  const ProcessConfig& process = config.gateways.front();
+  const bool is_https = gateway::GetHttpsCertificate(config, options, process).has_value();
+  return S3Endpoint{.url = (is_https ? "https://" : "http://") + process.address.ToString(),
+                    .uses_cluster_ca = is_https && !options.certificate};
 }
 
 }  // namespace stripeline

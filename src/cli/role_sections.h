@@ -10,7 +10,12 @@ namespace stripeline {
 // Returns the first error in the tables that the roles parse by themselves.
 absl::Status ValidateRoleSections(const ClusterConfig& config);
 
-// Returns the URL of the first gateway.
-absl::StatusOr<std::string> GetS3Endpoint(const ClusterConfig& config);
+struct S3Endpoint {
+  std::string url;
+  bool uses_cluster_ca = false;  // Clients must trust the cluster's CA.
+};
+
+// Returns the endpoint of the first gateway.
+absl::StatusOr<S3Endpoint> GetS3Endpoint(const ClusterConfig& config);
 
 }  // namespace stripeline

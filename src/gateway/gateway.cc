@@ -74,9 +74,10 @@ absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig& config
                           .copyset_seed = config.placement_seed.value_or(0)};
 }
 
-absl::StatusOr<TlsContext> LoadHttps(const GatewayOptions& options) {
-  if (options.tls_certificate.empty()) return TlsContext();
-  return LoadServerTls(options.tls_certificate, options.tls_private_key);
+absl::StatusOr<TlsContext> LoadHttps(const RoleContext& context, const GatewayOptions& options) {
+  const auto files = GetHttpsCertificate(context.config, options, context.process);
+  if (!files) return TlsContext();
+  return LoadServerTls(files->certificate_path, files->private_key_path);
 }
 
 }  // namespace
@@ -85,7 +86,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const GatewayOptions options, ParseGatewayOptions(context.config));
   CO_ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(context.config));
   CO_ASSIGN_OR_RETURN(const PlacementOptions placement, GetPlacementOptions(context.config));
-  CO_ASSIGN_OR_RETURN(const TlsContext https, LoadHttps(options));
+  CO_ASSIGN_OR_RETURN(const TlsContext https, LoadHttps(context, options));
   // The HTTP timeouts apply instead: the user timeout also ends a client that pauses reading.
   CO_ASSIGN_OR_RETURN(Acceptor acceptor, Listen(context.executor, context.process.address,
                                                 {.user_timeout = Duration::zero()}));

@@ -1,6 +1,7 @@
 #include "gateway/options.h"
 
 #include <algorithm>
+#include <boost/asio/ip/address.hpp>
 #include <thread>
 
 namespace stripeline::gateway {
@@ -14,6 +15,11 @@ Duration ReadTimeout(const TomlValue& value) {
   const Duration timeout = value.AsDuration();
   if (timeout <= Duration::zero()) value.Fail("must be above zero");
   return timeout;
+}
+
+bool IsLoopback(const std::string& host) {
+  boost::system::error_code error;
+  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
 }
 
 }  // namespace
@@ -38,11 +44,25 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
     options.reads.random_replica_choice = value->AsBool();
   }
   if (table.Find("tls_certificate") || table.Find("tls_private_key")) {
-    options.tls_certificate = config.directory / table.Get("tls_certificate").AsString();
-    options.tls_private_key = config.directory / table.Get("tls_private_key").AsString();
+    options.certificate = {
+        .certificate_path = config.directory / table.Get("tls_certificate").AsString(),
+        .private_key_path = config.directory / table.Get("tls_private_key").AsString()};
+  }
+  if (auto value = table.Find("plain_http")) {
+    options.plain_http = value->AsBool();
+    if (options.plain_http && options.certificate) value->Fail("conflicts with tls_certificate");
   }
   RETURN_IF_ERROR(table.Finish());
   return options;
+}
+
+std::optional<CertificateFiles> GetHttpsCertificate(const ClusterConfig& config,
+                                                    const GatewayOptions& options,
+                                                    const ProcessConfig& gateway) {
+  if (options.certificate) return options.certificate;
+  if (options.plain_http || IsLoopback(gateway.address.host)) return std::nullopt;
+  return CertificateFiles{.certificate_path = config.GetCertificatePath(gateway.name),
+                          .private_key_path = config.GetPrivateKeyPath(gateway.name)};
 }
 
 }  // namespace stripeline::gateway

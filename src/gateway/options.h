@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -20,6 +21,11 @@ struct ReadOptions {
   bool random_replica_choice = false;
 };
 
+struct CertificateFiles {
+  std::filesystem::path certificate_path;
+  std::filesystem::path private_key_path;
+};
+
 // The [gateway] table of the configuration. docs/s3.md describes each key.
 struct GatewayOptions {
   int thread_count = 1;
@@ -30,10 +36,18 @@ struct GatewayOptions {
   // disks. Turn it on if the popular objects fit in memory. See journal/s3-performance.md.
   uint64_t cache_memory_bytes = 0;
   ReadOptions reads;
-  // Both set for HTTPS, or both empty.
-  std::filesystem::path tls_certificate;
-  std::filesystem::path tls_private_key;
+  // Saves the cost of TLS behind a load balancer that terminates it. Off because anyone on the
+  // path could read objects and replay requests. See journal/safe-defaults.md.
+  bool plain_http = true;
+  // Replaces each gateway's cluster certificate for HTTPS.
+  std::optional<CertificateFiles> certificate;
 };
+
+// Returns what `gateway` presents to S3 clients, or nullopt for plain HTTP, which is the default
+// only on a loopback address.
+std::optional<CertificateFiles> GetHttpsCertificate(const ClusterConfig& config,
+                                                    const GatewayOptions& options,
+                                                    const ProcessConfig& gateway);
 
 absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config);
 

@@ -62,10 +62,13 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
   MetaService service(*store, metadata::kDefaultWriteTimeout);
   RequestCounters request_counters(context.metrics);
-  server.Register<proto::MetaRequest>([&](proto::MetaRequest request) {
+  server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
     request_counters.Increment(request.method());
-    return service.Handle(std::move(request));
+    return call.peer->has_control_privilege
+               ? service.Handle(std::move(request))
+               : service.HandleFromNode(call.peer->name, std::move(request));
   });
+  server.AllowStorageNodes<proto::MetaRequest>();
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   ExportSpaceMetrics(context, *store);

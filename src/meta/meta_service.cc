@@ -5,10 +5,13 @@
 
 #include <utility>
 
+#include "meta/node_authorization.h"
 #include "protocol/metadata/state_machine.h"
 
 namespace stripeline {
 namespace {
+
+using metadata::IsMethod;
 
 constexpr int kScanThreadCount = 8;
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
@@ -16,11 +19,6 @@ constexpr int kScanThreadCount = 8;
 constexpr int kMaxInlineQueryCount = 16;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
-
-template <typename Request>
-bool IsMethod(const proto::MetaRequest& request) {
-  return request.method() == Request::descriptor()->name();
-}
 
 absl::Status CheckIncarnation(const KeyValueReader& store,
                               const proto::NodeHeartbeatRequest& request) {
@@ -68,6 +66,16 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   }
   CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
   co_return response;
+}
+
+Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
+                                                                      proto::MetaRequest request) {
+  if (!AuthorizeNodeRequest(*store_.GetLocalSnapshot(), node_name, request).ok()) {
+    // Only a current snapshot may refuse a node.
+    CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+    CO_RETURN_IF_ERROR(AuthorizeNodeRequest(*snapshot, node_name, request));
+  }
+  co_return co_await Handle(std::move(request));
 }
 
 bool MetaService::UpdateWriterState() {

@@ -18,6 +18,9 @@ class MetaService {
   MetaService(ReplicatedStore& store, Duration write_timeout);
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
+  // As Handle, for a peer that has only the certificate of the storage node `node_name`.
+  Task<absl::StatusOr<proto::MetaResponse>> HandleFromNode(std::string node_name,
+                                                           proto::MetaRequest request);
 
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();

@@ -10,6 +10,8 @@
 #include <boost/asio/ip/address.hpp>
 #include <csignal>
 
+#include "net/privileges.h"
+
 namespace stripeline::metalog {
 namespace {
 
@@ -71,6 +73,9 @@ std::vector<std::string> MakeArguments(const ClusterConfig& config, const Proces
       "--log-outputs=stderr",
       "--log-level=error",
   };
+  for (const std::string prefix : {"--client-", "--peer-"}) {
+    arguments.push_back(prefix + "cert-allowed-hostname=" + kEtcdPrivilege);
+  }
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + config.GetCaCertificatePath().string());

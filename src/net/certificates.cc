@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "config/files.h"
+#include "net/privileges.h"
 
 namespace stripeline {
 namespace {
@@ -99,7 +100,8 @@ absl::StatusOr<KeyPair> CreateCertificateAuthority() {
 }
 
 absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::string& name,
-                                         const std::string& host) {
+                                         const std::string& host,
+                                         const std::vector<std::string>& privileges) {
   const Certificate issuer(
       PEM_read_bio_X509(OpenText(authority.certificate).get(), nullptr, nullptr, nullptr));
   const Key issuer_key(
@@ -107,8 +109,10 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
   if (!issuer || !issuer_key) return MakeOpenSslError("cannot read the cluster CA");
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);
+  std::string alternative_names = (error ? "DNS:" : "IP:") + host;
+  for (const std::string& privilege : privileges) alternative_names += ",DNS:" + privilege;
   return CreateKeyPair(name,
-                       {{NID_subject_alt_name, (error ? "DNS:" : "IP:") + host},
+                       {{NID_subject_alt_name, alternative_names},
                         {NID_ext_key_usage, "serverAuth,clientAuth"},
                         {NID_authority_key_identifier, "keyid"}},
                        issuer.get(), issuer_key.get());
@@ -119,6 +123,14 @@ bool IsCertificateValidFor(const std::string& certificate, const std::string& ho
       PEM_read_bio_X509(OpenText(certificate).get(), nullptr, nullptr, nullptr));
   return parsed && (X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
                     X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1);
+}
+
+std::vector<std::string> ReadPrivileges(const std::string& certificate) {
+  std::vector<std::string> privileges;
+  for (const char* privilege : {kControlPrivilege, kEtcdPrivilege}) {
+    if (IsCertificateValidFor(certificate, privilege)) privileges.emplace_back(privilege);
+  }
+  return privileges;
 }
 
 }  // namespace stripeline

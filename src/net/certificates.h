@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -22,11 +23,16 @@ absl::StatusOr<KeyPair> LoadKeyPair(const std::filesystem::path& certificate_pat
 
 absl::StatusOr<KeyPair> CreateCertificateAuthority();
 
-// Returns a client and server certificate with the common name `name`, valid for `host`.
+// Returns a client and server certificate with the common name `name`, valid for `host`,
+// that grants `privileges` (see privileges.h).
 absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::string& name,
-                                         const std::string& host);
+                                         const std::string& host,
+                                         const std::vector<std::string>& privileges);
 
 // Returns whether the PEM `certificate` names `host`.
 bool IsCertificateValidFor(const std::string& certificate, const std::string& host);
+
+// Returns the privileges that the PEM `certificate` grants, in the order of ListPrivileges.
+std::vector<std::string> ReadPrivileges(const std::string& certificate);
 
 }  // namespace stripeline

@@ -59,6 +59,9 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
   // Runs the TLS handshake on `socket`, then starts writing the frames queued so far.
   Task<absl::Status> Open(Socket socket, TlsSocket::Side side);
 
+  // Requires that Open has succeeded.
+  PeerIdentity GetPeerIdentity() const { return socket_.value().GetPeerIdentity(); }
+
   // Queues `frame`, or drops it if the channel is closed.
   void Send(OutgoingFrame frame);
 

@@ -18,6 +18,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "net/async.h"
+#include "net/privileges.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -73,8 +74,9 @@ class RpcClient {
   std::unique_ptr<State> state_;
 };
 
-// The payloads of a call, on the server.
+// The caller and the payloads of a call, on the server.
 struct ServerCall {
+  std::shared_ptr<const PeerIdentity> peer;
   std::string request_payload;
   std::string response_payload;
 
@@ -117,6 +119,13 @@ class RpcServer {
                    });
   }
 
+  // Opens a registered method to peers without kControlPrivilege, which otherwise get
+  // PermissionDenied.
+  template <typename Request>
+  void AllowStorageNodes() {
+    AllowStorageNodes(*Request::descriptor());
+  }
+
   // Starts serving on `address` and returns the bound port. May be called for several addresses.
   absl::StatusOr<uint16_t> Listen(const Address& address);
 
@@ -135,6 +144,7 @@ class RpcServer {
 
   static absl::Status MakeParseError(const google::protobuf::Descriptor& type);
   void RegisterMethod(const google::protobuf::Descriptor& request_type, Method method);
+  void AllowStorageNodes(const google::protobuf::Descriptor& request_type);
 
   std::shared_ptr<State> state_;
 };

@@ -38,6 +38,11 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
     if (method == methods.end()) {
       co_return absl::UnimplementedError(absl::StrFormat("unknown method_id=%#x", request.code));
     }
+    if (!call.peer->has_control_privilege && !storage_node_methods.contains(request.code)) {
+      co_return absl::PermissionDeniedError(
+          absl::StrFormat("method_id=%#x needs %s, which the certificate of %s lacks", request.code,
+                          kControlPrivilege, call.peer->name));
+    }
     CO_ASSIGN_OR_RETURN(std::string message,
                         co_await method->second(std::move(request.message), call));
     CO_RETURN_IF_ERROR(CheckFrameSize(message.size(), call.response_payload.size()));
@@ -61,6 +66,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
 
   Task<absl::Status> ReceiveRequests(std::shared_ptr<FrameChannel> channel, Socket socket) {
     CO_RETURN_IF_ERROR(co_await channel->Open(std::move(socket), TlsSocket::Side::kServer));
+    const auto peer = std::make_shared<const PeerIdentity>(channel->GetPeerIdentity());
     Semaphore request_bytes(kMaxRequestBytesPerConnection);
     const auto response_bytes = std::make_shared<Semaphore>(kReservableResponseBytes);
     while (true) {
@@ -75,7 +81,8 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
         payload_permit = co_await request_payload_bytes.Acquire(request.payload.size());
       }
       if (is_closed) co_return absl::OkStatus();
-      ServerCall call{.request_payload = std::move(request.payload),
+      ServerCall call{.peer = peer,
+                      .request_payload = std::move(request.payload),
                       .connection_response_bytes = response_bytes};
       Spawn(executor, Answer(shared_from_this(), channel, std::move(request), std::move(call),
                              std::move(permit), std::move(payload_permit)));
@@ -98,6 +105,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   TlsContext tls;
   SocketOptions socket_options;
   absl::node_hash_map<uint32_t, Method> methods;
+  absl::flat_hash_set<uint32_t> storage_node_methods;
   std::vector<std::shared_ptr<Acceptor>> acceptors;
   absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
   Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerServer};
@@ -124,6 +132,10 @@ absl::Status RpcServer::MakeParseError(const google::protobuf::Descriptor& type)
 
 void RpcServer::RegisterMethod(const google::protobuf::Descriptor& request_type, Method method) {
   STRIPELINE_CHECK(state_->methods.emplace(GetMethodId(request_type), std::move(method)).second);
+}
+
+void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& request_type) {
+  state_->storage_node_methods.insert(GetMethodId(request_type));
 }
 
 Task<void> RpcServer::ServeConnection(Socket socket) {

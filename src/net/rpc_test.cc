@@ -127,6 +127,19 @@ TEST_F(RpcTest, ClientWithoutCertificateIsRefused) {
   EXPECT_TRUE(absl::IsUnavailable(response.status())) << response.status();
 }
 
+TEST_F(RpcTest, StorageNodeCallsOnlyTheMethodsOpenedToIt) {
+  tls_ = CreateEphemeralTls(/*privileges=*/{});
+  address_.port = 0;
+  StartServer();
+  server_->AllowStorageNodes<BytesValue>();
+  RpcClient node_client(loop_.executor(), tls_);
+  const CallOptions options{.timeout = 60s};
+  EXPECT_TRUE(loop_.Run(node_client.Call<BytesValue>(address_, MakeBytes("x"), options)).ok());
+  const auto response = loop_.Run(node_client.Call<Empty>(address_, StringValue(), options));
+  EXPECT_TRUE(absl::IsPermissionDenied(response.status())) << response.status();
+  EXPECT_THAT(response.status().ToString(), HasSubstr("certificate of ephemeral"));
+}
+
 TEST_F(RpcTest, OversizedRequestIsRefusedBeforeSending) {
   const auto response = loop_.Run(CallEcho(std::string(kMaxRpcMessageBytes, 'x')));
   EXPECT_THAT(response.status().ToString(), HasSubstr("too large"));

@@ -48,6 +48,11 @@ absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std:
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
   ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(config.GetCertificatePath(identity),
                                                        config.GetPrivateKeyPath(identity)));
+  if (ReadPrivileges(key_pair.certificate) != ListPrivileges(config.FindProcess(identity))) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(config.GetCertificatePath(identity).string(),
+                     " does not have the privileges of its role; run `stripeline init` again"));
+  }
   absl::StatusOr<TlsContext> context = CreateMutualContext(key_pair, ca_certificate);
   RETURN_IF_ERROR(AddContext(context.status(), config.GetCertificatePath(identity).string()));
   return context;
@@ -61,9 +66,10 @@ absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificat
   return context;
 }
 
-TlsContext CreateEphemeralTls() {
+TlsContext CreateEphemeralTls(const std::vector<std::string>& privileges) {
   const KeyPair authority = CreateCertificateAuthority().value();
-  const KeyPair identity = IssueCertificate(authority, "ephemeral", "127.0.0.1").value();
+  const KeyPair identity =
+      IssueCertificate(authority, "ephemeral", "127.0.0.1", privileges).value();
   return CreateMutualContext(identity, authority.certificate).value();
 }
 

@@ -3,9 +3,11 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "config/cluster_config.h"
+#include "net/privileges.h"
 
 namespace boost::asio::ssl {
 class context;  // NOLINT(readability-identifier-naming): Asio chose the name.
@@ -27,6 +29,6 @@ absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificat
                                          const std::filesystem::path& private_key_path);
 
 // Returns a mutual TLS context with a fresh CA of its own, for tests and benchmarks.
-TlsContext CreateEphemeralTls();
+TlsContext CreateEphemeralTls(const std::vector<std::string>& privileges = {kControlPrivilege});
 
 }  // namespace stripeline

@@ -3,8 +3,10 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -76,6 +78,17 @@ absl::StatusOr<size_t> TlsSocket::Invoke(const char* operation, Call call) {
 absl::StatusOr<bool> TlsSocket::AdvanceHandshake() {
   ASSIGN_OR_RETURN(const size_t result, Invoke("TLS handshake", SSL_do_handshake));
   return result > 0;
+}
+
+PeerIdentity TlsSocket::GetPeerIdentity() const {
+  X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  STRIPELINE_CHECK(certificate != nullptr);
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                            name.size());
+  return {.name = name.data(),
+          .has_control_privilege = X509_check_host(certificate, kControlPrivilege, 0,
+                                                   X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1};
 }
 
 absl::Status TlsSocket::Encrypt(std::string_view plaintext) {

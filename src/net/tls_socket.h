@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "net/privileges.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -37,6 +38,9 @@ class TlsSocket {
 
   // Returns whether the handshake is finished. If not, send the ciphertext and wait for input.
   absl::StatusOr<bool> AdvanceHandshake();
+
+  // Requires a finished handshake.
+  PeerIdentity GetPeerIdentity() const;
 
   // Appends one record of at most 16 KiB to the ciphertext.
   absl::Status Encrypt(std::string_view plaintext);

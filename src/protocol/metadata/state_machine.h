@@ -43,4 +43,9 @@ absl::StatusOr<Request> ParseRequestBody(const proto::MetaRequest& envelope) {
   return request;
 }
 
+template <typename Request>
+bool IsMethod(const proto::MetaRequest& request) {
+  return request.method() == Request::descriptor()->name();
+}
+
 }  // namespace stripeline::metadata

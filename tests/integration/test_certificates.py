@@ -1,0 +1,67 @@
+"""What each role's certificate permits."""
+
+import shutil
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.cluster import DEFAULT_TIMEOUT_S, Cluster, run_stripeline
+
+SMALL_TOPOLOGY = {"rack_count": 3, "nodes_per_rack": 1}
+ETCD_PORT_OFFSETS = (1, 2)
+
+
+def exchange_with_etcd(cluster: Cluster, identity: str, port_offset: int) -> bytes:
+    """Returns the first byte that meta0's etcd answers to a client with `identity`'s key."""
+    certificates = cluster.directory / "certs"
+    context = ssl.create_default_context(cafile=certificates / "ca.crt")
+    context.load_cert_chain(certificates / f"{identity}.crt", certificates / f"{identity}.key")
+    address = (cluster.host, cluster.get_process("meta0")["port"] + port_offset)
+    with socket.create_connection(address, timeout=DEFAULT_TIMEOUT_S) as connection:
+        with context.wrap_socket(connection, server_hostname=cluster.host) as stream:
+            stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            return stream.recv(1)
+
+
+def issue_certificate_without_privileges(certificates: Path, name: str, host: str) -> None:
+    """Replaces a certificate with one as version 0.1.0 issued it."""
+    authority = ["-CA", "ca.crt", "-CAkey", "ca.key"]
+    subject = ["-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{host}"]
+    files = ["-key", f"{name}.key", "-out", f"{name}.crt"]
+    subprocess.run(
+        ["openssl", "req", "-x509", *authority, *subject, *files], cwd=certificates, check=True
+    )
+
+
+def test_etcd_accepts_only_metas(create_cluster) -> None:
+    cluster = create_cluster(**SMALL_TOPOLOGY)
+    for port_offset in ETCD_PORT_OFFSETS:
+        assert exchange_with_etcd(cluster, "meta1", port_offset)
+        for identity in ("r0n0", "gateway0", "admin"):
+            with pytest.raises((ssl.SSLError, ConnectionError)):
+                exchange_with_etcd(cluster, identity, port_offset)
+
+
+def test_command_refuses_the_key_of_a_node(create_cluster) -> None:
+    cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
+    certificates = cluster.directory / "certs"
+    for suffix in ("crt", "key"):
+        shutil.copy(certificates / f"r0n0.{suffix}", certificates / f"admin.{suffix}")
+    result = cluster.run("status", check=False)
+    assert result.returncode == 1
+    assert "admin.crt does not have the privileges of its role" in result.stderr
+
+
+def test_cluster_up_replaces_certificates_without_privileges(create_cluster) -> None:
+    cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
+    for name in ("meta0", "gateway0", "archiver0"):
+        issue_certificate_without_privileges(cluster.directory / "certs", name, cluster.host)
+    result = run_stripeline("meta", "--config", cluster.config_path, "--name=meta0", check=False)
+    assert "run `stripeline init` again" in result.stderr
+
+    cluster.start()
+
+    cluster.create_s3_client().create_bucket(Bucket="upgraded")
