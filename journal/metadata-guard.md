@@ -26,12 +26,35 @@ voters that had promised it waited for their fences to expire; the proposer now 
 - **Three verified voters suffice.** Otherwise this happens with two machines down: one returns, the three
   survivors promise and stop their etcd, it dies again, and the survivors wait forever for a fourth. A
   process that has run ever since it synced an entry as a member cannot have a stale disk.
-- **A cold start waits 2 s for the fifth voter.** With all five, any two disks may be rolled back.
+- **A cold start needs all five voters.** See below.
 - **New or wiped?** A marker beside the configuration. A one-time token from `init` was the alternative, but
   redeploying the configuration would bring the token back. Five reinstalled machines have no marker either;
   only the nodes' knowledge of the cluster ID can catch that.
 - Acknowledgement counts only processes of the current generation. A promise is then enforced by memory, and a
   rolled-back promise on disk cannot revive an old generation.
+
+## A cold start with four voters
+
+The first version waited 2 s for the fifth voter and then resumed with four, three of them with data. A write
+on A, B and E was lost if A and B came back rolled back, or one empty and one rolled back, and E booted 2 s
+late. That was documented as "three failures", but a slow boot is not a failure that may cost an answer. The
+four see the same disks in that schedule as after a plain power loss, so no rule over their disks is both safe
+and live.
+
+| Option | Wrong answers with two damaged disks | A restart of everything with one dead voter |
+|---|---|---|
+| Wait longer | Yes, if the fifth is later still | Resumes |
+| Require four with data, and freeze deletes | Yes, with two rolled back; no file is deleted | Resumes; `fsck` needed |
+| Record the log position outside the data directory | Yes, after a snapshot of a whole virtual machine | Resumes |
+| Shrink the generation around a dead voter, and require only its members | No | Resumes only if the voter died earlier |
+| **Require all five** | No | Waits for an empty replacement or `force-recover` |
+
+The last is the default, and the second is the setting `absent_voter_timeout`. The fourth was not built: its
+readmission rule needs durable member lists and a larger model. The model lost its exception for this case;
+`BUG_COLD_START_WITH_FOUR` now plants the old rule.
+
+The price is also paid without a cold start: if two voters restart and a third dies before either has been
+promised a generation, about a second, only two are verified, and service waits for the third.
 
 ## What Spin found
 
@@ -56,9 +79,10 @@ remove their symmetry was already in. Forgetting a proposal's counters once it s
 | guard | 3 generations, 2 damaged disks | 20,879,964 (137 s) | holds |
 | guard | 3 generations, 1 damaged disk | 1,571,422 | holds; in CI |
 | guard | 2 generations, 2 damaged disks | 76,442 | holds; in CI |
+| guard | 2 generations, 5 empty disks, none rolled back | 150,342 | holds; in CI |
 | commit | 2 attempts, 1 lost disk, power losses | 371,045 | holds; in CI |
 
-Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_FAILURES` shows that the documented
+Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_DAMAGED_DISKS` shows that the documented
 limit is real. The guard model has one entry per generation and leaves out etcd, writer changes within a
 generation, reads and the forced recovery; the append histories on real processes cover those.
 

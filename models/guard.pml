@@ -2,7 +2,8 @@
  * The metadata guard (src/metalog/guard.cc, recovery_quorum.cc, replica.cc).
  *
  * Property: the log of every generation contains every entry that a lower generation acknowledges,
- * whether it does so before or after the higher one starts.
+ * whether it does so before or after the higher one starts. It holds with any number of absent
+ * voters and two damaged disks, and with any number of empty disks if none is rolled back.
  *
  * Generation 1 is running at the start, and each generation appends one entry, so a log is the set
  * of the generations whose entries it holds. Proposals run concurrently and in any order. A voter
@@ -15,6 +16,15 @@
 
 #define VOTER_COUNT 5
 #define COMMIT_QUORUM 3
+#ifdef BUG_COUNT_EMPTY_DISKS
+#define ONLY_EMPTY_DISKS
+#endif
+#ifdef ONLY_EMPTY_DISKS
+#define MAX_DAMAGED_DISKS VOTER_COUNT
+#endif
+#ifdef REACH_THREE_DAMAGED_DISKS
+#define MAX_DAMAGED_DISKS 3
+#endif
 #ifndef MAX_DAMAGED_DISKS
 #define MAX_DAMAGED_DISKS 2
 #endif
@@ -29,7 +39,6 @@ typedef Proposal {
   byte heard_count;
   byte verified_count;
   byte empty_count;
-  byte rolled_back_count;
   byte base;
   bool is_started;
   byte ack_count
@@ -45,7 +54,7 @@ int voters[VOTER_COUNT];
 #define MEMBER_OF(index) (voters[index] >> 11 & 7) /* What this process, not its disk, promised. */
 
 /* The unpacked voter of the current step. */
-hidden byte entries, answered, promised, member_of, is_verified, has_joined, is_rolled_back;
+hidden byte entries, answered, promised, member_of, is_verified, has_joined;
 hidden int swapped;
 hidden byte low, high;
 
@@ -55,12 +64,11 @@ inline load_voter() {
   promised = PROMISED(voter);
   member_of = MEMBER_OF(voter);
   is_verified = voters[voter] >> 14 & 1;
-  has_joined = voters[voter] >> 15 & 1;
-  is_rolled_back = voters[voter] >> 16 & 1
+  has_joined = voters[voter] >> 15 & 1
 }
 
 #define PACKED_VOTER (entries | answered << 4 | promised << 8 | member_of << 11 | \
-  is_verified << 14 | has_joined << 15 | is_rolled_back << 16)
+  is_verified << 14 | has_joined << 15)
 
 inline store_voter() {
   voters[voter] = PACKED_VOTER;
@@ -96,16 +104,16 @@ inline promise() {
   proposal.heard_count++;
   proposal.verified_count = proposal.verified_count + is_verified;
   proposal.empty_count = proposal.empty_count + !has_joined;
-  proposal.rolled_back_count = proposal.rolled_back_count + is_rolled_back;
   proposal.base = (IS_MORE_ADVANCED(entries, proposal.base) -> entries : proposal.base)
 }
 
 /* ---- Start ---- */
 
-#ifdef BUG_COLD_START_WITH_THREE
-#define REQUIRED_REACHABLE (VOTER_COUNT - 2)
-#else
+/* The planted bug is also the risk that the setting `absent_voter_timeout` accepts. */
+#ifdef BUG_COLD_START_WITH_FOUR
 #define REQUIRED_REACHABLE (VOTER_COUNT - 1)
+#else
+#define REQUIRED_REACHABLE VOTER_COUNT
 #endif
 #ifdef BUG_COUNT_EMPTY_DISKS
 #define REQUIRED_JOINED 0
@@ -118,20 +126,9 @@ inline promise() {
 #define REQUIRED_MEMBERS COMMIT_QUORUM
 #endif
 
-/*
- * The documented limit: a cold start is exposed if a voter is absent while a rolled-back disk, which
- * nothing can detect, coincides with a second damaged one. That is three failures.
- */
-#ifdef REACH_THREE_FAILURES
-#define EXCEEDS_FAULT_LIMIT false
-#else
-#define EXCEEDS_FAULT_LIMIT (proposal.heard_count < VOTER_COUNT && \
-  proposal.rolled_back_count > 0 && proposal.rolled_back_count + proposal.empty_count > 1)
-#endif
-
 #define HAS_RECOVERY_QUORUM (proposal.verified_count >= COMMIT_QUORUM || \
   (proposal.heard_count >= REQUIRED_REACHABLE && \
-   proposal.heard_count - proposal.empty_count >= REQUIRED_JOINED && !EXCEEDS_FAULT_LIMIT))
+   proposal.heard_count - proposal.empty_count >= REQUIRED_JOINED))
 
 /* Nothing is appended until three of the processes that promised have joined the generation. */
 #define IS_MEMBER(index) (MEMBER_OF(index) == generation)
@@ -145,8 +142,7 @@ inline start_generation() {
   answered = answered & ~ENTRY(generation);
   proposal.heard_count = 0;
   proposal.verified_count = 0;
-  proposal.empty_count = 0;
-  proposal.rolled_back_count = 0
+  proposal.empty_count = 0
 }
 
 /* ---- Replication ---- */
@@ -166,7 +162,6 @@ inline sync_log() {
   :: MAY_ACKNOWLEDGE ->
      has_joined = true;
      is_verified = true;
-     is_rolled_back = false;
      proposal.ack_count = proposal.ack_count + (proposal.ack_count < COMMIT_QUORUM)
   :: else
   fi
@@ -175,6 +170,11 @@ inline sync_log() {
 /* ---- Faults ---- */
 
 #define CAN_DAMAGE (damaged_disk_count < MAX_DAMAGED_DISKS)
+#ifdef ONLY_EMPTY_DISKS
+#define CAN_ROLL_BACK false
+#else
+#define CAN_ROLL_BACK CAN_DAMAGE
+#endif
 
 inline restart_damaged_voter() {
   damaged_disk_count++;
@@ -194,7 +194,6 @@ inline restart_damaged_voter() {
 inline roll_back_disk() {
   entries = entries & (ENTRY(generation) - 1);
   promised = (promised < generation -> promised : generation - 1);
-  is_rolled_back = has_joined;
   restart_damaged_voter()
 }
 
@@ -202,7 +201,6 @@ inline wipe_disk() {
   entries = 0;
   promised = 0;
   has_joined = false;
-  is_rolled_back = false;
   restart_damaged_voter()
 }
 
@@ -236,7 +234,7 @@ proctype Step(byte voter, generation) {
   :: STEP(CAN_PROMISE, promise)
   :: STEP(CAN_START, start_generation)
   :: STEP(CAN_SYNC, sync_log)
-  :: STEP(CAN_DAMAGE, roll_back_disk)
+  :: STEP(CAN_ROLL_BACK, roll_back_disk)
   :: STEP(CAN_DAMAGE && generation == 1, wipe_disk)
   od
 }
@@ -245,7 +243,7 @@ init {
   byte voter, generation;
   atomic {
     entries = 0; answered = 0; promised = 1; member_of = 1;
-    is_verified = true; has_joined = true; is_rolled_back = false;
+    is_verified = true; has_joined = true;
     proposals[1].is_started = true;
     for (voter : 0 .. VOTER_COUNT - 1) {
       voters[voter] = PACKED_VOTER;

@@ -18,8 +18,6 @@ constexpr Duration kStartTimeout = 12s;
 constexpr Duration kFenceDuration = 5s;
 // A generation whose head has not changed for this long may be replaced.
 constexpr Duration kGenerationTimeout = 4s;
-// How long a cold start waits for the fifth voter, whose disk may be the only recent one.
-constexpr Duration kAbsentVoterTimeout = 2s;
 // How long a voter leaves the proposal to another that it can reach.
 constexpr Duration kDeferTimeout = 6s;
 // Each rejoin pauses the cluster briefly, so a voter that keeps dropping out waits ever longer.
@@ -181,15 +179,17 @@ bool Guard::ShouldDefer(const std::vector<pb::MemberStatus>& voters) {
 RecoveryMode Guard::GetRecoveryMode(const std::vector<pb::MemberStatus>& voters) {
   const bool is_one_absent = voters.size() == kMetaVoterCount - 1;
   one_absent_since_ = is_one_absent ? std::min(one_absent_since_, Clock::now()) : TimePoint::max();
-  return is_one_absent && Clock::now() - one_absent_since_ >= kAbsentVoterTimeout
+  const std::optional<Duration> timeout = environment_.replica.options().absent_voter_timeout;
+  return is_one_absent && timeout.has_value() && Clock::now() - one_absent_since_ >= *timeout
              ? RecoveryMode::kOneVoterAbsent
-             : RecoveryMode::kAllVoters;
+             : RecoveryMode::kSafe;
 }
 
 Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus> voters,
                                                     RecoveryMode mode) {
   pb::PromiseRequest promise;
   promise.set_generation(ChooseGenerationNumber(voters));
+  spdlog::info("proposing generation {}: voter_count={}", promise.generation(), voters.size());
   std::vector<Address> addresses;
   addresses.reserve(voters.size());
   for (const pb::MemberStatus& voter : voters) {
@@ -203,7 +203,7 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
   }
 
   pb::StartGenerationRequest start;
-  *start.mutable_generation() = MakeGeneration(promise.generation(), voters, mode);
+  *start.mutable_generation() = MakeGeneration(promise.generation(), voters);
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(environment_.config, start.generation()));
   std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
   for (const ProcessConfig* member : members) {
@@ -262,10 +262,9 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
 
 Task<absl::StatusOr<pb::Generation>> Guard::HandleForceRecovery() {
   std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
-  if (std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer) ||
-      CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok()) {
+  if (CheckRecoveryQuorum(voters, RecoveryMode::kSafe).ok()) {
     co_return absl::FailedPreconditionError(
-        "force-recover refused: the voters have a writer or can recover without losing writes");
+        "force-recover refused: the voters have a quorum that loses no write");
   }
   CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, RecoveryMode::kForced));
   spdlog::warn("forced recovery with {} voters: acknowledged writes may be lost", voters.size());

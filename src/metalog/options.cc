@@ -7,6 +7,9 @@ absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config) 
   const TomlTable section = config.GetSection("meta");
   if (auto value = section.Find("log_retention")) options.log_retention_bytes = value->AsByteSize();
   if (auto value = section.Find("cache_size")) options.cache_size_bytes = value->AsByteSize();
+  if (auto value = section.Find("absent_voter_timeout")) {
+    options.absent_voter_timeout = value->AsDuration();
+  }
   RETURN_IF_ERROR(section.Finish());
   return options;
 }

@@ -6,7 +6,7 @@ namespace stripeline::metalog {
 namespace {
 
 // One letter for each reachable voter: verified, joined, restored, empty or pristine.
-bool HasQuorum(std::string_view states, RecoveryMode mode) {
+std::vector<pb::MemberStatus> MakeVoters(std::string_view states) {
   std::vector<pb::MemberStatus> voters;
   for (const char state : states) {
     pb::MemberStatus& voter = voters.emplace_back();
@@ -15,24 +15,30 @@ bool HasQuorum(std::string_view states, RecoveryMode mode) {
     voter.set_is_pristine(state == 'p');
     voter.mutable_position()->set_index(voter.has_joined() || state == 'r' ? 1 : 0);
   }
-  return CheckRecoveryQuorum(voters, mode).ok();
+  return voters;
 }
 
-TEST(RecoveryQuorumTest, AcceptsAtOnce) {
-  for (const char* states : {"vvv", "vvve", "jjjjj", "jjjee", "ppppp"}) {
-    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kAllVoters)) << states;
+bool HasQuorum(std::string_view states, RecoveryMode mode) {
+  return CheckRecoveryQuorum(MakeVoters(states), mode).ok();
+}
+
+TEST(RecoveryQuorumTest, AcceptsThreeVerifiedOrAllVoters) {
+  for (const char* states : {"vvv", "vvve", "vvvj", "jjjjj", "jjjee", "ppppp"}) {
+    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kSafe)) << states;
+    EXPECT_FALSE(MakeGeneration(1, MakeVoters(states)).is_forced()) << states;
   }
 }
 
-TEST(RecoveryQuorumTest, AcceptsAfterWaitingForTheFifthVoter) {
-  for (const char* states : {"jjjj", "vvjj", "jjje"}) {
-    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kAllVoters)) << states;
+TEST(RecoveryQuorumTest, AcceptsFourVotersOnlyIfConfiguredAndFreezesDeletes) {
+  for (const char* states : {"jjjj", "vvjj"}) {
+    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kSafe)) << states;
     EXPECT_TRUE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
+    EXPECT_TRUE(MakeGeneration(1, MakeVoters(states)).is_forced()) << states;
   }
 }
 
 TEST(RecoveryQuorumTest, AcceptsOnlyWhenForced) {
-  for (const char* states : {"jjj", "vvj", "vvee", "jjeee", "jjppp", "reeee", "rpp"}) {
+  for (const char* states : {"jjj", "jjje", "vvj", "vvee", "jjeee", "jjppp", "reeee", "rpp"}) {
     EXPECT_FALSE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
     EXPECT_TRUE(HasQuorum(states, RecoveryMode::kForced)) << states;
   }
@@ -54,7 +60,7 @@ TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
     voter.mutable_position()->set_generation(generation);
     voter.mutable_position()->set_index(index);
   }
-  const pb::Generation generation = MakeGeneration(3, voters, RecoveryMode::kAllVoters);
+  const pb::Generation generation = MakeGeneration(3, voters);
   EXPECT_EQ(generation.source(), "meta2");
   EXPECT_EQ(generation.base().index(), 11);
   EXPECT_EQ(generation.members_size(), 3);

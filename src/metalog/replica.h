@@ -61,6 +61,7 @@ class Replica {
   uint64_t committed_index() const { return committed_.position.index(); }
   const std::shared_ptr<Database>& database() const { return database_; }
   const DataDirectory& directory() const { return directory_; }
+  const MetalogOptions& options() const { return options_; }
   uint64_t promised_generation() const { return record_.promised_generation(); }
   uint64_t member_generation() const { return member_generation_; }
   bool is_fenced() const { return Clock::now() < fence_deadline_; }

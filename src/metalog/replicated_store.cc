@@ -1,5 +1,7 @@
 #include "metalog/replicated_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "metalog/checkpoint_transfer.h"
@@ -137,11 +139,14 @@ namespace stripeline {
 absl::StatusOr<std::unique_ptr<ReplicatedStore>> OpenReplicatedStore(RoleContext& context,
                                                                      RpcServer& server) {
   ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+  const TimePoint start = Clock::now();
   auto pool = std::make_unique<BlockingPool>(metalog::kPoolThreadCount);
   ASSIGN_OR_RETURN(auto replica,
                    metalog::Replica::Open(
                        metalog::DataDirectory(context.process.data_directory),
                        context.config.directory / "joined" / context.process.name, options, *pool));
+  spdlog::info("opened the metadata replica in {}: position={}",
+               FormatDuration(Clock::now() - start), metalog::FormatPosition(replica->position()));
   return std::make_unique<metalog::EtcdStore>(context, server, std::move(pool), std::move(replica));
 }
 

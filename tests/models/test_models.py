@@ -37,16 +37,17 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
 
 
 @pytest.mark.parametrize(
-    ("model", "bound"),
+    ("model", "bounds"),
     [
         ("commit", "DEFAULT_BOUNDS"),
         ("guard", "LAST_GENERATION=2"),
         ("guard", "MAX_DAMAGED_DISKS=1"),
+        ("guard", "LAST_GENERATION=2 ONLY_EMPTY_DISKS"),
         pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_GUARD_CHECK),
     ],
 )
-def test_model_holds(model: str, bound: str, tmp_path: Path) -> None:
-    report = verify_model(model, tmp_path, bound)
+def test_model_holds(model: str, bounds: str, tmp_path: Path) -> None:
+    report = verify_model(model, tmp_path, *bounds.split())
     print(report)
     assert "errors: 0" in report
     assert "Search not completed" not in report and "depth too small" not in report
