@@ -31,7 +31,6 @@ constexpr Duration kReclaimIdleTimeout = 500ms;
 constexpr Duration kProgressInterval = 1s;
 // Spaces out the writes of a record with a long stripe list.
 constexpr double kPersistBytesPerSecond = 100e3;
-constexpr size_t kRateSampleCount = 8;
 constexpr size_t kMaxReservedAttempts = 2000;
 constexpr size_t kReportedBottleneckCount = 5;
 
@@ -229,8 +228,7 @@ Task<void> ArchiveJob::MonitorProgress() {
   while (!co_await has_ended_.WaitFor(kProgressInterval)) {
     if (record_.deadline_ms() != 0 && GetUnixMilliseconds() >= record_.deadline_ms()) Stop();
     co_await RefreshCounters();
-    rate_samples_.push_back({.time = Clock::now(), .archived_bytes = counters_.archived_bytes()});
-    if (rate_samples_.size() > kRateSampleCount) rate_samples_.pop_front();
+    meter_.AddSample(Clock::now(), counters_.archived_bytes());
     if (Clock::now() < next_persist_at) continue;
     next_persist_at = Clock::now() + persist_interval;
     if (const absl::Status status = co_await Persist(); !status.ok()) {
@@ -289,12 +287,7 @@ proto::JobRecord ArchiveJob::GetCurrentRecord() const {
 
 void ArchiveJob::AddLiveFigures(proto::JobStatus& status) const {
   status.set_stall_cause(stall_cause_);
-  if (rate_samples_.size() > 1) {
-    const RateSample& first = rate_samples_.front();
-    const RateSample& last = rate_samples_.back();
-    status.set_rate_bytes_s(static_cast<double>(last.archived_bytes - first.archived_bytes) /
-                            ToSeconds(last.time - first.time));
-  }
+  status.set_rate_bytes_s(meter_.GetRate());
   if (!run_) return;
   const BatchEngine& engine = run_->engine();
   const BatchProgress progress = engine.GetProgress();
@@ -310,7 +303,9 @@ void ArchiveJob::AddLiveFigures(proto::JobStatus& status) const {
     const double factor =
         static_cast<double>(remaining_bytes) / static_cast<double>(progress.remaining_bytes);
     const bool has_later_segments = run_->segment().table.block_count() >= kFirstSegmentBlocks;
-    status.set_eta_s(ToSeconds(*progress.remaining_time) * (has_later_segments ? factor : 1));
+    const Duration link_time =
+        FromSeconds(ToSeconds(*progress.remaining_time) * (has_later_segments ? factor : 1));
+    status.set_eta_s(ToSeconds(meter_.EstimateRemainingTime(remaining_bytes, link_time)));
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +8,7 @@
 
 #include "archiver/batch_run.h"
 #include "archiver/leader_services.h"
+#include "archiver/progress_meter.h"
 #include "archiver/selection.h"
 #include "proto/archiver.pb.h"
 #include "protocol/archival/job_state.h"
@@ -47,10 +47,6 @@ class ArchiveJob {
   const BatchRun* current_run() const { return run_.get(); }
 
  private:
-  struct RateSample {
-    TimePoint time;
-    uint64_t archived_bytes = 0;
-  };
   struct PreparedRun {
     absl::StatusOr<std::unique_ptr<BatchRun>> run;
     Event is_ready;
@@ -85,7 +81,7 @@ class ArchiveJob {
   uint64_t pass_selected_bytes_ = 0;
   std::vector<SkipSummary> skipped_;
   std::string stall_cause_;
-  std::deque<RateSample> rate_samples_;
+  ProgressMeter meter_;
   Semaphore persist_lock_{1};
   Semaphore refresh_lock_{1};
   Event is_stopping_;

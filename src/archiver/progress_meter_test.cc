@@ -1,0 +1,40 @@
+#include "archiver/progress_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace stripeline {
+namespace {
+
+ProgressMeter CreateMeter(uint64_t first_bytes, uint64_t bytes_per_s) {
+  ProgressMeter meter;
+  for (size_t index = 0; index < ProgressMeter::kSampleCount; ++index) {
+    meter.AddSample(TimePoint() + std::chrono::seconds(index), first_bytes + index * bytes_per_s);
+  }
+  return meter;
+}
+
+TEST(ProgressMeterTest, UsesTheMeasuredRateWhenTheJobIsSlowerThanItsLinks) {
+  EXPECT_EQ(CreateMeter(500, 100).EstimateRemainingTime(6000, 20s), 60s);
+}
+
+TEST(ProgressMeterTest, UsesTheBusiestLinkWhenItFinishesLast) {
+  EXPECT_EQ(CreateMeter(500, 100).EstimateRemainingTime(6000, 90s), 90s);
+}
+
+TEST(ProgressMeterTest, IgnoresTheRateDuringStartUpAndPauses) {
+  EXPECT_EQ(CreateMeter(0, 1).EstimateRemainingTime(6000, 20s), 20s);
+  EXPECT_EQ(CreateMeter(500, 0).EstimateRemainingTime(6000, 20s), 20s);
+  EXPECT_EQ(ProgressMeter().EstimateRemainingTime(6000, 20s), 20s);
+}
+
+TEST(ProgressMeterTest, DropsOldSamples) {
+  ProgressMeter meter = CreateMeter(0, 100);
+  EXPECT_EQ(meter.GetRate(), 100);
+  for (size_t index = 0; index < ProgressMeter::kSampleCount; ++index) {
+    meter.AddSample(TimePoint() + 1min + std::chrono::seconds(index), 5000 + index * 7);
+  }
+  EXPECT_EQ(meter.GetRate(), 7);
+}
+
+}  // namespace
+}  // namespace stripeline
