@@ -23,7 +23,7 @@ void CheckHeaders(const FieldMap& headers, absl::Time now) {
   ParsePayloadSpec(headers, kObjectSize).IgnoreError();
   ParseAttributes(headers).IgnoreError();
   ParsePrecondition(headers).IgnoreError();
-  EvaluateConditions(headers, "", {.etag = "etag", .last_modified = now});
+  EvaluateConditions(headers, "", {.etag = "etag", .last_modified = now}, now);
   if (const std::optional<RangeSpec> spec = ParseRange(headers.Get("range"))) {
     const absl::StatusOr<ByteRange> range = spec->Resolve(kObjectSize);
     STRIPELINE_CHECK(!range.ok() || (range->offset < range->end() && range->end() <= kObjectSize));

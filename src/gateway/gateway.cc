@@ -12,6 +12,7 @@
 #include "gateway/api/service.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
+#include "gateway/storage/upload_expiry.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -105,6 +106,8 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     workers.emplace_back(shared, options, credentials, https);
   }
   while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
+  MetaClient meta(context.executor, context.tls, context.config);
+  Spawn(context.executor, ExpireUploadsForever(meta, options.upload_expiry));
 
   context.check_health = [] { return absl::OkStatus(); };
   context.update_metrics = [&] {

@@ -37,6 +37,7 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   }
   if (auto value = table.Find("idle_timeout")) limits.idle_timeout = ReadTimeout(*value);
   if (auto value = table.Find("transfer_timeout")) limits.transfer_timeout = ReadTimeout(*value);
+  if (auto value = table.Find("upload_expiry")) options.upload_expiry = ReadTimeout(*value);
   if (auto value = table.Find("buffer_memory")) options.buffer_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("cache_memory")) options.cache_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("hedging")) options.reads.hedging = value->AsBool();

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "config/cluster_config.h"
@@ -36,6 +37,7 @@ struct GatewayOptions {
   // disks. Turn it on if the popular objects fit in memory. See journal/s3-performance.md.
   uint64_t cache_memory_bytes = 0;
   ReadOptions reads;
+  Duration upload_expiry = std::chrono::days(7);
   // Saves the cost of TLS behind a load balancer that terminates it. Off because anyone on the
   // path could read objects and replay requests. See journal/safe-defaults.md.
   bool plain_http = true;

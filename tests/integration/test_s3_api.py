@@ -4,6 +4,7 @@ import base64
 import hashlib
 import random
 import urllib.error
+import urllib.parse
 import urllib.request
 import zlib
 from typing import Any
@@ -11,7 +12,7 @@ from typing import Any
 import pytest
 
 from support.cluster import Cluster, wait_until
-from support.s3 import KIB, MIB, expect_error, read_object
+from support.s3 import KIB, MIB, create_bucket, expect_error, read_object, send_raw_request
 
 BLOCK_SIZE = 2 * MIB + 512 * KIB
 MIN_PART_SIZE = 5 * MIB
@@ -210,3 +211,110 @@ def test_unsupported_requests_change_nothing(s3: Any, bucket: str) -> None:
     url = s3.generate_presigned_url("put_object", target)
     assert fetch_url(url, "PUT", data=b"x", headers={"Content-Range": "bytes 1-1/8"})[0] == 501
     assert read_object(s3, bucket, "key") == b"original"
+
+
+def test_conditions_are_never_ignored(cluster: Cluster, s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="key", Body=b"original")
+    document = b"<Delete><Object><Key>key</Key>%s</Object></Delete>"
+    for target, headers, body, expected_text in [
+        (f"/{bucket}/key?uploads", {"If-None-Match": "*"}, b"", b"NotImplemented"),
+        (f"/{bucket}?delete", {"If-Match": '"other"'}, document % b"", b"NotImplemented"),
+        (f"/{bucket}?delete", {}, document % b"<ETag></ETag>", b"PreconditionFailed"),
+    ]:
+        assert expected_text in send_raw_request(cluster, "POST", target, headers, body)
+    assert read_object(s3, bucket, "key") == b"original"
+
+
+def test_part_number_selects_as_on_aws(s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="key", Body=b"one part")
+    response = s3.get_object(Bucket=bucket, Key="key", PartNumber=1)
+    assert response["ResponseMetadata"]["HTTPStatusCode"] == 206
+    assert (response["ContentRange"], response["Body"].read()) == ("bytes 0-7/8", b"one part")
+    with expect_error("InvalidPartNumber"):
+        read_object(s3, bucket, "key", PartNumber=2)
+
+
+def test_range_has_the_checksum_only_if_it_covers_the_object(s3: Any, bucket: str) -> None:
+    target = {"Bucket": bucket, "Key": "key"}
+    s3.put_object(**target, Body=b"abc", ChecksumAlgorithm="CRC32")
+    assert "ChecksumCRC32" in s3.head_object(**target, ChecksumMode="ENABLED", Range="bytes=0-9")
+    part = s3.head_object(**target, ChecksumMode="ENABLED", Range="bytes=0-1")
+    assert "ChecksumCRC32" not in part
+
+
+def test_not_modified_response_has_the_cache_headers(
+    cluster: Cluster, s3: Any, bucket: str
+) -> None:
+    etag = s3.put_object(Bucket=bucket, Key="key", CacheControl="max-age=60")["ETag"]
+    response = send_raw_request(cluster, "GET", f"/{bucket}/key", {"If-None-Match": etag})
+    assert response.startswith(b"HTTP/1.1 304")
+    assert b"Cache-Control: max-age=60" in response
+
+
+def test_upload_keeps_its_checksum_settings(cluster: Cluster, s3: Any, bucket: str) -> None:
+    upload, parts = upload_parts(s3, bucket, [b"part"], ChecksumAlgorithm="CRC32")
+    assert s3.list_parts(**upload)["ChecksumAlgorithm"] == "CRC32"
+    assert s3.list_multipart_uploads(Bucket=bucket)["Uploads"][0]["ChecksumAlgorithm"] == "CRC32"
+    target = f"/{bucket}/key?uploadId={upload['UploadId']}"
+    listing = send_raw_request(cluster, "GET", f"{target}&max-parts=&part-number-marker=", {})
+    assert b"<PartNumber>1<" in listing
+
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{parts[0]['ETag']}</ETag></Part>"
+    body = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+    for checksum_type, expected_text in [("FULL_OBJECT", b"InvalidRequest"), ("COMPOSITE", b"-1")]:
+        headers = {"x-amz-checksum-type": checksum_type}
+        assert expected_text in send_raw_request(cluster, "POST", target, headers, body)
+    headers = {"x-amz-checksum-algorithm": "CRC64NVME", "x-amz-checksum-type": "COMPOSITE"}
+    assert b"InvalidRequest" in send_raw_request(cluster, "POST", f"/{bucket}/a?uploads", headers)
+
+
+def test_part_copy_refuses_a_range_past_the_end(s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="source", Body=bytes(10))
+    upload, _ = upload_parts(s3, bucket, [])
+    for byte_range, code in [("bytes=0-10", "InvalidArgument"), ("bytes=10-11", "InvalidRequest")]:
+        with expect_error(code):
+            s3.upload_part_copy(
+                **upload, PartNumber=1, CopySource=f"{bucket}/source", CopySourceRange=byte_range
+            )
+
+
+def test_bucket_responses(cluster: Cluster, s3: Any, bucket: str) -> None:
+    headers = s3.head_bucket(Bucket=bucket)["ResponseMetadata"]["HTTPHeaders"]
+    assert headers["x-amz-bucket-region"] == "us-east-1"
+    assert b"<Prefix>bucket-<" in send_raw_request(cluster, "GET", "/?prefix=bucket-", {})
+    assert b"InvalidArgument" in send_raw_request(cluster, "GET", "/?max-buckets=0", {})
+    s3.create_bucket(Bucket="regional", CreateBucketConfiguration={"LocationConstraint": "EU"})
+    body = b"<CreateBucketConfiguration><Tags><Tag/></Tags></CreateBucketConfiguration>"
+    assert b"NotImplemented" in send_raw_request(cluster, "PUT", "/tagged", {}, body)
+
+
+def test_query_checksum_is_verified_unless_it_is_that_of_an_empty_body(
+    cluster: Cluster, s3: Any, bucket: str
+) -> None:
+    def put_object(checksummed_body: bytes) -> bytes:
+        checksum = base64.b64encode(zlib.crc32(checksummed_body).to_bytes(4, "big"))
+        query = {"x-amz-checksum-crc32": checksum, "x-amz-sdk-checksum-algorithm": "CRC32"}
+        target = f"/{bucket}/key?{urllib.parse.urlencode(query)}"
+        return send_raw_request(cluster, "PUT", target, {}, b"body")
+
+    assert b"BadDigest" in put_object(b"other")
+    assert put_object(b"").startswith(b"HTTP/1.1 200")
+    assert read_object(s3, bucket, "key") == b"body"
+
+
+def test_idle_upload_expires(create_cluster) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    s3 = cluster.create_s3_client()
+    bucket = create_bucket(s3)
+    s3.put_object(Bucket=bucket, Key="key", Body=b"kept")
+    upload, _ = upload_parts(s3, bucket, [b"abandoned"])
+    cluster.stop("gateway0")
+    cluster.initialize(rack_count=3, nodes_per_rack=1, settings='[gateway]\nupload_expiry = "1s"')
+    cluster.start()
+    s3 = cluster.create_s3_client()
+
+    wait_until(lambda: "Uploads" not in s3.list_multipart_uploads(Bucket=bucket), "expiry")
+
+    with expect_error("NoSuchUpload"):
+        s3.list_parts(**upload)
+    assert read_object(s3, bucket, "key") == b"kept"

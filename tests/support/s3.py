@@ -89,3 +89,13 @@ class RawRequest:
         ]
         self._signature = self._signer.signature("\n".join(lines), self._request)
         return self._signature
+
+
+def send_raw_request(
+    cluster: Cluster, method: str, target: str, headers: dict[str, str], body: bytes = b""
+) -> bytes:
+    """Sends a request that Debian's botocore cannot express, and returns the whole response."""
+    headers = headers | {"Content-Length": str(len(body)), "Connection": "close"}
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(RawRequest(cluster, method, target, headers).header + body)
+        return connection.makefile("rb").read()

@@ -106,6 +106,13 @@ void AddChecksumElements(const NamedValues& checksums, XmlWriter& xml) {
   if (!type.empty()) xml.Add("ChecksumType", type);
 }
 
+void AddChecksumSettings(const proto::UploadRecord& upload, XmlWriter& xml) {
+  const NamedValues& settings = upload.attributes().checksums();
+  if (settings.empty()) return;
+  xml.Add("ChecksumAlgorithm", GetNamedValue(settings, kChecksumAlgorithmHeader));
+  xml.Add("ChecksumType", GetNamedValue(settings, kChecksumTypeHeader));
+}
+
 Validators GetValidators(const proto::ObjectRecord& object) {
   return {.etag = object.etag(),
           .last_modified = absl::FromUnixMillis(object.modified_at_unix_ms())};

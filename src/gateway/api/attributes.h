@@ -40,6 +40,8 @@ void AddHeaders(const NamedValues& values, FieldMap& headers);
 // Returns the algorithm of the x-amz-checksum-* value in `checksums`, or null.
 const DigestAlgorithm* GetChecksumAlgorithm(const NamedValues& checksums);
 void AddChecksumElements(const NamedValues& checksums, XmlWriter& xml);
+// Adds the checksum algorithm and type that `upload` was created with, if any.
+void AddChecksumSettings(const proto::UploadRecord& upload, XmlWriter& xml);
 
 Validators GetValidators(const proto::ObjectRecord& object);
 absl::string_view GetStorageClass(bool is_archived);

@@ -5,12 +5,14 @@
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/request_body.h"
+#include "gateway/s3/error.h"
 
 namespace stripeline::gateway {
 
 Task<absl::Status> ListBuckets(Call& call) {
   CO_ASSIGN_OR_RETURN(uint32_t remaining_count,
                       call.GetLimitParameter("max-buckets", std::numeric_limits<uint32_t>::max()));
+  if (remaining_count == 0) co_return MakeS3Error(kInvalidArgument, "max-buckets must be above 0");
   CO_ASSIGN_OR_RETURN(const auto found,
                       co_await call.backend.meta().Call(proto::ListBucketsRequest()));
   const std::string prefix = call.target.query.Get("prefix");
@@ -30,13 +32,14 @@ Task<absl::Status> ListBuckets(Call& call) {
     last_name = bucket.name();
   }
   xml.Close();
+  if (!prefix.empty()) xml.Add("Prefix", prefix);
   if (is_truncated) xml.Add("ContinuationToken", last_name);
   co_return co_await call.Send(xml.Finish());
 }
 
 Task<absl::Status> CreateBucket(Call& call) {
-  // The body names a region, and a cluster serves every region.
-  CO_RETURN_IF_ERROR((co_await ReadXmlBody(call)).status());
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
+  CO_RETURN_IF_ERROR(ValidateCreateBucketDocument(body));
   CO_RETURN_IF_ERROR(
       (co_await call.CallMeta(call.MakeRequest<proto::CreateBucketRequest>())).status());
   co_return co_await call.Send({.headers = {{"Location", "/" + call.target.bucket}}});
@@ -44,7 +47,7 @@ Task<absl::Status> CreateBucket(Call& call) {
 
 Task<absl::Status> HeadBucket(Call& call) {
   CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
-  co_return co_await call.Send({});
+  co_return co_await call.Send({.headers = {{"x-amz-bucket-region", "us-east-1"}}});
 }
 
 Task<absl::Status> DeleteBucket(Call& call) {

@@ -43,7 +43,7 @@ Task<absl::Status> Call::CheckBucketExists() {
 
 absl::StatusOr<uint32_t> Call::GetLimitParameter(absl::string_view name, uint32_t maximum) const {
   const std::string* text = target.query.Find(name);
-  if (text == nullptr) return maximum;
+  if (text == nullptr || text->empty()) return maximum;
   const std::optional<uint64_t> value = ParseDecimal(*text);
   if (!value) {
     return MakeS3Error(kInvalidArgument, absl::StrCat(name, " must be a non-negative integer"));

@@ -47,7 +47,8 @@ struct Call {
   // Returns NoSuchBucket unless the target's bucket exists.
   Task<absl::Status> CheckBucketExists();
 
-  // Returns the query parameter `name`, lowered to `maximum`, or `maximum` if it is absent.
+  // Returns the query parameter `name`, lowered to `maximum`, or `maximum` if it is absent or
+  // empty.
   absl::StatusOr<uint32_t> GetLimitParameter(absl::string_view name, uint32_t maximum) const;
 
   // Returns the partNumber parameter, or 0 if it is absent.

@@ -1,6 +1,7 @@
 #include "gateway/api/copy_source.h"
 
 #include <absl/strings/strip.h>
+#include <absl/time/clock.h>
 
 #include <utility>
 
@@ -32,8 +33,9 @@ absl::StatusOr<ByteRange> ParseSourceRange(const FieldMap& headers, uint64_t obj
     return MakeS3Error(kInvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST");
   }
   if (*range->last >= object_size) {
-    return MakeS3Error(kInvalidRange, absl::StrCat("x-amz-copy-source-range ends at ", *range->last,
-                                                   " but object_size=", object_size));
+    return MakeS3Error(*range->first < object_size ? kInvalidArgument : kInvalidRequest,
+                       absl::StrCat("x-amz-copy-source-range ends at ", *range->last,
+                                    " but object_size=", object_size));
   }
   return range->Resolve(object_size);
 }
@@ -47,8 +49,8 @@ Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   request.set_key(target.key);
   request.set_max_block_count(1);
   CO_ASSIGN_OR_RETURN(auto lookup, co_await call.CallMeta(std::move(request)));
-  if (EvaluateConditions(call.headers, "x-amz-copy-source-", GetValidators(lookup.object())) !=
-      ConditionResult::kProceed) {
+  if (EvaluateConditions(call.headers, "x-amz-copy-source-", GetValidators(lookup.object()),
+                         absl::Now()) != ConditionResult::kProceed) {
     co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
   }
   CO_ASSIGN_OR_RETURN(const ByteRange range,

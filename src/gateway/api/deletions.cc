@@ -49,10 +49,10 @@ Task<absl::Status> DeleteObjects(Call& call) {
   XmlWriter xml("DeleteResult");
   for (const ObjectToDelete& object : document.objects) {
     absl::Status status = ValidateObject(object);
-    if (status.ok() && object.etag.empty()) {
+    if (status.ok() && !object.etag) {
       batch.add_keys(object.key);
     } else if (status.ok()) {
-      status = co_await DeleteKey(call, object.key, {{"if-match", object.etag}});
+      status = co_await DeleteKey(call, object.key, {{"if-match", *object.etag}});
     }
     if (!status.ok() || !document.is_quiet) AddResult(object, status, xml);
   }

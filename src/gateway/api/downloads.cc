@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 
 #include <optional>
 #include <utility>
@@ -23,16 +24,20 @@ struct Selection {
 };
 
 absl::StatusOr<Selection> SelectPart(const proto::ObjectRecord& object, uint32_t part_number) {
+  if (object.parts().empty() && part_number == 1) {
+    return Selection{{0, object.size()}, object.size() > 0, &object.attributes().checksums()};
+  }
   uint64_t offset = 0;
-  uint32_t position = 0;  // Parts are renumbered from 1 on completion.
+  uint32_t part_count = 0;  // Parts are renumbered from 1 on completion.
   for (const proto::ObjectPart& part : object.parts()) {
-    if (++position == part_number) {
+    if (++part_count == part_number) {
       return Selection{{offset, part.size()}, part.size() > 0, &part.checksums()};
     }
     offset += part.size();
   }
-  return MakeS3Error(kInvalidPart, absl::StrCat("partNumber=", part_number,
-                                                " exceeds part_count=", std::max(position, 1U)));
+  return MakeS3Error(
+      kInvalidPartNumber,
+      absl::StrCat("partNumber=", part_number, " exceeds part_count=", std::max(part_count, 1U)));
 }
 
 absl::StatusOr<Selection> SelectBytes(const Call& call, const proto::ObjectRecord& object,
@@ -41,17 +46,28 @@ absl::StatusOr<Selection> SelectBytes(const Call& call, const proto::ObjectRecor
   if (part_number != 0 && range_spec) {
     return MakeS3Error(kInvalidRequest, "a request cannot have both Range and partNumber");
   }
-  if (part_number > (object.parts().empty() ? 1 : 0)) return SelectPart(object, part_number);
+  if (part_number != 0) return SelectPart(object, part_number);
   if (!range_spec || !IsRangeApplicable(call.headers, GetValidators(object))) {
     return Selection{{0, object.size()}, false, &object.attributes().checksums()};
   }
   ASSIGN_OR_RETURN(const ByteRange range, range_spec->Resolve(object.size()));
-  return Selection{.range = range, .is_partial = true};
+  return Selection{range, true,
+                   range.length == object.size() ? &object.attributes().checksums() : nullptr};
 }
 
 FieldMap MakeValidatorHeaders(const proto::ObjectRecord& object) {
   return {{"ETag", QuoteEtag(object.etag())},
           {"Last-Modified", FormatHttpDate(GetValidators(object).last_modified)}};
+}
+
+// A cache renews its entry's lifetime from these headers (RFC 9110, section 15.4.5).
+HttpResponse MakeNotModifiedResponse(const proto::ObjectRecord& object) {
+  HttpResponse response{.status_code = 304, .headers = MakeValidatorHeaders(object)};
+  for (const char* name : {"Cache-Control", "Expires"}) {
+    std::string value = GetNamedValue(object.attributes().headers(), name);
+    if (!value.empty()) response.headers.Set(name, std::move(value));
+  }
+  return response;
 }
 
 HttpResponse MakeResponse(const Call& call, const proto::LookupObjectResponse& lookup,
@@ -110,11 +126,11 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();
-  switch (EvaluateConditions(call.headers, "", GetValidators(object))) {
+  switch (EvaluateConditions(call.headers, "", GetValidators(object), absl::Now())) {
     case ConditionResult::kPreconditionFailed:
       co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
     case ConditionResult::kNotModified:
-      co_return co_await call.Send({.status_code = 304, .headers = MakeValidatorHeaders(object)});
+      co_return co_await call.Send(MakeNotModifiedResponse(object));
     case ConditionResult::kProceed:
       break;
   }

@@ -105,6 +105,7 @@ void AddUpload(const proto::UploadRecord& upload, ListingWriter& xml) {
   AddAccountElement("Owner", xml);
   xml.Add("StorageClass", GetStorageClass(false));
   xml.Add("Initiated", FormatTimestamp(upload.created_at_unix_ms()));
+  AddChecksumSettings(upload, xml);
   xml.Close();
 }
 

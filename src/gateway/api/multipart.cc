@@ -16,6 +16,11 @@ namespace {
 
 using Parts = std::vector<const proto::PartRecord*>;
 
+bool SupportsChecksumType(const DigestAlgorithm& algorithm, const std::string& type) {
+  if (type == kCompositeChecksum) return &algorithm != &kCrc64Nvme;
+  return type == kFullObjectChecksum && algorithm.is_crc();
+}
+
 // Returns the checksum algorithm and type of a new upload, or nothing.
 absl::StatusOr<NamedValues> ParseChecksumSettings(const FieldMap& headers) {
   ASSIGN_OR_RETURN(const DigestAlgorithm* algorithm,
@@ -24,11 +29,10 @@ absl::StatusOr<NamedValues> ParseChecksumSettings(const FieldMap& headers) {
   NamedValues settings;
   if (algorithm == nullptr && type.empty()) return settings;
   if (type.empty()) type = algorithm == &kCrc64Nvme ? kFullObjectChecksum : kCompositeChecksum;
-  if (algorithm == nullptr ||
-      (type != kCompositeChecksum && (type != kFullObjectChecksum || !algorithm->is_crc()))) {
+  if (algorithm == nullptr || !SupportsChecksumType(*algorithm, type)) {
     return MakeS3Error(kInvalidRequest,
                        "x-amz-checksum-type needs x-amz-checksum-algorithm, and must be COMPOSITE "
-                       "or, with a CRC, FULL_OBJECT");
+                       "(not with CRC64NVME) or FULL_OBJECT (only with a CRC)");
   }
   AddNamedValue(settings, kChecksumAlgorithmHeader, algorithm->name);
   AddNamedValue(settings, kChecksumTypeHeader, type);
@@ -102,6 +106,11 @@ NamedValues ComputeObjectChecksums(const NamedValues& settings, const Parts& par
 // Checks what the request's headers state about the whole object.
 absl::Status VerifyObject(const FieldMap& headers, const Parts& parts,
                           const NamedValues& checksums) {
+  const std::string type = GetNamedValue(checksums, kChecksumTypeHeader);
+  if (headers.Contains(kChecksumTypeHeader) && headers.Get(kChecksumTypeHeader) != type) {
+    return MakeS3Error(kInvalidRequest, absl::StrCat("the upload was created with ",
+                                                     kChecksumTypeHeader, "=\"", type, "\""));
+  }
   const std::string suffix = absl::StrCat("-", parts.size());
   for (const DigestAlgorithm* algorithm : kChecksumAlgorithms) {
     const std::string name = algorithm->GetHeaderName();
@@ -226,7 +235,7 @@ Task<absl::Status> ListParts(Call& call) {
   CO_ASSIGN_OR_RETURN(const uint32_t max_parts,
                       call.GetLimitParameter("max-parts", kMaxListEntryCount));
   request.set_max_parts(max_parts);
-  if (call.target.query.Contains("part-number-marker")) {
+  if (!call.target.query.Get("part-number-marker").empty()) {
     CO_ASSIGN_OR_RETURN(const uint32_t marker,
                         call.GetLimitParameter("part-number-marker", kMaxPartCount));
     request.set_after_part_number(marker);
@@ -236,6 +245,7 @@ Task<absl::Status> ListParts(Call& call) {
   AddAccountElement("Initiator", xml);
   AddAccountElement("Owner", xml);
   xml.Add("StorageClass", GetStorageClass(false));
+  AddChecksumSettings(page.upload(), xml);
   xml.Add("PartNumberMarker", request.after_part_number());
   xml.Add("MaxParts", max_parts);
   xml.AddBool("IsTruncated", page.truncated());

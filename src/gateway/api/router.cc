@@ -13,11 +13,15 @@
 namespace stripeline::gateway {
 namespace {
 
-// Parameters of presigned URLs, and the operation name that some SDKs append.
+// Parameters of Version 2 presigned URLs, and the operation name that some SDKs append.
 constexpr auto kCommonParameters = std::to_array<absl::string_view>(
-    {"AWSAccessKeyId", "Expires", "Signature", "content-md5", "content-type", "X-Amz-Algorithm",
-     "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-Signature",
-     "X-Amz-SignedHeaders", "x-id"});
+    {"AWSAccessKeyId", "Expires", "Signature", "content-md5", "content-type", "x-id"});
+
+constexpr auto kConditionHeaders = std::to_array<absl::string_view>(
+    {"if-match", "if-modified-since", "if-none-match", "if-unmodified-since"});
+// The writes that evaluate them.
+constexpr auto kConditionalWrites = std::to_array<absl::string_view>(
+    {"CompleteMultipartUpload", "CopyObject", "DeleteObject", "PutObject"});
 
 // After "x-amz-".
 constexpr auto kSupportedHeaders =
@@ -101,7 +105,11 @@ Scope GetScope(const Target& target) {
   return target.key.empty() ? Scope::kBucket : Scope::kObject;
 }
 
-bool IsSupportedHeader(absl::string_view name, absl::string_view value) {
+bool IsSupportedHeader(const Route& route, absl::string_view name, absl::string_view value) {
+  if (absl::c_linear_search(kConditionHeaders, name)) {
+    return route.method == "GET" || route.method == "HEAD" ||
+           absl::c_linear_search(kConditionalWrites, route.operation);
+  }
   // Ignoring it would replace a whole object with the fragment of a partial PUT.
   if (name == "content-range") return false;
   if (!absl::ConsumePrefix(&name, "x-amz-")) return true;
@@ -115,6 +123,7 @@ absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const F
   for (const auto& [name, value] : query) {
     const bool is_known = (!name.empty() && name == route.required_parameter) ||
                           absl::c_linear_search(route.optional_parameters, name) ||
+                          absl::c_linear_search(kVersion4Parameters, name) ||
                           absl::c_linear_search(kCommonParameters, name);
     if (!is_known || (name == "versionId" && value != "null")) {
       return MakeS3Error(kNotImplemented, absl::StrCat("the query parameter is not supported: ",
@@ -122,7 +131,7 @@ absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const F
     }
   }
   for (const auto& [name, value] : headers) {
-    if (!IsSupportedHeader(name, value)) {
+    if (!IsSupportedHeader(route, name, value)) {
       return MakeS3Error(kNotImplemented,
                          absl::StrCat("the header or its value is not supported: ", name));
     }

@@ -6,6 +6,7 @@
 
 #include "gateway/api/router.h"
 #include "gateway/s3/error.h"
+#include "gateway/s3/payload.h"
 #include "gateway/s3/xml.h"
 
 namespace stripeline::gateway {
@@ -52,6 +53,7 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   CO_ASSIGN_OR_RETURN(const Target signed_target, ParseTarget(request.target));
   call.target = signed_target;
   call.headers = request.headers;
+  RemovePlaceholderChecksum(call.target.query);
   MoveQueryToHeaders(call.target, call.headers);
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;

@@ -20,6 +20,8 @@ class FieldMap {
 
   void Set(std::string name, std::string value) { fields_[std::move(name)] = std::move(value); }
 
+  void Erase(const std::string& name) { fields_.erase(name); }
+
   // Joins the values of a repeated name with commas, as HTTP does.
   void Append(std::string name, std::string value) {
     const auto [field, is_new] = fields_.try_emplace(std::move(name), value);

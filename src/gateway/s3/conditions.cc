@@ -14,10 +14,12 @@
 namespace stripeline::gateway {
 namespace {
 
-bool ContainsEtag(absl::string_view list, absl::string_view etag) {
+// A weak comparison also matches W/"etag", which a compressing proxy makes of a strong tag.
+bool ContainsEtag(absl::string_view list, absl::string_view etag, bool is_weak_comparison) {
   const std::vector<absl::string_view> entries = absl::StrSplit(list, ',');
   return list == "*" || std::ranges::any_of(entries, [&](absl::string_view entry) {
-           return UnquoteEtag(entry) == etag;
+           entry = absl::StripAsciiWhitespace(entry);
+           return UnquoteEtag(is_weak_comparison ? absl::StripPrefix(entry, "W/") : entry) == etag;
          });
 }
 
@@ -54,20 +56,27 @@ std::optional<RangeSpec> ParseRange(absl::string_view header) {
 }
 
 ConditionResult EvaluateConditions(const FieldMap& headers, absl::string_view header_prefix,
-                                   const Validators& validators) {
+                                   const Validators& validators, absl::Time now) {
   const auto find = [&](absl::string_view name) {
     return headers.Find(absl::StrCat(header_prefix, name));
   };
   // An entity tag condition overrides the date condition of the same pair.
   if (const std::string* etags = find("if-match")) {
-    if (!ContainsEtag(*etags, validators.etag)) return ConditionResult::kPreconditionFailed;
+    if (!ContainsEtag(*etags, validators.etag, /*is_weak_comparison=*/false)) {
+      return ConditionResult::kPreconditionFailed;
+    }
   } else if (const std::string* date = find("if-unmodified-since")) {
     if (IsModifiedSince(validators, *date) == true) return ConditionResult::kPreconditionFailed;
   }
   if (const std::string* etags = find("if-none-match")) {
-    if (ContainsEtag(*etags, validators.etag)) return ConditionResult::kNotModified;
+    if (ContainsEtag(*etags, validators.etag, /*is_weak_comparison=*/true)) {
+      return ConditionResult::kNotModified;
+    }
   } else if (const std::string* date = find("if-modified-since")) {
-    if (IsModifiedSince(validators, *date) == false) return ConditionResult::kNotModified;
+    // A future date comes from a wrong clock, and would hide every change until then.
+    if (ParseHttpDate(*date) <= now && IsModifiedSince(validators, *date) == false) {
+      return ConditionResult::kNotModified;
+    }
   }
   return ConditionResult::kProceed;
 }

@@ -44,7 +44,7 @@ enum class ConditionResult : uint8_t { kProceed, kNotModified, kPreconditionFail
 // Evaluates If-Match, If-Unmodified-Since, If-None-Match and If-Modified-Since, whose names have
 // the prefix `header_prefix`.
 ConditionResult EvaluateConditions(const FieldMap& headers, absl::string_view header_prefix,
-                                   const Validators& validators);
+                                   const Validators& validators, absl::Time now);
 
 // Returns false if an If-Range header names another version, so that Range must be ignored.
 bool IsRangeApplicable(const FieldMap& headers, const Validators& validators);

@@ -12,7 +12,8 @@ absl::StatusOr<ByteRange> ResolveRange(const char* header, uint64_t object_size)
 }
 
 ConditionResult Evaluate(const FieldMap& headers) {
-  return EvaluateConditions(headers, "", {"abc", absl::FromUnixMillis(86'400'500)});
+  return EvaluateConditions(headers, "", {"abc", absl::FromUnixMillis(86'400'500)},
+                            absl::FromUnixSeconds(100'000));
 }
 
 TEST(RangeTest, ClampsToTheObject) {
@@ -48,6 +49,16 @@ TEST(ConditionsTest, ComparesEtagsAndWholeSeconds) {
   EXPECT_EQ(Evaluate({{"if-unmodified-since", earlier}}), kPreconditionFailed);
   EXPECT_EQ(Evaluate({{"if-unmodified-since", earlier}, {"if-match", "abc"}}), kProceed);
   EXPECT_EQ(Evaluate({{"if-modified-since", same_second}, {"if-none-match", "x"}}), kProceed);
+}
+
+TEST(ConditionsTest, IgnoresAFutureModificationDate) {
+  EXPECT_EQ(Evaluate({{"if-modified-since", "Sat, 03 Jan 1970 00:00:00 GMT"}}),
+            ConditionResult::kProceed);
+}
+
+TEST(ConditionsTest, AcceptsAWeakEtagOnlyInIfNoneMatch) {
+  EXPECT_EQ(Evaluate({{"if-none-match", R"("x", W/"abc")"}}), ConditionResult::kNotModified);
+  EXPECT_EQ(Evaluate({{"if-match", R"(W/"abc")"}}), ConditionResult::kPreconditionFailed);
 }
 
 }  // namespace

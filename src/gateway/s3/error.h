@@ -28,6 +28,7 @@ inline constexpr S3ErrorKind kInvalidArgument{"InvalidArgument", 400};
 inline constexpr S3ErrorKind kInvalidBucketName{"InvalidBucketName", 400};
 inline constexpr S3ErrorKind kInvalidDigest{"InvalidDigest", 400};
 inline constexpr S3ErrorKind kInvalidPart{"InvalidPart", 400};
+inline constexpr S3ErrorKind kInvalidPartNumber{"InvalidPartNumber", 416};
 inline constexpr S3ErrorKind kInvalidPartOrder{"InvalidPartOrder", 400};
 inline constexpr S3ErrorKind kInvalidRange{"InvalidRange", 416};
 inline constexpr S3ErrorKind kInvalidRequest{"InvalidRequest", 400};

@@ -12,6 +12,8 @@
 namespace stripeline::gateway {
 namespace {
 
+constexpr const char* kSdkAlgorithmHeader = "x-amz-sdk-checksum-algorithm";
+
 absl::Status ReadContentSha256(const FieldMap& headers, PayloadSpec& spec) {
   const std::string value = headers.Get("x-amz-content-sha256");
   spec.has_signed_chunks = value == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" ||
@@ -44,8 +46,7 @@ absl::Status ReadChecksum(const FieldMap& headers, PayloadSpec& spec) {
                        "x-amz-trailer must name a checksum header, and needs an aws-chunked body");
   }
   if (spec.checksum_algorithm != nullptr) return absl::OkStatus();
-  ASSIGN_OR_RETURN(spec.checksum_algorithm,
-                   ParseAlgorithmHeader(headers, "x-amz-sdk-checksum-algorithm"));
+  ASSIGN_OR_RETURN(spec.checksum_algorithm, ParseAlgorithmHeader(headers, kSdkAlgorithmHeader));
   return absl::OkStatus();
 }
 
@@ -104,6 +105,14 @@ absl::StatusOr<const DigestAlgorithm*> ParseAlgorithmHeader(const FieldMap& head
   if (const DigestAlgorithm* algorithm = FindChecksumAlgorithm(*value)) return algorithm;
   return MakeS3Error(kInvalidRequest,
                      absl::StrCat(name, " must be CRC32, CRC32C, CRC64NVME, SHA1 or SHA256"));
+}
+
+void RemovePlaceholderChecksum(FieldMap& query) {
+  const DigestAlgorithm* algorithm = FindChecksumAlgorithm(query.Get(kSdkAlgorithmHeader));
+  if (algorithm == nullptr) return;
+  if (query.Get(algorithm->GetHeaderName()) != absl::Base64Escape(algorithm->Compute(""))) return;
+  query.Erase(algorithm->GetHeaderName());
+  query.Erase(kSdkAlgorithmHeader);
 }
 
 }  // namespace stripeline::gateway

@@ -40,4 +40,8 @@ absl::StatusOr<PayloadSpec> ParsePayloadSpec(const FieldMap& headers,
 absl::StatusOr<const DigestAlgorithm*> ParseAlgorithmHeader(const FieldMap& headers,
                                                             absl::string_view name);
 
+// Removes the checksum of an empty body from the query of a presigned URL. The JavaScript SDK signs
+// one into every upload URL, before the body is known. Any other checksum stays and is verified.
+void RemovePlaceholderChecksum(FieldMap& query);
+
 }  // namespace stripeline::gateway

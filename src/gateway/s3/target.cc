@@ -1,5 +1,6 @@
 #include "gateway/s3/target.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
@@ -101,7 +102,9 @@ absl::StatusOr<Target> ParseTarget(absl::string_view text) {
 void MoveQueryToHeaders(Target& target, FieldMap& headers) {
   FieldMap remaining;
   for (const auto& [name, value] : target.query) {
-    const bool is_header = absl::StartsWith(name, "x-amz-") && EncodeUriComponent(name) == name;
+    const bool is_header = absl::StartsWithIgnoreCase(name, "x-amz-") &&
+                           !absl::c_linear_search(kVersion4Parameters, name) &&
+                           EncodeUriComponent(name) == name;
     (is_header ? headers : remaining).Set(is_header ? absl::AsciiStrToLower(name) : name, value);
   }
   target.query = std::move(remaining);

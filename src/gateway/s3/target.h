@@ -2,6 +2,7 @@
 
 #include <absl/strings/string_view.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -23,7 +24,13 @@ struct Target {
 // Rejects invalid percent-encoding, repeated query parameters and invalid keys.
 absl::StatusOr<Target> ParseTarget(absl::string_view text);
 
-// Moves the x-amz-* query parameters, which presigned URLs use in place of headers, to `headers`.
+// The query parameters that authenticate a presigned URL of Signature Version 4.
+inline constexpr auto kVersion4Parameters = std::to_array<absl::string_view>(
+    {"X-Amz-Algorithm", "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires",
+     "X-Amz-Signature", "X-Amz-SignedHeaders"});
+
+// Moves the other x-amz-* query parameters, which presigned URLs use in place of headers, to
+// `headers`. The SDKs differ in the case of their names.
 void MoveQueryToHeaders(Target& target, FieldMap& headers);
 
 // Percent-encodes everything but the unreserved characters of RFC 3986, and "/" in a path.

@@ -37,11 +37,13 @@ TEST(TargetTest, ValidatesBucketNames) {
 }
 
 TEST(TargetTest, MovesAmzParametersToHeaders) {
-  Target target = *ParseTarget("/b/k?x-amz-meta-Color=red&X-Amz-Date=1&x-amz-meta-a%0Ab=1");
+  Target target = *ParseTarget(
+      "/b/k?x-amz-meta-Color=red&X-Amz-Date=1&x-amz-meta-a%0Ab=1&X-Amz-Checksum-Mode=ENABLED");
   FieldMap headers;
   MoveQueryToHeaders(target, headers);
   EXPECT_EQ(headers.Get("x-amz-meta-color"), "red");
-  EXPECT_EQ(std::distance(headers.begin(), headers.end()), 1);
+  EXPECT_EQ(headers.Get("x-amz-checksum-mode"), "ENABLED");
+  EXPECT_EQ(std::distance(headers.begin(), headers.end()), 2);
   EXPECT_TRUE(target.query.Contains("X-Amz-Date"));
 }
 

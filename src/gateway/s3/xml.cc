@@ -64,8 +64,9 @@ absl::StatusOr<pugi::xml_node> ParseRoot(pugi::xml_document& document, absl::str
   }
   if (ContainsNul(text)) return MakeS3Error(kMalformedXml, "the document contains NUL");
   const pugi::xml_node root = document.child(root_name);
-  if (!root)
+  if (!root) {
     return MakeS3Error(kMalformedXml, absl::StrCat("expected a <", root_name, "> document"));
+  }
   return root;
 }
 
@@ -126,6 +127,19 @@ HttpResponse XmlWriter::Finish(int status_code) {
           .body = std::move(text_)};
 }
 
+absl::Status ValidateCreateBucketDocument(absl::string_view text) {
+  if (text.empty()) return absl::OkStatus();
+  pugi::xml_document document;
+  ASSIGN_OR_RETURN(const pugi::xml_node root,
+                   ParseRoot(document, text, "CreateBucketConfiguration"));
+  for (const char* name : {"Bucket", "Location", "Tags"}) {
+    if (root.child(name).first_child()) {
+      return MakeS3Error(kNotImplemented, absl::StrCat("the element is not supported: ", name));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<DeleteDocument> ParseDeleteDocument(absl::string_view text) {
   pugi::xml_document document;
   ASSIGN_OR_RETURN(const pugi::xml_node root, ParseRoot(document, text, "Delete"));
@@ -134,9 +148,9 @@ absl::StatusOr<DeleteDocument> ParseDeleteDocument(absl::string_view text) {
     if (element.child("LastModifiedTime") || element.child("Size")) {
       return MakeS3Error(kNotImplemented, "the only supported delete condition is <ETag>");
     }
-    result.objects.push_back({.key = GetChildText(element, "Key"),
-                              .version_id = GetChildText(element, "VersionId"),
-                              .etag = UnquoteEtag(GetChildText(element, "ETag"))});
+    result.objects.push_back(
+        {.key = GetChildText(element, "Key"), .version_id = GetChildText(element, "VersionId")});
+    if (element.child("ETag")) result.objects.back().etag = GetChildText(element, "ETag");
   }
   if (result.objects.empty() || result.objects.size() > kMaxDeleteKeyCount) {
     return MakeS3Error(kMalformedXml, absl::StrCat("object_count=", result.objects.size(),

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,10 +31,13 @@ class XmlWriter {
   std::vector<absl::string_view> open_names_;
 };
 
+// Accepts an empty body, or one that only names a region: a cluster serves every region.
+absl::Status ValidateCreateBucketDocument(absl::string_view text);
+
 struct ObjectToDelete {
   std::string key;
   std::string version_id;
-  std::string etag;  // A precondition, if not empty.
+  std::optional<std::string> etag;  // A precondition.
 };
 
 struct DeleteDocument {

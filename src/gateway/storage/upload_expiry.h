@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/clock.h"
+#include "client/meta_client.h"
+#include "net/task.h"
+
+namespace stripeline::gateway {
+
+// Returns when `upload` was created or last received a part.
+int64_t GetLastActivityUnixMs(const proto::ListPartsResponse& upload);
+
+// Aborts the multipart uploads that have received no part for `expiry`, which frees their parts.
+// Every gateway runs this, since aborting twice is harmless. `meta` must outlive it.
+Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry);
+
+}  // namespace stripeline::gateway
