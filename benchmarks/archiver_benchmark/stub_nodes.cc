@@ -1,13 +1,20 @@
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/this_coro.hpp>
+#include <csignal>
+#include <iostream>
+#include <memory>
+#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "base/ids.h"
+#include "benchmarks/archiver_benchmark/stub_flows.h"
 #include "client/meta_client.h"
 #include "coding/fingerprint.h"
 #include "net/async.h"
@@ -21,7 +28,16 @@ namespace {
 constexpr uint16_t kStubPort = 7000;
 constexpr int kHostsPerSubnet = 250;
 constexpr uint64_t kCapacityBytes = 100'000 * kGiB;
-constexpr uint64_t kIncarnation = 1;
+// The metadata is loaded with incarnation 1, and each stub registers once.
+constexpr uint64_t kIncarnation = 2;
+constexpr int kNodesPerRack = 40;
+constexpr double kNodeRate = 25'000 * kBytesPerMegabit;
+constexpr double kUplinkRate = 40'000 * kBytesPerMegabit;
+// Each stub needs up to ten file descriptors.
+constexpr int kProcessCount = 6;
+constexpr uint32_t kCopiesPerPage = 1000;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kViewPollInterval = 500ms;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kLeaseInterval = 500ms;
 // Keeps an archiver with 10,000 stubs within 20,000 file descriptors.
@@ -33,22 +49,6 @@ void FillReport(const Copy& copy, proto::CopyReport& report) {
   report.set_copy_id(copy.copy_id());
   report.set_length(copy.length());
   report.set_fingerprint(GetStubFingerprint());
-}
-
-Duration GetSendTime(const proto::RunTaskRequest& request) {
-  double longest_s = 0;
-  for (const proto::TaskStep& step : request.task().steps()) {
-    for (const proto::StepOutput& output : step.outputs()) {
-      if (!output.has_flow()) continue;
-      const auto grant =
-          std::ranges::find(request.grants(), output.flow().index(), &proto::FlowGrant::flow_index);
-      if (grant == request.grants().end() || grant->wire_bytes_per_s() == 0) continue;
-      const uint64_t bytes = output.flow().row_count() * output.flow().row_length();
-      longest_s = std::max(
-          longest_s, static_cast<double>(bytes) / static_cast<double>(grant->wire_bytes_per_s()));
-    }
-  }
-  return FromSeconds(longest_s);
 }
 
 // Answers the scrubber.
@@ -67,35 +67,42 @@ class StubProcess {
               const StubOptions& options)
       : executor_(executor),
         options_(options),
-        link_share_(config.link_share),
-        meta_(executor, tls, config),
+        tls_(tls),
+        config_(config),
+        shared_meta_(std::make_shared<MetaClient>(executor, tls, config)),
         client_(executor, tls),
         server_(executor, tls) {
     server_.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
     server_.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
     server_.Register<proto::VerifyCopiesRequest>(VerifyCopies);
-    RegisterAcknowledgement<proto::SetRatesRequest, proto::SetRatesResponse>();
+    server_.Register<proto::SetRatesRequest>(
+        [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
+          flows_.SetRates(request);
+          co_return proto::SetRatesResponse();
+        });
     RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>();
     RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>();
   }
 
-  Task<absl::Status> StartStub(int index) {
-    const Semaphore::Permit permit = co_await registration_slots_.Acquire();
-    const proto::NodeDeclaration declaration = DeclareStub(index);
-    const Address address{.host = declaration.host(), .port = kStubPort};
+  Task<absl::Status> StartStub(NodeId node) {
+    Semaphore::Permit permit;
+    if (!options_.is_restart) permit = co_await registration_slots_.Acquire();
+    const auto meta = options_.is_restart
+                          ? std::make_shared<MetaClient>(executor_, tls_, config_)
+                          : shared_meta_;
+    proto::RegisterNodeRequest registration;
+    *registration.mutable_declaration() = DeclareStub(config_, node);
+    const Address address{.host = registration.declaration().host(), .port = kStubPort};
     for (const int offset : {kArchivalPortOffset, kRepairPortOffset}) {
       CO_RETURN_IF_ERROR(server_.Listen(address.WithPortOffset(offset)).status());
     }
-    proto::RegisterNodeRequest registration;
-    *registration.mutable_declaration() = declaration;
-    CO_ASSIGN_OR_RETURN(const auto registered, co_await meta_.Call(registration, 1min));
-    proto::ReconcileNodeRequest reconcile;
-    reconcile.set_node_id(registered.node().node_id());
-    reconcile.set_incarnation(kIncarnation);
-    reconcile.set_finished(true);
-    CO_RETURN_IF_ERROR((co_await meta_.Call(reconcile, 1min)).status());
-    Spawn(executor_, SendHeartbeats(registered.node().node_id()));
-    Spawn(executor_, RenewLeases(registered.node().node_id(), started_count_++));
+    CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
+    if (registered.node().node_id() != node || registered.node().incarnation() != kIncarnation) {
+      co_return absl::FailedPreconditionError("the benchmark needs freshly loaded metadata");
+    }
+    Spawn(executor_, SendHeartbeats(meta, node));
+    while (!(co_await Reconcile(*meta, node)).ok()) co_await Sleep(kRetryDelay);
+    Spawn(executor_, RenewLeases(node, started_count_++));
     co_return absl::OkStatus();
   }
 
@@ -106,20 +113,18 @@ class StubProcess {
         [](Request) -> Task<absl::StatusOr<Response>> { co_return Response(); });
   }
 
-  proto::NodeDeclaration DeclareStub(int index) const {
-    proto::NodeDeclaration declaration;
-    const int rack = index / options_.nodes_per_rack;
-    declaration.set_name(absl::StrFormat("r%dn%d", rack, index % options_.nodes_per_rack));
-    declaration.set_rack_name(absl::StrFormat("r%d", rack));
-    declaration.set_host(absl::StrFormat("127.%d.%d.%d", options_.network, index / kHostsPerSubnet,
-                                         1 + (index % kHostsPerSubnet)));
-    declaration.set_port(kStubPort);
-    declaration.set_link_bytes_per_second(options_.node_rate);
-    declaration.set_uplink_bytes_per_second(options_.uplink_rate);
-    declaration.set_link_share(link_share_);
-    declaration.set_capacity_bytes(kCapacityBytes);
-    declaration.set_placement_weight(1);
-    return declaration;
+  Task<absl::Status> Reconcile(MetaClient& meta, NodeId node) const {
+    if (options_.is_restart) {
+      proto::ListNodeCopiesRequest listing;
+      listing.set_node_id(node);
+      listing.set_limit(kCopiesPerPage);
+      CO_RETURN_IF_ERROR(co_await meta.VisitPages(listing, [](const auto& /*page*/) {}));
+    }
+    proto::ReconcileNodeRequest report;
+    report.set_node_id(node);
+    report.set_incarnation(kIncarnation);
+    report.set_finished(true);
+    co_return (co_await meta.Call(report)).status();
   }
 
   // A task that writes a copy takes a second call, as it does on a node.
@@ -132,7 +137,7 @@ class StubProcess {
     for (const uint32_t index : task.verified_source_indexes()) {
       FillReport(task.sources(static_cast<int>(index)), *response.add_reports());
     }
-    if (!request.grants().empty()) co_await Sleep(GetSendTime(request));
+    if (!request.grants().empty()) co_await flows_.Send(request);
     if (task.outputs().empty()) co_return response;
     // The stubs of a process share one server, so each gets the reports of all of them.
     PendingReports& pending = pending_reports_[request.task_id()];
@@ -151,14 +156,14 @@ class StubProcess {
     co_return response;
   }
 
-  Task<void> SendHeartbeats(NodeId node) {
+  Task<void> SendHeartbeats(std::shared_ptr<MetaClient> meta, NodeId node) {
     proto::NodeHeartbeatRequest request;
     request.set_node_id(node);
     request.set_incarnation(kIncarnation);
     request.mutable_load()->set_free_bytes(kCapacityBytes / 2);
     while (true) {
       const TimePoint start = Clock::now();
-      const auto response = co_await meta_.Call(request);
+      const auto response = co_await meta->Call(request);
       if (response.ok()) {
         leader_ = {.host = response->archiver().host(),
                    .port = static_cast<uint16_t>(response->archiver().port())};
@@ -192,8 +197,10 @@ class StubProcess {
 
   Executor executor_;
   StubOptions options_;
-  double link_share_;
-  MetaClient meta_;
+  TlsContext tls_;
+  const ClusterConfig& config_;
+  std::shared_ptr<MetaClient> shared_meta_;
+  StubFlows flows_;
   RpcClient client_;
   RpcServer server_;
   Semaphore registration_slots_{kConcurrentRegistrations};
@@ -202,21 +209,70 @@ class StubProcess {
   absl::flat_hash_map<uint64_t, PendingReports> pending_reports_;
 };
 
-}  // namespace
-
-std::string GetStubFingerprint() { return std::string(kFingerprintBytes, '\0'); }
-
-Task<absl::Status> RunStubNodes(const ClusterConfig& config, StubOptions options,
-                                int process_index) {
+// Returns only on an error.
+Task<absl::Status> RunStubProcess(const ClusterConfig& config, StubOptions options,
+                                  int process_index) {
   // The certificate of a node speaks for that node only.
   CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
   StubProcess process(co_await asio::this_coro::executor, tls, config, options);
   std::vector<Task<absl::Status>> starts;
-  for (int index = process_index; index < options.node_count; index += options.process_count) {
-    starts.push_back(process.StartStub(index));
+  for (NodeId node = options.begin_node + process_index; node < options.end_node;
+       node += kProcessCount) {
+    starts.push_back(process.StartStub(node));
   }
-  for (const absl::Status& status : co_await WhenAll(std::move(starts))) CO_RETURN_IF_ERROR(status);
+  for (const absl::Status& status : co_await WhenAll(std::move(starts))) {
+    if (!status.ok()) ExitWith(status);
+  }
   while (true) co_await Sleep(1h);
+}
+
+}  // namespace
+
+std::string GetStubFingerprint() { return std::string(kFingerprintBytes, '\0'); }
+
+proto::NodeDeclaration DeclareStub(const ClusterConfig& config, NodeId node) {
+  proto::NodeDeclaration declaration;
+  const NodeId rack = node / kNodesPerRack;
+  declaration.set_name(absl::StrFormat("r%dn%d", rack, node % kNodesPerRack));
+  declaration.set_rack_name(absl::StrFormat("r%d", rack));
+  declaration.set_host(
+      absl::StrFormat("127.200.%d.%d", node / kHostsPerSubnet, 1 + (node % kHostsPerSubnet)));
+  declaration.set_port(kStubPort);
+  declaration.set_link_bytes_per_second(kNodeRate);
+  declaration.set_uplink_bytes_per_second(kUplinkRate);
+  declaration.set_link_share(config.link_share);
+  declaration.set_capacity_bytes(kCapacityBytes);
+  declaration.set_placement_weight(1);
+  return declaration;
+}
+
+absl::Status StartStubNodes(const ClusterConfig& config, const StubOptions& options) {
+  for (int index = 0; index < kProcessCount; ++index) {
+    const pid_t child = fork();
+    if (child < 0) return MakeErrnoStatus("fork");
+    if (child > 0) continue;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    EventLoop loop;
+    ExitWith(loop.Run(RunStubProcess(config, options, index)));
+  }
+  return absl::OkStatus();
+}
+
+Task<absl::Status> WaitForStubNodes(ClusterViewWatcher& watcher, StubOptions options) {
+  const auto is_up = [&](NodeId node) {
+    return watcher.topology().node_state(node).alive &&
+           watcher.node(node).incarnation() == kIncarnation;
+  };
+  do {
+    co_await Sleep(kViewPollInterval);
+    CO_RETURN_IF_ERROR(co_await watcher.Refresh());
+  } while (!std::ranges::all_of(std::views::iota(options.begin_node, options.end_node), is_up));
+  co_return absl::OkStatus();
+}
+
+void ExitWith(const absl::Status& status) {
+  if (!status.ok()) std::cerr << status << '\n';
+  std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 }  // namespace stripeline::benchmarks

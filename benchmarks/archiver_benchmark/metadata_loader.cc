@@ -1,0 +1,231 @@
+// Each table is written in key order, so that RocksDB does not rewrite it in compactions.
+
+#include "benchmarks/archiver_benchmark/metadata_loader.h"
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "benchmarks/archiver_benchmark/stub_nodes.h"
+#include "metalog/data_directory.h"
+#include "metalog/database.h"
+#include "net/process_lock.h"
+#include "placement/placement.h"
+#include "protocol/metadata/state_machine.h"
+
+namespace stripeline::benchmarks {
+namespace {
+
+using metadata::MakeKey;
+using metadata::Table;
+
+constexpr size_t kWritesPerEntry = 5000;
+
+class Loader {
+ public:
+  Loader(metalog::Database& database, uint32_t block_count)
+      : database_(database), writes_(database), holders_(block_count), write_order_(block_count) {}
+
+  absl::Status Load(const ClusterConfig& config, uint32_t node_count) {
+    RETURN_IF_ERROR(WriteNodesAndBuckets(config, node_count));
+    RETURN_IF_ERROR(PlaceBlocks());
+    RETURN_IF_ERROR(WriteBlocks());
+    RETURN_IF_ERROR(WriteCopyIndex(node_count));
+    RETURN_IF_ERROR(WriteObjects());
+    RETURN_IF_ERROR(WriteUnarchivedIndex());
+    WriteCounters();
+    return Flush();
+  }
+
+ private:
+  absl::Status RunTransaction(const google::protobuf::Message& request) {
+    proto::MetaRequest envelope;
+    envelope.set_method(request.GetDescriptor()->name());
+    envelope.set_body(request.SerializeAsString());
+    envelope.set_request_id(RawId::Generate().ToBytes());
+    envelope.set_issued_at_unix_ms(now_unix_ms_);
+    return metadata::RunTransaction(writes_, {.now_unix_ms = now_unix_ms_}, envelope).status();
+  }
+
+  absl::Status WriteNodesAndBuckets(const ClusterConfig& config, uint32_t node_count) {
+    for (NodeId node = 0; node < node_count; ++node) {
+      proto::RegisterNodeRequest request;
+      *request.mutable_declaration() = DeclareStub(config, node);
+      RETURN_IF_ERROR(RunTransaction(request));
+    }
+    for (const char* bucket : {kColdBucket, kHotBucket}) {
+      proto::CreateBucketRequest request;
+      request.set_bucket(bucket);
+      RETURN_IF_ERROR(RunTransaction(request));
+    }
+    return Flush();
+  }
+
+  absl::Status PlaceBlocks() {
+    proto::ClusterView view = metadata::ReadClusterView(database_, 0);
+    for (proto::NodeRecord& node : *view.mutable_nodes()) {
+      node.set_reconciled(true);
+      view.add_statuses()->set_alive(true);
+    }
+    ASSIGN_OR_RETURN(const Topology topology, BuildTopology(view));
+    const ReplicaPlacer placer(topology, {});
+    for (uint32_t block = 0; block < holders_.size(); ++block) {
+      ASSIGN_OR_RETURN(holders_[block], placer.ChooseReplicas(block, kBlockBytes));
+    }
+    std::iota(write_order_.begin(), write_order_.end(), 0);
+    std::ranges::shuffle(write_order_, std::mt19937_64(write_order_.size()));
+    return absl::OkStatus();
+  }
+
+  // The IDs grow with `block` and span the whole key range, as random ones do.
+  std::string MakeId(uint32_t block, uint64_t salt) const {
+    constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+    const uint64_t high = block * (UINT64_MAX / holders_.size());
+    return RawId{.high = high, .low = (high + salt) * kOddMultiplier}.ToBytes();
+  }
+  std::string MakeBlockId(uint32_t block) const { return MakeId(block, 1); }
+  std::string MakeCopyId(uint32_t block, NodeId node) const { return MakeId(block, 2 + node); }
+
+  absl::Status WriteBlocks() {
+    std::vector<uint32_t> positions(write_order_.size());
+    for (uint32_t position = 0; const uint32_t block : write_order_) positions[block] = position++;
+    proto::BlockRecord record;
+    record.set_length(kBlockBytes);
+    record.set_fingerprint(GetStubFingerprint());
+    record.set_version(1);
+    record.set_written_at_unix_ms(now_unix_ms_);
+    record.set_bucket(kColdBucket);
+    for (uint32_t block = 0; block < holders_.size(); ++block) {
+      record.set_block_id(MakeBlockId(block));
+      record.set_write_sequence(positions[block] + 1);
+      record.set_key(GetColdObjectKey(positions[block] / kBlocksPerColdObject));
+      record.clear_copies();
+      for (const NodeId node : holders_[block]) {
+        proto::BlockCopy& copy = *record.add_copies();
+        copy.set_copy_id(MakeCopyId(block, node));
+        copy.set_node_id(node);
+        copy.set_state(proto::COPY_LIVE);
+      }
+      RETURN_IF_ERROR(Put(MakeKey(Table::kBlock, record.block_id()), record));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WriteCopyIndex(uint32_t node_count) {
+    std::vector<std::vector<uint32_t>> blocks_by_node(node_count);
+    for (uint32_t block = 0; block < holders_.size(); ++block) {
+      for (const NodeId node : holders_[block]) blocks_by_node[node].push_back(block);
+    }
+    proto::CopyRecord record;
+    record.set_state(proto::COPY_LIVE);
+    record.set_length(kBlockBytes);
+    for (NodeId node = 0; node < node_count; ++node) {
+      record.set_node_id(node);
+      for (const uint32_t block : blocks_by_node[node]) {
+        record.set_copy_id(MakeCopyId(block, node));
+        record.set_block_id(MakeBlockId(block));
+        RETURN_IF_ERROR(Put(MakeKey(Table::kCopy, node, record.copy_id()), record));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WriteObjects() {
+    for (uint32_t first = 0; first < write_order_.size(); first += kBlocksPerColdObject) {
+      proto::ObjectRecord record;
+      record.set_key(GetColdObjectKey(first / kBlocksPerColdObject));
+      record.set_size(kBlocksPerColdObject * kBlockBytes);
+      record.set_modified_at_unix_ms(now_unix_ms_);
+      for (const uint32_t block : std::span(write_order_).subspan(first, kBlocksPerColdObject)) {
+        proto::Extent& extent = *record.add_extents();
+        extent.set_block_id(MakeBlockId(block));
+        extent.set_length(kBlockBytes);
+      }
+      RETURN_IF_ERROR(Put(metadata::MakeObjectKey(kColdBucket, record.key()), record));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WriteUnarchivedIndex() {
+    proto::UnarchivedRecord record;
+    record.set_written_at_unix_ms(now_unix_ms_);
+    for (uint64_t sequence = 0; const uint32_t block : write_order_) {
+      record.set_block_id(MakeBlockId(block));
+      RETURN_IF_ERROR(Put(MakeKey(Table::kUnarchived, ++sequence), record));
+    }
+    return absl::OkStatus();
+  }
+
+  void WriteCounters() {
+    using Space = proto::SpaceCounters;
+    const metadata::Environment environment;
+    metadata::Transaction state(writes_, environment, "");
+    const auto block_count = static_cast<int64_t>(holders_.size());
+    const int64_t bytes = block_count * static_cast<int64_t>(kBlockBytes);
+    state.GetCursors().set_last_write_sequence(block_count);
+    state.AddSpace(Space::kObjectCountFieldNumber, block_count / kBlocksPerColdObject);
+    state.AddSpace(Space::kObjectBytesFieldNumber, bytes);
+    state.AddSpace(Space::kReplicatedBlockCountFieldNumber, block_count);
+    state.AddSpace(Space::kReplicatedBytesFieldNumber, bytes);
+    state.AddSpace(Space::kLiveCopyBytesFieldNumber, bytes * std::ssize(holders_.front()));
+    state.Finish();
+  }
+
+  absl::Status Put(std::string key, const google::protobuf::Message& record) {
+    writes_.Put(std::move(key), record.SerializeAsString());
+    return writes_.writes().size() < kWritesPerEntry ? absl::OkStatus() : Flush();
+  }
+
+  absl::Status Flush() {
+    const metalog::pb::Position position = database_.GetSnapshot().position;
+    std::string entry = metalog::EncodeEntry(position, position.generation(), writes_.writes());
+    writes_.Clear();
+    RETURN_IF_ERROR(database_.Apply({std::move(entry)}).status());
+    return database_.TrimLog(position.index());
+  }
+
+  metalog::Database& database_;
+  BufferedTransaction writes_;
+  int64_t now_unix_ms_ = GetUnixMilliseconds();
+  std::vector<ReplicaNodes> holders_;  // By block.
+  std::vector<uint32_t> write_order_;  // The block of each write sequence.
+};
+
+absl::StatusOr<std::filesystem::path> FindDatabasePath(const ProcessConfig& meta) {
+  RETURN_IF_ERROR(LockDataDirectory(meta).status());
+  const metalog::DataDirectory directory(meta.data_directory);
+  ASSIGN_OR_RETURN(const auto member, directory.Recover());
+  return directory.GetDatabasePath(member);
+}
+
+}  // namespace
+
+std::string GetColdObjectKey(uint64_t object_index) {
+  return absl::StrFormat("video/%010d.mp4", object_index);
+}
+
+absl::Status LoadMetadata(const ClusterConfig& config, uint32_t node_count, uint32_t block_count) {
+  if (block_count % kBlocksPerColdObject != 0) {
+    return absl::InvalidArgumentError(absl::StrFormat("block_count=%d is not a multiple of %d",
+                                                      block_count, kBlocksPerColdObject));
+  }
+  ASSIGN_OR_RETURN(const std::filesystem::path path, FindDatabasePath(config.metas.front()));
+  ASSIGN_OR_RETURN(const auto database,
+                   metalog::Database::Open(path, {.log_retention_bytes = 16 * kMiB},
+                                           metalog::Database::OpenMode::kExisting));
+  if (metadata::ReadClusterView(*database, 0).cluster().node_count() > 0) {
+    return absl::FailedPreconditionError("nodes have registered; the load needs a new cluster");
+  }
+  RETURN_IF_ERROR(Loader(*database, block_count).Load(config, node_count));
+  for (const ProcessConfig& meta : std::span(config.metas).subspan(1)) {
+    ASSIGN_OR_RETURN(const std::filesystem::path copy_path, FindDatabasePath(meta));
+    RETURN_IF_ERROR(metalog::RemoveRecursively(copy_path));
+    RETURN_IF_ERROR(database->CreateCheckpoint(copy_path));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace stripeline::benchmarks
