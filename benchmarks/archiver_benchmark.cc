@@ -112,7 +112,7 @@ int main(int argument_count, char** arguments) {
   if (!config.ok()) benchmarks::ExitWith(config.status());
   stripeline::EventLoop loop;
   benchmarks::ExitWith(
-      load->parsed() ? benchmarks::LoadMetadata(*config, options.node_count, options.block_count)
-                     : loop.Run(RunMeasurement(loop.executor(), *config, options,
-                                               restart->parsed())));
+      load->parsed()
+          ? benchmarks::LoadMetadata(*config, options.node_count, options.block_count)
+          : loop.Run(RunMeasurement(loop.executor(), *config, options, restart->parsed())));
 }

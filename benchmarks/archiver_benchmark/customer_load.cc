@@ -55,7 +55,8 @@ Task<absl::Status> CustomerLoad::WriteBlock() {
   block.set_block_id(BlockId::Generate().ToBytes());
   block.set_length(kBlockBytes);
   block.set_fingerprint(GetStubFingerprint());
-  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes, placer_.ChooseReplicas(write_id.low(), kBlockBytes));
+  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes,
+                      placer_.ChooseReplicas(write_id.low(), kBlockBytes));
   for (const NodeId node : nodes) {
     proto::CopyLocation& location = *open.add_copies();
     location.set_copy_id(CopyId::Generate().ToBytes());

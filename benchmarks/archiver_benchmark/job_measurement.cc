@@ -55,11 +55,10 @@ nlohmann::json SummarizeSustainedRates(const std::vector<Progress>& history,
   const double pending_growth = static_cast<double>(last.pending_delete_count) -
                                 static_cast<double>(first.pending_delete_count);
   nlohmann::json summary = customers.Summarize(first.time, last.time);
-  summary.update(
-      {{"seconds", seconds},
-       {"committed_per_s", std::lround(stripe_count / seconds)},
-       {"reclaimed_per_s",
-        std::lround((stripe_count - (pending_growth / kSparesPerStripe)) / seconds)}});
+  summary.update({{"seconds", seconds},
+                  {"committed_per_s", std::lround(stripe_count / seconds)},
+                  {"reclaimed_per_s",
+                   std::lround((stripe_count - (pending_growth / kSparesPerStripe)) / seconds)}});
   return summary;
 }
 
@@ -93,9 +92,10 @@ Task<absl::StatusOr<nlohmann::json>> MeasureJob(const ClusterConfig& config,
     history.push_back({.time = Clock::now(),
                        .committed_count = status.stripes_committed(),
                        .pending_delete_count = status.pending_deletes()});
-    std::cerr << absl::StrFormat("%.1f s: committed=%d in_flight=%d pending_deletes=%d eta_s=%.0f\n",
-                                 elapsed_s, status.stripes_committed(), status.stripes_in_flight(),
-                                 status.pending_deletes(), status.eta_s());
+    std::cerr << absl::StrFormat(
+        "%.1f s: committed=%d in_flight=%d pending_deletes=%d eta_s=%.0f\n", elapsed_s,
+        status.stripes_committed(), status.stripes_in_flight(), status.pending_deletes(),
+        status.eta_s());
   }
   const double elapsed_s = ToSeconds(Clock::now() - started_at);
   report.update({{"state", GetJobStateName(status.record().state())},

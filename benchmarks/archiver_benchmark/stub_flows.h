@@ -30,7 +30,8 @@ class StubFlows {
     Condition* rate_changed = nullptr;
   };
 
-  void ApplyGrants(uint64_t task_id, const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants);
+  void ApplyGrants(uint64_t task_id,
+                   const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants);
 
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Flow*> flows_;  // By task ID and flow index.
 };

@@ -87,9 +87,8 @@ class StubProcess {
   Task<absl::Status> StartStub(NodeId node) {
     Semaphore::Permit permit;
     if (!options_.is_restart) permit = co_await registration_slots_.Acquire();
-    const auto meta = options_.is_restart
-                          ? std::make_shared<MetaClient>(executor_, tls_, config_)
-                          : shared_meta_;
+    const auto meta =
+        options_.is_restart ? std::make_shared<MetaClient>(executor_, tls_, config_) : shared_meta_;
     proto::RegisterNodeRequest registration;
     *registration.mutable_declaration() = DeclareStub(config_, node);
     const Address address{.host = registration.declaration().host(), .port = kStubPort};

@@ -74,7 +74,7 @@ absl::Status LoadBlockRecords(const ClusterConfig& config, const ProcessConfig& 
     for (uint64_t index = first; index < std::min(first + kRecordsPerEntry, record_count);
          ++index) {
       BlockRecordEntry record = MakeBlockRecord(index, record_count);
-      writes.emplace_hint(writes.end(), std::move(record.key), std::move(record.value));
+      writes.emplace(std::move(record.key), std::move(record.value));
     }
     const metalog::pb::Position position = database->GetSnapshot().position;
     RETURN_IF_ERROR(

@@ -20,15 +20,6 @@ constexpr int kMaxInlineQueryCount = 16;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
 
-absl::Status CheckIncarnation(const KeyValueReader& store,
-                              const proto::NodeHeartbeatRequest& request) {
-  const absl::StatusOr<proto::NodeRecord> node = metadata::Reader(store).GetNode(request.node_id());
-  if (node.ok() && node->incarnation() == request.incarnation()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "NodeHeartbeatRequest: node_id=", request.node_id(),
-      " has incarnation=", node.ok() ? node->incarnation() : 0, ", not ", request.incarnation()));
-}
-
 void LogBadCopies(const proto::MetaRequest& envelope) {
   const auto request = metadata::ParseRequestBody<proto::ReportBadCopiesRequest>(envelope);
   if (!request.ok()) return;
@@ -81,6 +72,10 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
 bool MetaService::UpdateWriterState() {
   const std::optional<WriterInfo> writer = store_.GetWriter();
   if (!writer || !writer->is_local) return false;
+  if (std::exchange(term_, writer->term) != writer->term) {
+    environment_.node_cache = {};
+    heartbeats_ = {};
+  }
   health_.AdvanceTime(writer->term, Clock::now());
   return true;
 }
@@ -118,17 +113,14 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
 Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest& envelope) {
   CO_ASSIGN_OR_RETURN(const auto request,
                       metadata::ParseRequestBody<proto::NodeHeartbeatRequest>(envelope));
-  ReadSnapshot snapshot = store_.GetLocalSnapshot();
-  if (!CheckIncarnation(*snapshot, request).ok()) {
+  Result response = heartbeats_.Answer(store_.GetLocalSnapshot(), request);
+  if (!response.ok()) {
     // Only a current snapshot may refuse a node.
-    CO_ASSIGN_OR_RETURN(snapshot, co_await store_.GetLinearizableSnapshot());
-    CO_RETURN_IF_ERROR(CheckIncarnation(*snapshot, request));
+    CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+    response = heartbeats_.Answer(snapshot, request);
   }
-  health_.RecordHeartbeat(request.node_id(), request.load());
-  proto::NodeHeartbeatResponse response;
-  *response.mutable_archiver() =
-      metadata::Reader(*snapshot).GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
-  co_return response.SerializeAsString();
+  if (response.ok()) health_.RecordHeartbeat(request.node_id(), request.load());
+  co_return response;
 }
 
 Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& envelope) {

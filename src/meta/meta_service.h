@@ -3,6 +3,7 @@
 #include <string>
 
 #include "meta/batching_executor.h"
+#include "meta/heartbeat_responder.h"
 #include "meta/node_health.h"
 #include "metalog/replicated_store.h"
 #include "net/async.h"
@@ -29,7 +30,7 @@ class MetaService {
  private:
   using Result = absl::StatusOr<std::string>;  // A serialized response.
 
-  // Returns whether this replica is the writer and, if so, brings `health_` up to date.
+  // Returns whether this replica is the writer and, if so, brings its soft state up to date.
   bool UpdateWriterState();
 
   Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind);
@@ -38,6 +39,8 @@ class MetaService {
   Task<Result> GetClusterView(const proto::MetaRequest& envelope);
 
   ReplicatedStore& store_;
+  uint64_t term_ = 0;  // In which this replica last was the writer.
+  HeartbeatResponder heartbeats_;
   NodeHealthTable health_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;

@@ -2,8 +2,10 @@
 
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -37,10 +39,18 @@ std::string EncodeIndex(uint64_t index) {
 }
 
 std::string EncodeEntry(const pb::Position& previous, uint64_t generation, const WriteSet& writes) {
-  pb::LogEntry entry;
+  // Key order makes the insertions into a replica's memtable cheaper.
+  std::vector<const WriteSet::value_type*> ordered_writes;
+  ordered_writes.reserve(writes.size());
+  for (const auto& write : writes) ordered_writes.push_back(&write);
+  std::ranges::sort(ordered_writes, {}, &WriteSet::value_type::first);
+
+  google::protobuf::Arena arena;
+  auto& entry = *google::protobuf::Arena::CreateMessage<pb::LogEntry>(&arena);
   *entry.mutable_previous() = previous;
   entry.set_generation(generation);
-  for (const auto& [key, value] : writes) {
+  for (const auto* write : ordered_writes) {
+    const auto& [key, value] = *write;
     pb::Mutation* mutation = entry.add_mutations();
     mutation->set_key(key);
     if (value.has_value()) mutation->set_value(*value);

@@ -19,7 +19,9 @@ constexpr Duration kCommitTimeout = 4s;
 constexpr Duration kStallTimeout = 3s;
 
 // A batch accepts no further transaction beyond this size.
-constexpr uint64_t kFullBatchBytes = 256 * kKiB;
+constexpr uint64_t kFullBatchBytes = 1 * kMiB;
+// A larger entry is encoded and hashed off the event loop.
+constexpr size_t kMaxInlineEncodedWrites = 200;
 constexpr uint64_t kMaxUnacknowledgedEntries = 16;
 constexpr size_t kMaxWaitingTransactions = 65536;
 constexpr uint64_t kFetchBytes = 2 * kMiB;
@@ -164,13 +166,22 @@ Task<absl::Status> Writer::AppendOpenBatch() {
     co_return absl::OkStatus();
   }
   batch->index = head_.position().index() + 1;
-  open_writes_.CommitTo(appending_writes_);
+  open_writes_.HandOverTo(appending_writes_);
   co_return co_await AppendEntry();
 }
 
 Task<absl::Status> Writer::AppendEntry() {
-  std::string entry = EncodeEntry(head_.position(), id().generation(), appending_writes_.writes());
-  const pb::Position position = GetNextPosition(head_.position(), id().generation(), entry);
+  std::string entry;
+  pb::Position position;
+  const auto encode = [&, previous = head_.position(), generation = id().generation()] {
+    entry = EncodeEntry(previous, generation, appending_writes_.writes());
+    position = GetNextPosition(previous, generation, entry);
+  };
+  if (appending_writes_.writes().size() <= kMaxInlineEncodedWrites) {
+    encode();
+  } else {
+    co_await environment_.pool.Run(encode);
+  }
   CO_RETURN_IF_ERROR(co_await UpdateHead(position, &entry));
   environment_.metrics.appended_entries.Increment();
   environment_.metrics.appended_bytes.Increment(static_cast<double>(entry.size()));

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -49,7 +52,7 @@ class KeyValueTransaction : public KeyValueReader {
 std::string GetPrefixEnd(std::string_view prefix);
 
 // The last write to each key; nullopt is a deletion.
-using WriteSet = std::map<std::string, std::optional<std::string>, std::less<>>;
+using WriteSet = absl::flat_hash_map<std::string, std::optional<std::string>>;
 
 // Buffers writes on top of `base` without modifying it. Destroying the buffer rolls them back.
 // `base` must outlive the buffer. Not thread-safe.
@@ -70,13 +73,22 @@ class BufferedTransaction final : public KeyValueTransaction {
 
   // Moves every buffered write into `target` and leaves the buffer empty.
   void CommitTo(KeyValueTransaction& target);
+  // As CommitTo, in constant time. `target` must be empty.
+  void HandOverTo(BufferedTransaction& target);
 
   // Discards every buffered write.
-  void Clear() { writes_.clear(); }
+  void Clear();
 
  private:
+  void Write(std::string key, std::optional<std::string> value);
+  // Adds the written keys in [begin, end) to `ordered_keys_`.
+  void OrderKeys(std::string_view begin, std::string_view end) const;
+
   const KeyValueReader& base_;
   WriteSet writes_;
+  // Few key ranges are ever scanned, so keys are ordered on demand, by their first byte.
+  mutable std::bitset<256> is_first_byte_ordered_;
+  mutable std::set<std::string, std::less<>> ordered_keys_;
 };
 
 // A copyable store in a std::map, for tests and simulation. Writes take effect immediately; wrap

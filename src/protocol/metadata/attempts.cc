@@ -126,8 +126,7 @@ absl::Status MakeStaleBlocksError(const proto::AttemptResult& result) {
 }
 
 absl::Status CheckReportingNode(Transaction& state, const proto::VerifiedCopy& copy) {
-  const absl::StatusOr<proto::NodeRecord>& node = state.GetCachedNode(copy.node_id());
-  RETURN_IF_ERROR(node.status());
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
   if (node->incarnation() == copy.incarnation() && node->reconciled() &&
       node->mode() != proto::NODE_DRAINED) {
     return absl::OkStatus();
@@ -164,8 +163,7 @@ absl::Status CheckStripeSpread(Transaction& state, std::span<const proto::BlockR
   for (const proto::BlockRecord& piece : pieces) {
     for (const proto::BlockCopy& copy : piece.copies()) {
       if (copy.state() != proto::COPY_LIVE) continue;
-      const absl::StatusOr<proto::NodeRecord>& node = state.GetCachedNode(copy.node_id());
-      RETURN_IF_ERROR(node.status());
+      ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
       if (!node_ids.insert(copy.node_id()).second) {
         return absl::FailedPreconditionError(
             absl::StrCat("node ", node->declaration().name(), " would hold two pieces"));

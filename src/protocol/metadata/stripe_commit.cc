@@ -120,8 +120,8 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
 absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit) {
   std::set<RackId> rack_ids;
   for (int index = kDataPieceCount; index < kStripePieceCount; ++index) {
-    const auto& node = state.GetCachedNode(commit.pieces(index).node_id());
-    RETURN_IF_ERROR(node.status());
+    ASSIGN_OR_RETURN(const proto::NodeRecord* node,
+                     state.GetCachedNode(commit.pieces(index).node_id()));
     if (!rack_ids.insert(node->rack_id()).second) {
       return absl::FailedPreconditionError(
           absl::StrCat("rack ", node->declaration().rack_name(), " would hold two parities"));

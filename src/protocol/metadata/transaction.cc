@@ -15,15 +15,14 @@ proto::JobCounters& Transaction::GetJobCounters(const std::string& job_id) {
   return entry->second;
 }
 
-const absl::StatusOr<proto::NodeRecord>& Transaction::GetCachedNode(NodeId node_id) {
-  const auto [entry, is_new] = nodes_.try_emplace(node_id);
-  if (is_new) entry->second = GetNode(node_id);
-  return entry->second;
+absl::StatusOr<const proto::NodeRecord*> Transaction::GetCachedNode(NodeId node_id) {
+  if (!std::exchange(is_node_cache_valid_, true)) environment_.node_cache.Validate(*this);
+  return environment_.node_cache.GetNode(*this, node_id);
 }
 
 bool Transaction::IsNodeAvailable(NodeId node_id) {
-  const absl::StatusOr<proto::NodeRecord>& node = GetCachedNode(node_id);
-  return node.ok() && node->reconciled() && environment_.is_node_alive(node_id);
+  const absl::StatusOr<const proto::NodeRecord*> node = GetCachedNode(node_id);
+  return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id);
 }
 
 void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "protocol/metadata/node_cache.h"
 #include "protocol/metadata/reader.h"
 
 namespace stripeline::metadata {
@@ -28,6 +29,8 @@ struct Environment {
   Duration write_timeout = kDefaultWriteTimeout;
   // The failure detector. It may be wrong: it only ever defers deletions.
   std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
+  // Shared by consecutive transactions, whose results do not depend on it.
+  mutable NodeCache node_cache;
 };
 
 // One metadata transaction. Counters are accumulated in memory and written by Finish.
@@ -59,8 +62,8 @@ class Transaction : public Reader {
   // Returns the counters of a job. Changes are dropped if there is no such job.
   proto::JobCounters& GetJobCounters(const std::string& job_id);
 
-  // As GetNode, cached. Not for transactions that change node records.
-  const absl::StatusOr<proto::NodeRecord>& GetCachedNode(NodeId node_id);
+  // As GetNode, cached. Not after this transaction has changed a node record.
+  absl::StatusOr<const proto::NodeRecord*> GetCachedNode(NodeId node_id);
 
   // True if copies on the node count toward durability right now.
   bool IsNodeAvailable(NodeId node_id);
@@ -82,7 +85,7 @@ class Transaction : public Reader {
   std::optional<proto::CursorRecord> cursors_;
   absl::flat_hash_map<int, int64_t> space_deltas_;
   std::map<std::string, proto::JobCounters> job_counters_;
-  std::map<NodeId, absl::StatusOr<proto::NodeRecord>> nodes_;
+  bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> tombstones_;
 };
 

@@ -33,16 +33,16 @@ absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
                                                       " on node_id=", synced.node_id(),
                                                       " is not a pending copy of this write"));
   }
-  ASSIGN_OR_RETURN(const proto::NodeRecord node, state.GetCachedNode(synced.node_id()));
-  const std::string& name = node.declaration().name();
-  if (node.mode() == proto::NODE_DRAINED) {
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(synced.node_id()));
+  const std::string& name = node->declaration().name();
+  if (node->mode() == proto::NODE_DRAINED) {
     return absl::AbortedError(absl::StrCat("node ", name, " is drained"));
   }
-  if (node.incarnation() != synced.incarnation() &&
-      node.incarnation() != copy->confirmed_incarnation()) {
+  if (node->incarnation() != synced.incarnation() &&
+      node->incarnation() != copy->confirmed_incarnation()) {
     return absl::AbortedError(absl::StrCat(
         "node ", name, " restarted after syncing copy_id=", EncodeHex(synced.copy_id()),
-        ": reported_incarnation=", synced.incarnation(), " incarnation=", node.incarnation()));
+        ": reported_incarnation=", synced.incarnation(), " incarnation=", node->incarnation()));
   }
   return absl::OkStatus();
 }

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "metalog/read_snapshot.h"
+#include "protocol/metadata/node_cache.h"
+
+namespace stripeline {
+
+// Answers the nodes' heartbeats with two reads of the store per snapshot, and not per heartbeat.
+// Use a new one in each term of a writer.
+class HeartbeatResponder {
+ public:
+  // Returns the serialized response, or FailedPrecondition unless the node has the request's
+  // incarnation in `snapshot`.
+  absl::StatusOr<std::string> Answer(const ReadSnapshot& snapshot,
+                                     const proto::NodeHeartbeatRequest& request);
+
+ private:
+  std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
+  metadata::NodeCache nodes_;
+  std::string response_;
+};
+
+}  // namespace stripeline
