@@ -3,6 +3,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+from support import archival
 from support.cluster import wait_until
 from support.objects import upload_objects, verify_objects
 from support.storage import get_space, list_piece_files, list_stripes, run_fsck, wait_until_settled
@@ -39,6 +40,29 @@ def test_space_of_deleted_archived_objects_comes_back(create_cluster) -> None:
     assert len(list_piece_files(cluster)) == 2 * 14
     # The deleted block is still pinned: its stripe decodes around four other pieces.
     cluster.stop(*(piece["node"] for piece in stripes[-1]["pieces"][1:5]))
+    verify_objects(s3, BUCKET, objects)
+
+
+def test_an_attempt_survives_the_delete_and_overwrite_of_its_blocks(create_cluster) -> None:
+    cluster = create_cluster(**archival.create_slow_topology(200e3))
+    s3 = cluster.create_s3_client()
+    objects = archival.upload_blocks(cluster, [512 * KIB] * 10, BUCKET)
+    deleted_key, overwritten_key = sorted(objects)[:2]
+    wait_until(lambda: get_space(cluster)["pending_copy_count"] == 0, "unused writes to be aborted")
+    archival.start_job(cluster)
+    wait_until(lambda: get_space(cluster)["pending_copy_count"] > 0, "the attempt to open")
+
+    s3.delete_object(Bucket=BUCKET, Key=deleted_key)
+    del objects[deleted_key]
+    objects[overwritten_key] = b"overwritten"
+    s3.put_object(Bucket=BUCKET, Key=overwritten_key, Body=objects[overwritten_key])
+
+    status = archival.wait_for_job(cluster)
+    assert (status["archived_blocks"], status["failed_attempts"]) == (10, 0)
+    assert get_space(cluster)["deleted_archived_bytes"] == 2 * 512 * KIB
+    assert run_fsck(cluster)["ok"]
+    live_pieces = [piece for piece in list_stripes(cluster)[0]["pieces"] if piece.get("key")]
+    cluster.stop(*(piece["node"] for piece in live_pieces[:4]))
     verify_objects(s3, BUCKET, objects)
 
 

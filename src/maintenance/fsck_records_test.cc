@@ -1,0 +1,149 @@
+// No transaction stores contradictory records, so these tests edit the store directly.
+
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "maintenance/fsck.h"
+#include "protocol/metadata/metadata_test_support.h"
+
+namespace stripeline {
+namespace {
+
+using metadata::MakeKey;
+using metadata::Table;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+// Serves a store with one stripe, of the objects "0" to "9", as a metadata member would.
+class FsckRecordsTest : public metadata::MetadataTest {
+ protected:
+  FsckRecordsTest() {
+    server_.Register<proto::MetaRequest>(
+        [this](proto::MetaRequest request) { return HandleRequest(std::move(request)); });
+    Address address{.host = "127.0.0.1"};
+    address.port = server_.Listen(address).value();
+    config_.metas.push_back({.name = "meta0", .address = address});
+  }
+
+  Task<absl::StatusOr<proto::MetaResponse>> HandleRequest(proto::MetaRequest request) {
+    proto::MetaResponse response;
+    if (request.method() == proto::GetClusterViewRequest::descriptor()->name()) {
+      proto::ClusterView view = metadata::ReadClusterView(store_, 0);
+      for (NodeId node = 0; node < kNodeCount; ++node) {
+        view.add_statuses()->set_alive(!dead_nodes_.contains(node));
+      }
+      response.set_body(view.SerializeAsString());
+      co_return response;
+    }
+    CO_ASSIGN_OR_RETURN(*response.mutable_body(), metadata::RunQuery(store_, request));
+    if (request.method() == proto::DumpObjectsRequest::descriptor()->name()) after_listing_();
+    co_return response;
+  }
+
+  FsckReport RunFsck(int max_pieces_per_rack = 4) {
+    MetaClient meta(loop_.executor(), tls_, config_);
+    ClusterViewWatcher cluster(loop_.executor(), meta);
+    RpcClient rpc(loop_.executor(), tls_);
+    FsckContext context{.meta = meta,
+                        .cluster = cluster,
+                        .rpc = rpc,
+                        .options = {.max_pieces_per_rack = max_pieces_per_rack}};
+    EXPECT_TRUE(loop_.Run(cluster.Refresh()).ok());
+    EXPECT_TRUE(loop_.Run(CheckRecords(context)).ok());
+    return context.report;
+  }
+
+  static void ExpectProblem(const FsckReport& report, const std::string& kind,
+                            const std::string& detail) {
+    ASSERT_THAT(report.problem_counts, ElementsAre(Pair(kind, 1)));
+    EXPECT_THAT(report.problems.front().detail, HasSubstr(detail));
+  }
+
+  void EditPiece(int piece_index, const std::function<void(proto::BlockRecord&)>& edit) {
+    proto::BlockRecord piece = GetPiece(stripe_id_, piece_index);
+    edit(piece);
+    BufferedTransaction transaction(store_);
+    transaction.Put(MakeKey(Table::kBlock, piece.block_id()), piece.SerializeAsString());
+    transaction.CommitTo(store_);
+  }
+
+  void MovePiece(int piece_index, NodeId node) {
+    EditPiece(piece_index,
+              [&](proto::BlockRecord& piece) { piece.mutable_copies(0)->set_node_id(node); });
+  }
+
+  const std::string stripe_id_ = CommitStripe();
+  std::function<void()> after_listing_ = [] {};
+
+ private:
+  EventLoop loop_;
+  TlsContext tls_ = CreateEphemeralTls();
+  RpcServer server_{loop_.executor(), tls_};
+  ClusterConfig config_;
+};
+
+TEST_F(FsckRecordsTest, ConsistentRecordsHaveNoProblem) {
+  const FsckReport report = RunFsck();
+  EXPECT_THAT(report.problem_counts, IsEmpty());
+  EXPECT_EQ(report.object_count, 10);
+  EXPECT_EQ(report.block_count, 14);
+  EXPECT_EQ(report.stripe_count, 1);
+}
+
+TEST_F(FsckRecordsTest, AFingerprintThatContradictsTheOthersIsAWrongParity) {
+  const auto flip_bit = [](proto::BlockRecord& piece) { piece.mutable_fingerprint()->back() ^= 1; };
+  for (int piece_index = 0; piece_index < 14; ++piece_index) {
+    EditPiece(piece_index, flip_bit);
+    ExpectProblem(RunFsck(), "wrong_parity", EncodeHex(stripe_id_));
+    EditPiece(piece_index, flip_bit);
+  }
+}
+
+TEST_F(FsckRecordsTest, TooManyPiecesInARackAreAnUnsafePlacement) {
+  ExpectProblem(RunFsck(/*max_pieces_per_rack=*/3), "unsafe_placement", "3 pieces in rack r0");
+}
+
+TEST_F(FsckRecordsTest, TwoPiecesOnANodeAreAnUnsafePlacement) {
+  MovePiece(13, 16);
+  EXPECT_EQ(RunFsck().problem_counts["unsafe_placement"], 1);
+  EXPECT_THAT(RunFsck().problems.back().detail, HasSubstr("two pieces on node r4n0"));
+}
+
+TEST_F(FsckRecordsTest, AnObjectWhoseBlockIsDeletedIsBroken) {
+  EditPiece(3, [](proto::BlockRecord& piece) { piece.set_deleted(true); });
+  ExpectProblem(RunFsck(), "broken_object", "key=\"3\"");
+}
+
+TEST_F(FsckRecordsTest, AnObjectWhoseBlockIsTooShortIsBroken) {
+  EditPiece(5, [](proto::BlockRecord& piece) { piece.set_length(piece.length() - 1); });
+  ExpectProblem(RunFsck(), "broken_object", "key=\"5\"");
+}
+
+TEST_F(FsckRecordsTest, AnObjectWhoseBlockIsAbsentIsBroken) {
+  const std::string block_id = PutObject("replicated").block_id();
+  BufferedTransaction transaction(store_);
+  transaction.Delete(MakeKey(Table::kBlock, block_id));
+  transaction.CommitTo(store_);
+  ExpectProblem(RunFsck(), "broken_object", EncodeHex(block_id));
+}
+
+TEST_F(FsckRecordsTest, AnObjectThatChangesDuringTheCheckIsNotBroken) {
+  after_listing_ = [this] {
+    DeleteObject("3");
+    PutObject("4");
+  };
+  EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
+}
+
+TEST_F(FsckRecordsTest, AStripeIsDegradedUpToFourDeadNodesAndThenUnreadable) {
+  dead_nodes_ = {0, 1, 2, 3};
+  ExpectProblem(RunFsck(), "degraded_stripe", "loss_margin=0");
+  dead_nodes_.insert(4);
+  ExpectProblem(RunFsck(), "unreadable_stripe", "loss_margin=-1");
+}
+
+}  // namespace
+}  // namespace stripeline
