@@ -142,9 +142,10 @@ Task<void> RpcServer::ServeConnection(Socket socket) {
   return State::Serve(state_, std::move(socket));
 }
 
-absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address) {
-  ASSIGN_OR_RETURN(Acceptor bound,
-                   stripeline::Listen(state_->executor, address, state_->socket_options));
+absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_buffer_bytes) {
+  SocketOptions options = state_->socket_options;
+  options.receive_buffer_bytes = receive_buffer_bytes;
+  ASSIGN_OR_RETURN(Acceptor bound, stripeline::Listen(state_->executor, address, options));
   const auto acceptor = std::make_shared<Acceptor>(std::move(bound));
   state_->acceptors.push_back(acceptor);
   Spawn(state_->executor, AcceptConnections(acceptor, std::bind_front(State::Serve, state_)));

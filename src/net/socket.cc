@@ -43,6 +43,8 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
       set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                  static_cast<int>(ToMilliseconds(options.user_timeout))) &&
       set_option(IPPROTO_IP, IP_TOS, options.is_low_priority ? IPTOS_CLASS_CS1 : 0) &&
+      (options.receive_buffer_bytes == 0 ||
+       set_option(SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes)) &&
       (!options.is_low_priority ||
        setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
                   kCongestionControl.size()) == 0)) {

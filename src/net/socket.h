@@ -19,6 +19,9 @@ struct SocketOptions {
   Duration user_timeout = 5s;
   // Marks packets with the lower-effort DSCP (CS1), for archival and repair.
   bool is_low_priority = false;
+  // SO_RCVBUF, which bounds the peer's bytes in flight to between one and two times this. With 0
+  // the kernel grows the buffer as the sender speeds up.
+  int receive_buffer_bytes = 0;
 };
 
 // Returns Unavailable with `operation` and the error's text, or OK if `error` is clear.

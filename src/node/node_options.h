@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -26,6 +27,8 @@ struct NodeOptions {
   Duration reconcile_interval = 1h;
   // ClusterConfig::pacing.
   bool pacing = true;
+  // The lower of the declared rates of the node's link and its rack's uplink.
+  double inbound_bytes_per_s = std::numeric_limits<double>::infinity();
 };
 
 absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config);

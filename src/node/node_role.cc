@@ -1,5 +1,6 @@
 #include "node/node_role.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "node/node_agent.h"
@@ -27,7 +28,9 @@ struct Node {
 }  // namespace
 
 Task<absl::Status> RunNode(RoleContext& role) {
-  CO_ASSIGN_OR_RETURN(const NodeOptions options, ParseNodeOptions(role.config));
+  CO_ASSIGN_OR_RETURN(NodeOptions options, ParseNodeOptions(role.config));
+  options.inbound_bytes_per_s = std::min(
+      role.process.link_bytes_per_s, role.config.FindRack(role.process.rack)->uplink_bytes_per_s);
   CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
     return PieceStore::Open(role.process.data_directory, role.process.capacity_bytes);
   }));

@@ -1,5 +1,6 @@
 #include "node/node_server.h"
 
+#include <algorithm>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <utility>
@@ -9,6 +10,21 @@ namespace {
 
 // A flow whose rate drops to zero right after it connects is silent for a while.
 constexpr Duration kFirstByteTimeout = 60s;
+
+// A write that fills the switch queue of a slow link delays the read requests and the
+// acknowledgements behind it, so each connection may keep only this much of the link in flight.
+// See journal/write-window.md.
+constexpr Duration kWriteWindowTime = 10ms;
+// A smaller buffer cannot hold four full segments.
+constexpr double kMinReceiveBufferBytes = 6 * kKiB;
+// Linux caps SO_RCVBUF near this by default, which would throttle a faster link.
+constexpr double kMaxReceiveBufferBytes = 200 * kKiB;
+
+int GetReceiveBufferBytes(double inbound_bytes_per_s) {
+  const double bytes =
+      std::max(kMinReceiveBufferBytes, inbound_bytes_per_s * ToSeconds(kWriteWindowTime));
+  return bytes <= kMaxReceiveBufferBytes ? static_cast<int>(bytes) : 0;
+}
 
 }  // namespace
 
@@ -22,7 +38,8 @@ NodeServer::NodeServer(NodeContext& context)
 
 absl::Status NodeServer::Start(const Address& address) {
   pieces_.RegisterMethods(customer_server_);
-  RETURN_IF_ERROR(customer_server_.Listen(address).status());
+  const int receive_buffer_bytes = GetReceiveBufferBytes(context_.options.inbound_bytes_per_s);
+  RETURN_IF_ERROR(customer_server_.Listen(address, receive_buffer_bytes).status());
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kRepair, repair_server_));
   Spawn(context_.executors.customer, pieces_.DropAbandonedWrites());
