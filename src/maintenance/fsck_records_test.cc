@@ -128,6 +128,19 @@ TEST_F(FsckRecordsTest, AnObjectWhoseBlockIsAbsentIsBroken) {
   transaction.Delete(MakeKey(Table::kBlock, block_id));
   transaction.CommitTo(store_);
   ExpectProblem(RunFsck(), "broken_object", EncodeHex(block_id));
+
+  proto::LookupObjectRequest lookup;
+  lookup.set_bucket(kBucket);
+  lookup.set_key("replicated");
+  lookup.set_max_block_count(1);
+  EXPECT_TRUE(absl::IsDataLoss(Try(lookup).status()));
+
+  proto::DeleteObjectsRequest deletion;
+  deletion.set_bucket(kBucket);
+  deletion.add_keys("replicated");
+  ASSERT_TRUE(metadata::RunTransaction(transaction, environment_, Wrap(deletion)).ok());
+  transaction.CommitTo(store_);
+  EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
 }
 
 TEST_F(FsckRecordsTest, AnObjectThatChangesDuringTheCheckIsNotBroken) {

@@ -164,13 +164,14 @@ void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_i
 void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids) {
   const size_t immediate_count = std::min(block_ids.size(), kMaxReleasedBlocks);
   for (const std::string& block_id : block_ids.first(immediate_count)) {
-    const proto::BlockRecord block = state.GetBlock(block_id);
-    if (IsStriped(block)) {
-      ReleaseStripedBlock(state, block);
+    const std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+    if (!block) continue;  // An object that fsck reports as broken can still be deleted.
+    if (IsStriped(*block)) {
+      ReleaseStripedBlock(state, *block);
     } else if (state.Contains(MakeKey(Table::kPin, block_id))) {
-      MarkBlockDeleted(state, block);
+      MarkBlockDeleted(state, *block);
     } else {
-      EraseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
+      EraseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
     }
   }
   for (size_t begin = immediate_count; begin < block_ids.size(); begin += kMaxReleasedBlocks) {

@@ -14,11 +14,14 @@ constexpr uint32_t kMaxListedKeys = 1000;
 constexpr int kMaxLookupBlocks = 1024;
 
 bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
-  return !object.extents().empty() && IsStriped(state.GetBlock(object.extents(0).block_id()));
+  if (object.extents().empty()) return false;
+  const std::optional<proto::BlockRecord> block = state.FindBlock(object.extents(0).block_id());
+  return block && IsStriped(*block);
 }
 
-void AddRequestedBlocks(const Reader& state, const proto::LookupObjectRequest& request,
-                        proto::LookupObjectResponse& response) {
+// An absent block fails only this lookup. Aborting would stop each member that the client tries.
+absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRequest& request,
+                                proto::LookupObjectResponse& response) {
   const auto max_block_count = std::min<int64_t>(request.max_block_count(), kMaxLookupBlocks);
   uint64_t extent_end = 0;
   for (const proto::Extent& extent : response.object().extents()) {
@@ -27,9 +30,15 @@ void AddRequestedBlocks(const Reader& state, const proto::LookupObjectRequest& r
     if (extent_end <= request.offset()) continue;
     const bool is_past_range = request.length() != 0 && extent_begin > request.offset() &&
                                extent_begin - request.offset() >= request.length();
-    if (is_past_range || response.blocks_size() >= max_block_count) return;
-    *response.add_blocks() = state.GetBlock(extent.block_id());
+    if (is_past_range || response.blocks_size() >= max_block_count) break;
+    std::optional<proto::BlockRecord> block = state.FindBlock(extent.block_id());
+    if (!block) {
+      return absl::DataLossError("the object's block has no record: block_id=" +
+                                 EncodeHex(extent.block_id()));
+    }
+    *response.add_blocks() = *std::move(block);
   }
+  return absl::OkStatus();
 }
 
 void AddStripes(const Reader& state, proto::LookupObjectResponse& response) {
@@ -142,7 +151,7 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   }
   proto::LookupObjectResponse response;
   *response.mutable_object() = *std::move(object);
-  AddRequestedBlocks(state, request, response);
+  RETURN_IF_ERROR(AddRequestedBlocks(state, request, response));
   const bool has_first_block =
       !response.blocks().empty() &&
       response.blocks(0).block_id() == response.object().extents(0).block_id();
