@@ -22,6 +22,7 @@ class Stripe(NamedTuple):
 
     stripe_id: str
     pieces: tuple[StripePiece, ...]  # In index order: ten data pieces, then four parities.
+    is_compacting: bool = False
 
 
 class ClusterAdmin:
@@ -55,6 +56,7 @@ class ClusterAdmin:
                     StripePiece(piece.get("node", ""), Path(piece.get("file", "")).name)
                     for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))
                 ),
+                stripe["compacting"],
             )
             for stripe in self.run_json_command("stripe", "list")["stripes"]
         ]

@@ -5,6 +5,7 @@ import functools
 import logging
 import os
 import time
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -261,8 +262,8 @@ class LabRun:
             if not state.violations or time.monotonic() > deadline:
                 return state
             _LOGGER.info(
-                "not quiet yet: %d findings, the first is %s: %.200s",
-                len(state.violations),
+                "not quiet yet: %s, the first is %s: %.200s",
+                dict(Counter(violation.check for violation in state.violations)),
                 *state.violations[0],
             )
             time.sleep(_SETTLE_POLL_S)

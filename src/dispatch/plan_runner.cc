@@ -1,6 +1,7 @@
 #include "dispatch/plan_runner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -17,11 +18,25 @@ constexpr double kMinSpeedFraction = 0.15;
 // opposite direction, which could otherwise not start.
 constexpr double kTotalSpeedFraction = 0.92;
 // Small equal grants fill the links better than a few large ones. See journal/repair.md.
-constexpr size_t kMaxPlansPerLink = 4;
+constexpr double kMaxPlansPerLink = 4;
+// A grant never grows, so a plan that starts at a fraction of a slow link would leave the rest idle
+// for minutes. Such a link runs fewer plans.
+constexpr double kMinBytesPerSecondPerPlan = 250e3;
 // The ledger also frees capacity as time passes.
 constexpr Duration kRetryInterval = 200ms;
 
 }  // namespace
+
+double GetPlansPerLink(const Topology& topology, const LinkLedger& ledger,
+                       std::span<const Flow> flows) {
+  double plan_count = kMaxPlansPerLink;
+  for (const Flow& flow : flows) {
+    topology.VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      plan_count = std::min(plan_count, ledger.GetCap(link) / kMinBytesPerSecondPerPlan);
+    });
+  }
+  return std::max(1.0, std::floor(plan_count));
+}
 
 PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options,
                        TimePoint links_idle_at)
@@ -34,11 +49,12 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
 Task<PlanResult> PlanRunner::RunPlan(Plan plan, PlanBindings bindings) {
   if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
   const std::vector<Flow> flows = ListFlows(plan);
+  const double plans_per_link = GetPlansPerLink(directory().topology(), ledger_, flows);
   ++plan_count_;
   std::optional<Grant> grant;
   while (true) {
     ledger_.AdvanceTime(Clock::now());
-    const auto sharing_count = static_cast<double>(std::min(plan_count_, kMaxPlansPerLink));
+    const double sharing_count = std::min(static_cast<double>(plan_count_), plans_per_link);
     grant = ledger_.Acquire(flows, kMinSpeedFraction, kTotalSpeedFraction / sharing_count);
     if (grant) break;
     co_await capacity_released_.WaitFor(kRetryInterval);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "dispatch/control_channel.h"
 #include "dispatch/node_directory.h"
 #include "net/async.h"
@@ -9,6 +11,10 @@
 #include "scheduling/link_ledger.h"
 
 namespace stripeline {
+
+// Returns among how many plans the slowest link of `flows` is divided when enough are waiting.
+double GetPlansPerLink(const Topology& topology, const LinkLedger& ledger,
+                       std::span<const Flow> flows);
 
 // Runs single plans on one traffic class within that class's share of every link. Repair, drain and
 // compaction use it; archival has the batch engine instead.

@@ -166,6 +166,14 @@ def test_remaining_spare_is_an_orphan(archival: ScriptedArchival) -> None:
     assert archival.run_checks() == {"orphan"}
 
 
+def test_extra_replica_in_a_compacting_stripe_is_an_unfinished_compaction(
+    archival: ScriptedArchival,
+) -> None:
+    archival.commit_stripe()
+    archival.stripes[0] = archival.stripes[0]._replace(is_compacting=True)
+    assert archival.run_checks() == {"unfinished-compaction"}
+
+
 def test_unfinished_file_is_an_orphan(archival: ScriptedArchival) -> None:
     (archival.directories["r0n0"] / "incoming" / ("f" * 32)).write_bytes(b"partial")
     assert archival.run_checks() == {"orphan"}

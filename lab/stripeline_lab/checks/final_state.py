@@ -67,7 +67,13 @@ class FinalStateChecker:
         archived_tags = {
             file.tag for file in files if (file.node, file.name) not in unclaimed_files
         }
-        self._check_replicas(unclaimed_files.values(), archived_tags, state)
+        compacting_tags = {
+            piece.tag
+            for stripe, pieces in complete_stripes
+            if stripe.is_compacting
+            for piece in pieces
+        }
+        self._check_replicas(unclaimed_files.values(), archived_tags, compacting_tags, state)
         return state
 
     def _check_placement(self, stripe: Stripe, state: FinalState) -> None:
@@ -134,7 +140,11 @@ class FinalStateChecker:
             )
 
     def _check_replicas(
-        self, files: Iterable[StoredFile], archived_tags: Collection[int], state: FinalState
+        self,
+        files: Iterable[StoredFile],
+        archived_tags: Collection[int],
+        compacting_tags: Collection[int],
+        state: FinalState,
     ) -> None:
         """Checks the files outside stripes: three for each current value that is not archived."""
         files_by_tag = defaultdict(list)
@@ -149,7 +159,10 @@ class FinalStateChecker:
             key = self.values[tag].key if tag in self.values else None
             locations = [f"{file.node}/{file.name}" for file in files_by_tag[tag]]
             if len(reachable_files) > expected_count:
-                state.add_violation("orphan", f"{key=} {expected_count=} files={locations}")
+                state.add_violation(
+                    "unfinished-compaction" if tag in compacting_tags else "orphan",
+                    f"{key=} {expected_count=} files={locations}",
+                )
             if len({file.node for file in files_by_tag[tag]}) < expected_count:
                 state.add_violation("missing-replica", f"{key=} files={locations}")
             if tag in archived_tags:
