@@ -85,3 +85,27 @@ Parity space is paid for years and crossings for one night, so wider bands are n
 For 17.9 million blocks on a busy machine, grouping first took 27 s, mostly in cache misses on the block
 array. Copying each source rack's blocks into their own array brought it to 17 s. The 16,384 blocks of
 the lab take 0.14 s, prices included.
+
+## Racks with slow nodes
+
+In model-four-uplinks-two-rack a node link has a quarter of its uplink's rate, so an encoder needs 14 s to
+receive the blocks of a stripe that the uplink sends in 1.3 s. A night has over a thousand blocks per
+node, and gathering them leaves 1.2 feeds per stripe in place of 6.6. On a tenth of that night (flow-level
+model) the time went from 977 s to 957 s, the peak of stripes in flight from 1,877 to 1,435, and the
+model's CPU time from 26 s to 18 s.
+
+Gathering in every large rack gave 0.9% on model-one-uplink-two-rack. It is not done where node links are
+fast, because one disk would then read all ten blocks, and the model has no figure for that cost.
+
+## Second cores that no plan uses
+
+On a generated cluster whose node links total 1.3 times its uplinks, `auto` took 200 s and
+`central-priced` 152 s. A few racks had enough node links for a second core, so their stripes were spread
+over nodes and counted at two crossings, but the planner's cluster-wide surcharge never ran the second
+chain.
+
+| Rule | That scenario | Geometric mean of 21 |
+|---|---|---|
+| The partner must not be node-bound either | 0.99 | not run |
+| Node-bound below 7.5 or 11 times the uplink, in place of 4 | 0.92, 0.69 | 0.99, 1.01; one scenario doubles at 11 |
+| **No second cores in a node-bound cluster** | **0.69** | **0.97** |

@@ -151,7 +151,7 @@ std::vector<StripeGroup> FormOneCoreStripes(const LocalityInput& input, RackId s
   const CoreRacks cores{.source = source};
   const size_t stripe_count = band.size() / kStripeBlockCount;
   band = band.first(stripe_count * kStripeBlockCount);
-  if (!input.is_node_bound(source)) return DealStripes(input, cores, band);
+  if (!input.has_slow_nodes(source)) return DealStripes(input, cores, band);
   std::vector<BlockIndex> core_bound;
   std::vector<BlockIndex> others;
   for (const BlockIndex index : band) {

@@ -15,18 +15,29 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
       blocks_(blocks),
       source_rates_(topology.rack_count(), 1.0),
       read_rates_(topology.rack_count(), 1.0),
-      is_node_bound_(topology.rack_count()) {
+      is_node_bound_(topology.rack_count()),
+      has_slow_nodes_(topology.rack_count()) {
   if (!options.link_aware) return;
+  double cluster_node_rate = 0;
+  double cluster_uplink_rate = 0;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     double node_rate_sum = 0;
     for (const NodeId node : topology.nodes_in_rack(rack)) {
       if (topology.node_state(node).alive) node_rate_sum += link_rates[GetNodeOutLink(node)];
       read_rates_[rack] = std::max(read_rates_[rack], topology.GetReadRate(node));
     }
-    const double rate =
-        std::min(link_rates[GetUplinkOut(rack)], node_rate_sum / kNodeBytesPerUplinkByte);
-    source_rates_[rack] = std::max(source_rates_[rack], rate);
-    is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * link_rates[GetUplinkOut(rack)];
+    const double uplink_rate = link_rates[GetUplinkOut(rack)];
+    const double encoding_rate = node_rate_sum / kNodeBytesPerUplinkByte;
+    const auto node_count = static_cast<double>(topology.nodes_in_rack(rack).size());
+    source_rates_[rack] = std::max(source_rates_[rack], std::min(uplink_rate, encoding_rate));
+    is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * uplink_rate;
+    has_slow_nodes_[rack] = encoding_rate < node_count * uplink_rate;
+    cluster_node_rate += node_rate_sum;
+    cluster_uplink_rate += uplink_rate;
+  }
+  // CostModel::ComputeTransferPrice() then keeps every plan from using a second core rack.
+  if (cluster_node_rate < kNodeBoundRatio * cluster_uplink_rate) {
+    is_node_bound_.assign(topology.rack_count(), true);
   }
 }
 

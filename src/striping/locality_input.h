@@ -13,7 +13,7 @@
 namespace stripeline {
 
 // Node links send about 12 blocks for a stripe with two core racks, which saves the uplink one of
-// three blocks. So a rack is node-bound if its nodes together are under four times its uplink.
+// three blocks. So a rack or cluster is node-bound if its nodes are under four times its uplinks.
 inline constexpr double kNodeBoundRatio = 4;
 
 // The distinct racks that hold a live replica of a block.
@@ -59,8 +59,9 @@ class LocalityInput {
     return result;
   }
 
-  // Returns whether the rack's node links limit it more than its uplink.
-  bool is_node_bound(RackId rack) const { return is_node_bound_[rack]; }
+  // Returns whether one of the rack's node links is too slow to receive a stripe's blocks in the
+  // time that the uplink needs for its parities.
+  bool has_slow_nodes(RackId rack) const { return has_slow_nodes_[rack]; }
 
   // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
   // rack to keep replicas in, and node links with slack.
@@ -77,6 +78,7 @@ class LocalityInput {
   std::vector<double> source_rates_;
   std::vector<double> read_rates_;
   std::vector<bool> is_node_bound_;
+  std::vector<bool> has_slow_nodes_;
 };
 
 }  // namespace stripeline

@@ -127,6 +127,17 @@ TEST_F(StripePolicyTest, ScarceNodeLinksGetStripesOnFewNodes) {
   EXPECT_LT(get_mean_node_count(&StripeGroup::alternate_rack, kFirstSlowRack), 2.5);
   topology_ = BuildTopology({test_cluster::MakeRacks(20, 5, 10, 50)}).value();
   EXPECT_LT(get_mean_node_count(&StripeGroup::source_rack, 0), 1.5);
+  // The nodes together are ten times as fast as the uplink, but each has a quarter of its rate.
+  topology_ = BuildTopology({test_cluster::MakeRacks(8, 40, 10, 40)}).value();
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 16000);
+  EXPECT_LT(get_mean_node_count(&StripeGroup::source_rack, 0), 7);
+}
+
+TEST_F(StripePolicyTest, NodeBoundClusterGetsNoSecondCoreRacks) {
+  topology_ =
+      BuildTopology({test_cluster::MakeRacks(16, 5, 10, 50), test_cluster::MakeRacks(4, 5, 10, 5)})
+          .value();
+  EXPECT_THAT(Build().value().stripes, Each(Field(&StripeGroup::alternate_rack, kNoRack)));
 }
 
 TEST_F(StripePolicyTest, LocalityGroupsSimilarSizes) {
