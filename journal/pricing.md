@@ -91,3 +91,40 @@ Afterwards, with three seeds per scenario, `auto` was at worst 2.7% slower than 
 generated scenarios 1 to 20. On 41 to 60, which I had not tuned on, one missed the 3% goal with 5.7%;
 over 20 seeds its gap is 1.7%. Where `auto` and `central-priced` make nearly the same plans, a single run
 of either can still lose by 10% or more, depending on which stripe ends last.
+
+## Plans that pile up on one node
+
+On the whole model-four-uplinks-two-rack `auto` took 3.26 h and `central-priced` 2.63 h; a tenth of the
+batch did not show it. A node link's backlog was its planned bytes plus the solution's estimate for the
+queued stripes. With 1.8 million queued and 6,000 planned, no plan could change a node's price, so the
+planner gave the cheapest node every stripe that it could encode: about three times what its link
+carries. Those plans filled their rack's part of the pool, and the slow uplinks sank to 0.74 of their
+budgets.
+
+| Change | Hours | Kept |
+|---|---|---|
+| Extrapolate a node's backlog from the pool, by the ratio on its rack's uplink | 2.67 | Yes |
+| The same with the ratio refreshed only with the prices | 2.67, but lab-node-bound 53 s to 58 s: while the pool fills, a stale ratio inflates every backlog | No |
+| A price that keeps falling with the backlog below the batch's | 2.67 | No |
+
+The pool's estimate is blended with the solution's, so the first few plans of a rack do not decide it.
+On 45 lab and generated scenarios, whose batches fit the pool, it changes nothing beyond the noise.
+
+## One slow link that ends last
+
+Traces of small batches showed links whose backlog was 1.5 to 3 times the batch's from the first second.
+Figures are geometric means from the flow-level model. "Suite" is 48 lab and generated scenarios with three
+seeds; "small" is six batches with a long tail, with twelve seeds.
+
+- A backlog raised a price in units of the mean price per byte. For a link with a thousandth of the
+  cluster's rate, that is a thousandth of what it costs once it is the bottleneck. A term of
+  0.1 x excess^2 / budget gave 1.7% on the suite. With 1.0 in place of 0.1 it gave only 0.7%.
+- The same rule could price a second on a link at ten seconds of the batch, which outweighed the guard
+  against long plans: one stripe imported six blocks over a slow uplink (36 s in a batch of 17 s) to save
+  two on another. Prices now stop at 1 / budget.
+- A route's cost left out the uplinks of its feeds, and all feeds came from the cheapest slow rack.
+  Sources now count the bytes already chosen, and a plan that is still long is compared exactly with an
+  encoder in each other rack.
+
+The last two together gave 7.3% on the small batches and 0.5% on the suite. Starting the guard at a quarter or a
+third of the batch's time in place of half changed the suite by less than its noise of 1%.

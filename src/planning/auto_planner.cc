@@ -111,12 +111,16 @@ bool AddPrefix(const StripeProblem& problem, const EncoderCandidates& candidates
   return prefix_inputs != 0;
 }
 
-Route ChooseRackRoute(const StripeProblem& problem) {
-  const EncoderCandidates candidates = ListEncoderCandidates(problem);
+Route BuildOneCoreRoute(const StripeProblem& problem, const ChainRequest& request) {
+  Route route;
+  route.AddChain(problem, request);
+  return route;
+}
+
+Route ChooseRackRoute(const StripeProblem& problem, const EncoderCandidates& candidates) {
   const EncoderCandidate& first = FindCheapestEncoder(candidates);
   ChainRequest request = MakeRackRequest(problem, first, kAllRows);
-  Route best;
-  best.AddChain(problem, request);
+  Route best = BuildOneCoreRoute(problem, request);
   const auto keep_if_cheaper = [&](Route route) {
     if (route.GetCost() < best.GetCost()) best = std::move(route);
   };
@@ -124,54 +128,91 @@ Route ChooseRackRoute(const StripeProblem& problem) {
     keep_if_cheaper(BuildTwoCoreRoute(problem, &first, second));
   }
   if (AddPrefix(problem, candidates, request)) {
-    Route route;
-    route.AddChain(problem, request);
-    keep_if_cheaper(std::move(route));
+    keep_if_cheaper(BuildOneCoreRoute(problem, request));
   }
   return best;
 }
 
-// Unlike a route's cost, counts every link exactly.
-double ComputePlanCost(const CostModel& costs, const Plan& plan) {
-  double byte_cost = 0;
-  double peak_s = 0;
-  for (const LinkBytes& load : ComputeLinkBytes(plan, costs.topology())) {
-    const auto bytes = static_cast<double>(load.bytes);
-    byte_cost += bytes * costs.GetPrice(load.link);
-    peak_s = std::max(peak_s, bytes * costs.GetSecondsPerByte(load.link));
+// Keeps the cheapest of several complete plans. Unlike a route's cost, counts every link exactly.
+class PlanSelection {
+ public:
+  PlanSelection(StripeProblem& problem, Plan plan)
+      : problem_(problem), best_(PricePlan(std::move(plan))) {}
+
+  void TryChains(std::vector<Chain> chains) {
+    absl::StatusOr<Plan> plan = PlacePieces(problem_, std::move(chains));
+    if (!plan.ok()) return;
+    PricedPlan priced = PricePlan(*std::move(plan));
+    if (priced.cost < best_.cost) best_ = std::move(priced);
   }
-  return byte_cost + costs.GetPeakCost(peak_s);
+
+  double peak_s() const { return best_.peak_s; }
+  Plan TakePlan() { return std::move(best_.plan); }
+
+ private:
+  struct PricedPlan {
+    Plan plan;
+    double peak_s = 0;
+    double cost = 0;
+  };
+
+  PricedPlan PricePlan(Plan plan) const {
+    const CostModel& costs = problem_.costs();
+    PricedPlan priced{.plan = std::move(plan)};
+    for (const LinkBytes& load : ComputeLinkBytes(priced.plan, costs.topology())) {
+      const auto bytes = static_cast<double>(load.bytes);
+      priced.cost += bytes * costs.GetPrice(load.link);
+      priced.peak_s = std::max(priced.peak_s, bytes * costs.GetSecondsPerByte(load.link));
+    }
+    priced.cost += costs.GetPeakCost(priced.peak_s);
+    return priced;
+  }
+
+  StripeProblem& problem_;
+  PricedPlan best_;
+};
+
+// Returns whether ten blocks would hold a link of some holder for a harmful part of the batch.
+bool CanOverrun(const StripeProblem& problem) {
+  const CostModel& costs = problem.costs();
+  const double bytes = problem.SumLengths(kAllInputs);
+  return std::ranges::any_of(problem.holders(), [&](const Holder& holder) {
+    const double seconds_per_byte = std::max(costs.GetSecondsPerByte(GetNodeOutLink(holder.node)),
+                                             costs.GetSecondsPerByte(GetUplinkOut(holder.rack)));
+    return costs.GetOverrunWeight(bytes * seconds_per_byte) > 0;
+  });
 }
 
-Plan ImproveWithParallelChains(StripeProblem& problem, Plan best) {
-  double best_cost = ComputePlanCost(problem.costs(), best);
-  const auto keep_if_cheaper = [&](std::vector<Chain> chains) {
-    absl::StatusOr<Plan> plan = PlacePieces(problem, std::move(chains));
-    if (!plan.ok()) return;
-    if (const double cost = ComputePlanCost(problem.costs(), *plan); cost < best_cost) {
-      best_cost = cost;
-      best = *std::move(plan);
-    }
-  };
-  keep_if_cheaper(BuildRowChains(problem));
+void TryParallelChains(StripeProblem& problem, PlanSelection& selection) {
+  selection.TryChains(BuildRowChains(problem));
   for (int attempt = 0; attempt < kRangeSplitAttemptCount; ++attempt) {
     for (size_t chain_count = 1; chain_count <= kReplicaCount; ++chain_count) {
-      keep_if_cheaper(BuildRangeChains(problem, chain_count));
+      selection.TryChains(BuildRangeChains(problem, chain_count));
     }
   }
-  return best;
 }
 
 }  // namespace
 
 absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
-  Route route = ChooseRackRoute(problem);
+  const CostModel& costs = problem.costs();
+  const EncoderCandidates candidates = ListEncoderCandidates(problem);
+  Route route = ChooseRackRoute(problem, candidates);
   ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(route.chains)));
-  if (problem.costs().peak_weight() < kMinParallelPeakWeight ||
-      route.peak_cost <= kMinPeakFraction * route.byte_cost) {
-    return plan;
+  const bool is_peak_bound = costs.peak_weight() >= kMinParallelPeakWeight &&
+                             route.peak_cost > kMinPeakFraction * route.byte_cost;
+  if (!is_peak_bound && !CanOverrun(problem)) return plan;
+
+  PlanSelection selection(problem, std::move(plan));
+  // A route's cost leaves out the uplinks of feeds, and moves. Either can make a plan overrun.
+  if (costs.GetOverrunWeight(selection.peak_s()) > 0) {
+    for (const EncoderCandidate& rack : candidates) {
+      selection.TryChains(
+          BuildOneCoreRoute(problem, MakeRackRequest(problem, rack, kAllRows)).chains);
+    }
   }
-  return ImproveWithParallelChains(problem, std::move(plan));
+  if (is_peak_bound) TryParallelChains(problem, selection);
+  return selection.TakePlan();
 }
 
 }  // namespace stripeline

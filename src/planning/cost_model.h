@@ -33,9 +33,13 @@ class CostModel {
 
   // Returns the cost of each second of a stripe that needs `peak_s` on its busiest link. If that is
   // most of the batch's time, the stripe is likely to finish last.
-  double GetPeakWeight(double peak_s) const {
-    const double fraction = peak_s < context_->makespan_s ? peak_s / context_->makespan_s : 1;
-    return peak_weight() + std::max(fraction - kMaxHarmlessFraction, 0.0);
+  double GetPeakWeight(double peak_s) const { return peak_weight() + GetOverrunWeight(peak_s); }
+
+  // Returns the part of GetPeakWeight() that applies only to a long plan: between 0 and 1.
+  double GetOverrunWeight(double peak_s) const {
+    const double harmless_s = kMaxHarmlessFraction * context_->makespan_s;
+    if (peak_s <= harmless_s) return 0;
+    return std::min((peak_s - harmless_s) / context_->makespan_s, 1.0);
   }
 
   double GetPeakCost(double peak_s) const { return peak_s * GetPeakWeight(peak_s); }

@@ -164,6 +164,22 @@ TEST_F(PlannerTest, IdleSlowNodeDoesNotEncodeIfThatOutlastsTheBatch) {
   EXPECT_EQ(GetLinkLoad(MakePlan(blocks), GetUplinkOut(kFirstSlowRack)), 0);
 }
 
+TEST_F(PlannerTest, FeedsAreSpreadOverSlowUplinksIfOneWouldOutlastTheBatch) {
+  // Eight blocks exist only in the slow racks, and one block needs 2.8 s on a slow uplink.
+  const StripeBlocks blocks = MakeBlocks([](RackId input) {
+    if (input >= 8) return Racks{0, 1, 2};
+    return Racks{kFirstSlowRack + (input % 4), kFirstSlowRack + ((input + 1) % 4),
+                 kFirstSlowRack + ((input + 2) % 4)};
+  });
+  prices_[GetUplinkOut(kFirstSlowRack)] /= 2;
+  context_.makespan_s = 6;
+  const Plan plan = MakePlan(blocks);
+  for (RackId rack = kFirstSlowRack; rack < topology_.rack_count(); ++rack) {
+    EXPECT_LE(GetLinkLoad(plan, GetUplinkOut(rack)), 3);
+    EXPECT_LE(GetLinkLoad(plan, GetUplinkIn(rack)), 3);
+  }
+}
+
 TEST_F(PlannerTest, MostReadBlocksStayOnFastRacksAndSlackPaysForMoves) {
   // Five blocks have rack 0 as their only fast rack, which has room for three beside its parity.
   StripeBlocks blocks = MakeBlocks([](RackId input) {

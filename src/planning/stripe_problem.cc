@@ -57,15 +57,24 @@ double StripeProblem::SumLengths(InputMask inputs) const {
 
 InputSources StripeProblem::ChooseSources(const Holder& encoder) const {
   const double entry_price = costs_.GetPrice(GetUplinkIn(encoder.rack));
+  // The bytes chosen so far from each of racks(), so that no slow uplink gets too many.
+  std::array<double, kMaxHolderCount> rack_bytes{};
   const auto get_price = [&](const Holder* holder) {
     if (holder == &encoder) return -1.0;
-    if (holder->rack != encoder.rack) return holder->exit_price + entry_price;
+    if (holder->rack != encoder.rack) {
+      const double seconds_per_byte = costs_.GetSecondsPerByte(GetUplinkOut(holder->rack));
+      const double bytes = rack_bytes[holder->rack_index] + static_cast<double>(max_length_);
+      return holder->exit_price + entry_price +
+             (seconds_per_byte * costs_.GetOverrunWeight(bytes * seconds_per_byte));
+    }
     // Between two replicas in the rack, a node with more blocks makes a shorter chain.
     return holder->send_price * (1 + (1.0 / std::popcount(holder->inputs))) / 2;
   };
   InputSources sources{};
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    sources[input] = (*std::ranges::min_element(input_holders_[input], {}, get_price))->node;
+    const Holder* source = std::ranges::min(input_holders_[input], {}, get_price);
+    sources[input] = source->node;
+    rack_bytes[source->rack_index] += static_cast<double>(length(input));
   }
   return sources;
 }

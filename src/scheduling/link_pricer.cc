@@ -21,6 +21,9 @@ constexpr double kMaxConcurrency = 8;
 constexpr double kBacklogGain = 4;
 constexpr double kMaxBacklogExcess = 20;
 constexpr double kMinPriceFactor = 0.5;
+// A link whose backlog is twice the batch's gets this part of the highest price. The rise by
+// kBacklogGain alone is too small for a link that is far slower than the cluster.
+constexpr double kOverrunPriceFraction = 0.1;
 // In a batch of few stripes, backlogs say little.
 constexpr double kStripesForFullGain = 100;
 constexpr double kMinBacklogSeconds = 1e-3;
@@ -43,6 +46,8 @@ constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBy
 
 // The batch's solution counts as much as this many planned stripes in predicting the queued ones.
 constexpr double kSolutionWeightInStripes = 256;
+// The same for one rack's nodes, in planned blocks on its outgoing uplink.
+constexpr double kSolutionWeightInBlocks = 100;
 
 constexpr size_t kLengthSampleSize = 1000;
 
@@ -63,8 +68,8 @@ double GetTargetConcurrency(double budget) {
 LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue,
                        std::optional<Duration> window)
     : topology_(&topology), ledger_(&ledger), queue_(&queue), window_(window) {
-  gain_ = kBacklogGain *
-          std::clamp((static_cast<double>(queue.open_count()) - 1) / kStripesForFullGain, 0.0, 1.0);
+  confidence_ =
+      std::clamp((static_cast<double>(queue.open_count()) - 1) / kStripesForFullGain, 0.0, 1.0);
   const std::vector<StripeGroup> sample = queue.SampleOpenStripes(kLengthSampleSize);
   for (const StripeGroup& group : sample) {
     const StripeBlocks blocks = GatherBlocks(group, queue.blocks());
@@ -180,17 +185,34 @@ double LinkPricer::peak_weight() const {
 
 double LinkPricer::GetBacklogBytes(LinkId link) const {
   const double planned_bytes = std::max(0.0, planned_bytes_[link]);
+  return planned_bytes + PredictQueuedBytes(link, planned_bytes);
+}
+
+// Destinations and nodes follow the current prices, not the solution, so the planned stripes
+// predict their load. Otherwise no price would respond to plans that pile up on one link.
+double LinkPricer::PredictQueuedBytes(LinkId link, double planned_bytes) const {
+  if (GetLinkKind(link) == LinkKind::kUplinkOut) return GetQueuedUplinkBytes(GetLinkOwner(link));
   double bytes_per_stripe = bytes_per_queued_stripe_[link];
-  size_t queued_count = queue_->queued_count();
-  if (GetLinkKind(link) == LinkKind::kUplinkOut) {
-    queued_count = queue_->queued_count(GetLinkOwner(link));
-  } else if (GetLinkKind(link) == LinkKind::kUplinkIn && inbound_bytes_per_stripe_ > 0) {
-    // Destinations follow the prices, not the solution, so the planned stripes predict them.
+  if (!IsUplink(link)) {
+    const RackId rack = topology_->rack_of(GetLinkOwner(link));
+    if (const double uplink_bytes = GetQueuedUplinkBytes(rack); uplink_bytes > 0) {
+      const LinkId uplink = GetUplinkOut(rack);
+      const double weight = kSolutionWeightInBlocks * block_bytes_;
+      const double solved_ratio = solution_.link_bytes[link] / solution_.link_bytes[uplink];
+      return uplink_bytes * (planned_bytes + (weight * solved_ratio)) /
+             (planned_bytes_[uplink] + weight);
+    }
+  } else if (inbound_bytes_per_stripe_ > 0) {
     bytes_per_stripe =
         (planned_bytes + (kSolutionWeightInStripes * bytes_per_stripe)) /
         ((planned_inbound_bytes_ / inbound_bytes_per_stripe_) + kSolutionWeightInStripes);
   }
-  return planned_bytes + (static_cast<double>(queued_count) * bytes_per_stripe);
+  return static_cast<double>(queue_->queued_count()) * bytes_per_stripe;
+}
+
+double LinkPricer::GetQueuedUplinkBytes(RackId rack) const {
+  return static_cast<double>(queue_->queued_count(rack)) *
+         bytes_per_queued_stripe_[GetUplinkOut(rack)];
 }
 
 void LinkPricer::UpdateChangedPrices() {
@@ -200,11 +222,15 @@ void LinkPricer::UpdateChangedPrices() {
 
 double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   const double price = solution_.prices[link];
-  const double backlog_s = (GetBacklogBytes(link) + added_bytes) / ledger_->GetBudget(link);
-  const double excess = (backlog_s / reference_backlog_s_) - 1;
-  const double change = gain_ * std::min(excess, kMaxBacklogExcess);
-  return change > 0 ? price + (std::max(price, mean_price_) * change)
-                    : price * std::max(1 + change, kMinPriceFactor);
+  // The price of the batch's only bottleneck: each of its seconds adds a second to the batch.
+  const double max_price = 1 / ledger_->GetBudget(link);
+  const double backlog_s = (GetBacklogBytes(link) + added_bytes) * max_price;
+  const double excess =
+      confidence_ * std::min((backlog_s / reference_backlog_s_) - 1, kMaxBacklogExcess);
+  if (excess <= 0) return price * std::max(1 + (kBacklogGain * excess), kMinPriceFactor);
+  return std::min(price + (std::max(price, mean_price_) * kBacklogGain * excess) +
+                      (max_price * kOverrunPriceFraction * excess * excess),
+                  max_price);
 }
 
 void LinkPricer::UpdatePrices(LinkId link) {

@@ -53,6 +53,8 @@ class LinkPricer {
   double first_makespan_s() const { return first_makespan_s_; }
 
  private:
+  double PredictQueuedBytes(LinkId link, double planned_bytes) const;
+  double GetQueuedUplinkBytes(RackId rack) const;
   double ComputePrice(LinkId link, double added_bytes) const;
   void RaisePricesForWindow();
   void UpdateChangedPrices();
@@ -73,7 +75,7 @@ class LinkPricer {
   std::vector<double> congested_prices_;
   double block_bytes_ = 0;  // The mean length of a parity.
   double mean_price_ = 0;
-  double gain_ = 0;
+  double confidence_ = 0;  // In the backlogs, from 0 for one stripe to 1.
   double first_makespan_s_ = 0;
   double reference_backlog_s_ = 0;
   double longest_backlog_s_ = 0;
