@@ -26,7 +26,7 @@ voters that had promised it waited for their fences to expire; the proposer now 
 - **Three verified voters suffice.** Otherwise this happens with two machines down: one returns, the three
   survivors promise and stop their etcd, it dies again, and the survivors wait forever for a fourth. A
   process that has run ever since it synced an entry as a member cannot have a stale disk.
-- **A cold start needs all five voters.** See below.
+- **A cold start waits 15 s for the fifth voter, and then needs four with data.** See below.
 - **New or wiped?** A marker beside the configuration. A one-time token from `init` was the alternative, but
   redeploying the configuration would bring the token back. Five reinstalled machines have no marker either;
   only the nodes' knowledge of the cluster ID can catch that.
@@ -41,20 +41,29 @@ late. That was documented as "three failures", but a slow boot is not a failure 
 four see the same disks in that schedule as after a plain power loss, so no rule over their disks is both safe
 and live.
 
-| Option | Wrong answers with two damaged disks | A restart of everything with one dead voter |
+| Option | Wrong answers with two damaged disks and an absent voter | A restart of everything with one dead voter |
 |---|---|---|
-| Wait longer | Yes, if the fifth is later still | Resumes |
-| Require four with data, and freeze deletes | Yes, with two rolled back; no file is deleted | Resumes; `fsck` needed |
-| Record the log position outside the data directory | Yes, after a snapshot of a whole virtual machine | Resumes |
+| **Require four with data, after 15 s** | Only with two rolled back | Resumes |
+| The same, and freeze deletes | The same, but no file is deleted | Resumes; space is not freed until `fsck` |
+| Record the log position outside the data directory | Only after snapshots of two whole virtual machines | Resumes |
 | Shrink the generation around a dead voter, and require only its members | No | Resumes only if the voter died earlier |
-| **Require all five** | No | Waits for an empty replacement or `force-recover` |
+| Require all five (`require_all_voters`) | No | Waits for an empty replacement or `force-recover` |
 
-The last is the default, and the second is the setting `absent_voter_timeout`. The fourth was not built: its
-readmission rule needs durable member lists and a larger model. The model lost its exception for this case;
-`BUG_COLD_START_WITH_FOUR` now plants the old rule.
+Requiring all five was built first and was briefly the default. It fails the common case, one machine that does
+not come back from a power cut, to protect against one that needs two restored snapshots, so it became the
+setting. The third and fourth options were not built. `BUG_COUNT_EMPTY_DISK_AMONG_FOUR` plants the old rule.
 
-The price is also paid without a cold start: if two voters restart and a third dies before either has been
-promised a generation, about a second, only two are verified, and service waits for the third.
+## A replaced generation that keeps its etcd quorum
+
+A batch without writes was confirmed only by a compare on etcd's head key. That assumes that a new generation
+takes the old one's etcd quorum away, which is true for four and five members. Of three members, one can start a
+generation with the two other voters, and the remaining two are still a majority. Their writer could not
+acknowledge a write, but it answered read-only and failing transactions from its old state, and never looked for
+a newer writer. The model has no reads, and no partition test began with three members. Reading the code against
+etcd's quorum rule found it, and `replace_three_member_generation` reproduced it on the first run.
+
+Every batch is now a log entry, even an empty one, so no answer depends on etcd's quorum. Members of a
+three-member generation also probe the voters once a second.
 
 ## What Spin found
 
@@ -82,7 +91,7 @@ remove their symmetry was already in. Forgetting a proposal's counters once it s
 | guard | 2 generations, 5 empty disks, none rolled back | 150,342 | holds; in CI |
 | commit | 2 attempts, 1 lost disk, power losses | 371,045 | holds; in CI |
 
-Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_DAMAGED_DISKS` shows that the documented
+Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_FAILURES` shows that the documented
 limit is real. The guard model has one entry per generation and leaves out etcd, writer changes within a
 generation, reads and the forced recovery; the append histories on real processes cover those.
 

@@ -2,8 +2,7 @@
  * The metadata guard (src/metalog/guard.cc, recovery_quorum.cc, replica.cc).
  *
  * Property: the log of every generation contains every entry that a lower generation acknowledges,
- * whether it does so before or after the higher one starts. It holds with any number of absent
- * voters and two damaged disks, and with any number of empty disks if none is rolled back.
+ * whether it does so before or after the higher one starts.
  *
  * Generation 1 is running at the start, and each generation appends one entry, so a log is the set
  * of the generations whose entries it holds. Proposals run concurrently and in any order. A voter
@@ -22,9 +21,6 @@
 #ifdef ONLY_EMPTY_DISKS
 #define MAX_DAMAGED_DISKS VOTER_COUNT
 #endif
-#ifdef REACH_THREE_DAMAGED_DISKS
-#define MAX_DAMAGED_DISKS 3
-#endif
 #ifndef MAX_DAMAGED_DISKS
 #define MAX_DAMAGED_DISKS 2
 #endif
@@ -39,6 +35,7 @@ typedef Proposal {
   byte heard_count;
   byte verified_count;
   byte empty_count;
+  byte rolled_back_count;
   byte base;
   bool is_started;
   byte ack_count
@@ -54,7 +51,7 @@ int voters[VOTER_COUNT];
 #define MEMBER_OF(index) (voters[index] >> 11 & 7) /* What this process, not its disk, promised. */
 
 /* The unpacked voter of the current step. */
-hidden byte entries, answered, promised, member_of, is_verified, has_joined;
+hidden byte entries, answered, promised, member_of, is_verified, has_joined, is_rolled_back;
 hidden int swapped;
 hidden byte low, high;
 
@@ -64,11 +61,12 @@ inline load_voter() {
   promised = PROMISED(voter);
   member_of = MEMBER_OF(voter);
   is_verified = voters[voter] >> 14 & 1;
-  has_joined = voters[voter] >> 15 & 1
+  has_joined = voters[voter] >> 15 & 1;
+  is_rolled_back = voters[voter] >> 16 & 1
 }
 
 #define PACKED_VOTER (entries | answered << 4 | promised << 8 | member_of << 11 | \
-  is_verified << 14 | has_joined << 15)
+  is_verified << 14 | has_joined << 15 | is_rolled_back << 16)
 
 inline store_voter() {
   voters[voter] = PACKED_VOTER;
@@ -104,16 +102,20 @@ inline promise() {
   proposal.heard_count++;
   proposal.verified_count = proposal.verified_count + is_verified;
   proposal.empty_count = proposal.empty_count + !has_joined;
+  proposal.rolled_back_count = proposal.rolled_back_count + is_rolled_back;
   proposal.base = (IS_MORE_ADVANCED(entries, proposal.base) -> entries : proposal.base)
 }
 
 /* ---- Start ---- */
 
-/* The planted bug is also the risk that the setting `absent_voter_timeout` accepts. */
-#ifdef BUG_COLD_START_WITH_FOUR
-#define REQUIRED_REACHABLE (VOTER_COUNT - 1)
+#define JOINED_COUNT (proposal.heard_count - proposal.empty_count)
+
+#if defined(BUG_COLD_START_WITH_THREE)
+#define HAS_DATA_WITH_ABSENT_VOTER (JOINED_COUNT >= VOTER_COUNT - 2 && proposal.empty_count == 0)
+#elif defined(BUG_COUNT_EMPTY_DISK_AMONG_FOUR)
+#define HAS_DATA_WITH_ABSENT_VOTER (proposal.heard_count == VOTER_COUNT - 1 && JOINED_COUNT >= 3)
 #else
-#define REQUIRED_REACHABLE VOTER_COUNT
+#define HAS_DATA_WITH_ABSENT_VOTER (JOINED_COUNT == VOTER_COUNT - 1)
 #endif
 #ifdef BUG_COUNT_EMPTY_DISKS
 #define REQUIRED_JOINED 0
@@ -126,9 +128,21 @@ inline promise() {
 #define REQUIRED_MEMBERS COMMIT_QUORUM
 #endif
 
+/*
+ * The documented limit: a cold start without the fifth voter is exposed if two of the four disks
+ * are rolled back, which nothing can detect. `require_all_voters` removes that start.
+ */
+#if defined(REQUIRE_ALL_VOTERS)
+#define MAY_START_WITH_ABSENT_VOTER false
+#elif defined(REACH_THREE_FAILURES)
+#define MAY_START_WITH_ABSENT_VOTER HAS_DATA_WITH_ABSENT_VOTER
+#else
+#define MAY_START_WITH_ABSENT_VOTER (HAS_DATA_WITH_ABSENT_VOTER && proposal.rolled_back_count < 2)
+#endif
+
 #define HAS_RECOVERY_QUORUM (proposal.verified_count >= COMMIT_QUORUM || \
-  (proposal.heard_count >= REQUIRED_REACHABLE && \
-   proposal.heard_count - proposal.empty_count >= REQUIRED_JOINED))
+  (proposal.heard_count == VOTER_COUNT && JOINED_COUNT >= REQUIRED_JOINED) || \
+  MAY_START_WITH_ABSENT_VOTER)
 
 /* Nothing is appended until three of the processes that promised have joined the generation. */
 #define IS_MEMBER(index) (MEMBER_OF(index) == generation)
@@ -142,7 +156,8 @@ inline start_generation() {
   answered = answered & ~ENTRY(generation);
   proposal.heard_count = 0;
   proposal.verified_count = 0;
-  proposal.empty_count = 0
+  proposal.empty_count = 0;
+  proposal.rolled_back_count = 0
 }
 
 /* ---- Replication ---- */
@@ -162,6 +177,7 @@ inline sync_log() {
   :: MAY_ACKNOWLEDGE ->
      has_joined = true;
      is_verified = true;
+     is_rolled_back = false;
      proposal.ack_count = proposal.ack_count + (proposal.ack_count < COMMIT_QUORUM)
   :: else
   fi
@@ -194,6 +210,7 @@ inline restart_damaged_voter() {
 inline roll_back_disk() {
   entries = entries & (ENTRY(generation) - 1);
   promised = (promised < generation -> promised : generation - 1);
+  is_rolled_back = has_joined;
   restart_damaged_voter()
 }
 
@@ -201,6 +218,7 @@ inline wipe_disk() {
   entries = 0;
   promised = 0;
   has_joined = false;
+  is_rolled_back = false;
   restart_damaged_voter()
 }
 
@@ -243,7 +261,7 @@ init {
   byte voter, generation;
   atomic {
     entries = 0; answered = 0; promised = 1; member_of = 1;
-    is_verified = true; has_joined = true;
+    is_verified = true; has_joined = true; is_rolled_back = false;
     proposals[1].is_started = true;
     for (voter : 0 .. VOTER_COUNT - 1) {
       voters[voter] = PACKED_VOTER;

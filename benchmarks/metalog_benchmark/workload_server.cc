@@ -35,6 +35,7 @@ class Workload {
   Task<Text> Dispatch(std::vector<std::string> path) {
     path.resize(4);
     if (path[0] == "append") co_return co_await Append(path[1], path[2]);
+    if (path[0] == "get-in-transaction") co_return co_await GetInTransaction(path[1]);
     if (path[0] == "get" || path[0] == "frozen") {
       CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
       if (path[0] == "get") co_return snapshot->Get(path[1]).value_or("");
@@ -57,6 +58,15 @@ class Workload {
     CO_RETURN_IF_ERROR(co_await store_.Execute([&](KeyValueTransaction& transaction) {
       value = transaction.Get(key).value_or("") + text;
       transaction.Put(key, value);
+      return absl::OkStatus();
+    }));
+    co_return value;
+  }
+
+  Task<Text> GetInTransaction(std::string key) {
+    std::string value;
+    CO_RETURN_IF_ERROR(co_await store_.Execute([&](KeyValueTransaction& transaction) {
+      value = transaction.Get(key).value_or("");
       return absl::OkStatus();
     }));
     co_return value;

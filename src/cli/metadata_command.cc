@@ -44,7 +44,8 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   }
   const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
   if (context.is_json) PrintJson({{"has_writer", has_writer}, {"voters", rows}});
-  CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::RecoveryMode::kSafe));
+  CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+  CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::GetModeAfterTimeout(options)));
   if (has_writer) co_return absl::OkStatus();
   co_return absl::UnavailableError("no metadata writer yet; the voters can recover by themselves");
 }

@@ -23,6 +23,7 @@ constexpr Duration kDeferTimeout = 6s;
 // Each rejoin pauses the cluster briefly, so a voter that keeps dropping out waits ever longer.
 constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 5min;
+constexpr Duration kReplacementProbeInterval = 1s;
 constexpr Duration kWarningInterval = 5s;
 constexpr int kMaxStartFailures = 3;
 
@@ -66,6 +67,7 @@ Task<void> Guard::Run() {
       co_await ProbeAndPropose();
     } else {
       deferring_since_ = one_absent_since_ = TimePoint::max();
+      co_await DetectReplacement();
     }
     co_await Sleep(kTickInterval);
   }
@@ -128,6 +130,17 @@ void Guard::SuperviseMembership() {
   }
 }
 
+// Two of three members are an etcd quorum, so their writer stays alive after the third has started
+// a generation with the other voters. Larger generations lose their quorum when they are replaced.
+Task<void> Guard::DetectReplacement() {
+  if (membership_ == nullptr || membership_->generation().members_size() > kCommitQuorum ||
+      Clock::now() < next_replacement_probe_time_) {
+    co_return;
+  }
+  FindWriter(co_await ProbeVoters(environment_.config, client_));
+  next_replacement_probe_time_ = Clock::now() + kReplacementProbeInterval;
+}
+
 Task<void> Guard::ProbeAndPropose() {
   std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
   FindWriter(voters);
@@ -179,10 +192,10 @@ bool Guard::ShouldDefer(const std::vector<pb::MemberStatus>& voters) {
 RecoveryMode Guard::GetRecoveryMode(const std::vector<pb::MemberStatus>& voters) {
   const bool is_one_absent = voters.size() == kMetaVoterCount - 1;
   one_absent_since_ = is_one_absent ? std::min(one_absent_since_, Clock::now()) : TimePoint::max();
-  const std::optional<Duration> timeout = environment_.replica.options().absent_voter_timeout;
-  return is_one_absent && timeout.has_value() && Clock::now() - one_absent_since_ >= *timeout
-             ? RecoveryMode::kOneVoterAbsent
-             : RecoveryMode::kSafe;
+  const MetalogOptions& options = environment_.replica.options();
+  return is_one_absent && Clock::now() - one_absent_since_ >= options.absent_voter_timeout
+             ? GetModeAfterTimeout(options)
+             : RecoveryMode::kAllVoters;
 }
 
 Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus> voters,
@@ -203,7 +216,7 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
   }
 
   pb::StartGenerationRequest start;
-  *start.mutable_generation() = MakeGeneration(promise.generation(), voters);
+  *start.mutable_generation() = MakeGeneration(promise.generation(), voters, mode);
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(environment_.config, start.generation()));
   std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
   for (const ProcessConfig* member : members) {
@@ -262,9 +275,9 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
 
 Task<absl::StatusOr<pb::Generation>> Guard::HandleForceRecovery() {
   std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
-  if (CheckRecoveryQuorum(voters, RecoveryMode::kSafe).ok()) {
+  if (CheckRecoveryQuorum(voters, GetModeAfterTimeout(environment_.replica.options())).ok()) {
     co_return absl::FailedPreconditionError(
-        "force-recover refused: the voters have a quorum that loses no write");
+        "force-recover refused: the voters have a quorum and need no operator");
   }
   CO_RETURN_IF_ERROR(CheckRecoveryQuorum(voters, RecoveryMode::kForced));
   spdlog::warn("forced recovery with {} voters: acknowledged writes may be lost", voters.size());

@@ -36,6 +36,7 @@ class Guard {
   void Leave();
 
   void SuperviseMembership();
+  Task<void> DetectReplacement();
   Task<void> ProbeAndPropose();
   void FindWriter(const std::vector<pb::MemberStatus>& voters);
   bool ShouldDefer(const std::vector<pb::MemberStatus>& voters);
@@ -60,6 +61,7 @@ class Guard {
   Duration rejoin_backoff_;
   TimePoint deferring_since_ = TimePoint::max();
   TimePoint one_absent_since_ = TimePoint::max();
+  TimePoint next_replacement_probe_time_;
   TimePoint next_warning_time_;
 };
 

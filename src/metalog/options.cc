@@ -10,6 +10,7 @@ absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config) 
   if (auto value = section.Find("absent_voter_timeout")) {
     options.absent_voter_timeout = value->AsDuration();
   }
+  if (auto value = section.Find("require_all_voters")) options.require_all_voters = value->AsBool();
   RETURN_IF_ERROR(section.Finish());
   return options;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -14,11 +13,12 @@ struct MetalogOptions {
   // A replica that lags by less catches up from the log; otherwise it copies a checkpoint.
   uint64_t log_retention_bytes = 1024 * kMiB;
   uint64_t cache_size_bytes = 1024 * kMiB;
-  // If set, four voters with data resume after waiting this long for the fifth, with deletes
-  // frozen. That lets an unattended cluster restart with a dead voter. It is off because two
-  // rolled-back disks among the four then lose acknowledged writes. Turn it on where availability
-  // matters more and no voter's disk is ever restored from a snapshot (journal/metadata-guard.md).
-  std::optional<Duration> absent_voter_timeout;
+  // How long four voters with data wait for the fifth, whose disk may be the only recent one.
+  Duration absent_voter_timeout = 15s;
+  // Makes them wait forever, so that two rolled-back disks among the four lose no write. It is off
+  // because a cluster that restarts with one dead voter then needs an operator. Turn it on if the
+  // voters' disks are ever restored from snapshots (journal/metadata-guard.md).
+  bool require_all_voters = false;
 };
 
 absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config);

@@ -24,6 +24,10 @@ absl::Status CheckForcedQuorum(const std::vector<pb::MemberStatus>& voters) {
 
 }  // namespace
 
+RecoveryMode GetModeAfterTimeout(const MetalogOptions& options) {
+  return options.require_all_voters ? RecoveryMode::kAllVoters : RecoveryMode::kOneVoterAbsent;
+}
+
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {
   const auto verified_count = std::ranges::count_if(voters, &pb::MemberStatus::is_verified);
   const auto joined_count = std::ranges::count_if(voters, &pb::MemberStatus::has_joined);
@@ -35,20 +39,22 @@ absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, Re
   }
   if (mode == RecoveryMode::kForced) return CheckForcedQuorum(voters);
   return absl::UnavailableError(absl::StrFormat(
-      "no metadata recovery quorum: reachable_voters=%d (required %d) voters_with_data=%d "
-      "(required %d); start every voter, with an empty data directory if its disk is lost, or see "
-      "`stripeline metadata force-recover`",
-      voters.size(), kMetaVoterCount, joined_count, kCommitQuorum));
+      "no metadata recovery quorum: reachable_voters=%d voters_with_data=%d; expected all five "
+      "voters, three of them with data%s. Start every voter, with an empty data directory if its "
+      "disk is lost, or see `stripeline metadata force-recover`",
+      voters.size(), joined_count,
+      mode == RecoveryMode::kOneVoterAbsent ? ", or four with data" : ""));
 }
 
-pb::Generation MakeGeneration(uint64_t number, const std::vector<pb::MemberStatus>& voters) {
+pb::Generation MakeGeneration(uint64_t number, const std::vector<pb::MemberStatus>& voters,
+                              RecoveryMode mode) {
   const pb::MemberStatus& source =
       *std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
   pb::Generation generation;
   generation.set_number(number);
   *generation.mutable_base() = source.position();
   generation.set_source(source.name());
-  generation.set_is_forced(!CheckRecoveryQuorum(voters, RecoveryMode::kSafe).ok());
+  generation.set_is_forced(mode == RecoveryMode::kForced);
   for (const pb::MemberStatus& voter : voters) {
     pb::Generation::Member* member = generation.add_members();
     member->set_name(voter.name());

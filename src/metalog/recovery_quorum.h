@@ -8,25 +8,28 @@
 
 #include "base/status.h"
 #include "metalog/log_entry.h"
+#include "metalog/options.h"
 
 namespace stripeline::metalog {
 
 enum class RecoveryMode : uint8_t {
-  // Every voter must answer, unless three are verified.
-  kSafe,
-  // Also accepts four voters with data. See MetalogOptions::absent_voter_timeout.
+  // Every voter must answer, unless three are verified. Loses no acknowledged entry while at most
+  // two disks are empty or rolled back.
+  kAllVoters,
+  // Also accepts four voters that all have data. Loses none unless two of those are rolled back.
   kOneVoterAbsent,
   // The operator accepts the loss of acknowledged writes: three voters, one with a log, suffice.
   kForced,
 };
 
-// Returns OK if `voters` may start a generation, otherwise Unavailable with the reason. In kSafe,
-// the most advanced of them then holds every acknowledged entry, provided that at most two disks
-// are empty or rolled back, however many voters are absent.
+// Returns the mode that applies once the voters have waited for an absent one.
+RecoveryMode GetModeAfterTimeout(const MetalogOptions& options);
+
+// Returns OK if `voters` may start a generation, otherwise Unavailable with the reason.
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode);
 
-// Returns the generation `number` of `voters` (not empty), based on the most advanced log. It is
-// forced, and so freezes deletes, unless they are a quorum in kSafe.
-pb::Generation MakeGeneration(uint64_t number, const std::vector<pb::MemberStatus>& voters);
+// Returns the generation `number` of `voters` (not empty), based on the most advanced log.
+pb::Generation MakeGeneration(uint64_t number, const std::vector<pb::MemberStatus>& voters,
+                              RecoveryMode mode);
 
 }  // namespace stripeline::metalog

@@ -6,7 +6,7 @@ namespace stripeline::metalog {
 namespace {
 
 // One letter for each reachable voter: verified, joined, restored, empty or pristine.
-std::vector<pb::MemberStatus> MakeVoters(std::string_view states) {
+bool HasQuorum(std::string_view states, RecoveryMode mode) {
   std::vector<pb::MemberStatus> voters;
   for (const char state : states) {
     pb::MemberStatus& voter = voters.emplace_back();
@@ -15,25 +15,19 @@ std::vector<pb::MemberStatus> MakeVoters(std::string_view states) {
     voter.set_is_pristine(state == 'p');
     voter.mutable_position()->set_index(voter.has_joined() || state == 'r' ? 1 : 0);
   }
-  return voters;
+  return CheckRecoveryQuorum(voters, mode).ok();
 }
 
-bool HasQuorum(std::string_view states, RecoveryMode mode) {
-  return CheckRecoveryQuorum(MakeVoters(states), mode).ok();
-}
-
-TEST(RecoveryQuorumTest, AcceptsThreeVerifiedOrAllVoters) {
+TEST(RecoveryQuorumTest, AcceptsAtOnce) {
   for (const char* states : {"vvv", "vvve", "vvvj", "jjjjj", "jjjee", "ppppp"}) {
-    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kSafe)) << states;
-    EXPECT_FALSE(MakeGeneration(1, MakeVoters(states)).is_forced()) << states;
+    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kAllVoters)) << states;
   }
 }
 
-TEST(RecoveryQuorumTest, AcceptsFourVotersOnlyIfConfiguredAndFreezesDeletes) {
+TEST(RecoveryQuorumTest, AcceptsAfterWaitingForTheFifthVoterUnlessAllAreRequired) {
   for (const char* states : {"jjjj", "vvjj"}) {
-    EXPECT_FALSE(HasQuorum(states, RecoveryMode::kSafe)) << states;
-    EXPECT_TRUE(HasQuorum(states, RecoveryMode::kOneVoterAbsent)) << states;
-    EXPECT_TRUE(MakeGeneration(1, MakeVoters(states)).is_forced()) << states;
+    EXPECT_FALSE(HasQuorum(states, GetModeAfterTimeout({.require_all_voters = true}))) << states;
+    EXPECT_TRUE(HasQuorum(states, GetModeAfterTimeout({}))) << states;
   }
 }
 
@@ -60,7 +54,7 @@ TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
     voter.mutable_position()->set_generation(generation);
     voter.mutable_position()->set_index(index);
   }
-  const pb::Generation generation = MakeGeneration(3, voters);
+  const pb::Generation generation = MakeGeneration(3, voters, RecoveryMode::kAllVoters);
   EXPECT_EQ(generation.source(), "meta2");
   EXPECT_EQ(generation.base().index(), 11);
   EXPECT_EQ(generation.members_size(), 3);

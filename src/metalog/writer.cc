@@ -153,18 +153,12 @@ absl::Status Writer::RunTransaction(const TransactionFunction& function) {
   return absl::OkStatus();
 }
 
+// A batch without writes is an entry too. What it read is current only if three members are still
+// in this generation, and etcd's quorum can be two.
 Task<absl::Status> Writer::AppendOpenBatch() {
   const std::shared_ptr<Batch> batch = std::exchange(open_batch_, nullptr);
-  batch->index = UINT64_MAX;
   sealed_batches_.push_back(batch);
   capacity_available_.NotifyAll();
-  if (open_writes_.writes().empty()) {
-    // What the batch read is current only if no other writer has taken over.
-    CO_RETURN_IF_ERROR(co_await UpdateHead(head_.position(), nullptr));
-    batch->index = head_.position().index();
-    CompleteBatches();
-    co_return absl::OkStatus();
-  }
   batch->index = head_.position().index() + 1;
   open_writes_.HandOverTo(appending_writes_);
   co_return co_await AppendEntry();

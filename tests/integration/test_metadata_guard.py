@@ -12,11 +12,13 @@ from support.metalog_cluster import VOTERS, MetalogCluster, run_metas
 
 A, B, C, D, E = VOTERS
 FORCE_RECOVER = ("metadata", "force-recover", "--accept-data-loss")
+# Shorter than the time for which assert_unavailable observes the voters.
+SHORT_WAIT = '[meta]\nabsent_voter_timeout = "2s"\n'
 
 
 @pytest.fixture
 def metas(create_cluster: ClusterFactory) -> Iterator[MetalogCluster]:
-    with run_metas(create_cluster) as running:
+    with run_metas(create_cluster, settings=SHORT_WAIT) as running:
         yield running
 
 
@@ -41,7 +43,7 @@ def test_lost_write_schedule_keeps_the_write(metas: MetalogCluster) -> None:
     metas.restore_disk(E)
     metas.start(C, D, E, wait=False)
     metas.assert_unavailable(C, D, E)
-    metas.start(A, B)
+    metas.start(A)
     assert_all_have_keys(metas, "first", "second")
 
 
@@ -54,7 +56,7 @@ def test_old_disk_cannot_complete_a_quorum_of_running_members(metas: MetalogClus
     metas.start(E, wait=False)
     metas.send_signal(signal.SIGCONT, C, D)
     metas.assert_unavailable(C, D, E)
-    metas.start(A, B)
+    metas.start(B)
     assert_all_have_keys(metas, "first", "second")
 
 
@@ -79,39 +81,32 @@ def test_two_damaged_disks_lose_nothing(
     metas.put("third")
 
 
-@pytest.mark.parametrize("wiped", [(), (A,), (A, B)], ids=len)
+@pytest.mark.parametrize(
+    ("wiped", "setting"), [((A,), ""), ((A, B), ""), ((), "require_all_voters = true\n")]
+)
 def test_two_damaged_disks_wait_for_the_absent_voter(
-    metas: MetalogCluster, wiped: tuple[str, ...]
+    create_cluster: ClusterFactory, wiped: tuple[str, ...], setting: str
 ) -> None:
-    save_old_disks(metas, A, B)
-    metas.kill(C, D)
-    metas.put("second")
-    metas.kill()
-    metas.restore_disk(A)
-    metas.restore_disk(B)
-    metas.wipe(*wiped)
-    metas.start(A, B, C, D, wait=False)
-    metas.assert_unavailable(A, B, C, D)
-    metas.start(E)
-    assert_all_have_keys(metas, "first", "second")
+    with run_metas(create_cluster, settings=SHORT_WAIT + setting) as metas:
+        save_old_disks(metas, A, B)
+        metas.kill(C, D)
+        metas.put("second")
+        metas.kill()
+        metas.restore_disk(A)
+        metas.restore_disk(B)
+        metas.wipe(*wiped)
+        metas.start(A, B, C, D, wait=False)
+        metas.assert_unavailable(A, B, C, D)
+        assert "Start every voter" in metas.cluster.run("metadata", "status", check=False).stderr
+        metas.start(E)
+        assert_all_have_keys(metas, "first", "second")
 
 
-def test_cold_start_accepts_an_empty_replacement_voter(metas: MetalogCluster) -> None:
-    metas.kill()
-    metas.wipe(E)
-    metas.start(A, B, C, D, wait=False)
-    metas.assert_unavailable(A, B, C, D)
-    assert "reachable_voters=4" in metas.cluster.run("metadata", "status", check=False).stderr
-    metas.start(E)
-    assert_all_have_keys(metas, "first")
-
-
-def test_absent_voter_timeout_resumes_with_deletes_frozen(create_cluster: ClusterFactory) -> None:
-    with run_metas(create_cluster, settings='[meta]\nabsent_voter_timeout = "1s"\n') as metas:
+def test_default_cold_start_resumes_without_one_voter(create_cluster: ClusterFactory) -> None:
+    with run_metas(create_cluster) as metas:
         metas.kill()
         metas.start(A, B, C, D)
-        assert metas.has_key(A, "first")
-        assert metas.read(A, "/frozen") == "1"
+        assert_all_have_keys(metas, "first")
 
 
 def test_wiped_cluster_is_not_taken_for_a_new_one(metas: MetalogCluster) -> None:

@@ -42,6 +42,7 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
         ("commit", "DEFAULT_BOUNDS"),
         ("guard", "LAST_GENERATION=2"),
         ("guard", "MAX_DAMAGED_DISKS=1"),
+        ("guard", "LAST_GENERATION=2 REQUIRE_ALL_VOTERS"),
         ("guard", "LAST_GENERATION=2 ONLY_EMPTY_DISKS"),
         pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_GUARD_CHECK),
     ],

@@ -1,7 +1,9 @@
 """Partitions the metadata replicas under load. Run as: unshare -Urnm python3 -m MODULE DIRECTORY"""
 
 import itertools
+import os
 import re
+import signal
 import subprocess
 import sys
 from collections.abc import Iterable
@@ -9,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from support.append_history import AppendHistory
-from support.cluster import Cluster, create_topology, run_stripeline
+from support.cluster import Cluster, create_topology, run_stripeline, wait_until
 from support.metalog_cluster import VOTERS, MetalogCluster
 
 
@@ -113,12 +115,30 @@ def run_schedule(metas: RoutedMetalogCluster, history: AppendHistory) -> None:
     history.wait_for_progress()
 
 
+def replace_three_member_generation(metas: RoutedMetalogCluster) -> None:
+    """Two of three members keep their etcd quorum while the other voters start a generation."""
+    members = metas.isolate(*VOTERS[:2])
+    os.kill(wait_until(lambda: metas.get_etcd_pid(members[0]), "etcd is running"), signal.SIGKILL)
+    wait_until(
+        lambda: all(metas.get_metric(name, "members") == 3 for name in members), "three members"
+    )
+    metas.put("three-members", *members)
+    writer = metas.find_writer(*members)
+    follower = next(name for name in members if name != writer)
+    metas.put("replaced", *metas.isolate(writer, follower))
+    assert metas.request(writer, "/get-in-transaction/replaced") != (200, "")
+    metas.heal()
+    assert metas.has_key(writer, "replaced") and metas.has_key(follower, "replaced")
+
+
 def main() -> None:
     with RoutedMetalogCluster(Path(sys.argv[1])) as metas:
         metas.start(*VOTERS)
         with AppendHistory(metas) as history:
             history.wait_for_progress()
             run_schedule(metas, history)
+        # Without concurrent writes, which would make the replaced writer resign.
+        replace_three_member_generation(metas)
         assert metas.cluster.list_crashes() == []
 
 
