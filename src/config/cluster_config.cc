@@ -3,10 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/asio/ip/address.hpp>
 #include <limits>
+#include <map>
+#include <set>
 
 namespace stripeline {
 namespace {
@@ -187,6 +191,11 @@ std::string GetRoleName(Role role) {
   return kNames.at(static_cast<size_t>(role));
 }
 
+bool IsLoopbackHost(const std::string& host) {
+  boost::system::error_code error;
+  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
+}
+
 TomlTable ClusterConfig::GetSection(std::string_view name) const {
   return (root ? *root : *TomlTable::Parse("", "defaults")).DetachTable(name);
 }
@@ -219,6 +228,28 @@ absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const TomlTable root, TomlTable::Parse(text, path.string()));
   return ReadClusterConfig(root, path);
+}
+
+std::vector<std::string> ListSharedHostWarnings(const ClusterConfig& config) {
+  using NamesByHost = std::map<std::string, std::set<std::string>>;
+  NamesByHost racks;
+  NamesByHost voters;
+  for (const ProcessConfig& node : config.nodes) racks[node.address.host].insert(node.rack);
+  for (const ProcessConfig& meta : config.metas) {
+    if (meta.is_voter) voters[meta.address.host].insert(meta.name);
+  }
+  std::vector<std::string> warnings;
+  const auto add_warnings = [&](const NamesByHost& names_by_host, const char* description) {
+    for (const auto& [host, names] : names_by_host) {
+      if (names.size() == 1 || IsLoopbackHost(host)) continue;
+      warnings.push_back(absl::StrCat("host=", host, " runs ", description, " ",
+                                      absl::StrJoin(names, ", "),
+                                      ", so the loss of two machines can lose data"));
+    }
+  };
+  add_warnings(racks, "nodes of the racks");
+  add_warnings(voters, "the metadata voters");
+  return warnings;
 }
 
 absl::StatusOr<Credentials> LoadCredentials(const ClusterConfig& config) {

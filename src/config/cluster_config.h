@@ -27,6 +27,9 @@ struct RackConfig {
   std::optional<double> link_share;  // Overrides ClusterConfig::link_share for this rack's links.
 };
 
+// Returns whether `host` is "localhost" or a loopback address.
+bool IsLoopbackHost(const std::string& host);
+
 // One server process. Fields after `data_directory` apply to one role only.
 struct ProcessConfig {
   Role role = Role::kNode;
@@ -94,6 +97,10 @@ inline constexpr const char* kAdminIdentity = "admin";
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
 absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path);
+
+// Returns a line for each host whose loss would take several racks' copies or several metadata
+// voters with it. Loopback hosts are exempt, since such a cluster is known to be one machine.
+std::vector<std::string> ListSharedHostWarnings(const ClusterConfig& config);
 
 // Secrets that only gateways and archivers need, kept apart from the configuration.
 struct Credentials {

@@ -1,7 +1,6 @@
 #include "gateway/options.h"
 
 #include <algorithm>
-#include <boost/asio/ip/address.hpp>
 #include <thread>
 
 namespace stripeline::gateway {
@@ -15,11 +14,6 @@ Duration ReadTimeout(const TomlValue& value) {
   const Duration timeout = value.AsDuration();
   if (timeout <= Duration::zero()) value.Fail("must be above zero");
   return timeout;
-}
-
-bool IsLoopback(const std::string& host) {
-  boost::system::error_code error;
-  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
 }
 
 }  // namespace
@@ -51,7 +45,7 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   }
   if (auto value = table.Find("plain_http")) {
     options.plain_http = value->AsBool();
-    if (options.plain_http && options.certificate) value->Fail("conflicts with tls_certificate");
+    if (*options.plain_http && options.certificate) value->Fail("conflicts with tls_certificate");
   }
   RETURN_IF_ERROR(table.Finish());
   return options;
@@ -61,7 +55,7 @@ std::optional<CertificateFiles> GetHttpsCertificate(const ClusterConfig& config,
                                                     const GatewayOptions& options,
                                                     const ProcessConfig& gateway) {
   if (options.certificate) return options.certificate;
-  if (options.plain_http || IsLoopback(gateway.address.host)) return std::nullopt;
+  if (options.plain_http.value_or(true)) return std::nullopt;
   return CertificateFiles{.certificate_path = config.GetCertificatePath(gateway.name),
                           .private_key_path = config.GetPrivateKeyPath(gateway.name)};
 }

@@ -38,15 +38,15 @@ struct GatewayOptions {
   uint64_t cache_memory_bytes = 0;
   ReadOptions reads;
   Duration upload_expiry = std::chrono::days(7);
-  // Saves the cost of TLS behind a load balancer that terminates it. Off because anyone on the
-  // path could read objects and replay requests. See journal/safe-defaults.md.
-  bool plain_http = true;
+  // Saves the cost of TLS. By default it is on only for a loopback address, because anyone on the
+  // path could read objects and replay requests. Turn it on behind a load balancer that terminates
+  // TLS. See journal/safe-defaults.md.
+  std::optional<bool> plain_http;
   // Replaces each gateway's cluster certificate for HTTPS.
   std::optional<CertificateFiles> certificate;
 };
 
-// Returns what `gateway` presents to S3 clients, or nullopt for plain HTTP, which is the default
-// only on a loopback address.
+// Returns what `gateway` presents to S3 clients, or nullopt for plain HTTP.
 std::optional<CertificateFiles> GetHttpsCertificate(const ClusterConfig& config,
                                                     const GatewayOptions& options,
                                                     const ProcessConfig& gateway);

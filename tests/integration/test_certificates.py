@@ -65,3 +65,12 @@ def test_cluster_up_replaces_certificates_without_privileges(create_cluster) -> 
     cluster.start()
 
     cluster.create_s3_client().create_bucket(Bucket="upgraded")
+
+
+def test_gateway_serves_https_with_its_cluster_certificate(create_cluster, monkeypatch) -> None:
+    cluster = create_cluster(settings="[gateway]\nplain_http = false", **SMALL_TOPOLOGY)
+    summary = cluster.get_summary()
+    assert summary["endpoint"].startswith("https://")
+    assert f"AWS_CA_BUNDLE='{summary['ca_bundle']}'" in (cluster.directory / "env").read_text()
+    monkeypatch.setenv("AWS_CA_BUNDLE", summary["ca_bundle"])
+    cluster.create_s3_client().create_bucket(Bucket="encrypted")

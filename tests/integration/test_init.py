@@ -94,3 +94,12 @@ def test_export_holds_only_the_secrets_of_its_host(tmp_path: Path) -> None:
     run_stripeline("cluster", "export", "--host", "r1n0.example.net", *arguments)
     names = {path.name for path in output_directory.rglob("*.*")}
     assert names == {"stripeline.toml", "ca.crt", "r1n0.crt", "r1n0.key"}
+
+
+def test_warns_of_a_host_that_is_several_failure_domains(tmp_path: Path) -> None:
+    assert run_init(tmp_path, TOPOLOGY.encode()).stderr == ""
+    assert run_init(tmp_path, EXAMPLE_PATH.read_bytes()).stderr == ""
+    result = run_init(tmp_path, create_topology("one.example.net", rack_count=3).encode())
+    assert result.returncode == 0
+    assert "host=one.example.net runs nodes of the racks r0, r1, r2" in result.stderr
+    assert "runs the metadata voters meta0, meta1" in result.stderr

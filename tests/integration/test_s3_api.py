@@ -278,6 +278,17 @@ def test_part_copy_refuses_a_range_past_the_end(s3: Any, bucket: str) -> None:
             )
 
 
+def test_copy_accepts_the_annotation_directive(cluster: Cluster, s3: Any, bucket: str) -> None:
+    """The aws CLI 2.36 sends it with each small copy."""
+    s3.put_object(Bucket=bucket, Key="source", Body=b"body")
+    headers = {
+        "x-amz-copy-source": f"{bucket}/source",
+        "x-amz-object-annotation-directive": "EXCLUDE",
+    }
+    send_raw_request(cluster, "PUT", f"/{bucket}/copy", headers)
+    assert read_object(s3, bucket, "copy") == b"body"
+
+
 def test_bucket_responses(cluster: Cluster, s3: Any, bucket: str) -> None:
     headers = s3.head_bucket(Bucket=bucket)["ResponseMetadata"]["HTTPHeaders"]
     assert headers["x-amz-bucket-region"] == "us-east-1"

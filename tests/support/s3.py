@@ -49,7 +49,8 @@ def get_gateway_metric(cluster: Cluster, name: str) -> float:
     with connect_to_gateway(cluster, METRICS_PORT_OFFSET) as connection:
         connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
         lines = connection.makefile().read().splitlines()
-    return next(float(x.split()[1]) for x in lines if x.startswith(f"stripeline_gateway_{name} "))
+    prefix = f"stripeline_gateway_{name} "
+    return next(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
 
 
 class RawRequest:

@@ -46,6 +46,7 @@ constexpr auto kSupportedHeaders =
                                       "decoded-content-length",
                                       "metadata-directive",
                                       "mp-object-size",
+                                      "object-annotation-directive",
                                       "request-payer",
                                       "sdk-checksum-algorithm",
                                       "storage-class",

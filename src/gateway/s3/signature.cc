@@ -135,8 +135,9 @@ absl::StatusOr<std::string> FormatCanonicalRequest(const HttpRequest& request, c
 
 std::string DeriveSigningKey(const std::string& secret_key, absl::string_view scope) {
   std::string key = "AWS4" + secret_key;
-  for (const absl::string_view part : absl::StrSplit(scope, '/'))
+  for (const absl::string_view part : absl::StrSplit(scope, '/')) {
     key = ComputeHmacSha256(key, part);
+  }
   return key;
 }
 
