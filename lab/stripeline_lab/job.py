@@ -11,7 +11,6 @@ from pathlib import Path
 
 from .admin import ClusterAdmin, Stripe
 from .checks.cap import ShareChange
-from .dataset import COLD_BUCKET
 from .errors import LabError
 from .linux import run_command
 from .report import Job
@@ -25,24 +24,12 @@ class JobRunner:
     """Starts `archive run` on construction. Its output goes to job.json and job.log."""
 
     def __init__(
-        self, admin: ClusterAdmin, strategy: str, stripe_policy: str, output_directory: Path
+        self, admin: ClusterAdmin, job_arguments: Sequence[str], output_directory: Path
     ) -> None:
         self._admin = admin
         self._status_path = output_directory / "job.json"
         self._log_path = output_directory / "job.log"
-        command = admin.build_command(
-            "archive",
-            "run",
-            "--older-than",
-            "0s",
-            "--bucket",
-            COLD_BUCKET,
-            "--strategy",
-            strategy,
-            "--stripe-policy",
-            stripe_policy,
-            "--json",
-        )
+        command = admin.build_command("archive", "run", *job_arguments, "--json")
         with self._status_path.open("w") as output, self._log_path.open("w") as log:
             self.start_time = time.time()
             self._process = subprocess.Popen(command, stdout=output, stderr=log)

@@ -15,7 +15,7 @@ from typing import Any
 from .admin import ClusterAdmin
 from .bulk_transfer import load_dataset
 from .checks.final_state import FinalState, FinalStateChecker
-from .dataset import create_dataset
+from .dataset import COLD_BUCKET, create_dataset
 from .disks import Disks, choose_storage
 from .errors import LabError
 from .faults import FaultInjector, Testbed, list_possible_hosts, plan_faults
@@ -40,6 +40,7 @@ _WARM_UP_S = 3.0
 _MIN_READS_PER_PHASE = 10_000
 _MIN_CPUS_TO_RESERVE_ONE = 4
 _SETTLE_POLL_S = 2.0
+_FORECAST_TIMEOUT_S = 600
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class RunOptions:
     storage: str
     queue_discipline: str
     is_quick: bool
+    has_forecast: bool
     config_overrides: Sequence[str]
     share_schedule: Sequence[tuple[float, float]]
     job_timeout_s: float
@@ -103,7 +105,9 @@ class LabRun:
         self._network.add_shapers()
         testbed = self._start_recorders()
         injector = FaultInjector(testbed, self._planned_faults, self._scenario.seed)
-        job, history = self._run_phases(injector)
+        clients = self._start_clients(injector)
+        forecast = self._request_forecast() if self._options.has_forecast else None
+        job, history = self._run_phases(clients, injector)
 
         _LOGGER.info("checking the disks")
         self._network.remove_shapers()
@@ -150,7 +154,7 @@ class LabRun:
                     self._processes.list_crashes(),
                 )
             )
-            | {"resources": resources}
+            | {"resources": resources, "forecast": forecast}
         )
 
     def _describe_settings(self) -> dict[str, Any]:
@@ -213,22 +217,34 @@ class LabRun:
         raise_priority()
         serve_workload(Workload(self._scenario, self._dataset, self._access), connection)
 
-    def _run_phases(self, injector: FaultInjector) -> tuple[Job, list[Operation]]:
-        options = self._options
+    def _start_clients(self, injector: FaultInjector) -> Worker:
         clients = Worker("client", self._serve_clients)
         injector.take_snapshots()
         if self._scenario.reads:
             clients.call(Phase("warm-up", _WARM_UP_S))
+        return clients
+
+    def _list_job_arguments(self) -> list[str]:
+        return [
+            "--older-than=0s",
+            f"--bucket={COLD_BUCKET}",
+            f"--strategy={self._options.strategy}",
+            f"--stripe-policy={self._scenario.archive.stripe_policy}",
+        ]
+
+    def _request_forecast(self) -> Any:
+        _LOGGER.info("requesting the forecast")
+        return self._admin.run_json_command(
+            "archive", "plan", *self._list_job_arguments(), timeout_s=_FORECAST_TIMEOUT_S
+        )
+
+    def _run_phases(self, clients: Worker, injector: FaultInjector) -> tuple[Job, list[Operation]]:
+        options = self._options
         self._run_reference_phase(clients, "before")
 
         _LOGGER.info("archiving: strategy=%s", options.strategy)
         clients.call(Phase(ARCHIVAL_PHASE))
-        runner = JobRunner(
-            self._admin,
-            options.strategy,
-            self._scenario.archive.stripe_policy,
-            options.output_directory,
-        )
+        runner = JobRunner(self._admin, self._list_job_arguments(), options.output_directory)
         injector.start_schedule(runner.start_time)
         # Only deletes lead to compaction, which retires stripes before the final listing.
         with (

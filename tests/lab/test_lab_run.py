@@ -14,9 +14,10 @@ pytestmark = pytest.mark.usefixtures("require_namespaces")
 
 
 def test_archival_keeps_every_promise(tmp_path: Path) -> None:
-    status, report = run_scenario(tmp_path, SCENARIO)
+    status, report = run_scenario(tmp_path, SCENARIO, "--forecast")
     assert (report["promise_violations"], report["job_failure"], status) == ([], "", 0)
     assert report["archived_bytes"] == report["job"]["archived_bytes"] > 0.8 * report["cold_bytes"]
+    assert report["forecast"]["selected_bytes"] == report["cold_bytes"]
     assert 0 < report["cap_peak_ratio"] <= 1
     assert report["crossings_per_stripe"] >= 2
     assert 1.4 <= report["footprint_ratio"] < 2

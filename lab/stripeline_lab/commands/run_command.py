@@ -80,6 +80,11 @@ def define_commands(subparsers: Subparsers) -> None:
         help="skip the read phases before and after, and the final read-back",
     )
     parser.add_argument(
+        "--forecast",
+        action="store_true",
+        help="adds the output of `archive plan`, requested before the job, to the report",
+    )
+    parser.add_argument(
         "--config",
         dest="config_overrides",
         action="append",
@@ -151,6 +156,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
             storage=arguments.storage,
             queue_discipline=arguments.queues,
             is_quick=arguments.quick,
+            has_forecast=arguments.forecast,
             config_overrides=arguments.config_overrides,
             share_schedule=arguments.set_share,
             job_timeout_s=arguments.job_timeout,
