@@ -1,5 +1,6 @@
 #include "dispatch/control_channel.h"
 
+#include <boost/asio/post.hpp>
 #include <cmath>
 
 #include "scheduling/wire_cost.h"
@@ -8,7 +9,7 @@ namespace stripeline {
 namespace {
 
 constexpr double kRpcHeaderBytes = 16;
-constexpr int kIoThreadCount = 2;
+constexpr int kIoThreadCount = 3;
 // A node that was only late has a new session by then, and answers its pending calls itself. That
 // frees its capacity at once and saves a handshake.
 constexpr Duration kDisconnectDelay = 1s;
@@ -31,7 +32,7 @@ ControlChannel::ControlChannel(const Executor& executor, const TlsContext& tls,
     : executor_(executor),
       directory_(directory),
       port_offset_(port_offset),
-      client_(tls, kIoThreadCount),
+      client_(executor, tls, kIoThreadCount),
       ledger_(directory.topology(), ledger_options),
       pacer_(directory.topology(), ledger_),
       is_handshake_charged_(directory.topology().node_count()) {
@@ -44,62 +45,85 @@ ControlChannel::ControlChannel(const Executor& executor, const TlsContext& tls,
                        }});
 }
 
-Task<void> ControlChannel::WaitForCapacity(NodeId node, size_t request_bytes,
-                                           ControlOptions options) {
-  return WaitUntilCharged(node, [request_bytes] { return request_bytes; }, options);
+Task<absl::Status> ControlChannel::Invoke(NodeId node, const google::protobuf::Message& request,
+                                          google::protobuf::Message& response,
+                                          ControlOptions options) {
+  absl::Status result;
+  Event has_result;
+  Charge(node, request, options, [&] {
+    Send(node, request, response, options.timeout, [&](absl::Status status) {
+      result = std::move(status);
+      has_result.Set();
+    });
+  });
+  co_await has_result.Wait();
+  co_return result;
 }
 
-Task<absl::Status> ControlChannel::SetRates(NodeId node,
-                                            proto::SetRatesRequest::TaskGrants grants) {
-  const auto [entry, is_new] = unsent_rates_.try_emplace(node);
-  if (is_new) {
-    entry->second = std::make_shared<RateBatch>();
-    Spawn(executor_, SendRateBatch(node, entry->second));
+void ControlChannel::SetRates(NodeId node, proto::SetRatesRequest::TaskGrants grants,
+                              Callback on_result) {
+  std::shared_ptr<RateBatch>& batch = unsent_rates_[node];
+  if (batch == nullptr) {
+    batch = std::make_shared<RateBatch>();
+    asio::post(executor_, [this, node, batch] {
+      Charge(node, batch->request, kUrgentCall,
+             [this, node, batch] { SendRateBatch(node, batch); });
+    });
   }
-  const std::shared_ptr<RateBatch> batch = entry->second;
   *batch->request.add_tasks() = std::move(grants);
-  co_await batch->is_answered.Wait();
-  co_return batch->status;
+  batch->callbacks.push_back(std::move(on_result));
 }
 
-Task<void> ControlChannel::SendRateBatch(NodeId node, std::shared_ptr<RateBatch> batch) {
-  co_await WaitUntilCharged(node, [&batch] { return batch->request.ByteSizeLong(); }, kUrgentCall);
+void ControlChannel::SendRateBatch(NodeId node, const std::shared_ptr<RateBatch>& batch) {
   unsent_rates_.erase(node);
-  proto::SetRatesResponse response;
-  batch->status = co_await Send(node, batch->request, response, kUrgentCall);
-  batch->is_answered.Set();
+  Send(node, batch->request, batch->response, kUrgentCall.timeout,
+       [batch](const absl::Status& status) {
+         for (const Callback& callback : batch->callbacks) callback(status);
+       });
 }
 
-Task<void> ControlChannel::WaitUntilCharged(NodeId node, std::function<size_t()> get_request_bytes,
-                                            ControlOptions options) {
-  const TimePoint start = Clock::now();
-  const RackId rack = directory_.topology().rack_of(node);
-  Semaphore& queue = rack_queues_.try_emplace({rack, options.priority}, 1).first->second;
-  const Semaphore::Permit permit = co_await queue.Acquire();
+void ControlChannel::Charge(NodeId node, const google::protobuf::Message& request,
+                            const ControlOptions& options, std::function<void()> on_charged) {
+  WaitingRequest waiting{
+      .node = node, .request = &request, .options = options, .on_charged = std::move(on_charged)};
+  auto& queue = rack_queues_[{directory_.topology().rack_of(node), options.priority}];
+  if (queue.empty() && TryCharge(waiting, waiting.start_time)) {
+    waiting.on_charged();
+    return;
+  }
+  if (queue.empty()) Spawn(executor_, DrainQueue(queue));
+  queue.push_back(std::move(waiting));
+}
 
+Task<void> ControlChannel::DrainQueue(std::deque<WaitingRequest>& queue) {
+  for (; !queue.empty(); queue.pop_front()) {
+    while (!TryCharge(queue.front(), Clock::now())) co_await Sleep(ControlPacer::kSlotDuration);
+    queue.front().on_charged();
+  }
+}
+
+bool ControlChannel::TryCharge(const WaitingRequest& waiting, TimePoint now) {
+  const ControlOptions& options = waiting.options;
+  const auto [request_wire_bytes, request_ack_bytes] =
+      GetWireBytes(waiting.request->ByteSizeLong());
   const auto [response_wire_bytes, response_ack_bytes] =
       GetWireBytes(options.expected_response_bytes);
-  while (true) {
-    const auto [request_wire_bytes, request_ack_bytes] = GetWireBytes(get_request_bytes());
-    ControlBytes bytes{.to_node = request_wire_bytes + response_ack_bytes,
-                       .from_node = response_wire_bytes + request_ack_bytes};
-    if (!is_handshake_charged_[node]) {
-      bytes.to_node += kForwardHandshakeBytes;
-      bytes.from_node += kReverseHandshakeBytes;
-    }
-    if (pacer_.TryCharge(node, bytes, options.priority, Clock::now())) break;
-    co_await Sleep(ControlPacer::kSlotDuration);
+  ControlBytes bytes{.to_node = request_wire_bytes + response_ack_bytes,
+                     .from_node = response_wire_bytes + request_ack_bytes};
+  if (!is_handshake_charged_[waiting.node]) {
+    bytes.to_node += kForwardHandshakeBytes;
+    bytes.from_node += kReverseHandshakeBytes;
   }
-  is_handshake_charged_[node] = true;
-  if (options.priority == ControlPriority::kUrgent) urgent_wait_time_ += Clock::now() - start;
+  if (!pacer_.TryCharge(waiting.node, bytes, options.priority, now)) return false;
+  is_handshake_charged_[waiting.node] = true;
+  if (options.priority == ControlPriority::kUrgent) urgent_wait_time_ += now - waiting.start_time;
+  return true;
 }
 
 void ControlChannel::Preconnect(NodeId node) {
   if (is_handshake_charged_[node]) return;
-  Spawn(executor_, [this, node]() -> Task<void> {
-    co_await WaitForCapacity(node, 0, {});
-    client_.Preconnect(GetAddress(node));
-  });
+  const auto& empty_request = proto::SetRatesRequest::default_instance();
+  Charge(node, empty_request, {}, [this, node] { client_.Preconnect(GetAddress(node)); });
 }
 
 void ControlChannel::Disconnect(NodeId node) {
@@ -116,21 +140,22 @@ Address ControlChannel::GetAddress(NodeId node) const {
   return directory_.GetAddress(node).WithPortOffset(port_offset_);
 }
 
-Task<absl::Status> ControlChannel::Send(NodeId node, const google::protobuf::Message& request,
-                                        google::protobuf::Message& response,
-                                        ControlOptions options) {
+void ControlChannel::Send(NodeId node, const google::protobuf::Message& request,
+                          google::protobuf::Message& response, Duration timeout,
+                          Callback on_result) {
   ++request_count_;
-  const TimePoint start = Clock::now();
-  absl::Status status =
-      co_await client_.Invoke(GetAddress(node), request, response, {.timeout = options.timeout});
-  const TimePoint now = Clock::now();
-  if (absl::IsUnavailable(status)) {
-    is_handshake_charged_[node] = false;
-  } else if (now - start > kLateResponseDelay) {
-    const auto [wire_bytes, ack_bytes] = GetWireBytes(response.ByteSizeLong());
-    pacer_.Charge(node, {.to_node = ack_bytes, .from_node = wire_bytes}, now);
-  }
-  co_return status;
+  auto finish = [this, node, &response, start_time = Clock::now(),
+                 on_result = std::move(on_result)](absl::Status status) {
+    const TimePoint now = Clock::now();
+    if (absl::IsUnavailable(status)) {
+      is_handshake_charged_[node] = false;
+    } else if (now - start_time > kLateResponseDelay) {
+      const auto [wire_bytes, ack_bytes] = GetWireBytes(response.ByteSizeLong());
+      pacer_.Charge(node, {.to_node = ack_bytes, .from_node = wire_bytes}, now);
+    }
+    on_result(std::move(status));
+  };
+  client_.StartCall(GetAddress(node), request, response, timeout, std::move(finish));
 }
 
 }  // namespace stripeline

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -38,30 +39,33 @@ inline constexpr ControlOptions kUrgentCall = {.priority = ControlPriority::kUrg
 // Used from one event loop. It lives as long as `directory`.
 class ControlChannel {
  public:
+  using Callback = ThreadedRpcClient::Callback;
+
   // `port_offset` selects the traffic class, and `ledger_options` its share.
   ControlChannel(const Executor& executor, const TlsContext& tls, NodeDirectory& directory,
                  int port_offset, const LedgerOptions& ledger_options);
 
-  // Calls WaitForCapacity and then Send.
+  // Waits for capacity, sends `request` and waits for the response.
   template <typename Response, typename Request>
   Task<absl::StatusOr<Response>> Call(NodeId node, Request request, ControlOptions options = {}) {
-    co_await WaitForCapacity(node, request.ByteSizeLong(), options);
     Response response;
-    CO_RETURN_IF_ERROR(co_await Send(node, request, response, options));
+    CO_RETURN_IF_ERROR(co_await Invoke(node, request, response, options));
     co_return response;
   }
 
-  // Returns once an exchange of this size fits in the reserve, and charges it.
-  Task<void> WaitForCapacity(NodeId node, size_t request_bytes, ControlOptions options);
+  // Charges the exchange of `request` once it fits in the reserve, and then runs `on_charged`,
+  // possibly inside this call. `request` may grow while it waits.
+  void Charge(NodeId node, const google::protobuf::Message& request, const ControlOptions& options,
+              std::function<void()> on_charged);
 
-  // Sends a request at once. Call it only right after WaitForCapacity. `request` and `response`
-  // must outlive the call.
-  Task<absl::Status> Send(NodeId node, const google::protobuf::Message& request,
-                          google::protobuf::Message& response, ControlOptions options);
+  // Sends a request at once. Call it only from the callback of Charge. `request` and `response`
+  // must live until `on_result` runs, in a later turn of the event loop.
+  void Send(NodeId node, const google::protobuf::Message& request,
+            google::protobuf::Message& response, Duration timeout, Callback on_result);
 
   // Sends new rates for a task that was sent earlier. All changes for one node that wait at the
-  // same time share one request, in order. Returns OK once the node has applied them.
-  Task<absl::Status> SetRates(NodeId node, proto::SetRatesRequest::TaskGrants grants);
+  // same time share one request, in order. `on_result` gets OK once the node has applied them.
+  void SetRates(NodeId node, proto::SetRatesRequest::TaskGrants grants, Callback on_result);
 
   // Connects in the background, so that the first task does not wait for a handshake.
   void Preconnect(NodeId node);
@@ -77,14 +81,23 @@ class ControlChannel {
  private:
   struct RateBatch {
     proto::SetRatesRequest request;
-    absl::Status status;
-    Event is_answered;
+    proto::SetRatesResponse response;
+    std::vector<Callback> callbacks;
   };
 
-  // As WaitForCapacity, for a request that may grow while it waits.
-  Task<void> WaitUntilCharged(NodeId node, std::function<size_t()> get_request_bytes,
-                              ControlOptions options);
-  Task<void> SendRateBatch(NodeId node, std::shared_ptr<RateBatch> batch);
+  struct WaitingRequest {
+    NodeId node = kNoNode;
+    const google::protobuf::Message* request = nullptr;
+    ControlOptions options;
+    std::function<void()> on_charged;
+    TimePoint start_time = Clock::now();
+  };
+
+  Task<absl::Status> Invoke(NodeId node, const google::protobuf::Message& request,
+                            google::protobuf::Message& response, ControlOptions options);
+  bool TryCharge(const WaitingRequest& waiting, TimePoint now);
+  Task<void> DrainQueue(std::deque<WaitingRequest>& queue);
+  void SendRateBatch(NodeId node, const std::shared_ptr<RateBatch>& batch);
   Task<void> DisconnectIfAbsent(NodeId node);
   Address GetAddress(NodeId node) const;
 
@@ -94,7 +107,7 @@ class ControlChannel {
   ThreadedRpcClient client_;
   LinkLedger ledger_;  // Only for its control reserves.
   ControlPacer pacer_;
-  absl::node_hash_map<std::pair<RackId, ControlPriority>, Semaphore> rack_queues_;
+  absl::node_hash_map<std::pair<RackId, ControlPriority>, std::deque<WaitingRequest>> rack_queues_;
   absl::flat_hash_map<NodeId, std::shared_ptr<RateBatch>> unsent_rates_;
   std::vector<bool> is_handshake_charged_;  // By NodeId.
   uint64_t request_count_ = 0;

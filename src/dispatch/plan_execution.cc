@@ -33,6 +33,8 @@ PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::No
       task_id_(RawId::Generate().low),
       flows_(std::move(flows)),
       on_flow_end_(std::move(on_flow_end)) {
+  await_request_.set_task_id(task_id_);
+  cancel_request_.add_task_ids(task_id_);
   tasks_.reserve(tasks.size());
   for (auto& [node, task] : tasks) {
     TaskState& state = tasks_.emplace_back();
@@ -54,12 +56,7 @@ Task<PlanResult> PlanExecution::Run() {
   }
   ResetDeadline();
   running_task_count_ = tasks_.size();
-  for (TaskState& state : tasks_) {
-    Spawn(channel_.executor(), [self = shared_from_this(), &state]() -> Task<void> {
-      co_await self->RunTask(state);
-      if (--self->running_task_count_ == 0) self->all_tasks_ended_.Set();
-    });
-  }
+  for (TaskState& state : tasks_) StartTask(state);
   // A change of rates moves the deadline, but never to less than kBaseTimeout from then.
   while (!co_await all_tasks_ended_.WaitUntil(std::min(deadline_, Clock::now() + kBaseTimeout))) {
     if (Clock::now() < deadline_) continue;
@@ -82,18 +79,30 @@ Task<bool> PlanExecution::SetRates(std::vector<FlowRate> rates) {
   const auto self = shared_from_this();
   for (const FlowRate& change : rates) flows_[change.flow_index].rate = change.rate;
   ResetDeadline();
-  std::vector<Task<void>> calls;
+  size_t pending_count = 0;
+  Event all_answered;
   for (TaskState& state : tasks_) {
     // An unsent task takes the new rates with it.
     if (state.phase != Phase::kSending) continue;
-    std::vector<uint32_t> flow_indexes;
+    proto::SetRatesRequest::TaskGrants grants;
+    grants.set_task_id(task_id_);
     for (const FlowRate& change : rates) {
-      if (flows_[change.flow_index].flow.source == state.node)
-        flow_indexes.push_back(change.flow_index);
+      if (flows_[change.flow_index].flow.source != state.node) continue;
+      proto::FlowGrant& grant = *grants.add_grants();
+      grant.set_flow_index(change.flow_index);
+      grant.set_wire_bytes_per_s(static_cast<uint64_t>(change.rate));
     }
-    if (!flow_indexes.empty()) calls.push_back(SendRates(state, std::move(flow_indexes)));
+    if (grants.grants().empty()) continue;
+    ++pending_count;
+    channel_.SetRates(state.node, std::move(grants), [&](const absl::Status& status) {
+      if (!status.ok() && state.phase == Phase::kSending) {
+        RecordFailure(MakeLostNodeFailure(state.node, status));
+        AbandonNode(state);
+      }
+      if (--pending_count == 0) all_answered.Set();
+    });
   }
-  co_await WhenAll(std::move(calls));
+  if (pending_count > 0) co_await all_answered.Wait();
   co_return !result_.failure.has_value();
 }
 
@@ -101,49 +110,77 @@ void PlanExecution::Cancel(const absl::Status& cause) {
   RecordFailure({.status = cause, .kind = PlanFailure::Kind::kCancelled});
 }
 
-Task<void> PlanExecution::RunTask(TaskState& state) {
-  const absl::StatusOr<proto::RunTaskResponse> response = co_await CallTask(state);
-  state.phase = Phase::kEnded;
-  if (response.ok()) {
-    CollectResponse(state, *response);
-  } else if (IsRefusal(response.status())) {
-    RecordFailure(MakeRefusalFailure(state.node, response.status()));
-  } else {
-    RecordFailure(MakeLostNodeFailure(state.node, response.status()));
-    const TimePoint idle_at =
-        channel_.directory().AbandonSession(state.node, state.session.session);
-    if (!state.has_released_flows) co_await SleepUntil(idle_at);
+void PlanExecution::StartTask(TaskState& state) {
+  if (result_.failure) {
+    SendTask(state);
+    return;
   }
-  ReleaseFlows(state);
+  const proto::NodeTask& task = state.request.task();
+  // No link waits for a task that only verifies a kept replica.
+  const ControlOptions options{
+      .priority = task.steps().empty() ? ControlPriority::kBackground : ControlPriority::kUrgent,
+      .expected_response_bytes = EstimateResponseBytes(task)};
+  UpdateGrants(state);
+  channel_.Charge(state.node, state.request, options, [this, &state] { SendTask(state); });
 }
 
-Task<absl::StatusOr<proto::RunTaskResponse>> PlanExecution::CallTask(TaskState& state) {
-  // No link waits for a task that only verifies a kept replica.
-  ControlOptions options{.priority = state.request.task().steps().empty()
-                                         ? ControlPriority::kBackground
-                                         : ControlPriority::kUrgent,
-                         .expected_response_bytes = EstimateResponseBytes(state.request.task()),
-                         .timeout = kTaskCallTimeout};
-  if (!result_.failure) {
-    UpdateGrants(state);
-    co_await channel_.WaitForCapacity(state.node, state.request.ByteSizeLong(), options);
+void PlanExecution::SendTask(TaskState& state) {
+  if (result_.failure) {
+    EndTask(state, absl::AbortedError("RunTask: another task has failed"));
+    return;
   }
-  if (result_.failure) co_return absl::AbortedError("RunTask: another task has failed");
   if (channel_.directory().FindSession(state.node, Clock::now()) != state.session) {
-    co_return absl::FailedPreconditionError("RunTask: the node's lease has ended");
+    EndTask(state, absl::FailedPreconditionError("RunTask: the node's lease has ended"));
+    return;
   }
   state.phase = Phase::kSending;
   UpdateGrants(state);
-  proto::RunTaskResponse response;
-  CO_RETURN_IF_ERROR(co_await channel_.Send(state.node, state.request, response, options));
-  if (!response.reports_pending()) co_return response;
+  channel_.Send(state.node, state.request, state.response, kTaskCallTimeout,
+                [this, &state](const absl::Status& status) {
+                  if (status.ok() && state.response.reports_pending()) {
+                    AwaitReports(state);
+                  } else {
+                    EndTask(state, status);
+                  }
+                });
+}
 
+void PlanExecution::AwaitReports(TaskState& state) {
   state.phase = Phase::kReporting;
   ReleaseFlows(state);
-  proto::AwaitTaskRequest request;
-  request.set_task_id(task_id_);
-  options.priority = ControlPriority::kBackground;
-  co_return co_await channel_.Call<proto::RunTaskResponse>(state.node, request, options);
+  const ControlOptions options{.expected_response_bytes =
+                                   EstimateResponseBytes(state.request.task())};
+  channel_.Charge(state.node, await_request_, options, [this, &state] {
+    channel_.Send(state.node, await_request_, state.response, kTaskCallTimeout,
+                  [this, &state](const absl::Status& status) { EndTask(state, status); });
+  });
+}
+
+void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
+  state.phase = Phase::kEnded;
+  if (status.ok()) {
+    auto failure = CollectTaskResponse(state.node, state.request.task(), state.response, result_);
+    if (failure) RecordFailure(*std::move(failure));
+  } else if (IsRefusal(status)) {
+    RecordFailure(MakeRefusalFailure(state.node, status));
+  } else {
+    RecordFailure(MakeLostNodeFailure(state.node, status));
+    const TimePoint idle_at =
+        channel_.directory().AbandonSession(state.node, state.session.session);
+    if (!state.has_released_flows) {
+      Spawn(channel_.executor(), [this, &state, idle_at]() -> Task<void> {
+        co_await SleepUntil(idle_at);
+        ReleaseTask(state);
+      });
+      return;
+    }
+  }
+  ReleaseTask(state);
+}
+
+void PlanExecution::ReleaseTask(TaskState& state) {
+  ReleaseFlows(state);
+  if (--running_task_count_ == 0) all_tasks_ended_.Set();
 }
 
 void PlanExecution::UpdateGrants(TaskState& state) const {
@@ -154,13 +191,6 @@ void PlanExecution::UpdateGrants(TaskState& state) const {
     grant.set_flow_index(index);
     grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
     grant.set_frame_segments(flows_[index].frame_segments);
-  }
-}
-
-void PlanExecution::CollectResponse(const TaskState& state,
-                                    const proto::RunTaskResponse& response) {
-  if (auto failure = CollectTaskResponse(state.node, state.request.task(), response, result_)) {
-    RecordFailure(*std::move(failure));
   }
 }
 
@@ -176,41 +206,23 @@ void PlanExecution::RecordFailure(PlanFailure failure) {
   result_.AddFailure(std::move(failure));
   if (!is_first) return;
   for (TaskState& state : tasks_) {
-    if (state.phase != Phase::kSending && state.phase != Phase::kReporting) continue;
-    Spawn(channel_.executor(), [self = shared_from_this(), &state]() -> Task<void> {
-      co_await self->CancelTask(state);
-    });
+    if (state.phase == Phase::kSending || state.phase == Phase::kReporting) CancelTask(state);
   }
 }
 
-Task<void> PlanExecution::CancelTask(TaskState& state) {
-  proto::CancelTasksRequest request;
-  request.add_task_ids(task_id_);
-  co_await channel_.WaitForCapacity(state.node, request.ByteSizeLong(), kUrgentCall);
-  if (state.phase == Phase::kEnded) co_return;
-  proto::CancelTasksResponse response;
-  if (!(co_await channel_.Send(state.node, request, response, kUrgentCall)).ok()) {
-    AbandonNode(state);
-  }
-}
-
-Task<void> PlanExecution::SendRates(TaskState& state, std::vector<uint32_t> flow_indexes) {
-  proto::SetRatesRequest::TaskGrants grants;
-  grants.set_task_id(task_id_);
-  // Read only now, so that the last request has the latest rates however the calls are scheduled.
-  for (const uint32_t index : flow_indexes) {
-    proto::FlowGrant& grant = *grants.add_grants();
-    grant.set_flow_index(index);
-    grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
-  }
-  const absl::Status status = co_await channel_.SetRates(state.node, std::move(grants));
-  if (status.ok() || state.phase != Phase::kSending) co_return;
-  RecordFailure(MakeLostNodeFailure(state.node, status));
-  AbandonNode(state);
+void PlanExecution::CancelTask(TaskState& state) {
+  channel_.Charge(state.node, cancel_request_, kUrgentCall, [self = shared_from_this(), &state] {
+    if (state.phase == Phase::kEnded) return;
+    const auto response = std::make_shared<proto::CancelTasksResponse>();
+    self->channel_.Send(state.node, self->cancel_request_, *response, kUrgentCall.timeout,
+                        [self, &state, response](const absl::Status& status) {
+                          if (!status.ok()) self->AbandonNode(state);
+                        });
+  });
 }
 
 void PlanExecution::AbandonNode(const TaskState& state) {
-  // The task's pending call then fails, and RunTask abandons the session.
+  // The task's pending call then fails, and EndTask abandons the session.
   if (state.phase != Phase::kEnded) channel_.Disconnect(state.node);
 }
 

@@ -53,27 +53,33 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   struct TaskState {
     NodeId node = kNoNode;
     proto::RunTaskRequest request;
+    proto::RunTaskResponse response;
     NodeSession session;
     Phase phase = Phase::kUnsent;
     bool has_released_flows = false;
   };
 
-  Task<void> RunTask(TaskState& state);
-  // Returns the node's final response. Unless the error is a refusal, the task may still run.
-  Task<absl::StatusOr<proto::RunTaskResponse>> CallTask(TaskState& state);
+  // The steps of a task, in order. Each runs as the callback of the one before.
+  void StartTask(TaskState& state);
+  void SendTask(TaskState& state);
+  void AwaitReports(TaskState& state);
+  // Unless `status` is OK or a refusal, the task may still run on its node.
+  void EndTask(TaskState& state, const absl::Status& status);
+  void ReleaseTask(TaskState& state);
+
   // Puts the current rates of the node's flows into its request.
   void UpdateGrants(TaskState& state) const;
-  void CollectResponse(const TaskState& state, const proto::RunTaskResponse& response);
   void ReleaseFlows(TaskState& state);
   void RecordFailure(PlanFailure failure);
-  Task<void> CancelTask(TaskState& state);
-  Task<void> SendRates(TaskState& state, std::vector<uint32_t> flow_indexes);
+  void CancelTask(TaskState& state);
   // Ends the session of a node that did not acknowledge a request, and with it the node's task.
   void AbandonNode(const TaskState& state);
   void ResetDeadline();
 
   ControlChannel& channel_;
   uint64_t task_id_;
+  proto::AwaitTaskRequest await_request_;
+  proto::CancelTasksRequest cancel_request_;
   std::vector<TaskState> tasks_;
   std::vector<GrantedFlow> flows_;
   FlowCallback on_flow_end_;

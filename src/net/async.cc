@@ -21,10 +21,12 @@ void TerminateOnException(const std::exception_ptr& exception) noexcept {
 }  // namespace
 
 void Spawn(const Executor& executor, Task<void> task) {
-  // co_spawn alone would start the task inside this call.
-  asio::post(executor, [executor, task = std::move(task)]() mutable {
-    asio::co_spawn(executor, std::move(task), TerminateOnException);
-  });
+  asio::post(executor,
+             [executor, task = std::move(task)]() mutable { SpawnNow(executor, std::move(task)); });
+}
+
+void SpawnNow(const Executor& executor, Task<void> task) {
+  asio::co_spawn(executor, std::move(task), TerminateOnException);
 }
 
 Task<void> Sleep(Duration duration) { return SleepUntil(Clock::now() + duration); }

@@ -25,6 +25,10 @@ void Spawn(const Executor& executor, Function function) {
   Spawn(executor, [](Function owned) -> Task<void> { co_await owned(); }(std::move(function)));
 }
 
+// As Spawn, but `task` runs until its first suspension inside this call, which saves a turn of the
+// event loop. Call it from the loop of `executor`.
+void SpawnNow(const Executor& executor, Task<void> task);
+
 Task<void> Sleep(Duration duration);
 Task<void> SleepUntil(TimePoint deadline);
 

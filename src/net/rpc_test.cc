@@ -156,19 +156,32 @@ TEST_F(RpcTest, MalformedFramesGetErrorsAndServerKeepsServing) {
   EXPECT_EQ(loop_.Run(CallEcho("alive"))->value(), "alive");
 }
 
+Task<absl::Status> CallThreaded(ThreadedRpcClient& client, Address address,
+                                const google::protobuf::Message& request,
+                                google::protobuf::Message& response) {
+  absl::Status result;
+  Event has_result;
+  client.StartCall(std::move(address), request, response, 60s, [&](absl::Status status) {
+    result = std::move(status);
+    has_result.Set();
+  });
+  co_await has_result.Wait();
+  co_return result;
+}
+
 TEST_F(RpcTest, ThreadedCallsArriveInOrderAndResumeOnTheCallingThread) {
   std::vector<int> received;
   server_->Register<Int32Value>([&](Int32Value request) -> Task<absl::StatusOr<Int32Value>> {
     received.push_back(request.value());
     co_return request;
   });
-  ThreadedRpcClient client(tls_, 2);
+  ThreadedRpcClient client(loop_.executor(), tls_, 2);
   const std::thread::id calling_thread = std::this_thread::get_id();
   const auto call = [&](int value) -> Task<int> {
     Int32Value request;
     Int32Value response;
     request.set_value(value);
-    EXPECT_TRUE((co_await client.Invoke(address_, request, response, {.timeout = 60s})).ok());
+    EXPECT_TRUE((co_await CallThreaded(client, address_, request, response)).ok());
     EXPECT_EQ(std::this_thread::get_id(), calling_thread);
     co_return response.value();
   };
@@ -182,10 +195,10 @@ TEST_F(RpcTest, ThreadedCallsArriveInOrderAndResumeOnTheCallingThread) {
 }
 
 TEST_F(RpcTest, ThreadedDisconnectFailsEarlierCallsOnly) {
-  ThreadedRpcClient client(tls_, 2);
+  ThreadedRpcClient client(loop_.executor(), tls_, 2);
   const Empty request;
   Empty response;
-  const auto call = [&] { return client.Invoke(address_, request, response, {.timeout = 60s}); };
+  const auto call = [&] { return CallThreaded(client, address_, request, response); };
   const auto call_and_disconnect = [&]() -> Task<absl::Status> {
     // Runs once the call has suspended.
     Spawn(loop_.executor(), [&]() -> Task<void> { co_return client.Disconnect(address_); });
