@@ -221,6 +221,7 @@ absl::Status LoadMetadata(const ClusterConfig& config, uint32_t node_count, uint
   }
   RETURN_IF_ERROR(Loader(*database, block_count).Load(config, node_count));
   for (const ProcessConfig& meta : std::span(config.metas).subspan(1)) {
+    if (meta.address.host != config.metas.front().address.host) continue;
     ASSIGN_OR_RETURN(const std::filesystem::path copy_path, FindDatabasePath(meta));
     RETURN_IF_ERROR(metalog::RemoveRecursively(copy_path));
     RETURN_IF_ERROR(database->CreateCheckpoint(copy_path));

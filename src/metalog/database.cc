@@ -9,6 +9,8 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
+#include <future>
+#include <span>
 #include <utility>
 
 namespace stripeline::metalog {
@@ -24,6 +26,11 @@ constexpr size_t kDeletionsPerWindow = 20000;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
 constexpr uint64_t kReadaheadBytes = 2 * kMiB;
+// One thread inserts about 200,000 mutations/s, so a large entry is split among several.
+constexpr size_t kMinMutationsPerThread = 500;
+constexpr size_t kMaxApplyThreadCount = 4;
+
+using Mutations = std::span<const pb::Mutation* const>;
 
 absl::Status ToStatus(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return absl::OkStatus();
@@ -38,6 +45,38 @@ void ExitOnReadError(const rocksdb::Status& status) {
 }
 
 std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }
+
+rocksdb::WriteBatch MakeWriteBatch(rocksdb::ColumnFamilyHandle& family, Mutations mutations) {
+  rocksdb::WriteBatch batch;
+  for (const pb::Mutation* mutation : mutations) {
+    if (mutation->has_value()) {
+      batch.Put(&family, mutation->key(), mutation->value());
+    } else {
+      batch.Delete(&family, mutation->key());
+    }
+  }
+  return batch;
+}
+
+// The keys of `mutations` are distinct, so their order does not matter.
+absl::Status WriteInParallel(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& family,
+                             Mutations mutations, size_t thread_count) {
+  const auto write_part = [&](size_t part) {
+    const size_t begin = mutations.size() * part / thread_count;
+    const size_t end = mutations.size() * (part + 1) / thread_count;
+    rocksdb::WriteBatch batch = MakeWriteBatch(family, mutations.subspan(begin, end - begin));
+    rocksdb::WriteOptions options;
+    options.memtable_insert_hint_per_batch = true;
+    return ToStatus(database.Write(options, &batch), "write");
+  };
+  std::vector<std::future<absl::Status>> parts;
+  for (size_t part = 1; part < thread_count; ++part) {
+    parts.push_back(std::async(std::launch::async, write_part, part));
+  }
+  absl::Status status = write_part(0);
+  for (std::future<absl::Status>& part : parts) status.Update(part.get());
+  return status;
+}
 
 // Reads one column family at `snapshot`, or its latest state if that is null.
 class FamilyReader final : public KeyValueReader {
@@ -86,6 +125,9 @@ rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
   options.max_total_wal_size = kMaxWalBytes;
   // Background writeback in small steps keeps compactions from delaying log syncs.
   options.bytes_per_sync = kMiB;
+  // Lets concurrent writes overlap. Snapshots are immutable all the same, since none is taken
+  // during a write.
+  options.unordered_write = true;
   options.allow_fallocate = false;
   options.keep_log_file_num = 4;
   // Recovers a prefix of the log. The guard treats a shortened log like any other old disk.
@@ -156,6 +198,8 @@ absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::
   if (position.has_value() && !database->position_.ParseFromString(*position)) {
     return absl::DataLossError("malformed log position: directory=" + directory.string());
   }
+  // Completes an entry that a crash or a checkpoint has caught in the middle of WriteEntry.
+  RETURN_IF_ERROR(database->Apply(database->ReadLog(database->position_.index() + 1, 0)).status());
   return database;
 }
 
@@ -181,36 +225,51 @@ PositionedSnapshot Database::GetSnapshot() {
 
 absl::StatusOr<std::vector<PositionedSnapshot>> Database::Apply(
     const std::vector<std::string>& entries) {
-  std::vector<std::pair<pb::Position, rocksdb::WriteBatch>> writes;
+  google::protobuf::Arena arena;
+  std::vector<std::pair<const pb::LogEntry*, pb::Position>> parsed_entries;
   pb::Position position = position_;
   for (const std::string& bytes : entries) {
-    pb::LogEntry entry;
-    if (!entry.ParseFromString(bytes)) {
+    auto* entry = google::protobuf::Arena::CreateMessage<pb::LogEntry>(&arena);
+    if (!entry->ParseFromString(bytes)) {
       return absl::DataLossError("malformed log entry after " + FormatPosition(position));
     }
-    RETURN_IF_ERROR(CheckChain(entry.previous(), position));
-    position = GetNextPosition(position, entry.generation(), bytes);
-    rocksdb::WriteBatch& batch = writes.emplace_back(position, rocksdb::WriteBatch()).second;
-    for (const pb::Mutation& mutation : entry.mutations()) {
-      if (mutation.has_value()) {
-        batch.Put(state_family_.get(), mutation.key(), mutation.value());
-      } else {
-        batch.Delete(state_family_.get(), mutation.key());
-      }
-    }
-    batch.Put(log_family_.get(), MakeEntryKey(position.index()), bytes);
-    batch.Put(log_family_.get(), kPositionKey, position.SerializeAsString());
+    RETURN_IF_ERROR(CheckChain(entry->previous(), position));
+    position = GetNextPosition(position, entry->generation(), bytes);
+    parsed_entries.emplace_back(entry, position);
   }
 
   std::vector<PositionedSnapshot> snapshots;
-  for (auto& [next_position, batch] : writes) {
-    rocksdb::WriteOptions options;
-    options.sync = snapshots.size() + 1 == writes.size();  // Syncs the earlier writes too.
-    RETURN_IF_ERROR(ToStatus(rocksdb_->Write(options, &batch), "write"));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto& [entry, next_position] = parsed_entries[index];
+    // A sync covers the earlier writes too.
+    RETURN_IF_ERROR(WriteEntry(*entry, entries[index], next_position,
+                               /*must_sync=*/index + 1 == entries.size()));
     position_ = next_position;
     snapshots.push_back(GetSnapshot());
   }
   return snapshots;
+}
+
+// A small entry is one atomic write. A large one is written before its mutations, and its position
+// after them. RocksDB recovers a prefix of the writes, so Open can complete it.
+absl::Status Database::WriteEntry(const pb::LogEntry& entry, const std::string& bytes,
+                                  const pb::Position& position, bool must_sync) {
+  const Mutations mutations(entry.mutations().data(), entry.mutations_size());
+  const size_t thread_count =
+      std::min(mutations.size() / kMinMutationsPerThread, kMaxApplyThreadCount);
+  const std::string entry_key = MakeEntryKey(position.index());
+  rocksdb::WriteBatch batch;
+  if (thread_count < 2) {
+    batch = MakeWriteBatch(*state_family_, mutations);
+    batch.Put(log_family_.get(), entry_key, bytes);
+  } else {
+    RETURN_IF_ERROR(ToStatus(rocksdb_->Put({}, log_family_.get(), entry_key, bytes), "write"));
+    RETURN_IF_ERROR(WriteInParallel(*rocksdb_, *state_family_, mutations, thread_count));
+  }
+  batch.Put(log_family_.get(), kPositionKey, position.SerializeAsString());
+  rocksdb::WriteOptions options;
+  options.sync = must_sync;
+  return ToStatus(rocksdb_->Write(options, &batch), "write");
 }
 
 std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_bytes) const {

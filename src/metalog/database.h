@@ -25,11 +25,12 @@ struct PositionedSnapshot {
   ReadSnapshot snapshot;
 };
 
-// A RocksDB database with the key-value state and the tail of the log that produced it. An entry,
-// its mutations and its position are written atomically.
+// A RocksDB database with the key-value state and the tail of the log that produced it. Snapshots
+// and a reopened database hold either all of an entry, its mutations and its position, or none.
 //
 // Every method blocks. Apply and TrimLog must be serialized by the caller; the rest is thread-safe.
-// As a KeyValueReader it reads the latest state, synced or not. Snapshots keep it open.
+// As a KeyValueReader it reads the latest state, which may be unsynced or, during Apply, hold
+// part of an entry. Snapshots keep it open.
 class Database final : public KeyValueReader, public std::enable_shared_from_this<Database> {
  public:
   enum class OpenMode : uint8_t { kCreateIfMissing, kExisting };
@@ -71,6 +72,9 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   class Snapshot;
 
   Database(std::filesystem::path directory, const MetalogOptions& options);
+
+  absl::Status WriteEntry(const pb::LogEntry& entry, const std::string& bytes,
+                          const pb::Position& position, bool must_sync);
 
   std::filesystem::path directory_;
   MetalogOptions options_;

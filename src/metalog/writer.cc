@@ -23,6 +23,8 @@ constexpr uint64_t kFullBatchBytes = 1 * kMiB;
 // A larger entry is encoded and hashed off the event loop.
 constexpr size_t kMaxInlineEncodedWrites = 200;
 constexpr uint64_t kMaxUnacknowledgedEntries = 16;
+// One being applied, and one that waits for it.
+constexpr size_t kMaxUnappliedEntries = 2;
 constexpr size_t kMaxWaitingTransactions = 65536;
 constexpr uint64_t kFetchBytes = 2 * kMiB;
 constexpr int64_t kRevisionsPerCompaction = 1000;
@@ -63,6 +65,13 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
 }
 
 Task<absl::Status> Writer::Run() {
+  is_apply_idle_.Set();
+  const absl::Status cause = co_await AppendUntilStopped();
+  co_await is_apply_idle_.Wait();
+  co_return apply_status_.ok() ? cause : apply_status_;
+}
+
+Task<absl::Status> Writer::AppendUntilStopped() {
   // An entry of its own tenure tells the writer when all earlier entries are acknowledged.
   CO_RETURN_IF_ERROR(co_await AppendEntry());
   environment_.metrics.takeovers.Increment();
@@ -81,6 +90,8 @@ Task<absl::Status> Writer::Run() {
     if (CanAppendBatch()) {
       CO_RETURN_IF_ERROR(co_await AppendOpenBatch());
     } else {
+      // A writer whose disk has stalled must not look alive.
+      co_await is_apply_idle_.Wait();
       CO_RETURN_IF_ERROR(co_await UpdateHead(head_.position(), nullptr));
     }
     CompactIfDue();
@@ -179,16 +190,30 @@ Task<absl::Status> Writer::AppendEntry() {
   CO_RETURN_IF_ERROR(co_await UpdateHead(position, &entry));
   environment_.metrics.appended_entries.Increment();
   environment_.metrics.appended_bytes.Increment(static_cast<double>(entry.size()));
-  last_entry_ = entry;
+  if (last_entries_.size() == kMaxUnappliedEntries) last_entries_.pop_front();
+  last_entries_.push_back(entry);
   entry_appended_.NotifyAll();
 
+  co_await is_apply_idle_.Wait();
+  CO_RETURN_IF_ERROR(apply_status_);
+  is_apply_idle_.Reset();
+  appending_writes_.HandOverTo(applying_writes_);
+  SpawnNow(environment_.executor, ApplyEntry(std::move(entry), position.index()));
+  co_return absl::OkStatus();
+}
+
+Task<void> Writer::ApplyEntry(std::string entry, uint64_t index) {
   std::vector<std::string> entries;
   entries.push_back(std::move(entry));
-  CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
-      co_await environment_.replica.Apply(id().generation(), std::move(entries))));
-  appending_writes_.Clear();
-  NoteSynced(id().name(), position.index());
-  co_return absl::OkStatus();
+  apply_status_ = environment_.CheckReplicaStatus(
+      co_await environment_.replica.Apply(id().generation(), std::move(entries)));
+  if (apply_status_.ok()) {
+    applying_writes_.Clear();
+    NoteSynced(id().name(), index);
+  } else {
+    Stop();
+  }
+  is_apply_idle_.Set();
 }
 
 Task<absl::Status> Writer::UpdateHead(const pb::Position& position, const std::string* entry) {
@@ -285,8 +310,10 @@ Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogReques
 }
 
 Task<std::vector<std::string>> Writer::ReadEntries(uint64_t first_index) {
-  // The newest entry may not be in the database yet.
-  if (first_index == head_.position().index()) co_return std::vector<std::string>{last_entry_};
+  const uint64_t count = head_.position().index() + 1 - first_index;
+  if (count <= last_entries_.size()) {
+    co_return std::vector(last_entries_.end() - static_cast<ptrdiff_t>(count), last_entries_.end());
+  }
   co_return co_await environment_.pool.Run(
       [&] { return database_->ReadLog(first_index, kFetchBytes); });
 }

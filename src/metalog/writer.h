@@ -15,7 +15,8 @@ namespace stripeline::metalog {
 // One tenure of the member that runs transactions.
 //
 // Transactions write into an open batch. One batch at a time is appended to etcd, fenced by the
-// head's revision, then handed to the followers and synced locally. It is acknowledged once
+// head's revision, then handed to the followers and synced locally while the next one is
+// appended. It is acknowledged once
 // kCommitQuorum members report it synced. Callers keep the writer alive during their calls.
 class Writer {
  public:
@@ -52,12 +53,14 @@ class Writer {
     Event done;
   };
 
+  Task<absl::Status> AppendUntilStopped();
   bool CanAppendBatch() const;
   bool CanAcceptTransaction() const;
   Task<absl::Status> WaitForCapacity(TimePoint deadline);
   absl::Status RunTransaction(const TransactionFunction& function);
   Task<absl::Status> AppendOpenBatch();
   Task<absl::Status> AppendEntry();
+  Task<void> ApplyEntry(std::string entry, uint64_t index);
   Task<absl::Status> UpdateHead(const pb::Position& position, const std::string* entry);
   void CompactIfDue();
   void NoteSynced(const std::string& name, uint64_t index);
@@ -72,13 +75,16 @@ class Writer {
   TimePoint last_update_time_;
   bool is_stopped_ = false;
 
-  // Transactions read open_writes_, then appending_writes_, then the database.
+  // Transactions read open_writes_, appending_writes_, applying_writes_ and then the database.
   std::shared_ptr<Database> database_;
-  BufferedTransaction appending_writes_{*database_};
+  BufferedTransaction applying_writes_{*database_};
+  BufferedTransaction appending_writes_{applying_writes_};
   BufferedTransaction open_writes_{appending_writes_};
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> sealed_batches_;
-  std::string last_entry_;
+  std::deque<std::string> last_entries_;  // Up to the head. The earlier ones are in the database.
+  Event is_apply_idle_;
+  absl::Status apply_status_;
   size_t waiting_count_ = 0;
 
   std::map<std::string, uint64_t> synced_indexes_;

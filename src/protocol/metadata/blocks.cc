@@ -77,7 +77,9 @@ void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
     state.Put(MakeKey(Table::kUnarchived, after.write_sequence()), entry);
   } else if (was_listed && !is_listed) {
     state.Delete(MakeKey(Table::kUnarchived, before.write_sequence()));
-    state.Delete(MakeKey(Table::kBlockReads, before.block_id()));
+    // Most cold blocks have no such record, and a deletion costs every replica more than this read.
+    std::string reads_key = MakeKey(Table::kBlockReads, before.block_id());
+    if (state.Contains(reads_key)) state.Delete(std::move(reads_key));
   }
 }
 
