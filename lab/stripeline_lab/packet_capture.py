@@ -1,4 +1,4 @@
-"""Captures the headers of TCP packets on every interface, through memory-mapped rings."""
+"""Captures the headers of TCP and UDP packets on every interface, through memory-mapped rings."""
 
 import ctypes
 import mmap
@@ -26,6 +26,7 @@ _ETHERNET_HEADER_BYTES = 14
 _IP_OFFSET = 90
 _MAC_OFFSETS = {_IP_OFFSET - _ETHERNET_HEADER_BYTES, _IP_OFFSET}
 _IP_HEADER_BYTES = 20
+_UDP_HEADER_BYTES = 8
 _CAPTURED_BYTES = 48
 # One ring for all cores costs a tenth of a busy cluster's CPU time, mostly on the ring's lock.
 _MAX_RING_COUNT = 16
@@ -44,6 +45,7 @@ _FRAME_FIELDS = {
     "packet_type": ("u1", 42),
     "ethernet_gso_size": ("=u2", _IP_OFFSET - _ETHERNET_HEADER_BYTES - 6),
     "tun_gso_size": ("=u2", _IP_OFFSET - 6),
+    "protocol": ("u1", _IP_OFFSET + 9),
     "source_port": (">u2", _IP_OFFSET + 20),
     "destination_port": (">u2", _IP_OFFSET + 22),
     "tcp_header_words": ("u1", _IP_OFFSET + 32),
@@ -72,10 +74,11 @@ def _assemble_filter(ports: range, first_receiving_interface: int) -> bytes:
         (_LOAD_WORD, 0, 0, _PACKET_TYPE_OFFSET),
         (_JUMP_EQUAL, 2, 0, socket.PACKET_OUTGOING),
         (_LOAD_WORD, 0, 0, _INTERFACE_OFFSET),
-        (_JUMP_AT_LEAST, 0, 11, first_receiving_interface),
+        (_JUMP_AT_LEAST, 0, 12, first_receiving_interface),
         (_LOAD_HALF, 0, 0, _PROTOCOL_OFFSET),
-        (_JUMP_EQUAL, 0, 9, 0x0800),  # IPv4
+        (_JUMP_EQUAL, 0, 10, 0x0800),  # IPv4
         (_LOAD_BYTE, 0, 0, _IP_HEADER_OFFSET + 9),
+        (_JUMP_EQUAL, 1, 0, socket.IPPROTO_UDP),
         (_JUMP_EQUAL, 0, 7, socket.IPPROTO_TCP),
         (_LOAD_HALF, 0, 0, _IP_HEADER_OFFSET + 20),  # Source port
         (_JUMP_AT_LEAST, 0, 1, ports.start),
@@ -124,7 +127,7 @@ class _Ring:
 
 
 class PacketCapture:
-    """Captures IPv4 TCP packets to or from `ports`, from its construction on.
+    """Captures IPv4 TCP and UDP packets to or from `ports`, from its construction on.
 
     It takes transmitted packets on every interface, and received ones on interfaces whose index
     is at least `first_receiving_interface`.
@@ -147,9 +150,11 @@ class PacketCapture:
 
 
 def measure_frames(frames: npt.NDArray[np.void]) -> tuple[_Counts, _Counts]:
-    """Returns each packet's TCP payload bytes, and its bytes as Ethernet frames on a wire."""
+    """Returns each packet's payload bytes, and its bytes as Ethernet frames on a wire."""
     link_header_bytes = _IP_OFFSET - frames["mac_offset"].astype(np.int64)
-    header_bytes = _IP_HEADER_BYTES + (frames["tcp_header_words"] >> 4).astype(np.int64) * 4
+    tcp_header_bytes = (frames["tcp_header_words"] >> 4).astype(np.int64) * 4
+    is_udp = frames["protocol"] == socket.IPPROTO_UDP
+    header_bytes = _IP_HEADER_BYTES + np.where(is_udp, _UDP_HEADER_BYTES, tcp_header_bytes)
     payload_bytes = frames["length"] - link_header_bytes - header_bytes
     gso_size = np.where(link_header_bytes, frames["ethernet_gso_size"], frames["tun_gso_size"])
     segment_count = np.where(gso_size > 0, -(-payload_bytes // np.maximum(gso_size, 1)), 1)

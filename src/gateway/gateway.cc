@@ -13,6 +13,7 @@
 #include "gateway/http/server.h"
 #include "gateway/options.h"
 #include "gateway/storage/upload_expiry.h"
+#include "net/time_slice.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -101,6 +102,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
       .metrics = GatewayMetrics(context.metrics),
       .slice_cache = SliceCache(options.cache_memory_bytes),
       .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
+  SetTimeSlice(kReadPathTimeSlice);
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {
     workers.emplace_back(shared, options, credentials, https);

@@ -10,6 +10,7 @@
 #include "metalog/replicated_store.h"
 #include "net/metric_factory.h"
 #include "net/rpc.h"
+#include "net/time_slice.h"
 #include "protocol/metadata/state_machine.h"
 
 namespace stripeline {
@@ -78,6 +79,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());
+  SetTimeSlice(kReadPathTimeSlice);
   co_return co_await store->Run();
 }
 

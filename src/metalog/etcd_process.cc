@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "net/privileges.h"
+#include "net/time_slice.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -139,6 +140,7 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && log >= 0) {
       dup2(log, STDOUT_FILENO);
       dup2(log, STDERR_FILENO);
+      SetTimeSlice(kDefaultTimeSlice);
       closefrom(STDERR_FILENO + 1);
       execve(kEtcdProgram, const_cast<char* const*>(argument_pointers.data()),
              const_cast<char* const*>(environment.data()));

@@ -168,6 +168,10 @@ absl::StatusOr<TimePoint> FlowSender::SendFrame() {
   const FlowPacer::Decision decision =
       pacer_.Decide(sample, connection_->tls.ciphertext().size(), now);
   if (decision.write_bytes == 0) return decision.retry_at;
+  if (const TimePoint deadline = pacer_.GetYieldDeadline(); deadline > now) {
+    const TimePoint drain_time = options_.get_read_drain_time(now);
+    if (drain_time > now) return std::min(drain_time, deadline);
+  }
   ASSIGN_OR_RETURN(const size_t count, connection_->SendFrame(decision.write_bytes, sample));
   pacer_.RecordWrite(sample, count);
   options_.sent_bytes->Increment(static_cast<double>(count));

@@ -29,6 +29,8 @@ class FlowSender {
     uint64_t queue_bytes = 0;
     // Asked before every write, because a paused process resumes before its timers fire.
     std::function<bool(TimePoint)> holds_lease;
+    // Returns until when read responses occupy the outgoing links of the flow.
+    std::function<TimePoint(TimePoint)> get_read_drain_time;
     prometheus::Counter* sent_bytes = nullptr;
   };
 

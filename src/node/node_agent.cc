@@ -125,7 +125,7 @@ absl::Status NodeAgent::CheckHealth() const {
 
 Task<absl::StatusOr<proto::NodeLoad>> NodeAgent::MeasureLoad() {
   CO_ASSIGN_OR_RETURN(const StoreUsage usage,
-                      co_await context_.read_pool.Run([&] { return context_.store.GetUsage(); }));
+                      co_await context_.read_pool->Run([&] { return context_.store.GetUsage(); }));
   const NodeMetrics& metrics = context_.metrics;
   metrics.used_bytes.Set(static_cast<double>(usage.used_bytes));
   metrics.free_bytes.Set(static_cast<double>(usage.free_bytes));
@@ -226,6 +226,7 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
   }
   const GrantLease lease{.epoch = response->epoch(), .session = response->session()};
   const Duration duration = std::chrono::milliseconds(response->duration_ms());
+  context_.read_backlog.RefreshKey(response->read_notice_key(), context_.incarnation);
   grants_.ApplyRenewal(lease, asked_at, duration);
   // Queued before the session is echoed, and so before any task of that session arrives.
   asio::post(context_.executors.task,

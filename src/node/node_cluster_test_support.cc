@@ -11,14 +11,13 @@ namespace {
 
 constexpr int kFirstPort = 7000;
 
-// A loopback address of its own keeps concurrent tests apart.
+}  // namespace
+
 std::string ChooseLoopbackHost() {
   absl::BitGen random;
   const auto draw = [&] { return absl::Uniform(random, 1, 255); };
   return absl::StrFormat("127.%d.%d.%d", draw(), draw(), draw());
 }
-
-}  // namespace
 
 NodeCluster::NodeCluster(size_t node_count, const NodeOptions& options,
                          std::optional<uint64_t> capacity_bytes)

@@ -18,6 +18,9 @@ namespace stripeline {
 using TaskRequests = std::map<NodeId, proto::RunTaskRequest>;
 using TaskResponses = std::map<NodeId, proto::RunTaskResponse>;
 
+// Returns a random loopback address, which keeps concurrent tests apart.
+std::string ChooseLoopbackHost();
+
 // Real node servers on loopback and one event loop, with this class in the place of the archiver.
 class NodeCluster {
  public:

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "net/time_slice.h"
+
 namespace stripeline {
 namespace {
 
@@ -9,6 +11,15 @@ std::unique_ptr<BlockingPool> CreateBackgroundPool(const NodeOptions& options) {
   std::unique_ptr<BlockingPool> pool;
   StartBackgroundThread(options.task_priority, [&] {
     pool = std::make_unique<BlockingPool>(options.task_threads);
+  }).join();
+  return pool;
+}
+
+std::unique_ptr<BlockingPool> CreateReadPool(const NodeOptions& options) {
+  std::unique_ptr<BlockingPool> pool;
+  std::jthread([&] {
+    SetTimeSlice(kReadPathTimeSlice);
+    pool = std::make_unique<BlockingPool>(options.read_threads);
   }).join();
   return pool;
 }
@@ -23,7 +34,7 @@ NodeContext::NodeContext(NodeExecutors node_executors, TlsContext tls_context,
       options(node_options),
       store(piece_store),
       metrics(NodeMetrics::Register(registry)),
-      read_pool(options.read_threads),
+      read_pool(CreateReadPool(options)),
       write_pool(options.write_threads),
       fold_pool(CreateBackgroundPool(options)),
       scan_pool(CreateBackgroundPool(options)) {}

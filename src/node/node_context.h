@@ -10,6 +10,7 @@
 #include "net/tls.h"
 #include "node/node_metrics.h"
 #include "node/node_options.h"
+#include "node/read_backlog.h"
 #include "protocol/grant_holder.h"
 #include "store/piece_store.h"
 
@@ -37,9 +38,10 @@ struct NodeContext {
   std::atomic<NodeId> node_id = 0;
   std::atomic<uint64_t> incarnation = 0;
   GrantHolder grants;  // Task loop only.
+  ReadBacklog read_backlog;
 
   // Separate, so that a read never queues behind an fsync, nor a fold behind a whole-file scan.
-  BlockingPool read_pool;
+  const std::unique_ptr<BlockingPool> read_pool;
   BlockingPool write_pool;
   // These two have NodeOptions::task_priority.
   const std::unique_ptr<BlockingPool> fold_pool;

@@ -29,6 +29,7 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
     options.reconcile_interval = value->AsDuration();
     if (options.reconcile_interval < 1s) value->Fail("must be at least 1s");
   }
+  if (auto value = section.Find("yield_to_reads")) options.yield_to_reads = value->AsBool();
   RETURN_IF_ERROR(section.Finish());
   return options;
 }

@@ -25,6 +25,8 @@ struct NodeOptions {
   // A task whose buffers would exceed this is refused.
   uint64_t task_memory_bytes = 128 * kMiB;
   Duration reconcile_interval = 1h;
+  // Flows pause while reads occupy their links. False also closes the UDP port of RackChannel.
+  bool yield_to_reads = true;
   // ClusterConfig::pacing.
   bool pacing = true;
   // The lower of the declared rates of the node's link and its rack's uplink.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "net/time_slice.h"
 #include "node/node_agent.h"
 #include "node/node_context.h"
 #include "node/node_server.h"
@@ -25,6 +26,18 @@ struct Node {
   NodeAgent agent;
 };
 
+RackLinks GetRackLinks(const RoleContext& role) {
+  const ProcessConfig& self = role.process;
+  RackLinks links{.self = {self.address, self.link_bytes_per_s},
+                  .uplink_bytes_per_s = role.config.FindRack(self.rack)->uplink_bytes_per_s};
+  for (const ProcessConfig& node : role.config.nodes) {
+    if (node.rack == self.rack && node.name != self.name) {
+      links.peers.push_back({node.address, node.link_bytes_per_s});
+    }
+  }
+  return links;
+}
+
 }  // namespace
 
 Task<absl::Status> RunNode(RoleContext& role) {
@@ -39,10 +52,15 @@ Task<absl::Status> RunNode(RoleContext& role) {
   role.check_health = [node] { return node->agent.CheckHealth(); };
   // Nothing is served, and so nothing is deleted, before `meta` has accepted the disk.
   CO_RETURN_IF_ERROR(co_await node->agent.Register());
+  if (options.yield_to_reads) {
+    CO_RETURN_IF_ERROR(co_await node->context.read_pool->Run(
+        [&] { return node->context.read_backlog.Start(GetRackLinks(role)); }));
+  }
   CO_RETURN_IF_ERROR(node->server.Start(role.process.address));
   StartBackgroundThread(options.task_priority, [node] {
     node->task_loop.Run(SleepUntil(TimePoint::max()));
   }).detach();
+  SetTimeSlice(kReadPathTimeSlice);
   co_return co_await node->agent.Run();
 }
 

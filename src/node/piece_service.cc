@@ -70,11 +70,12 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
   CO_RETURN_IF_ERROR(CheckLimit("ReadPiece: length", request.length(), kMaxPieceReadBytes));
   co_await call.ReserveResponseBytes(request.length() + 2 * kChunkBytes);
   ChunkBuffer chunks;
-  CO_RETURN_IF_ERROR(co_await context_.read_pool.Run([&]() -> absl::Status {
+  CO_RETURN_IF_ERROR(co_await context_.read_pool->Run([&]() -> absl::Status {
     ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));
     return reader.ReadChunks(request.offset(), request.length(), chunks);
   }));
   context_.metrics.customer.sent_bytes.Increment(static_cast<double>(chunks.payload.size()));
+  context_.read_backlog.RecordResponse(chunks.payload.size(), Clock::now());
   call.response_payload = std::move(chunks.payload);
   proto::ReadPieceResponse response;
   response.set_chunk_checksums(std::move(chunks.checksums));

@@ -47,6 +47,8 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
       .destination = peer.WithPortOffset(static_cast<int>(task_class)),
       .queue_bytes = sizes_.queue_bytes,
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
+      .get_read_drain_time =
+          [this, peer](TimePoint now) { return context_.read_backlog.GetDrainTime(peer, now); },
       .sent_bytes = &context_.metrics.GetTraffic(task_class).sent_bytes};
   options.header.task_id = request_.task_id();
   options.header.flow_index = flow.index();

@@ -17,6 +17,9 @@ constexpr double kPollsPerFrame = 4;
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 2ms;
 
+// The part of kPacingSlack that yielding leaves for a late timer.
+constexpr Duration kYieldMargin = 3ms;
+
 // Keeps a rounded-down wait from ending just before the balance suffices.
 constexpr Duration kTimerMargin = 1us;
 
@@ -88,6 +91,10 @@ void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
   forward_charged_ += price;
   written_ += price;
   in_flight_ += price;
+}
+
+TimePoint FlowPacer::GetYieldDeadline() const {
+  return updated_at_ + FromSeconds((GetMaxBalance() - forward_balance_) / rate_) - kYieldMargin;
 }
 
 Duration FlowPacer::GetPollInterval() const {

@@ -65,6 +65,10 @@ class FlowPacer {
   Decision Decide(const TransportSample& sample, uint64_t pending_bytes, TimePoint now);
   void RecordWrite(const TransportSample& sample, uint64_t bytes);
 
+  // Returns until when a write that Decide has just allowed can wait at no cost to the flow's mean
+  // rate, because the balance is still growing.
+  TimePoint GetYieldDeadline() const;
+
   // Returns how long to wait between samples while bytes are unacknowledged.
   Duration GetPollInterval() const;
 

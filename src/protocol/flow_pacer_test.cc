@@ -33,7 +33,9 @@ class PathModel {
     for (const TimePoint end = now_ + kRunTime; now_ < end;) {
       DeliverAcknowledgements();
       const FlowPacer::Decision decision = pacer_.Decide(sample_, uint64_t{1} << 20, now_);
-      if (decision.write_bytes > 0) {
+      if (decision.write_bytes > 0 && yields_ && pacer_.GetYieldDeadline() > now_) {
+        now_ = pacer_.GetYieldDeadline();
+      } else if (decision.write_bytes > 0) {
         Send(decision.write_bytes, draw_delay());
       } else {
         now_ = std::min(decision.retry_at, end) + draw_delay();
@@ -62,6 +64,7 @@ class PathModel {
   FlowPacer& pacer() { return pacer_; }
   TransportSample& sample() { return sample_; }
   void set_acks_per_frame(uint64_t count) { acks_per_frame_ = count; }
+  void set_yields(bool yields) { yields_ = yields; }
 
  private:
   struct Frame {
@@ -96,6 +99,7 @@ class PathModel {
   std::vector<Frame> frames_;
   size_t acked_count_ = 0;
   uint64_t acks_per_frame_ = 1;
+  bool yields_ = false;
 };
 
 Duration DrawNoDelay() { return {}; }
@@ -109,6 +113,19 @@ TEST_P(FlowPacerRateTest, ReachesItsRate) {
     path.Run(DrawNoDelay);
     EXPECT_NEAR(path.GetMeanRate() / GetParam(), 1, 0.01);
   }
+}
+
+TEST_P(FlowPacerRateTest, ReachesItsRateWhileAlwaysYielding) {
+  PathModel path(GetParam(), 50us);
+  path.set_yields(true);
+  path.Run(DrawNoDelay);
+  EXPECT_NEAR(path.GetMeanRate() / GetParam(), 1, 0.02);
+}
+
+TEST(FlowPacerTest, CanYieldForMostOfTheSlack) {
+  PathModel path(1e6, 50us);
+  path.Run(DrawNoDelay);
+  EXPECT_GT(path.pacer().GetYieldDeadline(), TimePoint(kRunTime + (kPacingSlack / 2)));
 }
 
 TEST_P(FlowPacerRateTest, NoWindowExceedsTheRatePlusTheAllowance) {

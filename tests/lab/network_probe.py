@@ -35,6 +35,11 @@ def transfer_payload(network: Network) -> None:
     with listener, sender, listener.accept()[0] as receiver:
         threading.Thread(target=sender.sendall, args=(bytes(PAYLOAD_BYTES),)).start()
         receiver.recv(PAYLOAD_BYTES, socket.MSG_WAITALL)
+    with network.namespaces["r0n0"].enter(), socket.socket(type=socket.SOCK_DGRAM) as notices:
+        with network.namespaces["r1n0"].enter(), socket.socket(type=socket.SOCK_DGRAM) as sink:
+            sink.bind(address)
+            notices.sendto(bytes(20), address)
+            sink.recv(20)
 
 
 def is_datagram_delivered(network: Network, source: Host, destination: Host) -> bool:
