@@ -67,8 +67,8 @@ No schedule lost data or exceeded a cap.
 
 ## Can it fail?
 
-Seven bugs are planted in the drivers, and the test requires each to be caught. The seeds are those
-of the first version:
+Eight bugs are planted in the drivers, and the test requires each to be caught. These are the first
+seven, with the seeds of the first version:
 
 | Bug | First seed | Reported as |
 |---|---|---|
@@ -83,10 +83,12 @@ of the first version:
 The last later needed 448 seeds, over eight minutes under the sanitizers, so its test now delays a fifth
 of all messages.
 
-An eighth, a standby that takes over an unexpired lease, was *not* caught in 2,445 seeds and was
-removed. A new leader needs over a second to collect node leases, and simulated flows end within
-about that time, so the two leaders' grants never overlap. The wait between leaders is therefore
-checked only by its unit tests and by the lab.
+An eighth, a standby that takes over an unexpired lease, was at first *not* caught in 2,445 seeds. The
+only check was the sum of rates on a link. A new leader needs over a second to collect node leases, and
+simulated flows end within about that time, so the two leaders' grants never overlapped. Longer flows
+would have made that outcome merely rare. The simulation now checks the condition that the cap rests on:
+when a leader is elected, no archiver may still issue leases of an earlier epoch and no node may hold
+one. With a standby that waits half the lease, seed 5 fails.
 
 Checks were also removed from the product's code, one at a time, with 1,500 seeds each:
 

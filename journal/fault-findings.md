@@ -11,10 +11,8 @@ what goes wrong, not how fast the product is.
 | The same 12 combinations after the fixes, two labs to a machine | 0 in the 11 that finished; 8 `orphan` findings in the other | 0 | 0 | 1, `two-rack` with `locality` |
 | `stripeline-lab generate`, 51 seeds | 0 | 0 | 0 | 0 |
 
-No run broke one of the five promises. The orphans were counted 120 s after that job was cancelled, with a
-shortened `--settle-timeout`. Compaction was still retiring stripes, the count was falling (21, 15, 8), and the
-files listed were pairs of new replicas or unfinished files, so they are probably its copies in flight. That was
-not confirmed by waiting longer.
+No run broke one of the five promises. The unfinished job led to [pins](deletes-during-archival.md) and the
+[write window](write-window.md), and its orphans are explained below.
 
 ## Findings in the product
 
@@ -23,19 +21,38 @@ not confirmed by waiting longer.
 | 260 of 646 aborted attempts failed on "No such file" | A block deleted after selection was noticed only when a node opened its file | In the next run 20 of 163 did; that run also had a third of the deletes, so the gain is not isolated |
 | A 70 s tail, and 9-23 corrupt copies still in use at the end | A node with every piece corrupt was discovered one piece per failed attempt, about 10 s each on a slow uplink | One damaged copy now makes the node verify its next 512 at once. None was left in seeds 11-20. |
 | Read p99 of 4.4-5.2 s in 5 of 10 seeds | In the two seeds examined, two restarted voters had not rejoined 4.5 s later, when the writer was killed; the next proposal then waited 5 s | A failed proposal is retried at once. One of seeds 11-20 still has a fault with a p99 of 5 s. Why the voters took 4.5 s is not explained. |
-| Two `two-rack` jobs unfinished | Slow uplinks carried 19-54% customer load outward and bursts of writes inward; archival got 3-9% of the link. An attempt lasted 75-110 s, long enough for a delete to invalidate it | Open; see below |
+| Two `two-rack` jobs unfinished | Slow uplinks carried 19-54% customer load outward and bursts of writes inward; archival got 3-9% of the link. An attempt lasted 75-110 s, long enough for a delete to invalidate it | Fixed by [pins](deletes-during-archival.md) and the [write window](write-window.md) |
 | `three-rack`: fast uplinks idle for the last 55 of 144 s | A few stripes with 2 MiB blocks pulled through slow uplinks | 93 s in all after the scheduler's work on the tail |
 | 1,000 nodes took 75 s to start, or never did | On shared cores their TLS handshakes with `meta` timed out and were all repeated | The lab starts 128 at a time: 21-27 s |
 
-## Open: slow-only stripes under deletes
+## The eight orphans were slow compactions
 
-    stripeline-lab run scenarios/lab-faults.toml --seed 20 --scale 0.4 --set data.cold_size=4GiB --quick --report R
+They were counted 120 s after the job was cancelled (the default is 300 s), and the count was falling. The
+checker now reports extra replicas in a stripe that is being compacted as `unfinished-compaction`, still a
+violation. A run with six times the deletes, stopped at 140 s, reproduced the picture: up to 18 such findings
+and one `orphan` for the unfinished files, all gone after 176 s.
 
-This reaches 91% in about 110 s and then crawls. Of three runs on successive commits, one finished in 233 s and
-two were stopped, at 400 and 560 s. The last stripes exist only in slow racks whose uplinks customers keep busy.
-Archival yields, an attempt takes 60-100 s, and a delete or overwrite of any of its ten blocks aborts it at the
-commit. Two remedies, neither built: commit a stripe whose block was deleted meanwhile, keeping that block pinned
-as if it had been deleted just afterwards; or run one attempt at a time on such a link.
+That was too slow for idle links. Whenever four repairs were waiting anywhere, each was granted 23% of its
+slowest link, and a grant never grows: 21 KB/s into a slow rack, 100 s for a 2 MiB block, five blocks in turn.
+The same limit had left four pieces of a wiped node missing for more than 270 s on seed 12. A link with a repair
+share under 500 KB/s now runs one plan at a time at the full share, and the same run is quiet after 43 s.
+
+Plans wait for a link in order of arrival, so an urgent repair can wait for one step of each running
+compaction on its links.
+
+## What slow reads wait for
+
+| Wait | Size | Outcome |
+|---|---|---|
+| The queue that a PUT builds on a slow downlink | 0.5 s for each round trip; up to 2.3 s for a read that decodes | Removed by the [write window](write-window.md) |
+| The lookup, while `meta` starts a generation for a returning voter or replaces its writer | 0.6 to 0.95 s for all reads, three times in a run; up to 5 s on full cores | See [the guard](metadata-guard.md) |
+| The bytes themselves | 131 ms for 64 KiB from a slow rack at `--scale 0.4` | |
+
+## A broken object stopped the metadata service
+
+fsck's `broken_object` had no test. The first one, with an absent block record, aborted the process: the
+lookup that confirms the finding took the record's presence for an invariant, and a client would have
+retried on each member in turn. Such a lookup now returns `DataLoss`, and the object can be deleted.
 
 ## Wrong guesses
 
