@@ -18,7 +18,7 @@ namespace {
 
 constexpr const char* kEtcdProgram = "/usr/bin/etcd";
 constexpr Duration kStartTimeout = 10s;
-constexpr Duration kStartPollInterval = 3ms;
+constexpr Duration kPollInterval = 3ms;
 constexpr int kExecFailureStatus = 127;
 
 std::string MakeUrl(const Address& address, int port_offset) {
@@ -104,6 +104,11 @@ absl::StatusOr<std::vector<const ProcessConfig*>> ListMembers(const ClusterConfi
   return members;
 }
 
+EtcdProcess::~EtcdProcess() {
+  Kill();
+  if (pid_ != 0) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
 Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const ProcessConfig& self,
                                       const pb::Generation& generation,
                                       std::filesystem::path directory) {
@@ -116,7 +121,7 @@ Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const Process
       co_return absl::InternalError(
           absl::StrFormat("%s did not start; see %s", kEtcdProgram, log_path.string()));
     }
-    co_await Sleep(kStartPollInterval);
+    co_await Sleep(kPollInterval);
   }
   co_return absl::OkStatus();
 }
@@ -156,11 +161,13 @@ bool EtcdProcess::IsRunning() {
   return pid_ != 0;
 }
 
-void EtcdProcess::Kill() {
-  if (pid_ == 0) return;
-  kill(pid_, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
-  pid_ = 0;
+void EtcdProcess::Kill() const {
+  if (pid_ != 0) kill(pid_, SIGKILL);
+}
+
+Task<void> EtcdProcess::Stop() {
+  Kill();
+  while (IsRunning()) co_await Sleep(kPollInterval);
 }
 
 }  // namespace stripeline::metalog

@@ -18,14 +18,14 @@ absl::StatusOr<std::vector<const ProcessConfig*>> ListMembers(const ClusterConfi
 
 // One etcd member as a child process, which the kernel kills when the calling thread ends.
 //
-// It starts from an empty directory and is never restarted, so it cannot vote from an old disk and
-// does not need fsync. Used from one event loop.
+// Each start is from an empty directory, so it cannot vote from an old disk and does not need
+// fsync. Used from one event loop.
 class EtcdProcess {
  public:
   EtcdProcess() = default;
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
-  ~EtcdProcess() { Kill(); }
+  ~EtcdProcess();
 
   // Starts the member `self` of `generation` in the empty `directory`, and returns once it listens
   // and has stopped probing its peers.
@@ -34,8 +34,11 @@ class EtcdProcess {
 
   bool IsRunning();
 
+  // Does not wait for the exit, which would block the event loop.
+  void Kill() const;
+
   // Returns only after the process has exited.
-  void Kill();
+  Task<void> Stop();
 
  private:
   absl::Status Launch(const std::vector<std::string>& arguments,

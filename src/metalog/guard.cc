@@ -12,14 +12,15 @@ namespace stripeline::metalog {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-constexpr Duration kPromiseTimeout = 2s;
-constexpr Duration kStartTimeout = 12s;
 // How long a promise keeps the log still while the generation starts.
 constexpr Duration kFenceDuration = 5s;
 // A generation whose head has not changed for this long may be replaced.
 constexpr Duration kGenerationTimeout = 4s;
 // How long a voter leaves the proposal to another that it can reach.
 constexpr Duration kDeferTimeout = 6s;
+// How long a restarted voter waits for another that is absent. Voters often restart together, and
+// one that misses a generation has to wait for it to start and then needs a second one.
+constexpr Duration kStartingVoterTimeout = 1s;
 // Each rejoin pauses the cluster briefly, so a voter that keeps dropping out waits ever longer.
 constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 5min;
@@ -53,6 +54,8 @@ Guard::Guard(Environment& environment, const Follower& follower, const TlsContex
   if (!environment.self.is_voter) return;
   server.Register<pb::PromiseRequest>(
       [this](pb::PromiseRequest request) { return HandlePromise(std::move(request)); });
+  server.Register<pb::DrainWriterRequest>(
+      [this](const pb::DrainWriterRequest& /*request*/) { return HandleDrain(); });
   server.Register<pb::StartGenerationRequest>(
       [this](pb::StartGenerationRequest request) { return HandleStart(std::move(request)); });
   server.Register<pb::ForceRecoveryRequest>(
@@ -73,6 +76,10 @@ Task<void> Guard::Run() {
   }
 }
 
+std::shared_ptr<Writer> Guard::GetLocalWriter() const {
+  return membership_ != nullptr ? membership_->writer() : nullptr;
+}
+
 pb::MemberStatus Guard::GetStatus() const {
   const Replica& replica = environment_.replica;
   pb::MemberStatus status;
@@ -86,9 +93,8 @@ pb::MemberStatus Guard::GetStatus() const {
   status.set_member_generation(replica.member_generation());
   status.set_is_active(IsActive());
   status.set_requests_generation(RequestsGeneration());
-  if (membership_ != nullptr && membership_->writer() != nullptr &&
-      membership_->writer()->is_elected()) {
-    *status.mutable_local_writer() = membership_->writer()->id();
+  if (const auto writer = GetLocalWriter(); writer != nullptr && writer->is_elected()) {
+    *status.mutable_local_writer() = writer->id();
   }
   return status;
 }
@@ -114,12 +120,13 @@ bool Guard::ShouldRetryProposal() const {
 void Guard::Leave() {
   environment_.replica.Leave();
   if (membership_ != nullptr) std::exchange(membership_, nullptr)->Stop();
+  etcd_.Kill();
 }
 
 void Guard::SuperviseMembership() {
   if (membership_ == nullptr) return;
   const uint64_t number = membership_->generation().number();
-  if (!membership_->IsEtcdRunning()) {
+  if (!etcd_.IsRunning()) {
     spdlog::warn("etcd exited; leaving generation {}", number);
     Leave();
   } else if (environment_.tracker.writer().generation() > number) {
@@ -184,9 +191,13 @@ bool Guard::ShouldDefer(const std::vector<pb::MemberStatus>& voters) {
   if (has_writer && !follower_.IsCaughtUp()) return true;
 
   const auto first = std::ranges::find_if(voters, &pb::MemberStatus::requests_generation);
-  if (first != voters.end() && first->name() == environment_.self.name) return false;
   deferring_since_ = std::min(deferring_since_, Clock::now());
-  return Clock::now() - deferring_since_ < kDeferTimeout;
+  const Duration deferred = Clock::now() - deferring_since_;
+  if (first == voters.end() || first->name() != environment_.self.name) {
+    return deferred < kDeferTimeout;
+  }
+  return has_writer && !environment_.replica.is_verified() && voters.size() < kMetaVoterCount &&
+         deferred < kStartingVoterTimeout;
 }
 
 RecoveryMode Guard::GetRecoveryMode(const std::vector<pb::MemberStatus>& voters) {
@@ -200,38 +211,22 @@ RecoveryMode Guard::GetRecoveryMode(const std::vector<pb::MemberStatus>& voters)
 
 Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus> voters,
                                                     RecoveryMode mode) {
-  pb::PromiseRequest promise;
-  promise.set_generation(ChooseGenerationNumber(voters));
-  spdlog::info("proposing generation {}: voter_count={}", promise.generation(), voters.size());
-  std::vector<Address> addresses;
-  addresses.reserve(voters.size());
-  for (const pb::MemberStatus& voter : voters) {
-    addresses.push_back(environment_.config.FindProcess(voter.name())->address);
-    promise.add_incarnations(voter.incarnation());
-  }
-  voters = co_await CollectStatuses(client_, addresses, promise, kPromiseTimeout);
+  const uint64_t number = ChooseGenerationNumber(voters);
+  spdlog::info("proposing generation {}: voter_count={}", number, voters.size());
+  co_await DrainWriters(environment_.config, client_, voters);
+  voters = co_await CollectPromises(environment_.config, client_, voters, number);
   if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
-    failed_generation_ = promise.generation();
+    failed_generation_ = number;
     co_return quorum;
   }
+  const pb::Generation generation = MakeGeneration(number, voters, mode);
+  CO_RETURN_IF_ERROR(co_await StartMembers(environment_.config, client_, generation));
+  co_return generation;
+}
 
-  pb::StartGenerationRequest start;
-  *start.mutable_generation() = MakeGeneration(promise.generation(), voters, mode);
-  CO_ASSIGN_OR_RETURN(const auto members, ListMembers(environment_.config, start.generation()));
-  std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
-  for (const ProcessConfig* member : members) {
-    auto call = client_.Call<pb::StartGenerationResponse>(member->address, start,
-                                                          {.timeout = kStartTimeout});
-    // A starting etcd member waits a second for each peer that listens but does not serve yet,
-    // until one answers. Starting the first alone avoids those waits.
-    if (member == members.front()) {
-      (co_await std::move(call)).IgnoreError();
-    } else {
-      calls.push_back(std::move(call));
-    }
-  }
-  co_await WhenAll(std::move(calls));
-  co_return start.generation();
+Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain() {
+  if (const std::shared_ptr<Writer> writer = GetLocalWriter()) co_await writer->Drain();
+  co_return pb::DrainWriterResponse();
 }
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
@@ -262,7 +257,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
                generation.number(), members.size(), FormatPosition(generation.base()),
                generation.source(), generation.is_forced());
   const auto membership = std::make_shared<Membership>(environment_, client_, generation);
-  if (const absl::Status status = co_await membership->Start(); !status.ok()) {
+  if (const absl::Status status = co_await membership->Start(etcd_); !status.ok()) {
     spdlog::error("{}", status.ToString());
     Leave();
     if (++start_failure_count_ >= kMaxStartFailures) environment_.Fail(status);

@@ -27,6 +27,8 @@ class Guard {
 
   // Null unless this process belongs to a generation.
   const std::shared_ptr<Membership>& membership() const { return membership_; }
+  // Null unless this process is the writer or is taking over.
+  std::shared_ptr<Writer> GetLocalWriter() const;
 
  private:
   pb::MemberStatus GetStatus() const;
@@ -44,6 +46,7 @@ class Guard {
   Task<absl::StatusOr<pb::Generation>> Propose(std::vector<pb::MemberStatus> voters,
                                                RecoveryMode mode);
 
+  Task<absl::StatusOr<pb::DrainWriterResponse>> HandleDrain();
   Task<absl::StatusOr<pb::MemberStatus>> HandlePromise(pb::PromiseRequest request);
   Task<absl::StatusOr<pb::StartGenerationResponse>> HandleStart(pb::StartGenerationRequest request);
   Task<absl::StatusOr<pb::Generation>> HandleForceRecovery();
@@ -52,6 +55,7 @@ class Guard {
   const Follower& follower_;
   RpcClient client_;
   std::string incarnation_;
+  EtcdProcess etcd_;
   std::shared_ptr<Membership> membership_;
   Semaphore mutex_{1};  // Serializes changes of membership.
 

@@ -22,11 +22,12 @@ constexpr Duration kTakeoverStagger = 50ms;
 
 }  // namespace
 
-Task<absl::Status> Membership::Start() {
+Task<absl::Status> Membership::Start(EtcdProcess& etcd) {
+  co_await etcd.Stop();
   const std::filesystem::path directory = environment_.replica.directory().GetEtcdPath();
   CO_RETURN_IF_ERROR(co_await environment_.pool.Run([&] { return RemoveRecursively(directory); }));
   CO_RETURN_IF_ERROR(
-      co_await etcd_.Start(environment_.config, environment_.self, generation_, directory));
+      co_await etcd.Start(environment_.config, environment_.self, generation_, directory));
   CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
                                              generation_.number(), environment_.pool));
   last_progress_ = Clock::now();
@@ -38,7 +39,6 @@ Task<absl::Status> Membership::Start() {
 void Membership::Stop() {
   is_stopped_ = true;
   if (writer_ != nullptr) writer_->Stop();
-  etcd_.Kill();
 }
 
 TimePoint Membership::GetLastProgressTime() const {

@@ -18,13 +18,11 @@ class Membership : public std::enable_shared_from_this<Membership> {
   Membership(Environment& environment, RpcClient& client, pb::Generation generation)
       : environment_(environment), client_(client), generation_(std::move(generation)) {}
 
-  // Starts the etcd member and the election, which runs until Stop.
-  Task<absl::Status> Start();
+  // Starts `etcd` as a member of the generation, and the election, which runs until Stop.
+  Task<absl::Status> Start(EtcdProcess& etcd);
 
-  // Kills the etcd member and stops the writer before it returns.
+  // Stops the writer before it returns.
   void Stop();
-
-  bool IsEtcdRunning() { return etcd_.IsRunning(); }
 
   const pb::Generation& generation() const { return generation_; }
   // Null unless this member is the writer or is taking over.
@@ -42,7 +40,6 @@ class Membership : public std::enable_shared_from_this<Membership> {
   Environment& environment_;
   RpcClient& client_;
   pb::Generation generation_;
-  EtcdProcess etcd_;
   std::shared_ptr<EtcdLog> log_;
   std::shared_ptr<Writer> writer_;
   TimePoint last_progress_ = Clock::now();

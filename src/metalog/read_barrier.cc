@@ -109,15 +109,17 @@ Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessCo
 Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::GetSyncedIndex(pb::SyncedIndexRequest request) {
   Replica& replica = environment_.replica;
   const uint64_t generation = request.minimum().generation();
-  const auto is_member = [&] {
-    return generation != 0 && replica.member_generation() == generation;
-  };
-  if (is_member() &&
-      co_await replica.WaitForSynced(request.minimum(), Clock::now() + kRoundTimeout) &&
-      is_member() && replica.position().generation() == generation) {
-    co_return MakeLogIndex(generation, replica.position().index());
+  if (replica.member_generation() == generation) {
+    co_await replica.WaitForSynced(request.minimum(), Clock::now() + kRoundTimeout);
   }
-  co_return absl::UnavailableError(absl::StrCat("not a current member of generation=", generation));
+  const pb::LogIndex& index = replica.member_index();
+  if (generation != 0 && replica.position().generation() == generation &&
+      GetOrder(index) >= GetOrder(request.minimum())) {
+    co_return index;
+  }
+  co_return absl::UnavailableError(
+      absl::StrFormat("not synced as a member: generation=%d index=%d position=%s", generation,
+                      request.minimum().index(), FormatPosition(replica.position())));
 }
 
 }  // namespace stripeline::metalog

@@ -10,10 +10,13 @@ namespace stripeline::metalog {
 
 // Makes local reads linearizable without etcd, the writer or clocks.
 //
-// Any three members that are still in a generation prove that no later one has started, and include
-// one that has synced each acknowledged entry. So the highest of their indexes covers every
-// acknowledged entry, and the lowest is itself acknowledged. A member needs one round trip to two
-// others, or a second one while an entry is in flight. Concurrent calls share rounds.
+// Any three members of a generation that hold no entry of a later one prove that no later one has
+// acknowledged anything, and include one that has synced each acknowledged entry. So the highest of
+// their indexes covers every acknowledged entry, and the lowest is itself acknowledged. That still
+// holds after they have left the generation, so reads continue while the next one starts.
+//
+// A member needs one round trip to two others, or a second one while an entry is in flight.
+// Concurrent calls share rounds.
 class ReadBarrier {
  public:
   ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server);

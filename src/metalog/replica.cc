@@ -160,15 +160,16 @@ Task<absl::Status> Replica::Publish(std::vector<PositionedSnapshot> snapshots) {
     CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return WriteMarkerIfDataExists(); }));
     has_marker_ = std::filesystem::exists(marker_path_);
   }
-  if (snapshots.back().position.generation() == member_generation_) {
+  const pb::Position& latest = snapshots.back().position;
+  if (latest.generation() == member_generation_) {
     if (!has_joined()) {
       pb::MemberRecord record = record_;
       record.set_has_joined(true);
       CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
     }
-    is_verified_ = true;
+    member_index_ = MakeLogIndex(latest.generation(), latest.index());
   }
-  position_ = snapshots.back().position;
+  position_ = latest;
   std::ranges::move(snapshots, std::back_inserter(uncommitted_));
   AdvanceCommitted();
   while (uncommitted_.size() > kMaxUncommittedSnapshots) uncommitted_.pop_front();

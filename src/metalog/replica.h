@@ -56,6 +56,8 @@ class Replica {
 
   // The last synced entry.
   const pb::Position& position() const { return position_; }
+  // The last entry that this process synced as a member of the entry's generation.
+  const pb::LogIndex& member_index() const { return member_index_; }
   // The latest state known to be acknowledged; until the first is known, the state on disk.
   const ReadSnapshot& committed_snapshot() const { return committed_.snapshot; }
   uint64_t committed_index() const { return committed_.position.index(); }
@@ -67,7 +69,7 @@ class Replica {
   bool is_fenced() const { return Clock::now() < fence_deadline_; }
   // See MemberStatus.
   bool has_joined() const { return record_.has_joined(); }
-  bool is_verified() const { return is_verified_; }
+  bool is_verified() const { return member_index_.generation() != 0; }
   bool is_pristine() const { return !has_marker_; }
 
  private:
@@ -92,7 +94,7 @@ class Replica {
   pb::Position position_;
   uint64_t log_bytes_at_trim_ = 0;
   bool has_marker_ = false;
-  bool is_verified_ = false;
+  pb::LogIndex member_index_;
   uint64_t member_generation_ = 0;
   TimePoint fence_deadline_;
 

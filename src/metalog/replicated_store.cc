@@ -37,11 +37,11 @@ class EtcdStore final : public ReplicatedStore {
         guard_(environment_, follower_, context.tls, server),
         read_barrier_(environment_, context.tls, server),
         checkpoint_server_(*replica_, *pool_, server, [this] {
-          if (const auto writer = GetLocalWriter()) writer->NoteFollowerProgress();
+          if (const auto writer = guard_.GetLocalWriter()) writer->NoteFollowerProgress();
         }) {
     server.Register<pb::FetchLogRequest>(
         [this](pb::FetchLogRequest request) -> Task<absl::StatusOr<pb::FetchLogResponse>> {
-          const std::shared_ptr<Writer> writer = GetLocalWriter();
+          const std::shared_ptr<Writer> writer = guard_.GetLocalWriter();
           if (writer == nullptr) co_return MakeNotWriterError();
           co_return co_await writer->ServeFetch(std::move(request));
         });
@@ -61,7 +61,7 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   Task<absl::Status> Execute(TransactionFunction function) override {
-    const std::shared_ptr<Writer> writer = GetLocalWriter();
+    const std::shared_ptr<Writer> writer = guard_.GetLocalWriter();
     if (writer == nullptr) co_return MakeNotWriterError();
     const TimePoint start = Clock::now();
     const absl::Status status = co_await writer->Execute(std::move(function));
@@ -79,7 +79,7 @@ class EtcdStore final : public ReplicatedStore {
   ReadSnapshot GetLocalSnapshot() override { return replica_->committed_snapshot(); }
 
   std::optional<WriterInfo> GetWriter() const override {
-    if (const auto writer = GetLocalWriter(); writer != nullptr && writer->is_elected()) {
+    if (const auto writer = guard_.GetLocalWriter(); writer != nullptr && writer->is_elected()) {
       return MakeWriterInfo(writer->id());
     }
     const ProcessConfig* writer = tracker_.FindLiveWriter();
@@ -88,7 +88,7 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   bool IsReady() const override {
-    if (const auto writer = GetLocalWriter()) return writer->is_serving();
+    if (const auto writer = guard_.GetLocalWriter()) return writer->is_serving();
     if (!GetWriter().has_value() || !follower_.IsCaughtUp()) return false;
     return !environment_.self.is_voter ||
            (replica_->member_generation() == replica_->position().generation() &&
@@ -96,10 +96,6 @@ class EtcdStore final : public ReplicatedStore {
   }
 
  private:
-  std::shared_ptr<Writer> GetLocalWriter() const {
-    return guard_.membership() != nullptr ? guard_.membership()->writer() : nullptr;
-  }
-
   WriterInfo MakeWriterInfo(const pb::WriterId& writer) const {
     // Both parts only grow, and a new tenure increases at least one.
     return {.name = writer.name(),

@@ -2,15 +2,18 @@
 
 #include <utility>
 
+#include "metalog/etcd_process.h"
 #include "net/async.h"
 
 namespace stripeline::metalog {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kDrainTimeout = 1s;
+constexpr Duration kPromiseTimeout = 2s;
+constexpr Duration kStartTimeout = 12s;
 
-}  // namespace
-
+// Sends `request` to all `addresses` at once and returns the successful answers, in order.
 Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
                                                     std::vector<Address> addresses,
                                                     const google::protobuf::Message& request,
@@ -30,6 +33,8 @@ Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
   co_return statuses;
 }
 
+}  // namespace
+
 Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client) {
   std::vector<Address> addresses;
   for (const ProcessConfig& meta : config.metas) {
@@ -41,6 +46,52 @@ Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, Rpc
     return config.FindProcess(voter.name()) == nullptr;
   });
   co_return voters;
+}
+
+Task<void> DrainWriters(const ClusterConfig& config, RpcClient& client,
+                        const std::vector<pb::MemberStatus>& voters) {
+  for (const pb::MemberStatus& voter : voters) {
+    if (!voter.has_local_writer()) continue;
+    (co_await client.Call<pb::DrainWriterResponse>(config.FindProcess(voter.name())->address,
+                                                   pb::DrainWriterRequest(),
+                                                   {.timeout = kDrainTimeout}))
+        .IgnoreError();
+  }
+}
+
+Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config, RpcClient& client,
+                                                    const std::vector<pb::MemberStatus>& voters,
+                                                    uint64_t number) {
+  pb::PromiseRequest request;
+  request.set_generation(number);
+  std::vector<Address> addresses;
+  addresses.reserve(voters.size());
+  for (const pb::MemberStatus& voter : voters) {
+    addresses.push_back(config.FindProcess(voter.name())->address);
+    request.add_incarnations(voter.incarnation());
+  }
+  co_return co_await CollectStatuses(client, std::move(addresses), request, kPromiseTimeout);
+}
+
+Task<absl::Status> StartMembers(const ClusterConfig& config, RpcClient& client,
+                                pb::Generation generation) {
+  CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
+  pb::StartGenerationRequest request;
+  *request.mutable_generation() = std::move(generation);
+  std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
+  for (const ProcessConfig* member : members) {
+    auto call = client.Call<pb::StartGenerationResponse>(member->address, request,
+                                                         {.timeout = kStartTimeout});
+    // A starting etcd member waits a second for each peer that listens but does not serve yet,
+    // until one answers. Starting the first alone avoids those waits.
+    if (member == members.front()) {
+      (co_await std::move(call)).IgnoreError();
+    } else {
+      calls.push_back(std::move(call));
+    }
+  }
+  co_await WhenAll(std::move(calls));
+  co_return absl::OkStatus();
 }
 
 }  // namespace stripeline::metalog

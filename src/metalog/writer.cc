@@ -15,6 +15,8 @@ constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kAppendRetryDelay = 10ms;
 constexpr Duration kAdmissionTimeout = 2s;
 constexpr Duration kCommitTimeout = 4s;
+constexpr Duration kDrainTimeout = 500ms;
+constexpr Duration kDrainDuration = 1s;
 // A writer whose followers make no progress for this long resigns: they may be unable to reach it.
 constexpr Duration kStallTimeout = 3s;
 
@@ -114,8 +116,15 @@ void Writer::Stop() {
   entry_appended_.NotifyAll();
 }
 
+Task<void> Writer::Drain() {
+  draining_until_ = Clock::now() + kDrainDuration;
+  if (sealed_batches_.empty()) co_return;
+  const std::shared_ptr<Batch> last_batch = sealed_batches_.back();
+  co_await last_batch->done.WaitFor(kDrainTimeout);
+}
+
 bool Writer::CanAppendBatch() const {
-  return open_batch_ != nullptr &&
+  return open_batch_ != nullptr && Clock::now() >= draining_until_ &&
          head_.position().index() - commit_index_ < kMaxUnacknowledgedEntries;
 }
 

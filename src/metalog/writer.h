@@ -30,6 +30,10 @@ class Writer {
   // Fails every pending call. Nothing is acknowledged afterwards.
   void Stop();
 
+  // Starts no further batch for a moment, and waits briefly until those in flight are acknowledged.
+  // An entry that is in flight when the generation ends blocks reads until the next has a writer.
+  Task<void> Drain();
+
   // See ReplicatedStore::Execute.
   Task<absl::Status> Execute(TransactionFunction function);
 
@@ -73,6 +77,7 @@ class Writer {
   pb::Head head_;
   int64_t revision_;
   TimePoint last_update_time_;
+  TimePoint draining_until_;
   bool is_stopped_ = false;
 
   // Transactions read open_writes_, appending_writes_, applying_writes_ and then the database.

@@ -14,6 +14,8 @@ from support.append_history import AppendHistory
 from support.cluster import Cluster, create_topology, run_stripeline, wait_until
 from support.metalog_cluster import VOTERS, MetalogCluster
 
+ETCD_PEER_OFFSET = 2
+
 
 def run_shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
@@ -65,7 +67,10 @@ class RoutedMetalogCluster(MetalogCluster):
 
     def block(self, links: Iterable[tuple[str, str]]) -> None:
         """Drops the packets from the first to the second voter of each link, and no others."""
-        rules = "".join(f"iifname {source} oifname {target} drop; " for source, target in links)
+        self.drop_packets(f"iifname {source} oifname {target}" for source, target in links)
+
+    def drop_packets(self, conditions: Iterable[str]) -> None:
+        rules = "".join(f"{condition} drop; " for condition in conditions)
         run_shell(
             "nft 'flush ruleset; table ip partition { chain links "
             f"{{ type filter hook forward priority 0; {rules}}}; }}'"
@@ -131,6 +136,21 @@ def replace_three_member_generation(metas: RoutedMetalogCluster) -> None:
     assert metas.has_key(writer, "replaced") and metas.has_key(follower, "replaced")
 
 
+def read_while_a_generation_starts(metas: RoutedMetalogCluster) -> None:
+    """etcd's members cannot reach each other, so each new generation stays without a writer."""
+
+    def count_generations(name: str) -> int:
+        return metas.cluster.read_log(name).count("joining generation")
+
+    metas.put("last")
+    assert all(metas.has_key(name, "last") for name in VOTERS)
+    counts = {name: count_generations(name) for name in VOTERS}
+    metas.drop_packets(f"tcp dport {metas.get_port(name, ETCD_PEER_OFFSET)}" for name in VOTERS)
+    wait_until(lambda: all(count_generations(name) > counts[name] for name in VOTERS), "a restart")
+    assert all(metas.has_key(name, "last") for name in VOTERS)
+    metas.heal()
+
+
 def main() -> None:
     with RoutedMetalogCluster(Path(sys.argv[1])) as metas:
         metas.start(*VOTERS)
@@ -139,6 +159,7 @@ def main() -> None:
             run_schedule(metas, history)
         # Without concurrent writes, which would make the replaced writer resign.
         replace_three_member_generation(metas)
+        read_while_a_generation_starts(metas)
         assert metas.cluster.list_crashes() == []
 
 
