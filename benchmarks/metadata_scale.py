@@ -4,9 +4,11 @@
 
 One replica is loaded through its log and the others get hard links to its tables, so the run needs
 disk space for two copies (about 170 bytes per record each). The directory is deleted at the end.
+`--step load` keeps it for a later `--step measure`.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
@@ -82,6 +84,14 @@ def measure_lookups(
     )
 
 
+def evict_tables(metas: MetalogCluster, name: str) -> None:
+    """Drops the replica's tables from the page cache."""
+    for path in metas.get_directory(name).glob("database-*/*.sst"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as table:
+            os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    print_result("page_cache", "evicted")
+
+
 def measure_meta_role(metas: MetalogCluster, record_count: int) -> None:
     """Runs the product's own `meta` processes."""
     cluster = metas.cluster
@@ -100,6 +110,8 @@ def measure_meta_role(metas: MetalogCluster, record_count: int) -> None:
     cluster.stop(VOTERS[-1])
     metas.wipe(VOTERS[-1])
     report_duration("emptied_member_catch_up", lambda: start_without_timeout(metas, VOTERS[-1]))
+    measure_lookups(metas, VOTERS[-1:], record_count, 1)
+    evict_tables(metas, VOTERS[-1])
     measure_lookups(metas, VOTERS[-1:], record_count, 1)
     cluster.stop()
 
@@ -126,17 +138,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", type=int, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="must not exist")
+    parser.add_argument("--step", choices=("load", "measure"), help="the default is both")
     arguments = parser.parse_args()
-    arguments.directory.mkdir(parents=True)
+    if arguments.step != "measure":
+        arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory, read_replica_count=len(READ_REPLICAS), settings=SETTINGS)
     try:
         with MetalogCluster(cluster) as metas:
-            load_records(metas, arguments.records)
-            measure_meta_role(metas, arguments.records)
-            measure_commits(metas)
+            if arguments.step != "measure":
+                load_records(metas, arguments.records)
+            if arguments.step != "load":
+                measure_meta_role(metas, arguments.records)
+                measure_commits(metas)
     finally:
         cluster.stop()
-        shutil.rmtree(arguments.directory)
+        if arguments.step != "load":
+            shutil.rmtree(arguments.directory)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,30 @@ TEST(ChecksumTest, MatchesTheStandardCheckValue) {
   EXPECT_EQ(ComputeCrc32c(""), 0);
 }
 
+uint32_t ComputeCrc32cBitwise(std::string_view bytes) {
+  constexpr uint32_t kReflectedPolynomial = 0x82f63b78;
+  uint32_t remainder = UINT32_MAX;
+  for (const char byte : bytes) {
+    remainder ^= static_cast<uint8_t>(byte);
+    for (int bit = 0; bit < 8; ++bit) {
+      remainder = (remainder >> 1) ^ (kReflectedPolynomial * (remainder & 1));
+    }
+  }
+  return ~remainder;
+}
+
+// ISA-L has separate code for short, medium and long inputs, and for unaligned heads.
+TEST(ChecksumTest, MatchesTheDefinitionAtEveryLengthAndAlignment) {
+  const std::string buffer = MakeRandomBytes(2 * kChunkBytes, 1);
+  for (size_t length = 0; length <= kChunkBytes + 64; ++length) {
+    const std::string_view bytes = std::string_view(buffer).substr(length % 61, length);
+    const uint32_t expected = ComputeCrc32cBitwise(bytes);
+    ASSERT_EQ(ComputeCrc32c(bytes), expected) << "length=" << length;
+    const uint32_t head = ComputeCrc32c(bytes.substr(0, length / 3));
+    ASSERT_EQ(ExtendCrc32c(head, bytes.substr(length / 3)), expected) << "length=" << length;
+  }
+}
+
 TEST(ChecksumTest, ChunksAreBoundToTheirContentsBlockAndOffset) {
   const BlockId block_id(1, 2);
   std::string bytes = MakeRandomBytes(2 * kChunkBytes + 1, 1);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <isa-l/erasure_code.h>
 
 #include <bit>
 
@@ -29,6 +30,32 @@ TEST(ReedSolomonTest, FoldingEqualsAPlainEncodeAtEveryShortLength) {
       ASSERT_EQ(CombinePieces(GetParityCoefficients(row), sources, length),
                 pieces[kDataPieceCount + row])
           << "length=" << length;
+    }
+  }
+}
+
+// ISA-L has one kernel per row count, and each finishes with a vector that overlaps the last one.
+TEST(ReedSolomonTest, FoldChangesExactlyItsRangeAtEveryRowCountLengthAndAlignment) {
+  constexpr std::array<uint8_t, kParityPieceCount> kCoefficients = {0x53, 1, 0xff, 0};
+  constexpr size_t kBufferBytes = 400;
+  const std::string source = MakeRandomBytes(kBufferBytes, 1);
+  for (size_t row_count = 1; row_count <= kParityPieceCount; ++row_count) {
+    const RowEncoder encoder{std::span(kCoefficients).first(row_count)};
+    for (size_t length = 0; length <= 300; ++length) {
+      const std::string_view input = std::string_view(source).substr(length % 59, length);
+      std::vector<std::string> actual(row_count, MakeRandomBytes(kBufferBytes, 2));
+      std::vector<std::string> expected = actual;
+      std::vector<char*> rows;
+      for (size_t row = 0; row < row_count; ++row) {
+        const size_t offset = (length + 7 * row) % 61;
+        rows.push_back(&actual[row][offset]);
+        for (size_t index = 0; index < length; ++index) {
+          char& byte = expected[row][offset + index];
+          byte = static_cast<char>(byte ^ gf_mul(kCoefficients[row], input[index]));
+        }
+      }
+      encoder.Fold(input, rows);
+      ASSERT_EQ(actual, expected) << "row_count=" << row_count << " length=" << length;
     }
   }
 }

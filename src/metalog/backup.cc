@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,6 +12,7 @@
 #include "metalog/database.h"
 #include "metalog/voter_calls.h"
 #include "net/process_lock.h"
+#include "store/file.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -51,8 +51,8 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
                                                  (source / name).string(), file.size_bytes(),
                                                  error ? error.message() : "the size differs"));
     }
-    const FileDescriptor copy(open((target / name).c_str(), O_RDONLY | O_CLOEXEC));
-    if (fsync(copy.get()) != 0) return MakeErrnoStatus("sync " + (target / name).string());
+    ASSIGN_OR_RETURN(const File copy, File::Open(target / name, O_RDONLY));
+    RETURN_IF_ERROR(copy.Sync());
   }
   return SyncDirectory(target);
 }

@@ -1,14 +1,13 @@
 #include "metalog/checkpoint_transfer.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "base/file_descriptor.h"
 #include "base/ids.h"
 #include "config/files.h"
+#include "store/file.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -30,25 +29,15 @@ absl::Status CheckFileName(const std::string& name) {
 }
 
 absl::StatusOr<std::string> ReadChunk(const fs::path& path, uint64_t offset, uint64_t length) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() < 0) return MakeErrnoStatus("open " + path.string());
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   std::string bytes(length, '\0');
-  const ssize_t count = pread(file.get(), bytes.data(), length, static_cast<off_t>(offset));
-  if (count < 0) return MakeErrnoStatus("read " + path.string());
-  bytes.resize(count);
+  RETURN_IF_ERROR(file.ReadAt(offset, bytes));
   return bytes;
 }
 
-absl::Status AppendChunk(const fs::path& path, const std::string& bytes) {
-  const FileDescriptor file(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, S_IRUSR | S_IWUSR));
-  if (file.get() < 0) return MakeErrnoStatus("open " + path.string());
-  for (size_t offset = 0; offset < bytes.size();) {
-    const ssize_t count = write(file.get(), bytes.data() + offset, bytes.size() - offset);
-    if (count < 0) return MakeErrnoStatus("write " + path.string());
-    offset += count;
-  }
-  return absl::OkStatus();
+absl::Status WriteChunk(const fs::path& path, uint64_t offset, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT | O_DSYNC));
+  return file.WriteAt(offset, bytes);
 }
 
 absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const fs::path& directory) {
@@ -79,8 +68,8 @@ struct Download {
             absl::StrFormat("short checkpoint read: file=%s offset=%d expected=%d actual=%d",
                             file.name(), request.offset(), request.length(), bytes.size()));
       }
-      CO_RETURN_IF_ERROR(
-          co_await pool.Run([&] { return AppendChunk(directory / file.name(), bytes); }));
+      CO_RETURN_IF_ERROR(co_await pool.Run(
+          [&] { return WriteChunk(directory / file.name(), request.offset(), bytes); }));
       request.set_offset(request.offset() + request.length());
     } while (request.offset() < file.size_bytes());
     co_return absl::OkStatus();

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "metalog/log_entry.h"

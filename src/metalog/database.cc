@@ -132,6 +132,9 @@ rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
   options.keep_log_file_num = 4;
   // Recovers a prefix of the log. The guard treats a shortened log like any other old disk.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  // Recovery does not notice a missing write-ahead log if a later one exists. Flushing both column
+  // families together leaves only one (journal/dependency-assumptions.md).
+  options.atomic_flush = true;
   return options;
 }
 

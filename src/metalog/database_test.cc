@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "base/ids.h"
+#include <algorithm>
+#include <thread>
+
+#include "metalog/data_directory.h"
+#include "tests/support/test_data.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -13,9 +17,6 @@ constexpr int kKeyCount = 5000;
 
 class DatabaseTest : public testing::Test {
  protected:
-  void SetUp() override { fs::create_directories(root_); }
-  void TearDown() override { fs::remove_all(root_); }
-
   std::shared_ptr<Database> OpenDatabase(const std::string& name) const {
     return Database::Open(root_ / name, {}, Database::OpenMode::kCreateIfMissing).value();
   }
@@ -26,7 +27,14 @@ class DatabaseTest : public testing::Test {
     return key_count;
   }
 
-  fs::path root_ = testing::TempDir() + "database-" + RawId::Generate().ToHex();
+  std::vector<fs::path> ListWriteAheadLogs(const std::string& name) const {
+    std::vector<fs::path> paths = ListDirectory(root_ / name).value();
+    std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".log"; });
+    return paths;
+  }
+
+  TemporaryDirectory directory_;
+  fs::path root_ = directory_.path();
 };
 
 TEST_F(DatabaseTest, ALargeEntryIsAtomicWhereverTheWriteAheadLogEnds) {
@@ -41,8 +49,8 @@ TEST_F(DatabaseTest, ALargeEntryIsAtomicWhereverTheWriteAheadLogEnds) {
   for (int cut = 0; cut < kCutCount; ++cut) {
     const std::string name = std::to_string(cut);
     fs::copy(root_ / "original", root_ / name);
-    for (const fs::path& file : fs::directory_iterator(root_ / name)) {
-      if (file.extension() == ".log") fs::resize_file(file, fs::file_size(file) * cut / kCutCount);
+    for (const fs::path& file : ListWriteAheadLogs(name)) {
+      fs::resize_file(file, fs::file_size(file) * cut / kCutCount);
     }
     const PositionedSnapshot recovered = OpenDatabase(name)->GetSnapshot();
     EXPECT_EQ(CountKeys(*recovered.snapshot), kKeyCount * recovered.position.index()) << cut;
@@ -50,6 +58,32 @@ TEST_F(DatabaseTest, ALargeEntryIsAtomicWhereverTheWriteAheadLogEnds) {
   }
   EXPECT_GT(complete_count, 0);
   EXPECT_LT(complete_count, kCutCount);
+}
+
+TEST_F(DatabaseTest, LosingAWriteAheadLogLeavesNoGapInTheState) {
+  // An unknown field makes the entries fill a memtable of the log while the state's stays small.
+  constexpr int kEntryCount = 100;
+  constexpr int kUnknownFieldNumber = 1000;
+  std::shared_ptr<Database> database = OpenDatabase("database");
+  for (int index = 0; index < kEntryCount; ++index) {
+    pb::LogEntry entry;
+    ASSERT_TRUE(entry.ParseFromString(
+        EncodeEntry(database->GetSnapshot().position, 1, {{std::to_string(index), "value"}})));
+    pb::LogEntry::GetReflection()->MutableUnknownFields(&entry)->AddLengthDelimited(
+        kUnknownFieldNumber, std::string(kMiB, 'x'));
+    ASSERT_TRUE(database->Apply({entry.SerializeAsString()}).ok());
+  }
+  // The flush runs in the background.
+  const TimePoint deadline = Clock::now() + 60s;
+  while (ListWriteAheadLogs("database").size() > 1 && Clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  database.reset();
+  fs::remove(std::ranges::min(ListWriteAheadLogs("database")));
+
+  const PositionedSnapshot recovered = OpenDatabase("database")->GetSnapshot();
+  EXPECT_GT(recovered.position.index(), 0);
+  EXPECT_EQ(CountKeys(*recovered.snapshot), recovered.position.index());
 }
 
 }  // namespace

@@ -9,11 +9,11 @@ std::pair<uint64_t, uint64_t> GetTenure(const pb::WriterId& writer) {
   return {writer.generation(), writer.first_index()};
 }
 
-}  // namespace
-
 bool IsSameWriter(const pb::WriterId& left, const pb::WriterId& right) {
   return GetTenure(left) == GetTenure(right) && left.name() == right.name();
 }
+
+}  // namespace
 
 void WriterTracker::NoteAlive(const pb::WriterId& writer) {
   const bool was_alive = FindLiveWriter() != nullptr;

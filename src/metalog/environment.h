@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "config/cluster_config.h"
 #include "metalog/metrics.h"
 #include "metalog/replica.h"
@@ -61,7 +59,5 @@ struct Environment {
   absl::Status failure;
   Event failed;
 };
-
-bool IsSameWriter(const pb::WriterId& left, const pb::WriterId& right);
 
 }  // namespace stripeline::metalog

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/ids.h"
+#include "tests/support/test_data.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -10,14 +10,10 @@ namespace {
 class ReplicaTest : public testing::Test {
  protected:
   void SetUp() override { Reopen(); }
-  void TearDown() override {
-    replica_.reset();
-    std::filesystem::remove_all(root_);
-  }
 
   void Reopen() {
     replica_.reset();
-    auto opened = Replica::Open(DataDirectory(root_ / "data"), root_ / "joined/meta",
+    auto opened = Replica::Open(DataDirectory(root_.path() / "data"), root_.path() / "joined/meta",
                                 {.log_retention_bytes = 4 * kKiB}, pool_);
     ASSERT_EQ(opened.status(), absl::OkStatus());
     replica_ = *std::move(opened);
@@ -36,7 +32,7 @@ class ReplicaTest : public testing::Test {
     return loop_.Run(replica_->Promise(generation, TimePoint::max()));
   }
 
-  std::filesystem::path root_ = testing::TempDir() + "replica-" + RawId::Generate().ToHex();
+  TemporaryDirectory root_;
   EventLoop loop_;
   BlockingPool pool_{1};
   std::unique_ptr<Replica> replica_;

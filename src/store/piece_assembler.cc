@@ -49,8 +49,8 @@ struct PieceAssembler::Assembly {
 
   std::mutex mutex;
   PieceInfo piece;
-  std::unique_ptr<PieceWriter>
-      writer;  // Null before the first part, after an error and at the end.
+  // Null before the first part, after an error and at the end.
+  std::unique_ptr<PieceWriter> writer;
   std::vector<bool> has_chunk;
   uint64_t missing_chunk_count = 0;
   std::optional<uint32_t> crc32c;

@@ -161,7 +161,15 @@ absl::Status PieceStore::PublishIncoming(const PieceInfo& info) {
     used_bytes_ += bytes;
     ++piece_count_;
   }
-  return pieces_.Sync();
+  return SyncPieceDirectory();
+}
+
+// Linux reports a writeback error once, so a later fsync can succeed without the lost entries.
+absl::Status PieceStore::SyncPieceDirectory() const {
+  const absl::Status status = pieces_.Sync();
+  const std::scoped_lock lock(mutex_);
+  directory_sync_status_.Update(status);
+  return directory_sync_status_;
 }
 
 void PieceStore::ReleaseIncoming(const PieceInfo& info) {
@@ -175,7 +183,7 @@ void PieceStore::ReleaseIncoming(const PieceInfo& info) {
 absl::Status PieceStore::DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause) {
   absl::Status status;
   for (const CopyId copy_id : copy_ids) status.Update(DeletePiece(copy_id, cause));
-  status.Update(pieces_.Sync());
+  status.Update(SyncPieceDirectory());
   return status;
 }
 

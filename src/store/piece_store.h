@@ -53,8 +53,9 @@ class PieceStore {
   // synced. Absent copies are no error. A writer of one of them can no longer commit.
   absl::Status DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause);
 
-  // Makes every copy that is visible now durable.
-  absl::Status SyncPieceDirectory() const { return pieces_.Sync(); }
+  // Makes every copy that is visible now durable. After one failure, this and every commit and
+  // delete fail until the store is opened again.
+  absl::Status SyncPieceDirectory() const;
 
   absl::StatusOr<bool> ContainsPiece(CopyId copy_id) const;
   // Returns all finished copies, sorted.
@@ -82,6 +83,7 @@ class PieceStore {
   const std::optional<uint64_t> capacity_bytes_;
 
   mutable std::mutex mutex_;
+  mutable absl::Status directory_sync_status_;
   uint64_t used_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t piece_count_ = 0;

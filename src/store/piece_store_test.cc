@@ -1,5 +1,6 @@
 #include "store/piece_store.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -144,6 +145,27 @@ TEST_F(PieceStoreTest, DeleteStopsWritesInProgressAndLateOnes) {
   EXPECT_TRUE(absl::IsFailedPrecondition(WriteAll().status()));
   EXPECT_FALSE(store_->ContainsPiece(kCopy).value());
   EXPECT_FALSE(HasUnfinishedFiles());
+}
+
+// Returns the descriptor with which this process has `path` open, or -1.
+int FindDescriptor(const fs::path& path) {
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored;
+    if (fs::equivalent(entry.path(), path, ignored)) return std::stoi(entry.path().filename());
+  }
+  return -1;
+}
+
+TEST_F(PieceStoreTest, RetryDoesNotConfirmACopyWhoseDirectorySyncFailed) {
+  // An O_PATH descriptor works for rename and stat, and fails fsync.
+  const fs::path path = directory_.path() / "pieces";
+  const int descriptor = FindDescriptor(path);
+  ASSERT_EQ(dup2(File::Open(path, O_PATH)->descriptor(), descriptor), descriptor);
+  EXPECT_FALSE(WriteAll().ok());
+  ASSERT_TRUE(fs::exists(GetPiecePath()));
+
+  ASSERT_EQ(dup2(File::Open(path, O_RDONLY)->descriptor(), descriptor), descriptor);
+  EXPECT_FALSE(WriteAll().ok());
 }
 
 TEST_F(PieceStoreTest, SpaceIsReservedAndReturned) {
