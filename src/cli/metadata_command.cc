@@ -91,15 +91,17 @@ Task<absl::Status> CreateBackup(ClientContext& context, std::string directory) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> RestoreBackup(ClientContext& context, std::string directory, std::string name) {
-  const ProcessConfig* process = context.config.FindProcess(name);
+// Runs on the voter's machine, which does not have the admin key.
+absl::Status RestoreBackup(const ClusterConfig& config, const std::string& directory,
+                           const std::string& name, bool is_json) {
+  const ProcessConfig* process = config.FindProcess(name);
   if (process == nullptr || process->role != Role::kMeta || !process->is_voter) {
-    co_return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
+    return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
   }
-  CO_ASSIGN_OR_RETURN(const pb::BackupRecord backup, metalog::RestoreBackup(directory, *process));
+  ASSIGN_OR_RETURN(const pb::BackupRecord backup, metalog::RestoreBackup(directory, *process));
   PrintBackup(backup, "Restored; start the voters and run `stripeline metadata force-recover`",
-              context.is_json);
-  co_return absl::OkStatus();
+              is_json);
+  return absl::OkStatus();
 }
 
 void DefineMetadata(CLI::App& root) {
@@ -118,8 +120,9 @@ void DefineMetadata(CLI::App& root) {
   CLI::App* restore = group->add_subcommand("restore", "Copy a backup into a stopped, empty voter");
   restore->add_option("--from", *directory, "The backup directory")->required();
   restore->add_option("--name", *name, "A voter on this machine")->required();
-  SetClientAction(*restore, [directory, name](ClientContext& context) {
-    return RestoreBackup(context, *directory, *name);
+  const CLI::Option* json = restore->add_flag("--json")->description("Print JSON");
+  SetConfigAction(*restore, [directory, name, json](const ClusterConfig& config) {
+    return RestoreBackup(config, *directory, *name, json->count() > 0);
   });
 
   CLI::App* force = group->add_subcommand(

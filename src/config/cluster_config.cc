@@ -20,8 +20,7 @@ constexpr size_t kMaxHostLength = 253;
 constexpr int kReplicaCount = 3;
 constexpr uint64_t kMinBlockSizeLimit = 4 * kKiB;
 constexpr uint64_t kMaxBlockSizeLimit = kGiB;
-constexpr std::array kRoleSections = {"node",     "meta",    "gateway",
-                                      "archiver", "nightly", "maintenance"};
+constexpr std::array kRoleSections = {"node", "meta", "gateway", "nightly", "maintenance"};
 
 bool IsIdentifier(const std::string& text, size_t max_length, std::string_view punctuation) {
   return !text.empty() && text.size() <= max_length && std::ranges::all_of(text, [&](char letter) {

@@ -68,7 +68,7 @@ struct ClusterConfig {
   std::vector<ProcessConfig> gateways;
   std::vector<ProcessConfig> archivers;
 
-  // Returns one of the tables that a role parses by itself: "node", "meta", "gateway", "archiver",
+  // Returns one of the tables that a role parses by itself: "node", "meta", "gateway",
   // "nightly" or "maintenance". It is empty if absent. Call Finish on it after reading.
   TomlTable GetSection(std::string_view name) const;
 

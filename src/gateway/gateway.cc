@@ -124,8 +124,8 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   co_await AcceptConnections(
       std::make_shared<Acceptor>(std::move(acceptor)), [&](Socket socket) -> Task<void> {
         Worker& next = workers[next_index++ % workers.size()];
-        Worker& idlest = *std::ranges::min_element(workers, {}, &Worker::connection_count);
-        (idlest.connection_count() < next.connection_count() ? idlest : next)
+        Worker& least_loaded = *std::ranges::min_element(workers, {}, &Worker::connection_count);
+        (least_loaded.connection_count() < next.connection_count() ? least_loaded : next)
             .Adopt(std::move(socket), protocol);
         co_return;
       });

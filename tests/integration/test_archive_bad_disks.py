@@ -11,13 +11,13 @@ from support.archival import (
     BUCKET,
     count_skipped_blocks,
     list_piece_files,
-    list_stripes,
     run_job,
     upload_blocks,
     verify_archived_cluster,
 )
 from support.cluster import Cluster
 from support.objects import verify_objects
+from support.storage import list_stripes
 
 
 def find_replicas(cluster: Cluster, objects: dict[str, bytes]) -> dict[str, list[Path]]:

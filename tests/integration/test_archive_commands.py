@@ -13,7 +13,6 @@ from support.archival import (
     get_job_status,
     get_share,
     list_piece_files,
-    list_stripes,
     run_job,
     start_job,
     upload_blocks,
@@ -22,6 +21,7 @@ from support.archival import (
 )
 from support.cluster import STRIPELINE, Cluster, wait_until
 from support.objects import verify_objects
+from support.storage import list_stripes
 
 STRATEGIES = ["auto", "central", "chain-naive", "archpipe", "ear", "central-priced"]
 

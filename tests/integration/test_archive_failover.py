@@ -14,7 +14,6 @@ from support.archival import (
     get_job_status,
     get_share,
     list_piece_files,
-    list_stripes,
     start_job,
     upload_blocks,
     verify_archived_cluster,
@@ -23,6 +22,7 @@ from support.archival import (
 )
 from support.cluster import DEFAULT_TIMEOUT_S, Cluster, wait_until
 from support.objects import verify_objects
+from support.storage import list_stripes
 
 
 def wait_for_parity_target(cluster: Cluster) -> str:

@@ -9,7 +9,6 @@ from support.archival import (
     count_skipped_blocks,
     create_slow_topology,
     list_piece_files,
-    list_stripes,
     run_job,
     start_job,
     upload_blocks,
@@ -17,6 +16,7 @@ from support.archival import (
     wait_for_job,
     wait_for_stripes_in_flight,
 )
+from support.storage import list_stripes
 
 
 @pytest.mark.parametrize(

@@ -64,8 +64,9 @@ def test_error_names_file_line_and_cause(tmp_path: Path, old: str, new: str, cau
         (TOPOLOGY.replace('"r0n1"', '"r0n0"').encode(), "already in use"),
         (TOPOLOGY.replace('"meta4"', '"meta4"\nvoter = false').encode(), "5 voting [[metas]]"),
         ((TOPOLOGY + "[gateway]\nthread = 1\n").encode(), "gateway.thread: unknown key"),
+        ((TOPOLOGY + "[archiver]\nlink_share = 0.1\n").encode(), "archiver: unknown key"),
     ],
-    ids=["utf-16", "oversized", "ports", "names", "voters", "role-section"],
+    ids=["utf-16", "oversized", "ports", "names", "voters", "role-section", "unknown-section"],
 )
 def test_rejects_invalid_file(tmp_path: Path, contents: bytes, cause: str) -> None:
     result = run_init(tmp_path, contents)

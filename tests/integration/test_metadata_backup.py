@@ -43,7 +43,11 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     table.write_bytes(contents)
     assert "Corruption" in cluster.run(*restore, damaged, check=False).stderr
 
+    # The voter's machine has only the files of `cluster export`.
+    admin_key = cluster.directory / "certs/admin.key"
+    hidden_key = admin_key.rename(tmp_path / "admin.key")
     cluster.run(*restore, backup)
+    hidden_key.rename(admin_key)
     force_recover = ("metadata", "force-recover", "--accept-data-loss")
     cluster.start(*(name for name in VOTERS if name != VOTERS[2]), wait=False)
     wait_for_reachable_voters(cluster, 4)

@@ -1,4 +1,4 @@
-"""Each S3 client syncs a tree with awkward names up and down, before and after archival."""
+"""Each S3 client syncs a tree with special characters in its names up and down, around archival."""
 
 import functools
 import random
@@ -17,7 +17,7 @@ max_block_size = "256KiB"
 tls_certificate = "certs/gateway0.crt"
 tls_private_key = "certs/gateway0.key"
 """
-AWKWARD_NAMES = [
+SPECIAL_NAMES = [
     "x y",
     "x+y",
     "5%",
@@ -36,7 +36,7 @@ MULTIPART_SIZE = 11 * MIB
 
 def create_tree(directory: Path) -> dict[str, bytes]:
     generator = random.Random(1)
-    files = {name: generator.randbytes(256 * KIB) for name in AWKWARD_NAMES}
+    files = {name: generator.randbytes(256 * KIB) for name in SPECIAL_NAMES}
     files |= {"empty": b"", "multipart": generator.randbytes(MULTIPART_SIZE)}
     for name, contents in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)

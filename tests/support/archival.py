@@ -7,8 +7,9 @@ from typing import Any
 
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
+from support.s3 import KIB
+from support.storage import list_stripes
 
-KIB = 1024
 BLOCK_SIZE = 128 * KIB
 BUCKET = "cold"
 LINK_BYTES_PER_S = 10e9 / 8
@@ -72,11 +73,6 @@ def wait_for_stripes_in_flight(cluster: Cluster) -> JobStatus:
 
 def count_skipped_blocks(status: JobStatus) -> dict[str, int]:
     return {entry["reason"]: entry["blocks"] for entry in status["skipped"]}
-
-
-def list_stripes(cluster: Cluster) -> list[dict[str, Any]]:
-    stripes: list[dict[str, Any]] = cluster.run_json("stripe", "list")["stripes"]
-    return stripes
 
 
 def list_piece_files(cluster: Cluster) -> set[Path]:
