@@ -1,6 +1,7 @@
 #include "client/node_client.h"
 
 #include "coding/checksum.h"
+#include "coding/range_checksum.h"
 #include "proto/node.pb.h"
 
 namespace stripeline {
@@ -11,22 +12,21 @@ Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node
   request.set_copy_id(range.copy_id.ToBytes());
   request.set_offset(range.offset);
   request.set_length(range.length);
-  std::string chunks;
-  options.response_payload = &chunks;
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client.Call<proto::ReadPieceResponse>(
-                                               std::move(node), request, std::move(options)));
-  const uint64_t chunks_offset = AlignDownToChunk(range.offset);
-  const uint64_t prefix_bytes = range.offset - chunks_offset;
-  if (chunks.size() < prefix_bytes + range.length) {
+  request.set_trim_chunks(true);
+  std::string bytes;
+  options.response_payload = &bytes;
+  CO_ASSIGN_OR_RETURN(auto response, co_await client.Call<proto::ReadPieceResponse>(
+                                         std::move(node), request, std::move(options)));
+  std::string& checksums = *response.mutable_chunk_checksums();
+  if (!response.is_trimmed())
+    TrimChunks(range.block_id, range.offset, range.length, bytes, checksums);
+  if (bytes.size() != range.length) {
     co_return absl::DataLossError(absl::StrFormat(
         "ReadPieceRange: the piece ends before the range: copy_id=%s offset=%d length=%d",
         range.copy_id.ToHex(), range.offset, range.length));
   }
-  CO_RETURN_IF_ERROR(
-      VerifyChunkChecksums(range.block_id, chunks_offset, chunks, response.chunk_checksums()));
-  chunks.resize(prefix_bytes + range.length);
-  chunks.erase(0, prefix_bytes);
-  co_return chunks;
+  CO_RETURN_IF_ERROR(VerifyTrimmedChunks(range.block_id, range.offset, bytes, checksums));
+  co_return bytes;
 }
 
 Task<absl::Status> WriteWholePiece(RpcClient& client, Address node, CopyId copy_id,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coding/piece_limits.h"
+#include "coding/range_checksum.h"
 #include "node/copy_report.h"
 #include "node/task_failure.h"
 
@@ -72,12 +73,18 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
   ChunkBuffer chunks;
   CO_RETURN_IF_ERROR(co_await context_.read_pool->Run([&]() -> absl::Status {
     ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));
-    return reader.ReadChunks(request.offset(), request.length(), chunks);
+    RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
+    if (request.trim_chunks()) {
+      TrimChunks(reader.info().block_id, request.offset(), request.length(), chunks.payload,
+                 chunks.checksums);
+    }
+    return absl::OkStatus();
   }));
   context_.metrics.customer.sent_bytes.Increment(static_cast<double>(chunks.payload.size()));
   context_.read_backlog.RecordResponse(chunks.payload.size(), Clock::now());
   call.response_payload = std::move(chunks.payload);
   proto::ReadPieceResponse response;
+  response.set_is_trimmed(request.trim_chunks());
   response.set_chunk_checksums(std::move(chunks.checksums));
   co_return response;
 }

@@ -67,6 +67,18 @@ def test_reads_hedge_around_stalled_replicas(create_cluster) -> None:
     assert get_gateway_metric(cluster, "hedged_reads_total") > 0
 
 
+def test_slow_racks_share_a_read(create_cluster) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1, uplink="5Mbit/s")
+    s3 = cluster.create_s3_client()
+    bucket = create_bucket(s3)
+    objects = upload_objects(s3, bucket, [256 * KIB + 1] * 5)
+    for key, contents in objects.items():
+        assert read_object(s3, bucket, key, Range="bytes=1001-200001") == contents[1001:200002]
+    assert get_gateway_metric(cluster, "split_reads_total") > 0
+    cluster.stop("r0n0", "r1n0")
+    verify_objects(s3, bucket, objects)
+
+
 def test_read_combines_the_intact_ranges_of_corrupt_replicas(cluster: Cluster) -> None:
     s3 = cluster.create_s3_client()
     bucket = create_bucket(s3)

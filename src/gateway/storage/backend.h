@@ -62,6 +62,7 @@ class Backend {
   // False for a node that registered after the last poll of the cluster view.
   bool IsNodeKnown(NodeId node) const { return node < cluster_.topology().node_count(); }
 
+  RackId GetRack(NodeId node) const { return cluster_.topology().rack_of(node); }
   ReadEstimate EstimateRead(NodeId node, uint64_t byte_count, TimePoint now);
 
   // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as

@@ -24,7 +24,8 @@ double ReadCostModel::LinkLoad::GetSlowdown(TimePoint now) const {
 }
 
 void ReadCostModel::LinkLoad::RecordSlowdown(double sample, TimePoint now) {
-  slowdown = std::lerp(GetSlowdown(now), std::min(sample, kMaxSlowdown), kSampleWeight);
+  // A short read can pass a slow link within a shaper's burst, which says nothing of a long one.
+  slowdown = std::lerp(GetSlowdown(now), std::clamp(sample, 1.0, kMaxSlowdown), kSampleWeight);
   slowdown_time = now;
 }
 

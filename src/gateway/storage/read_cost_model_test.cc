@@ -49,6 +49,11 @@ TEST_F(ReadCostModelTest, LearnsThatAnUplinkIsSlowAndLaterTriesItAgain) {
   EXPECT_NEAR(ToSeconds(GetCost(1)), ToSeconds(GetCost(2)), 1e-3);
 }
 
+TEST_F(ReadCostModelTest, NeverExpectsMoreThanTheDeclaredRate) {
+  for (int count = 0; count < 10; ++count) RunRead(4, 1ms);
+  EXPECT_NEAR(ToSeconds(GetCost(4)), 0.101, 1e-6);
+}
+
 TEST_F(ReadCostModelTest, AvoidsFailedAndDeadNodes) {
   RunRead(0, 1ms, /*has_answered=*/false);
   topology_.SetNodeState(2, {.alive = false});

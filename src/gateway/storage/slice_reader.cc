@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 
 namespace stripeline::gateway {
@@ -14,8 +15,10 @@ namespace {
 // A request is late after this multiple of its estimate plus the margin.
 constexpr int kLateFactor = 2;
 constexpr Duration kLateMargin = 10ms;
-// A copy that is cheaper than this is read without considering the stripe.
-constexpr Duration kDecodeThreshold = 25ms;
+// A copy that is cheaper than this is read without considering the stripe or a split.
+constexpr Duration kSlowReadCost = 25ms;
+// A slice is read in two halves if that costs less than this fraction of reading it whole.
+constexpr double kMaxSplitCostFraction = 0.75;
 // A damaged copy may still be intact in this range, so it is the last choice.
 constexpr Duration kDamagedCopyCost = 3s;
 constexpr Duration kMinRefreshInterval = 20ms;
@@ -186,7 +189,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     const std::optional<Alternative> alternative = ChooseAlternative(now);
     if (!alternative) return StartRefresh(now, /*with_block=*/true);
     const bool lacks_stripe = !block().stripe_id().empty() && !location_->stripe;
-    if (lacks_stripe && alternative->cost > kDecodeThreshold) {
+    if (lacks_stripe && alternative->cost > kSlowReadCost) {
       StartRefresh(now, /*with_block=*/false);
       if (now < refresh_late_time_) return refresh_late_time_;
     }
@@ -233,7 +236,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (is_refreshing_) return TimePoint::max();
     if (now < next_refresh_time_) return next_refresh_time_;
     is_refreshing_ = true;
-    refresh_late_time_ = now + kDecodeThreshold;
+    refresh_late_time_ = now + kSlowReadCost;
     Spawn(backend_.executor(), [self = shared_from_this(), with_block]() -> Task<void> {
       const absl::Status status = co_await self->RefreshLocation(with_block);
       if (!status.ok()) self->last_error_ = status;
@@ -289,6 +292,49 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   Duration refresh_interval_{};
 };
 
+// Returns whether two racks would deliver one half each much sooner than one delivers the whole.
+bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t length) {
+  if (block.copies_size() < 2) return false;
+  const TimePoint now = Clock::now();
+  Duration whole_cost = Duration::max();
+  std::vector<std::pair<Duration, RackId>> halves;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() == proto::COPY_DAMAGED || !backend.IsNodeKnown(copy.node_id())) continue;
+    whole_cost = std::min(whole_cost, backend.EstimateRead(copy.node_id(), length, now).cost);
+    if (whole_cost <= kSlowReadCost) return false;
+    halves.emplace_back(backend.EstimateRead(copy.node_id(), length / 2, now).cost,
+                        backend.GetRack(copy.node_id()));
+  }
+  std::ranges::sort(halves);
+  return std::ranges::any_of(halves, [&](const auto& half) {
+    return half.second != halves.front().second && half.first < kMaxSplitCostFraction * whole_cost;
+  });
+}
+
+Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
+                                            std::shared_ptr<BlockLocation> location,
+                                            uint64_t offset, uint64_t length) {
+  const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
+  absl::StatusOr<std::string> bytes = co_await read->Run();
+  read->Release();
+  co_return bytes;
+}
+
+// The second half chooses its copy when the first is already pending, and so avoids that rack.
+Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
+                                             std::shared_ptr<BlockLocation> location,
+                                             uint64_t offset, uint64_t length) {
+  const uint64_t first_length = length / 2;
+  std::vector<Task<absl::StatusOr<std::string>>> reads;
+  reads.push_back(ReadWhole(backend, location, offset, first_length));
+  reads.push_back(ReadWhole(backend, location, offset + first_length, length - first_length));
+  auto halves = co_await WhenAll(std::move(reads));
+  CO_RETURN_IF_ERROR(halves[0].status());
+  CO_RETURN_IF_ERROR(halves[1].status());
+  backend.metrics().split_reads.Increment();
+  co_return *std::move(halves[0]) + *halves[1];
+}
+
 }  // namespace
 
 Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
@@ -296,9 +342,10 @@ Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             uint64_t offset, uint64_t length) {
   const SliceCache::Key key(location->block.block_id(), offset, length);
   if (const auto cached = backend.slice_cache().Find(key)) co_return *cached;
-  const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
-  absl::StatusOr<std::string> bytes = co_await read->Run();
-  read->Release();
+  const auto read = length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)
+                        ? ReadHalves
+                        : ReadWhole;
+  absl::StatusOr<std::string> bytes = co_await read(backend, std::move(location), offset, length);
   if (bytes.ok()) backend.slice_cache().Insert(key, *bytes);
   co_return bytes;
 }
