@@ -1,7 +1,5 @@
 #include "planning/cost_model.h"
 
-#include <vector>
-
 #include "striping/locality_input.h"
 
 namespace stripeline {
@@ -16,24 +14,13 @@ constexpr double kMaxBusyPeakWeight = 0.02;
 
 double CostModel::ComputeReferencePrice() const {
   if (!link_aware_) return 1;
-  double total_cap = 0;
-  for (RackId rack = 0; rack < topology().rack_count(); ++rack) {
-    total_cap += topology().link_cap(GetUplinkOut(rack)) + topology().link_cap(GetUplinkIn(rack));
-  }
-  return 1 / total_cap;
+  return 1 /
+         (topology().total_cap(LinkKind::kUplinkOut) + topology().total_cap(LinkKind::kUplinkIn));
 }
 
 double CostModel::ComputeTransferPrice() const {
-  double uplink_cap = 0;
-  double node_cap = 0;
-  for (RackId rack = 0; rack < topology().rack_count(); ++rack) {
-    const std::vector<NodeId>& nodes = topology().nodes_in_rack(rack);
-    if (nodes.empty()) continue;
-    uplink_cap += topology().link_cap(GetUplinkOut(rack));
-    // The first node stands for the rack.
-    node_cap +=
-        topology().link_cap(GetNodeOutLink(nodes.front())) * static_cast<double>(nodes.size());
-  }
+  const double uplink_cap = topology().total_cap(LinkKind::kUplinkOut);
+  const double node_cap = topology().total_cap(LinkKind::kNodeOut);
   const double scarcity = std::min(kNodeBoundRatio * uplink_cap / node_cap, 1.0);
   const double fading = kMaxBusyPeakWeight / std::max(peak_weight(), kMaxBusyPeakWeight);
   return kTransferPriceFactor * fading * scarcity * scarcity * scarcity * scarcity / node_cap;

@@ -13,6 +13,8 @@ constexpr double kTieFraction = 1e-3;
 // A plan sends two to four parities away, so the third cheapest rack is typical.
 constexpr size_t kTypicalRank = 2;
 constexpr size_t kFirstSortCount = 6;
+// A larger cluster's racks are ranked in samples of at most this size, one after another.
+constexpr size_t kSampleRackCount = 32;
 
 }  // namespace
 
@@ -33,19 +35,11 @@ int PieceOccupancy::CountPieces(RackId rack) const {
 }
 
 DestinationChooser::DestinationChooser(const CostModel& costs, uint64_t seed)
-    : costs_(&costs), seed_(MixBits(seed)), reference_price_(costs.ComputeReferencePrice()) {
-  const Topology& topology = costs.topology();
-  SeededRandom random(seed_);
-  rack_prices_.reserve(topology.rack_count());
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
-    if (nodes.empty()) continue;
-    // One random node stands for the rack.
-    const double fraction = random.DrawFraction();
-    const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
-    const double price = costs.GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
-    rack_prices_.emplace_back(price * (1 + (kTieFraction * fraction)), rack);
-  }
+    : costs_(&costs),
+      seed_(MixBits(seed)),
+      reference_price_(costs.ComputeReferencePrice()),
+      sample_count_((costs.topology().rack_count() + kSampleRackCount - 1) / kSampleRackCount) {
+  rack_prices_.reserve(kSampleRackCount);
   GetRankedRack(0);
 }
 
@@ -79,7 +73,26 @@ double DestinationChooser::GetNodePrice(NodeId node, uint64_t length) const {
   return price;
 }
 
+// Sample i is every `sample_count_`-th rack from an offset that depends on i and the seed.
+void DestinationChooser::AddRackSample() {
+  const Topology& topology = costs_->topology();
+  SeededRandom random(seed_ + added_sample_count_);
+  const size_t offset = ((seed_ % sample_count_) + added_sample_count_++) % sample_count_;
+  for (auto rack = static_cast<RackId>(offset); rack < topology.rack_count();
+       rack += sample_count_) {
+    const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
+    if (nodes.empty()) continue;
+    // One random node stands for the rack.
+    const double fraction = random.DrawFraction();
+    const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
+    const double price = costs_->GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
+    rack_prices_.emplace_back(price * (1 + (kTieFraction * fraction)), rack);
+  }
+}
+
 RackId DestinationChooser::GetRankedRack(size_t rank) {
+  while (rank >= rack_prices_.size() && added_sample_count_ < sample_count_) AddRackSample();
+  if (rank >= rack_prices_.size()) return kNoRack;
   if (rank >= sorted_count_) {
     const size_t count = std::min(std::max(kFirstSortCount, 4 * rank), rack_prices_.size());
     std::partial_sort(rack_prices_.begin() + static_cast<ptrdiff_t>(sorted_count_),
@@ -120,7 +133,7 @@ NodeId DestinationChooser::ChooseInRack(RackId rack, uint64_t length, bool is_pa
 
 NodeId DestinationChooser::Choose(uint64_t length, bool is_parity, const PieceOccupancy& occupancy,
                                   absl::FunctionRef<bool(NodeId)> is_accepted) {
-  for (size_t rank = 0; rank < rack_prices_.size(); ++rank) {
+  for (size_t rank = 0; GetRankedRack(rank) != kNoRack; ++rank) {
     const NodeId node = ChooseInRack(GetRankedRack(rank), length, is_parity, occupancy);
     if (node != kNoNode && is_accepted(node)) return node;
   }

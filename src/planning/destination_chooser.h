@@ -37,7 +37,7 @@ struct PricedNode {
 };
 
 // Chooses nodes for new pieces by the price of their incoming links and by free space. Looks at
-// every rack once, and at a bounded sample of a rack's nodes. Borrows `costs`.
+// bounded samples of the racks and of a rack's nodes, and at more only if those are full. Borrows `costs`.
 class DestinationChooser {
  public:
   static constexpr size_t kSampleNodeCount = 8;
@@ -72,11 +72,15 @@ class DestinationChooser {
 
  private:
   double GetNodePrice(NodeId node, uint64_t length) const;
+  void AddRackSample();
+  // Returns kNoRack after the last rack.
   RackId GetRankedRack(size_t rank);
 
   const CostModel* costs_;
   uint64_t seed_;
   double reference_price_;
+  size_t sample_count_;
+  size_t added_sample_count_ = 0;
   // The first `sorted_count_` are the cheapest, in order.
   std::vector<std::pair<double, RackId>> rack_prices_;
   size_t sorted_count_ = 0;

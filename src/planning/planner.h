@@ -38,8 +38,8 @@ struct PlanningContext {
 // Returns InvalidArgument unless `context` has nodes, a price for each link and all of `nodes`.
 absl::Status CheckContext(const PlanningContext& context, std::span<const NodeId> nodes);
 
-// Returns a valid kEncode plan for `blocks`. A pure function of its arguments that takes O(racks +
-// nodes per rack), so call it at admission, with current prices, to bind sources and parity nodes
+// Returns a valid kEncode plan for `blocks`. A pure function of its arguments that usually takes
+// constant time, so call it at admission, with current prices, to bind sources and parity nodes
 // late. `seed` breaks ties and decides every choice of a link-blind strategy.
 //
 // Returns Unavailable if a block has no live holder, or ResourceExhausted with the cause if the

@@ -220,6 +220,20 @@ TEST_F(PlannerTest, FillsTheSmallestPossibleCluster) {
   }
 }
 
+TEST_F(PlannerTest, FindsTheOnlyRacksWithSpaceInALargeCluster) {
+  SetTopology(BuildTopology({test_cluster::MakeRacks(200, 2, 1000, 50)}).value());
+  const std::array<RackId, kStripeParityCount> racks_with_space = {50, 101, 152, 199};
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    if (std::ranges::count(racks_with_space, topology_.rack_of(node)) > 0) continue;
+    topology_.SetNodeState(node, {.capacity_bytes = kGiB, .free_bytes = 0});
+  }
+  const Plan plan =
+      MakePlan(MakeBlocks([](RackId input) { return Racks{input, input + 10, input + 20}; }));
+  for (const PlanOutput& output : plan.outputs) {
+    EXPECT_THAT(racks_with_space, ::testing::Contains(topology_.rack_of(output.node)));
+  }
+}
+
 TEST_F(PlannerTest, RejectsUnknownNodesAndMissingPrices) {
   StripeBlocks blocks = DrawBlocks(PlacementPolicy::kThreeRack, 1);
   blocks[2].holders[1] = 100;

@@ -99,27 +99,35 @@ void Topology::AddLink(LinkId link, double rate, double share) {
   if (limit > link_rates_.size()) {
     link_rates_.resize(limit);
     link_shares_.resize(limit);
+    link_caps_.resize(limit);
   }
   links_.push_back(link);
   link_rates_[link] = rate;
+  ApplyShare(link, share);
+}
+
+void Topology::ApplyShare(LinkId link, double share) {
   link_shares_[link] = share;
+  const double cap = link_rates_[link] * share;
+  const double old_cap = std::exchange(link_caps_[link], cap);
+  if (cap != kUnlimitedRate) total_caps_[static_cast<size_t>(GetLinkKind(link))] += cap - old_cap;
 }
 
 absl::Status Topology::SetLinkShare(LinkId link, double share) {
   RETURN_IF_ERROR(CheckShare(share, GetLinkName(link)));
-  link_shares_[link] = share;
+  ApplyShare(link, share);
   return absl::OkStatus();
 }
 
 absl::Status Topology::SetRackShare(RackId rack, double share) {
   RETURN_IF_ERROR(CheckShare(share, racks_[rack].name));
   racks_[rack].link_share = share;
-  link_shares_[GetUplinkOut(rack)] = share;
-  link_shares_[GetUplinkIn(rack)] = share;
+  ApplyShare(GetUplinkOut(rack), share);
+  ApplyShare(GetUplinkIn(rack), share);
   for (const NodeId node : rack_nodes_[rack]) {
-    link_shares_[GetNodeOutLink(node)] = share;
-    link_shares_[GetNodeInLink(node)] = share;
-    link_shares_[GetDiskLink(node)] = share;
+    ApplyShare(GetNodeOutLink(node), share);
+    ApplyShare(GetNodeInLink(node), share);
+    ApplyShare(GetDiskLink(node), share);
   }
   return absl::OkStatus();
 }
@@ -134,12 +142,6 @@ absl::Status Topology::CheckNode(NodeId node) const {
   if (node == kNoNode || node < node_count()) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrFormat("unknown node: node=%d node_count=%d", node, node_count()));
-}
-
-std::vector<double> Topology::GetLinkCaps() const {
-  std::vector<double> caps(link_id_limit());
-  for (const LinkId link : links_) caps[link] = link_cap(link);
-  return caps;
 }
 
 std::string Topology::GetLinkName(LinkId link) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -121,10 +122,12 @@ class Topology {
   // The rate is zero for an index that names no link, and kUnlimitedRate for an undeclared disk.
   double link_rate(LinkId link) const { return link_rates_[link]; }
   double link_share(LinkId link) const { return link_shares_[link]; }
-  double link_cap(LinkId link) const { return link_rates_[link] * link_shares_[link]; }
+  double link_cap(LinkId link) const { return link_caps_[link]; }
+  // The sum of link_cap() over the links of `kind`, without the undeclared disks.
+  double total_cap(LinkKind kind) const { return total_caps_[static_cast<size_t>(kind)]; }
 
   // Returns link_cap() of every link, indexed by LinkId.
-  std::vector<double> GetLinkCaps() const;
+  std::vector<double> GetLinkCaps() const { return link_caps_; }
 
   // Returns a name such as "r17.uplink.out", "r3n1.link.in" or "r3n1.disk".
   std::string GetLinkName(LinkId link) const;
@@ -148,6 +151,7 @@ class Topology {
 
  private:
   void AddLink(LinkId link, double rate, double share);
+  void ApplyShare(LinkId link, double share);
 
   std::vector<RackSpec> racks_;
   std::vector<NodeSpec> nodes_;
@@ -159,6 +163,8 @@ class Topology {
   std::vector<LinkId> links_;
   std::vector<double> link_rates_;
   std::vector<double> link_shares_;
+  std::vector<double> link_caps_;
+  std::array<double, kLinkKindCount> total_caps_{};
 };
 
 // Identical racks, as in a scenario file.
