@@ -9,7 +9,6 @@
 namespace stripeline {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kSeparators = " \t\r,";
 
 absl::StatusOr<std::vector<std::string>> SplitNames(std::string_view line) {
@@ -36,7 +35,8 @@ class StripeListParser {
     if (names.empty()) return absl::OkStatus();
     if (names.size() != kStripeBlockCount) {
       return absl::InvalidArgumentError(
-          absl::StrFormat("a stripe needs %d blocks: found %d", kStripeBlockCount, names.size()));
+          absl::StrFormat("expected %d names separated by spaces or commas: found %d",
+                          kStripeBlockCount, names.size()));
     }
     for (const std::string& name : names) {
       const auto [entry, is_new] = first_line_numbers_.emplace(name, line_number);
@@ -61,7 +61,6 @@ class StripeListParser {
 
 absl::StatusOr<std::vector<ListedStripe>> ParseStripeList(std::string_view text,
                                                           std::string_view file_name) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   StripeListParser parser;
   int line_number = 0;
   for (const absl::string_view line : absl::StrSplit(ToAbsl(text), '\n')) {
