@@ -37,7 +37,8 @@ struct PricedNode {
 };
 
 // Chooses nodes for new pieces by the price of their incoming links and by free space. Looks at
-// bounded samples of the racks and of a rack's nodes, and at more only if those are full. Borrows `costs`.
+// bounded samples of the racks and of a rack's nodes, and at more only if those are full. Borrows
+// `costs`.
 class DestinationChooser {
  public:
   static constexpr size_t kSampleNodeCount = 8;

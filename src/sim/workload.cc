@@ -13,8 +13,6 @@ namespace stripeline {
 namespace {
 
 constexpr size_t kMaxBlockCount = 1'000'000'000;
-// The blocks from which the distribution of customer load and of hot data is estimated.
-constexpr size_t kLoadSampleCount = 500'000;
 constexpr double kMinDiskUsedFraction = 1e-3;
 
 // Returns the kind of each rack, in file order.
@@ -156,14 +154,14 @@ void AddReadLoad(const Topology& topology, const Block& block, double rate,
   }
 }
 
-// Hot and new blocks are placed like the cold ones, so a sample of those stands for them.
+// Hot and new blocks are placed like the cold ones, so those stand for them.
 void EstimateCustomerLoad(const Scenario& scenario, Workload& workload) {
   const Topology& topology = workload.topology;
   workload.read_rates.resize(topology.link_id_limit());
   workload.write_rates.resize(topology.link_id_limit());
-  const size_t count = std::min(workload.cold_blocks.size(), kLoadSampleCount);
-  const double scale = kSegmentWireBytes / kSegmentPayloadBytes / static_cast<double>(count);
-  for (const Block& block : std::span(workload.cold_blocks).first(count)) {
+  const double scale =
+      kSegmentWireBytes / kSegmentPayloadBytes / static_cast<double>(workload.cold_blocks.size());
+  for (const Block& block : workload.cold_blocks) {
     AddReadLoad(topology, block, scenario.reads.rate * scale, workload.read_rates);
     for (const NodeId node : block.holders) {
       workload.write_rates[GetNodeInLink(node)] += scenario.writes.rate * scale;
