@@ -21,6 +21,8 @@ struct Round {
 constexpr std::array kRounds = {Round{.has_two_cores = true, .max_length_ratio = 1.1},
                                 Round{.has_two_cores = true, .max_length_ratio = 1.35},
                                 Round{.has_two_cores = false, .max_length_ratio = 1.1}};
+// The bands of GroupByRackPairs(). A wider one adds parity space and saves hardly any time.
+constexpr std::array kPairLengthRatios = {1.1, 1.2};
 
 constexpr size_t DivideRoundingUp(size_t count, size_t divisor) {
   return (count + divisor - 1) / divisor;
@@ -210,6 +212,34 @@ void GroupSourceRack(const LocalityInput& input, RackId source, std::span<const 
   for (StripeGroup& stripe : std::span(stripes).subspan(first_stripe)) {
     for (BlockIndex& index : stripe.blocks) index = indexes[index];
   }
+}
+
+std::vector<BlockIndex> GroupByRackPairs(const LocalityInput& input,
+                                         std::vector<BlockIndex> indexes,
+                                         std::vector<StripeGroup>& stripes) {
+  if (indexes.empty()) return {};
+  input.SortByDescendingLength(indexes);
+  std::vector<std::vector<BlockIndex>> rack_blocks(input.topology().rack_count());
+  for (const BlockIndex index : indexes) {
+    const BlockRacks racks = input.GetRacks(index);
+    for (const RackId rack : racks) {
+      const auto is_faster = [&](RackId other) { return IsSlowerForReads(input, rack, other); };
+      if (std::ranges::none_of(racks, is_faster)) rack_blocks[rack].push_back(index);
+    }
+  }
+  std::vector<bool> is_grouped(std::ranges::max(indexes) + 1);
+  const auto drop_grouped = [&](std::vector<BlockIndex>& blocks) {
+    std::erase_if(blocks, [&](BlockIndex index) { return is_grouped[index]; });
+  };
+  for (const double max_length_ratio : kPairLengthRatios) {
+    for (RackId rack = 0; rack < rack_blocks.size(); ++rack) {
+      drop_grouped(rack_blocks[rack]);
+      RunRound(input, rack, {.has_two_cores = true, .max_length_ratio = max_length_ratio},
+               rack_blocks[rack], is_grouped, stripes);
+    }
+  }
+  drop_grouped(indexes);
+  return indexes;
 }
 
 }  // namespace stripeline

@@ -14,4 +14,10 @@ namespace stripeline {
 void GroupSourceRack(const LocalityInput& input, RackId source, std::span<const BlockIndex> indexes,
                      std::vector<StripeGroup>& stripes);
 
+// Appends stripes with two core racks and returns the other `indexes`. Every rack may use every
+// block that it holds, which finds stripes in a sparse batch but ignores the racks' loads.
+std::vector<BlockIndex> GroupByRackPairs(const LocalityInput& input,
+                                         std::vector<BlockIndex> indexes,
+                                         std::vector<StripeGroup>& stripes);
+
 }  // namespace stripeline

@@ -24,13 +24,18 @@ constexpr size_t kMinBlocksPerPartner = 8;
 // A sparse rack leaves a block to a rack that is this many times faster. Its uplink does better to
 // send the parities of stripes in which it is the second core.
 constexpr double kMinYieldRateRatio = 4;
+// A source rack sees only a third of the blocks that it shares with a partner. If that leaves more
+// than this fraction of the stripes without one, their blocks are offered to all their racks.
+constexpr double kMaxOneCoreFraction = 0.05;
 
 // Assigns blocks to source racks.
 class SourceAssignment {
  public:
-  SourceAssignment(const LocalityInput& input, std::span<const BlockIndex> indexes)
+  // `loads` holds the bytes that each rack sends for other blocks.
+  SourceAssignment(const LocalityInput& input, std::span<const BlockIndex> indexes,
+                   std::vector<double> loads)
       : input_(input),
-        loads_(input.topology().rack_count()),
+        loads_(std::move(loads)),
         rack_blocks_(input.topology().rack_count()),
         is_closed_(input.topology().rack_count()),
         is_sparse_(input.topology().rack_count()) {
@@ -167,17 +172,62 @@ class SourceAssignment {
   std::vector<bool> is_sparse_;
 };
 
-}  // namespace
+// Makes the less loaded core rack of each stripe its source. Returns the bytes of each rack.
+std::vector<double> BalanceSourceRacks(const LocalityInput& input, std::span<StripeGroup> stripes) {
+  std::vector<double> loads(input.topology().rack_count());
+  const auto get_load = [&](const StripeGroup& stripe) {
+    double bytes = 0;
+    for (const BlockIndex index : stripe.blocks) bytes += input.block(index).length;
+    return bytes * (stripe.alternate_rack == kNoRack ? kOneCoreWeight : kTwoCoreWeight);
+  };
+  for (const StripeGroup& stripe : stripes) loads[stripe.source_rack] += get_load(stripe);
+  for (StripeGroup& stripe : stripes) {
+    if (stripe.alternate_rack == kNoRack) continue;
+    const double load = get_load(stripe);
+    const auto get_time = [&](RackId rack) {
+      return (loads[rack] + load) / input.source_rate(rack);
+    };
+    loads[stripe.source_rack] -= load;
+    if (get_time(stripe.alternate_rack) < get_time(stripe.source_rack))
+      std::swap(stripe.source_rack, stripe.alternate_rack);
+    loads[stripe.source_rack] += load;
+  }
+  return loads;
+}
 
-std::vector<BlockIndex> GroupByLocality(const LocalityInput& input,
-                                        std::span<const BlockIndex> indexes,
-                                        std::vector<StripeGroup>& stripes) {
-  SourceAssignment assignment(input, indexes);
+// Appends to `stripes`, and balances the racks together with the stripes that it has already.
+std::vector<BlockIndex> GroupBySource(const LocalityInput& input,
+                                      std::span<const BlockIndex> indexes,
+                                      std::vector<StripeGroup>& stripes) {
+  SourceAssignment assignment(input, indexes, BalanceSourceRacks(input, stripes));
   std::vector<BlockIndex> ungrouped;
   for (const RackId rack : assignment.ListOpenRacks()) {
     GroupSourceRack(input, rack, assignment.CloseRack(rack, ungrouped), stripes);
   }
   return ungrouped;
+}
+
+}  // namespace
+
+std::vector<BlockIndex> GroupByLocality(const LocalityInput& input,
+                                        std::span<const BlockIndex> indexes,
+                                        std::vector<StripeGroup>& stripes) {
+  std::vector<BlockIndex> ungrouped = GroupBySource(input, indexes, stripes);
+  const auto lacks_second_core = [&](const StripeGroup& stripe) {
+    return stripe.alternate_rack == kNoRack &&
+           input.AllowsTwoCores(input.GetRacks(stripe.blocks.front()), stripe.source_rack);
+  };
+  const auto one_core_count = std::ranges::count_if(stripes, lacks_second_core);
+  if (static_cast<double>(one_core_count) <=
+      kMaxOneCoreFraction * static_cast<double>(stripes.size())) {
+    return ungrouped;
+  }
+  for (const StripeGroup& stripe : stripes) {
+    if (!lacks_second_core(stripe)) continue;
+    ungrouped.insert(ungrouped.end(), stripe.blocks.begin(), stripe.blocks.end());
+  }
+  std::erase_if(stripes, lacks_second_core);
+  return GroupBySource(input, GroupByRackPairs(input, std::move(ungrouped), stripes), stripes);
 }
 
 }  // namespace stripeline

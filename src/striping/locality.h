@@ -9,8 +9,8 @@
 namespace stripeline {
 
 // The locality policy. Assigns each block of `indexes` to a source rack that holds it, so that the
-// racks' uplinks finish together, and appends each rack's stripes to `stripes`. Every block must
-// have a live holder.
+// racks' uplinks finish together, and writes the stripes to `stripes`, which must be empty.
+// Every block must have a live holder.
 //
 // Returns the few blocks for which no rack has nine others, with blocks of one rack adjacent.
 std::vector<BlockIndex> GroupByLocality(const LocalityInput& input,

@@ -17,7 +17,7 @@ struct ListedStripe {
 
 // Parses an operator's stripe list: one stripe per line, as ten block names separated by spaces,
 // tabs or commas. A name in double quotes may contain those. "#" before a name starts a comment.
-// Accepts CRLF and a UTF-8 byte order mark. The caller resolves the names.
+// Accepts CRLF. The caller resolves the names.
 //
 // Returns InvalidArgument with `file_name`, the line and the cause for a line without exactly ten
 // names, a name listed twice, an unclosed quote or a file without stripes.

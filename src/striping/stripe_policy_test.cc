@@ -85,6 +85,14 @@ TEST_F(StripePolicyTest, LocalityFindsTwoCoresAndBalancesUplinks) {
   }
 }
 
+TEST_F(StripePolicyTest, SparseBatchTakesSecondCoresFromEveryHolder) {
+  // Eleven blocks for each pair of racks. Source racks alone give 75% of the stripes two cores.
+  blocks_.resize(2048);
+  ExpectPartition({});
+  const std::vector<StripeGroup> stripes = Build().value().stripes;
+  EXPECT_LT(std::ranges::count(stripes, kNoRack, &StripeGroup::alternate_rack), stripes.size() / 7);
+}
+
 TEST_F(StripePolicyTest, SlowRackWithTooFewBlocksForTwoCoresIsRarelyASource) {
   blocks_.resize(8000);
   // By their uplinks the slow racks would get 20 stripes. About 28 blocks exist only there.
