@@ -109,3 +109,24 @@ chain.
 | The partner must not be node-bound either | 0.99 | not run |
 | Node-bound below 7.5 or 11 times the uplink, in place of 4 | 0.92, 0.69 | 0.99, 1.01; one scenario doubles at 11 |
 | **No second cores in a node-bound cluster** | **0.69** | **0.97** |
+
+The cluster's threshold was first four, like a rack's. A cluster at 4.1 still used a third of its second
+cores and lost 5% without them, so it is three.
+
+## Sparse batches
+
+A source rack sees only a third of the blocks that it shares with a partner. In a small batch, or in
+narrow size bands, that is often fewer than ten. The blocks of one-core stripes are now offered to all
+their racks. Figures are from `planner_benchmark` on the lab-three-rack cluster.
+
+| Batch | Second pass | Makespan, s | Crossings | Footprint |
+|---|---|---|---|---|
+| 2,048 equal blocks, half rates | None | 17.05 | 2.39 | 1.400 |
+| | Any | 15.50 | 2.17 | 1.400 |
+| 64 KiB to 2 MiB | None | 78.8 | 2.74 | 1.436 |
+| | **Bands of 1.1 and 1.2** | **73.0** | **2.52** | **1.439** |
+| | Bands of 1.1 and 1.35 | 72.3 | 2.42 | 1.450 |
+| 70% of 1 MiB, 30% of 128 KiB to 4 MiB | None, or any | 70.1 to 71.0 | 2.47 to 2.49 | 1.42 |
+
+Seven generated scenarios changed by between 2% more and 5% less. The pass runs only if over 5% of the
+stripes lack a second core, so lab-three-rack and the whole nights are unchanged.

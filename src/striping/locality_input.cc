@@ -5,6 +5,9 @@ namespace {
 
 // A stripe that is gathered on few nodes takes about six blocks from them for the uplink's three.
 constexpr double kNodeBytesPerUplinkByte = 2;
+// Below this ratio of all node links to all uplinks, CostModel::ComputeTransferPrice() keeps plans
+// from using a second core rack, even one with node links to spare.
+constexpr double kMinClusterRatioForTwoCores = 3;
 
 }  // namespace
 
@@ -18,8 +21,6 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
       is_node_bound_(topology.rack_count()),
       has_slow_nodes_(topology.rack_count()) {
   if (!options.link_aware) return;
-  double cluster_node_rate = 0;
-  double cluster_uplink_rate = 0;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     double node_rate_sum = 0;
     for (const NodeId node : topology.nodes_in_rack(rack)) {
@@ -32,11 +33,9 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
     source_rates_[rack] = std::max(source_rates_[rack], std::min(uplink_rate, encoding_rate));
     is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * uplink_rate;
     has_slow_nodes_[rack] = encoding_rate < node_count * uplink_rate;
-    cluster_node_rate += node_rate_sum;
-    cluster_uplink_rate += uplink_rate;
   }
-  // CostModel::ComputeTransferPrice() then keeps every plan from using a second core rack.
-  if (cluster_node_rate < kNodeBoundRatio * cluster_uplink_rate) {
+  if (topology.total_cap(LinkKind::kNodeOut) <
+      kMinClusterRatioForTwoCores * topology.total_cap(LinkKind::kUplinkOut)) {
     is_node_bound_.assign(topology.rack_count(), true);
   }
 }

@@ -13,7 +13,7 @@
 namespace stripeline {
 
 // Node links send about 12 blocks for a stripe with two core racks, which saves the uplink one of
-// three blocks. So a rack or cluster is node-bound if its nodes are under four times its uplinks.
+// three blocks. So a rack is node-bound if its nodes together are under four times its uplink.
 inline constexpr double kNodeBoundRatio = 4;
 
 // The distinct racks that hold a live replica of a block.

@@ -49,6 +49,8 @@ TEST(TopologyTest, SharesApplyToClusterRackOrLink) {
   EXPECT_DOUBLE_EQ(topology.link_cap(GetNodeInLink(2)), 20);
   EXPECT_DOUBLE_EQ(topology.link_cap(GetUplinkOut(1)), 2);
   EXPECT_DOUBLE_EQ(topology.link_cap(GetUplinkIn(1)), 10);
+  EXPECT_DOUBLE_EQ(topology.total_cap(LinkKind::kUplinkIn), 5 + 10 + 5);
+  EXPECT_EQ(topology.total_cap(LinkKind::kDisk), 0);
 }
 
 TEST(TopologyTest, BadInputNamesItsCauseAndChangesNothing) {
