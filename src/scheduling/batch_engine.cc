@@ -12,10 +12,6 @@ namespace {
 // journal/scheduling.md has the measurements behind these constants.
 constexpr Duration kMaxPollInterval = 250ms;
 
-constexpr double kRedistributionsPerAttempt = 6;
-constexpr double kMinRedistributionsPerBacklog = 8;
-constexpr Duration kMinRedistributionInterval = 100ms;
-
 constexpr double kRefreshesPerBacklog = 300;
 constexpr Duration kMinRefreshInterval = 50ms;
 constexpr Duration kMaxRefreshInterval = 10s;
@@ -69,13 +65,14 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
       topology_(std::move(topology)),
       nodes_(topology_),
       ledger_(topology_, options.ledger),
+      reservations_(ledger_),
       queue_(topology_, std::move(blocks), batch, options.batch),
       pricer_(topology_, ledger_, queue_, options.window),
-      solver_(ledger_),
       pool_(GetContext()),
       attempts_(GetContext()),
+      rates_(GetContext(), attempts_),
       completed_bytes_(topology_.link_id_limit()),
-      solved_rates_(GetPayloadRates(topology_, ledger_)) {
+      priced_rates_(GetPayloadRates(topology_, ledger_)) {
   options_.batch.striping.listed_stripes = {};
   pricer_.SetSolution(std::move(batch.solution), batch.stripes.size());
   queue_.SkipRemainder();
@@ -89,25 +86,24 @@ Decisions BatchEngine::Poll(TimePoint now) {
     have_budgets_changed_ = true;
     may_be_overloaded_ = true;
   }
-  attempts_.WithdrawUnstarted(is_paused_);
+  attempts_.AdvancePhases(now);
   RefreshPrices(now);
   DecreaseRatesIfOverloaded(now);
 
   next_poll_time_ = now + kMaxPollInterval;
-  if (attempts_.transferring_count() == 0) {
-    next_redistribution_time_ = now;
-    last_idle_time_ = now;
-  }
-  attempts_.IncreaseToSolvedSpeeds(now);
+  if (attempts_.transferring_count() == 0) last_idle_time_ = now;
+  rates_.IncreaseSpeeds(now);
   if (!is_paused_) AdmitStripes(now);
-  if (now >= next_redistribution_time_) RedistributeRates(now);
   if (attempts_.transferring_count() > 0) {
-    next_poll_time_ = std::min(next_poll_time_, next_redistribution_time_);
+    if (now >= rates_.GetNextRedistributionTime()) rates_.Redistribute(now);
+    next_poll_time_ = std::min(next_poll_time_, rates_.GetNextRedistributionTime());
   }
   queue_.SkipRemainder();
   progress_.max_stripes_in_flight =
       std::max<uint64_t>(progress_.max_stripes_in_flight, attempts_.size());
-  return attempts_.TakeDecisions();
+  Decisions decisions = attempts_.TakeDecisions();
+  next_poll_time_ = std::min(next_poll_time_, attempts_.GetNextPhaseEnd());
+  return decisions;
 }
 
 void BatchEngine::ReleaseFlow(AttemptId attempt, size_t flow_index) {
@@ -155,11 +151,11 @@ void BatchEngine::RemoveBlock(BlockIndex index) {
 void BatchEngine::UpdateTopology(const Topology& topology) {
   STRIPELINE_CHECK(topology.node_count() >= topology_.node_count() &&
                    topology.rack_count() >= topology_.rack_count());
-  attempts_.WithdrawUnstarted(true);
   const bool has_new_links = topology.links().size() > topology_.links().size();
   topology_ = topology;
   nodes_.ReadReportedStates();
   ledger_.RefreshBudgets();
+  reservations_.AddNewLinks();
   completed_bytes_.resize(topology_.link_id_limit());
   if (has_new_links) SolveRemainingBatch();
   have_budgets_changed_ = true;
@@ -220,10 +216,10 @@ BatchContext BatchEngine::GetContext() {
   return {.topology = &topology_,
           .options = &options_.batch,
           .ledger = &ledger_,
+          .reservations = &reservations_,
           .queue = &queue_,
           .pricer = &pricer_,
-          .nodes = &nodes_,
-          .solver = &solver_};
+          .nodes = &nodes_};
 }
 
 void BatchEngine::RefreshPrices(TimePoint now) {
@@ -245,8 +241,8 @@ void BatchEngine::RefreshPrices(TimePoint now) {
 void BatchEngine::SolveIfBudgetsDrifted(TimePoint now) {
   const std::vector<double> rates = GetPayloadRates(topology_, ledger_);
   const bool has_drifted = std::ranges::any_of(topology_.links(), [&](LinkId link) {
-    return IsUplink(link) && (rates[link] > kSolveRateFactor * solved_rates_[link] ||
-                              solved_rates_[link] > kSolveRateFactor * rates[link]);
+    return IsUplink(link) && (rates[link] > kSolveRateFactor * priced_rates_[link] ||
+                              priced_rates_[link] > kSolveRateFactor * rates[link]);
   });
   if (!has_drifted) {
     drift_start_.reset();
@@ -259,9 +255,9 @@ void BatchEngine::SolveIfBudgetsDrifted(TimePoint now) {
 
 void BatchEngine::SolveRemainingBatch() {
   drift_start_.reset();
-  solved_rates_ = GetPayloadRates(topology_, ledger_);
+  priced_rates_ = GetPayloadRates(topology_, ledger_);
   const std::vector<StripeGroup> sample = queue_.SampleOpenStripes(kSolveSampleSize);
-  pricer_.SetSolution(SolveBatch(topology_, solved_rates_, queue_.blocks(), sample, options_.batch),
+  pricer_.SetSolution(SolveBatch(topology_, priced_rates_, queue_.blocks(), sample, options_.batch),
                       sample.size());
 }
 
@@ -269,15 +265,15 @@ void BatchEngine::DecreaseRatesIfOverloaded(TimePoint now) {
   if (!may_be_overloaded_) return;
   may_be_overloaded_ = std::ranges::any_of(
       topology_.links(), [this](LinkId link) { return ledger_.IsOverloaded(link); });
-  if (may_be_overloaded_) attempts_.DecreaseRates(now);
+  if (may_be_overloaded_) rates_.RelieveOverloadedLinks(now);
 }
 
 void BatchEngine::AdmitStripes(TimePoint now) {
-  queue_.RegroupBlocks(solved_rates_, queue_.queued_count() + pool_.size());
+  queue_.RegroupBlocks(priced_rates_, queue_.queued_count() + pool_.size());
   if (pool_.Refill(now, attempts_.size() > 0)) next_poll_time_ = now;
   if (!CanStartAttempt(now)) return;
-  pool_.AdmitCandidates(now, [&](std::unique_ptr<Candidate> candidate, double speed) {
-    return StartAttempt(std::move(candidate), speed, now);
+  pool_.AdmitCandidates(now, [&](std::unique_ptr<Candidate> candidate) {
+    return StartAttempt(std::move(candidate), now);
   });
 }
 
@@ -294,34 +290,16 @@ bool BatchEngine::CanStartAttempt(TimePoint now) const {
              (kRampRateFactor * stripes_per_second * ToSeconds(busy_time + kRampLead));
 }
 
-bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now) {
+bool BatchEngine::StartAttempt(std::unique_ptr<Candidate> candidate, TimePoint now) {
   const absl::Status validity =
       ValidatePlan(candidate->plan, topology_, options_.batch.striping.max_pieces_per_rack);
   if (validity.ok()) {
-    attempts_.Start(std::move(candidate), speed, now);
+    rates_.StartAttempt(attempts_.Add(std::move(candidate), now), now);
   } else {
     pricer_.AddBacklog(candidate->demand, -1);
     queue_.RetryLater(candidate->stripe, validity.ToString(), true, now);
   }
   return CanStartAttempt(now);
-}
-
-void BatchEngine::RedistributeRates(TimePoint now) {
-  const double interval_s =
-      std::max(ToSeconds(kMinRedistributionInterval),
-               std::min(attempts_.typical_duration_s() / kRedistributionsPerAttempt,
-                        pricer_.reference_backlog_s() / kMinRedistributionsPerBacklog));
-  next_redistribution_time_ = now + std::max(min_redistribution_interval_, FromSeconds(interval_s));
-  attempts_.SolveSpeeds(now);
-  const size_t attempt_count = attempts_.size();
-  if (!is_paused_ && CanStartAttempt(now)) {
-    pool_.AdmitByQuote([&](std::unique_ptr<Candidate> candidate, double speed) {
-      return StartAttempt(std::move(candidate), speed, now);
-    });
-  }
-  if (attempts_.size() > attempt_count) attempts_.SolveSpeeds(now);
-  attempts_.DecreaseToSolvedSpeeds();
-  attempts_.IncreaseToSolvedSpeeds(now);
 }
 
 }  // namespace stripeline

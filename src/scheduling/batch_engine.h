@@ -17,6 +17,7 @@
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
 #include "scheduling/overload_guard.h"
+#include "scheduling/rate_controller.h"
 #include "scheduling/stripe_queue.h"
 
 namespace stripeline {
@@ -89,7 +90,9 @@ class BatchEngine {
   // Replaces EngineOptions::max_attempts_in_flight.
   void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
   // Rates are redistributed at most this often, which trades link utilization for fewer messages.
-  void SetMinRedistributionInterval(Duration interval) { min_redistribution_interval_ = interval; }
+  void SetMinRedistributionInterval(Duration interval) {
+    rates_.set_min_redistribution_interval(interval);
+  }
 
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
@@ -115,30 +118,28 @@ class BatchEngine {
   void DecreaseRatesIfOverloaded(TimePoint now);
   void AdmitStripes(TimePoint now);
   bool CanStartAttempt(TimePoint now) const;
-  bool StartAttempt(std::unique_ptr<Candidate> candidate, double speed, TimePoint now);
-  void RedistributeRates(TimePoint now);
+  bool StartAttempt(std::unique_ptr<Candidate> candidate, TimePoint now);
 
   EngineOptions options_;
   Topology topology_;
   NodeTracker nodes_;
   LinkLedger ledger_;
+  LinkReservations reservations_;
   StripeQueue queue_;
   LinkPricer pricer_;
-  SpeedSolver solver_;
   CandidatePool pool_;
   AttemptTable attempts_;
+  RateController rates_;
   OverloadGuard overload_guard_;
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.
-  std::vector<double> solved_rates_;     // The payload rates behind the batch's prices.
+  std::vector<double> priced_rates_;     // The payload rates behind the batch's prices.
   bool is_paused_ = false;
-  Duration min_redistribution_interval_{};
   bool have_budgets_changed_ = false;
   bool may_be_overloaded_ = false;
   TimePoint last_idle_time_;
   TimePoint next_poll_time_;
-  TimePoint next_redistribution_time_;
   TimePoint next_refresh_time_;
   std::optional<TimePoint> drift_start_;
 };

@@ -71,6 +71,16 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
+  double delivered_fraction = 1;  // Of the granted rates.
+
+  // Returns the attempts that have a flow out of `rack`, held ones included.
+  size_t CountAttemptsLeaving(RackId rack) const {
+    return std::ranges::count_if(running_, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second.admission.flows, [&](const Flow& flow) {
+        return topology.rack_of(flow.source) == rack && topology.rack_of(flow.destination) != rack;
+      });
+    });
+  }
 
  private:
   struct Running {
@@ -143,7 +153,7 @@ class EngineDriver {
       for (size_t index = 0; index < admission.flows.size(); ++index) {
         speed = std::min(speed, admission.flow_rates[index] / GetCost(admission, index).wire_bytes);
       }
-      remaining_fraction -= speed * ToSeconds(kStep);
+      remaining_fraction -= delivered_fraction * speed * ToSeconds(kStep);
       if (remaining_fraction > 0) continue;
       if (should_fail(admission)) {
         engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
@@ -199,6 +209,42 @@ TEST(BatchEngineTest, KeepsTheCapsWhileTheShareChanges) {
   driver.RunFor(1h);
   EXPECT_EQ(driver.archived_blocks.size(), 3000);
   EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+// Returns the mean of CountAttemptsLeaving() for a fast rack during ten busy seconds.
+double MeasureConcurrency(EngineDriver& driver) {
+  constexpr int kStepCount = 200;
+  driver.RunFor(3s);
+  double sum = 0;
+  for (int step = 0; step < kStepCount; ++step) {
+    driver.RunFor(kStep);
+    sum += static_cast<double>(driver.CountAttemptsLeaving(0));
+  }
+  return sum / kStepCount;
+}
+
+TEST(BatchEngineTest, SharesAnUplinkAmongFewAttempts) {
+  EngineDriver driver(6000);
+  const double attempt_count = MeasureConcurrency(driver);
+  EXPECT_GT(attempt_count, 1);
+  EXPECT_LT(attempt_count, 4);
+}
+
+TEST(BatchEngineTest, BoundsTheSuccessorsOfOverdueAttempts) {
+  EngineDriver driver(6000);
+  driver.delivered_fraction = 0.05;
+  EXPECT_LT(MeasureConcurrency(driver), 8);
+}
+
+TEST(BatchEngineTest, DispatchesASuccessorWithItsCrossRackFlowsHeld) {
+  EngineDriver driver(3000);
+  driver.RunFor(1h);
+  const auto held_count = std::ranges::count_if(driver.admissions, [](const Admission& admission) {
+    const auto [lowest_rate, highest_rate] = std::ranges::minmax(admission.flow_rates);
+    return lowest_rate == 0 && highest_rate > 0;
+  });
+  EXPECT_GT(held_count, driver.admissions.size() / 2);
+  EXPECT_EQ(driver.archived_blocks.size(), 3000);
 }
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {

@@ -17,7 +17,7 @@ namespace stripeline {
 // Names one attempt of a BatchEngine. Never reused.
 using AttemptId = uint64_t;
 
-// An attempt that holds its grants and is to be started now.
+// An attempt that is to be started now. A flow with a rate of zero is held until a RateChange.
 struct Admission {
   AttemptId attempt = 0;
   StripeGroup stripe;                         // Plan::inputs[i] is the i-th block of the group.

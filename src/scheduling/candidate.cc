@@ -11,10 +11,25 @@ namespace stripeline {
 namespace {
 
 // A shorter attempt would lose too large a part of its grant to its start and end.
-constexpr Duration kMinTargetDuration = 2s;
-// A plan with many flows on a link takes a larger part of it, so that allowances stay below 3%.
-constexpr double kMinRatePerAllowance = 35;
+constexpr Duration kMinTargetDuration = 1s;
+// A plan with many flows on a link takes a larger part of it, so that allowances stay below 4%.
+constexpr double kMinRatePerAllowance = 25;
+// The rest of a link is for the acknowledgements of flows in the other direction.
+constexpr double kForwardFraction = 0.97;
 constexpr double kMinCost = 1e-12;
+
+constexpr double kConcurrencyUnitRate = 2'900'000;
+constexpr double kMaxConcurrency = 5;
+// A second plan covers the start and end of the first, so the count is rounded up early.
+constexpr double kConcurrencyRoundingBias = 0.2;
+
+// Returns how many plans with `link_count` contended links should share a link with `budget`.
+// Capacity between plans falls with their count and allowances grow with it, so the best count goes
+// with the square root of the budget. A plan that needs more links at once is harder to fit.
+double GetTargetConcurrency(double budget, size_t link_count) {
+  const double count = std::sqrt(budget * static_cast<double>(link_count) / kConcurrencyUnitRate);
+  return std::clamp(std::round(count + kConcurrencyRoundingBias), 1.0, kMaxConcurrency);
+}
 
 }  // namespace
 
@@ -40,29 +55,34 @@ absl::StatusOr<std::unique_ptr<Candidate>> CandidatePlanner::PlanCandidate(
                                     .makespan_s = context_.pricer->first_makespan_s()};
   auto candidate = std::make_unique<Candidate>();
   candidate->stripe = stripe;
-  ASSIGN_OR_RETURN(candidate->plan,
+  ASSIGN_OR_RETURN(Plan plan,
                    PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()),
                               planning, seed));
+  SetPlan(*candidate, std::move(plan));
   candidate->live_holder_count = context_.nodes->CountLiveHolders(candidate->plan);
-  candidate->flows = ListFlows(candidate->plan);
+  candidate->target_speed = ComputeTargetSpeed(*candidate);
+  candidate->cost = ComputeCost(*candidate);
+  return candidate;
+}
+
+void CandidatePlanner::SetPlan(Candidate& candidate, Plan plan) const {
+  candidate.plan = std::move(plan);
+  candidate.flows = ListFlows(candidate.plan);
   std::vector<LinkBytes> disks;
   if (has_limited_disks_) {
-    disks = ComputeLinkBytes(candidate->plan, *context_.topology);
+    disks = ComputeLinkBytes(candidate.plan, *context_.topology);
     std::erase_if(disks, [this](const LinkBytes& entry) {
       return GetLinkKind(entry.link) != LinkKind::kDisk ||
              std::isinf(context_.ledger->GetBudget(entry.link));
     });
   }
-  candidate->grant = context_.ledger->CreateGrant(candidate->flows, disks);
-  for (size_t index = 0; index < candidate->flows.size(); ++index) {
-    candidate->grant.flows[index].paced_bytes /=
-        GetFlowTimeFraction(candidate->plan, candidate->flows[index]);
+  candidate.grant = context_.ledger->CreateGrant(candidate.flows, disks);
+  for (size_t index = 0; index < candidate.flows.size(); ++index) {
+    candidate.grant.flows[index].paced_bytes /=
+        GetFlowTimeFraction(candidate.plan, candidate.flows[index]);
   }
-  candidate->demand = context_.ledger->ComputeDemand(candidate->grant);
-  candidate->contended_count = context_.pricer->MoveContendedFirst(candidate->demand);
-  candidate->target_speed = ComputeTargetSpeed(candidate->demand);
-  candidate->cost = ComputeCost(*candidate);
-  return candidate;
+  candidate.demand = context_.ledger->ComputeDemand(candidate.grant);
+  candidate.contended_count = context_.pricer->MoveContendedFirst(candidate.demand);
 }
 
 bool CandidatePlanner::IsCurrent(const Candidate& candidate) const {
@@ -80,14 +100,14 @@ bool CandidatePlanner::HasRecentlyDownHolder(StripeIndex stripe) const {
   });
 }
 
-double CandidatePlanner::ComputeTargetSpeed(std::span<const LinkDemand> demand) const {
+double CandidatePlanner::ComputeTargetSpeed(const Candidate& candidate) const {
   double speed = 1 / ToSeconds(kMinTargetDuration);
-  for (const LinkDemand& entry : demand) {
+  for (const LinkDemand& entry : candidate.demand) {
     const double budget = context_.ledger->GetBudget(entry.link);
-    const double rate = std::min(std::max(budget / GetTargetConcurrency(budget),
-                                          kMinRatePerAllowance * entry.allowance_bytes),
-                                 budget - entry.allowance_bytes);
-    speed = std::min(speed, rate / entry.paced_bytes);
+    const double share =
+        kForwardFraction * budget / GetTargetConcurrency(budget, candidate.contended_count);
+    const double charge = std::max(share, kMinRatePerAllowance * entry.allowance_bytes);
+    speed = std::min(speed, (std::min(charge, budget) - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(speed, 0.0);
 }

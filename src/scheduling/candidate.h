@@ -11,14 +11,11 @@
 #include "planning/plan.h"
 #include "scheduling/link_ledger.h"
 #include "scheduling/link_pricer.h"
+#include "scheduling/link_reservations.h"
 #include "scheduling/node_tracker.h"
-#include "scheduling/speed_solver.h"
 #include "scheduling/stripe_queue.h"
 
 namespace stripeline {
-
-// A candidate fits if this part of its target speed is free.
-inline constexpr double kMinAdmissionSpeedFraction = 0.5;
 
 // A stripe with a plan and what the plan needs on each link.
 struct Candidate {
@@ -29,8 +26,8 @@ struct Candidate {
   std::vector<LinkDemand> demand;  // The contended links first.
   size_t contended_count = 0;
   size_t live_holder_count = 0;  // When it was planned.
-  double cost = 0;  // At the balanced prices when it was planned. Its weight for SpeedSolver.
-  double target_speed = 0;  // The speed at which it takes a fair part of its busiest link.
+  double cost = 0;               // At the balanced prices when it was planned.
+  double target_speed = 0;       // The speed at which it takes a fair part of its busiest link.
 
   std::span<const LinkDemand> GetContendedDemand() const {
     return std::span(demand).first(contended_count);
@@ -42,10 +39,10 @@ struct BatchContext {
   const Topology* topology = nullptr;
   const BatchOptions* options = nullptr;
   LinkLedger* ledger = nullptr;
+  LinkReservations* reservations = nullptr;
   StripeQueue* queue = nullptr;
   LinkPricer* pricer = nullptr;
   NodeTracker* nodes = nullptr;
-  SpeedSolver* solver = nullptr;
 };
 
 // Plans stripes and works out what their plans need and cost.
@@ -59,8 +56,10 @@ class CandidatePlanner {
   // Returns the errors of PlanStripe().
   absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe,
                                                            std::span<const double> prices);
+  // Replaces the plan of `candidate`, and its flows and demand.
+  void SetPlan(Candidate& candidate, Plan plan) const;
   // Both use the current budgets and prices.
-  double ComputeTargetSpeed(std::span<const LinkDemand> demand) const;
+  double ComputeTargetSpeed(const Candidate& candidate) const;
   double ComputeCost(const Candidate& candidate) const;
   // Returns false if the plan cannot run, or was made without a holder that is back.
   bool IsCurrent(const Candidate& candidate) const;

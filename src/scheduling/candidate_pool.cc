@@ -14,15 +14,15 @@ constexpr size_t kMaxPlansPerRefill = 512;
 
 constexpr Duration kHolderWaitTime = 1s;
 
-constexpr size_t kMaxScanCount = 16;
-constexpr uint64_t kMaxBackoffPolls = 16;
-constexpr double kMaxAdmissionSpeedFraction = 1.5;
-constexpr double kQuotedSpeedFraction = 0.9;
-
-constexpr size_t kMaxReplanCount = 4;
-constexpr double kReplanBalanceDivisor = 8;
-// A plan that fits now may cost this much more than the waiting one.
-constexpr double kMaxReplanCostFactor = 1.2;
+constexpr size_t kMaxScanCount = 8;
+constexpr uint64_t kMaxBackoffPolls = 64;
+// A list is searched once its link has this part of one candidate's rate unreserved.
+constexpr double kMinUnreservedFraction = 0.5;
+// The limits of a fit. They grow while a list finds nothing, by this much over the batch's
+// remaining time, since a plan that needs several full links would otherwise start last.
+constexpr double kMaxExtraCost = 0.5;
+constexpr double kMaxOversubscription = 0.4;
+constexpr double kAgingGain = 2;
 
 // Planner calls beyond each stripe's first are limited per stripe, per batch and per second.
 constexpr double kMaxPlannerCallsPerStripe = 32;
@@ -36,7 +36,8 @@ constexpr double kLargeBatchRebalancingFraction = 0.05;
 
 }  // namespace
 
-CandidatePool::CandidatePool(const BatchContext& context) : context_(context), planner_(context) {
+CandidatePool::CandidatePool(const BatchContext& context)
+    : context_(context), planner_(context), fitter_(context) {
   RefreshTargetSpeeds();
 }
 
@@ -81,59 +82,17 @@ void CandidatePool::AdmitCandidates(TimePoint now, AdmitFunction admit) {
   ++poll_count_;
   EarnPlannerCalls(now);
   std::vector<LinkId> links = ListLinksToServe();
+  if (!links.empty()) fitter_.RefreshOpenRacks();
   bool is_open = true;
   while (is_open && !links.empty()) {
     std::erase_if(links, [&](LinkId link) {
-      std::unique_ptr<Candidate> candidate = is_open ? FindFittingCandidate(link) : nullptr;
+      std::unique_ptr<Candidate> candidate = is_open ? TakeFittingCandidate(link, now) : nullptr;
       if (candidate == nullptr) return true;
-      context_.pricer->AddBacklog(candidate->demand, 1);
-      const double speed = GetAdmissionSpeed(*candidate);
-      is_open = admit(std::move(candidate), speed);
+      is_open = admit(std::move(candidate));
       return false;
     });
   }
   RebalanceCandidates();
-}
-
-void CandidatePool::AdmitByQuote(AdmitFunction admit) {
-  std::vector<std::pair<double, WaitList*>> lists;
-  for (const auto& [link, list] : list_order_) {
-    if (!list->candidates.empty())
-      lists.emplace_back(context_.pricer->GetBacklogSeconds(link), list);
-  }
-  std::ranges::sort(lists, std::greater(), [](const auto& entry) { return entry.first; });
-  bool is_open = true;
-  while (is_open && !lists.empty()) {
-    std::erase_if(lists, [&](const auto& entry) {
-      std::unique_ptr<Candidate> candidate = is_open ? FindByQuote(*entry.second) : nullptr;
-      if (candidate == nullptr) return true;
-      context_.solver->AddQuotedAttempt(candidate->GetContendedDemand(), candidate->cost,
-                                        kQuotedSpeedFraction * candidate->target_speed);
-      context_.pricer->AddBacklog(candidate->demand, 1);
-      is_open = admit(std::move(candidate), 0);
-      return false;
-    });
-  }
-}
-
-std::unique_ptr<Candidate> CandidatePool::FindByQuote(WaitList& list) {
-  const size_t count = std::min(list.candidates.size(), kMaxScanCount);
-  size_t best_index = count;
-  double best_cost = 1;
-  for (size_t index = 0; index < count; ++index) {
-    const Candidate& candidate = *list.candidates[index];
-    if (candidate.target_speed <= 0) continue;
-    const double cost = context_.solver->QuoteCost(candidate.GetContendedDemand(), candidate.cost,
-                                                   kQuotedSpeedFraction * candidate.target_speed);
-    if (cost >= best_cost) continue;
-    best_cost = cost;
-    best_index = index;
-  }
-  if (best_index == count) return nullptr;
-  std::unique_ptr<Candidate> found = Extract(list, best_index);
-  if (planner_.IsCurrent(*found)) return found;
-  context_.queue->Requeue(found->stripe);
-  return nullptr;
 }
 
 void CandidatePool::DropStripe(StripeIndex stripe) {
@@ -149,10 +108,9 @@ void CandidatePool::RefreshTargetSpeeds() {
   planner_.RefreshDisks();
   for (const auto& [link, list] : list_order_) {
     list->min_rate =
-        std::min(list->min_rate, kMinAdmissionSpeedFraction * context_.ledger->GetBudget(link) /
-                                     GetTargetConcurrency(context_.ledger->GetBudget(link)));
+        std::min(list->min_rate, kMinUnreservedFraction * context_.ledger->GetBudget(link));
     for (const auto& candidate : list->candidates) {
-      candidate->target_speed = planner_.ComputeTargetSpeed(candidate->demand);
+      candidate->target_speed = planner_.ComputeTargetSpeed(*candidate);
     }
   }
 }
@@ -169,14 +127,6 @@ std::string CandidatePool::DescribeInsufficientBudget() const {
     }
   }
   return "";
-}
-
-double CandidatePool::GetAdmissionSpeed(const Candidate& candidate) const {
-  const double speed = context_.ledger->GetAvailableSpeed(
-      candidate.demand, kMinAdmissionSpeedFraction * candidate.target_speed);
-  // Takes a remainder that would be too small for another plan.
-  return speed < kMaxAdmissionSpeedFraction * candidate.target_speed ? speed
-                                                                     : candidate.target_speed;
 }
 
 void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
@@ -196,7 +146,7 @@ void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
     list = std::make_unique<WaitList>();
     list_order_.emplace_back(dominant.link, list.get());
   }
-  list->min_rate = kMinAdmissionSpeedFraction * candidate->target_speed * dominant.paced_bytes;
+  list->min_rate = kMinUnreservedFraction * candidate->target_speed * dominant.paced_bytes;
   dominant_links_[candidate->stripe] = dominant.link;
   ++rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
   list->candidates.push_back(std::move(candidate));
@@ -219,9 +169,9 @@ std::vector<LinkId> CandidatePool::ListLinksToServe() {
       wait_lists_.erase(link);
       return true;
     }
-    const double free_rate = context_.ledger->GetFreeRate(link);
-    if (free_rate >= list->min_rate &&
-        (free_rate > list->free_rate_at_failure || poll_count_ >= list->resume_poll)) {
+    const double unreserved_rate = context_.reservations->GetUnreservedRate(link);
+    if (unreserved_rate >= list->min_rate &&
+        (unreserved_rate > list->unreserved_rate_at_failure || poll_count_ >= list->resume_poll)) {
       backlogs.emplace_back(context_.pricer->GetBacklogSeconds(link), link);
     }
     return false;
@@ -233,59 +183,52 @@ std::vector<LinkId> CandidatePool::ListLinksToServe() {
   return links;
 }
 
-std::unique_ptr<Candidate> CandidatePool::FindFittingCandidate(LinkId link) {
+std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link, TimePoint now) {
   WaitList& list = *wait_lists_.at(link);
-  const double free_rate = context_.ledger->GetFreeRate(link);
-  if (free_rate < list.min_rate) return nullptr;
-  std::unique_ptr<Candidate> found;
-  for (size_t count = std::min(list.candidates.size(), kMaxScanCount); count > 0 && !found;
-       --count) {
-    if (GetAdmissionSpeed(*list.candidates.front()) <= 0) {
-      list.candidates.push_back(std::move(list.candidates.front()));
-      list.candidates.pop_front();
-      continue;
-    }
-    found = Extract(list, 0);
-    if (!planner_.IsCurrent(*found)) {
-      context_.queue->Requeue(std::exchange(found, nullptr)->stripe);
+  const double unreserved_rate = context_.reservations->GetUnreservedRate(link);
+  if (unreserved_rate < list.min_rate) return nullptr;
+  const double age =
+      kAgingGain * ToSeconds(now - list.first_failure_time.value_or(now)) /
+      std::max(context_.pricer->longest_backlog_s(), context_.pricer->reference_backlog_s());
+  FitLimits limits = {.max_extra_cost = kMaxExtraCost + age,
+                      .max_oversubscription = kMaxOversubscription + age,
+                      .served_link = link};
+  std::optional<PlanFit> best;
+  size_t best_index = 0;
+  const size_t count = std::min(list.candidates.size(), kMaxScanCount);
+  for (size_t index = 0; index < count && limits.max_extra_cost > 0; ++index) {
+    const Candidate& candidate = *list.candidates[index];
+    if (candidate.target_speed <= 0) continue;
+    if (std::optional<PlanFit> fit = fitter_.FitCandidate(candidate, limits)) {
+      limits.max_extra_cost = fit->extra_cost;
+      best = std::move(fit);
+      best_index = index;
     }
   }
-  if (found == nullptr) found = ReplanToFit(list);
-  list.backoff_polls = found ? 0 : std::min((2 * list.backoff_polls) + 1, kMaxBackoffPolls);
+  if (best) {
+    list.backoff_polls = 0;
+    list.resume_poll = poll_count_;
+    list.first_failure_time.reset();
+    return TakeCandidate(list, best_index, *best);
+  }
+  list.backoff_polls = std::min((2 * list.backoff_polls) + 1, kMaxBackoffPolls);
   list.resume_poll = poll_count_ + list.backoff_polls;
-  list.free_rate_at_failure = free_rate;
-  return found;
-}
-
-std::unique_ptr<Candidate> CandidatePool::ReplanToFit(WaitList& list) {
-  // One list may use a part of the balance, so that the others get their turn.
-  const size_t max_count =
-      admission_calls_ < 1
-          ? 0
-          : std::min(kMaxReplanCount,
-                     1 + static_cast<size_t>(admission_calls_ / kReplanBalanceDivisor));
-  for (size_t count = std::min(list.candidates.size(), max_count); count > 0; --count) {
-    admission_calls_ = std::max(0.0, admission_calls_ - 1);
-    const Candidate& waiting = *list.candidates.front();
-    auto candidate = planner_.PlanCandidate(waiting.stripe, context_.pricer->GetCongestedPrices());
-    if (candidate.ok() && GetAdmissionSpeed(**candidate) > 0 &&
-        IsAffordable(**candidate, waiting)) {
-      Extract(list, 0);
-      return *std::move(candidate);
-    }
-    list.candidates.push_back(std::move(list.candidates.front()));
-    list.candidates.pop_front();
-  }
+  list.unreserved_rate_at_failure = unreserved_rate;
+  if (!list.first_failure_time) list.first_failure_time = now;
+  std::ranges::rotate(list.candidates, list.candidates.begin() + static_cast<ptrdiff_t>(count));
   return nullptr;
 }
 
-bool CandidatePool::IsAffordable(const Candidate& replacement, const Candidate& waiting) const {
-  LinkPricer& pricer = *context_.pricer;
-  pricer.AddBacklog(waiting.demand, -1);
-  const bool is_affordable =
-      planner_.ComputeCost(replacement) <= kMaxReplanCostFactor * planner_.ComputeCost(waiting);
-  pricer.AddBacklog(waiting.demand, 1);
-  return is_affordable;
+std::unique_ptr<Candidate> CandidatePool::TakeCandidate(WaitList& list, size_t index,
+                                                        const PlanFit& fit) {
+  std::unique_ptr<Candidate> candidate = Extract(list, index);
+  if (!fit.reroutes.empty()) planner_.SetPlan(*candidate, ApplyReroutes(*candidate, fit));
+  if (!planner_.IsCurrent(*candidate)) {
+    context_.queue->Requeue(candidate->stripe);
+    return nullptr;
+  }
+  context_.pricer->AddBacklog(candidate->demand, 1);
+  return candidate;
 }
 
 void CandidatePool::EarnPlannerCalls(TimePoint now) {
@@ -301,7 +244,6 @@ void CandidatePool::EarnPlannerCalls(TimePoint now) {
   const double earned = rate * ToSeconds(now - std::exchange(last_poll_time_, now));
   const double rebalancing_fraction =
       queue.queued_count() > size() ? kLargeBatchRebalancingFraction : kRebalancingFraction;
-  admission_calls_ = std::min(limit, admission_calls_ + ((1 - rebalancing_fraction) * earned));
   rebalancing_calls_ = std::min(limit, rebalancing_calls_ + (rebalancing_fraction * earned));
 }
 

@@ -7,34 +7,34 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "placement/random.h"
 #include "scheduling/candidate.h"
+#include "scheduling/plan_fitter.h"
 
 namespace stripeline {
 
 // Holds a bounded number of planned stripes for each source rack, and chooses which to admit.
 //
 // Each candidate waits in the list of its dominant link, the one it occupies longest. Links with
-// free capacity are served in the order of their backlog, so a blocked stripe delays no other. If
-// no waiting plan fits, a stripe is planned again at congested prices. Planner calls that are left
-// over move waiting stripes off links that have fallen behind.
+// unreserved capacity are served in the order of their backlog, so a blocked stripe delays no
+// other, and each gets the candidate that PlanFitter fits best. Spare planner calls move waiting
+// stripes off links that have fallen behind.
 class CandidatePool {
  public:
-  // Receives a candidate whose demand fits at `speed`; its demand stays in the pricer's backlog.
+  // Receives a candidate to start; its demand stays in the pricer's backlog.
   // Returns whether to go on.
-  using AdmitFunction = absl::FunctionRef<bool(std::unique_ptr<Candidate>, double speed)>;
+  using AdmitFunction = absl::FunctionRef<bool(std::unique_ptr<Candidate>)>;
 
   explicit CandidatePool(const BatchContext& context);
 
   // Plans a bounded number of queued stripes. Returns true if the pool is still not full.
   bool Refill(TimePoint now, bool has_attempts_in_flight);
   void AdmitCandidates(TimePoint now, AdmitFunction admit);
-  // Admits, at speed zero, the candidates to which the solver would give their target speed.
-  void AdmitByQuote(AdmitFunction admit);
   // Returns `stripe` to the queue if it is a candidate.
   void DropStripe(StripeIndex stripe);
   // Call after budgets have changed.
@@ -48,27 +48,26 @@ class CandidatePool {
   struct WaitList {
     std::deque<std::unique_ptr<Candidate>> candidates;
     double min_rate = 0;  // What the latest candidate needs on the link.
-    // After a search that found nothing, the list is skipped until its link has more free capacity
-    // or the poll count has reached `resume_poll`.
-    double free_rate_at_failure = 0;
+    // After a search that found nothing, the list is skipped until its link has more unreserved
+    // capacity or the poll count has reached `resume_poll`.
+    double unreserved_rate_at_failure = 0;
     uint64_t resume_poll = 0;
     uint64_t backoff_polls = 0;
+    std::optional<TimePoint> first_failure_time;  // Since the last admission.
   };
 
-  double GetAdmissionSpeed(const Candidate& candidate) const;
   void Insert(std::unique_ptr<Candidate> candidate);
   std::unique_ptr<Candidate> Extract(WaitList& list, size_t index);
   std::vector<LinkId> ListLinksToServe();
-  std::unique_ptr<Candidate> FindFittingCandidate(LinkId link);
-  std::unique_ptr<Candidate> FindByQuote(WaitList& list);
-  std::unique_ptr<Candidate> ReplanToFit(WaitList& list);
-  bool IsAffordable(const Candidate& replacement, const Candidate& waiting) const;
+  std::unique_ptr<Candidate> TakeFittingCandidate(LinkId link, TimePoint now);
+  std::unique_ptr<Candidate> TakeCandidate(WaitList& list, size_t index, const PlanFit& fit);
   void EarnPlannerCalls(TimePoint now);
   WaitList& DrawListToRebalance();
   void RebalanceCandidates();
 
   BatchContext context_;
   CandidatePlanner planner_;
+  PlanFitter fitter_;
   absl::flat_hash_map<LinkId, std::unique_ptr<WaitList>> wait_lists_;
   std::vector<std::pair<LinkId, WaitList*>> list_order_;
   absl::flat_hash_map<StripeIndex, LinkId> dominant_links_;
@@ -76,9 +75,7 @@ class CandidatePool {
   size_t refill_cursor_ = 0;
   SeededRandom random_{0};
   uint64_t poll_count_ = 0;
-  // The planner calls that may be made now.
-  double admission_calls_ = 0;
-  double rebalancing_calls_ = 0;
+  double rebalancing_calls_ = 0;  // The planner calls that may be made now.
   TimePoint last_poll_time_;
 };
 

@@ -153,8 +153,8 @@ double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
   for (const FlowGrant& flow : grant.flows) {
     const double extra_rate = (max_speed * flow.paced_bytes) - flow.rate;
     if (flow.is_released || extra_rate <= 0) continue;
-    VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
-      AddDemand(link, 0, ratio * extra_rate, 0);
+    VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+      AddDemand(link, 0, ratio * extra_rate, flow.charged_rate > 0 ? 0 : allowance);
     });
   }
   // The extra rate on a link is convex in the speed and zero at the current one, so a fraction of
@@ -175,10 +175,11 @@ void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
 
 void LinkLedger::RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction) {
   double extra_rate = max_rate - flow.rate;
-  VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
-    extra_rate = std::min(extra_rate, free_fraction * GetFreeRate(link) / ratio);
+  VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+    const double free_rate = GetFreeRate(link) - (flow.charged_rate > 0 ? 0 : allowance);
+    extra_rate = std::min(extra_rate, free_fraction * free_rate / ratio);
   });
-  if (flow.rate <= 0 || extra_rate <= 0) return;
+  if (extra_rate <= 0) return;
   flow.rate += extra_rate;
   SetChargedRate(flow, flow.rate);
 }
@@ -244,7 +245,6 @@ void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {
     state.period_allowance = std::max(state.period_allowance, state.allowance);
     state.peak_allowance = std::max(state.peak_allowance, state.allowance);
     if (flow_count_change < 0) links_with_old_peak_.Insert(link);
-    changed_links_.Insert(link);
   });
 }
 

@@ -91,7 +91,7 @@ class LinkLedger {
   double GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const;
   // Returns the highest speed of `demand` on idle links, or zero if its allowances do not fit.
   double GetIdleSpeed(std::span<const LinkDemand> demand) const;
-  // Returns a speed, at most `max_speed`, to which a grant of a speed above zero can be raised.
+  // Returns a speed, at most `max_speed`, to which `grant` can be raised.
   double GetReachableSpeed(const Grant& grant, double max_speed);
 
   // Raises each rate to at least `speed` x paced_bytes. `speed` comes from one of the calls above.

@@ -12,11 +12,6 @@ namespace {
 
 // journal/scheduling.md has the measurements behind these constants.
 
-// Idle time between plans falls with their count and allowances grow with it, so the best count
-// goes with the square root of the budget.
-constexpr double kConcurrencyUnitRate = 120'000;
-constexpr double kMaxConcurrency = 8;
-
 // A backlog that is 1% longer than the batch's raises a link's price by this many percent.
 constexpr double kBacklogGain = 4;
 constexpr double kMaxBacklogExcess = 20;
@@ -30,10 +25,6 @@ constexpr double kMinBacklogSeconds = 1e-3;
 // A link is priced as if it had this many more blocks, or this multiple of a plan's own bytes.
 constexpr double kMarginBlockCount = 4;
 constexpr double kDemandMargin = 1.5;
-
-// The surcharge starts when less than one plan's rate divided by kFullLinkFactor is free.
-constexpr double kFullLinkFactor = 2;
-constexpr double kCongestionSurcharge = 0.5;
 
 constexpr double kWindowBusyFraction = 0.9;
 
@@ -61,10 +52,6 @@ std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& 
   return rates;
 }
 
-double GetTargetConcurrency(double budget) {
-  return std::clamp(std::sqrt(budget / kConcurrencyUnitRate), 1.0, kMaxConcurrency);
-}
-
 LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue,
                        std::optional<Duration> window)
     : topology_(&topology), ledger_(&ledger), queue_(&queue), window_(window) {
@@ -87,7 +74,6 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
   bytes_per_queued_stripe_.resize(limit);
   planned_bytes_.resize(limit);
   balanced_prices_.resize(limit);
-  congested_prices_.resize(limit);
   const auto queued_count = static_cast<double>(queue_->queued_count());
   inbound_bytes_per_stripe_ = 0;
   double uplink_budget = 0;
@@ -148,11 +134,6 @@ void LinkPricer::Refresh() {
 std::span<const double> LinkPricer::GetBalancedPrices() {
   UpdateChangedPrices();
   return balanced_prices_;
-}
-
-std::span<const double> LinkPricer::GetCongestedPrices() {
-  UpdateChangedPrices();
-  return congested_prices_;
 }
 
 double LinkPricer::GetCost(std::span<const LinkDemand> demand) const {
@@ -237,13 +218,7 @@ void LinkPricer::UpdatePrices(LinkId link) {
   const double budget = ledger_->GetBudget(link);
   if (std::isinf(budget)) return;
   // Counting the next blocks keeps new work off a slow link near the end of the batch.
-  const double price = ComputePrice(link, kMarginBlockCount * block_bytes_);
-  balanced_prices_[link] = price;
-  const double fullness = 1 - std::clamp(ledger_->GetFreeRate(link) * GetTargetConcurrency(budget) *
-                                             kFullLinkFactor / budget,
-                                         0.0, 1.0);
-  congested_prices_[link] =
-      price + (fullness * (kCongestionSurcharge * price + kCongestionSurcharge * mean_price_));
+  balanced_prices_[link] = ComputePrice(link, kMarginBlockCount * block_bytes_);
 }
 
 }  // namespace stripeline

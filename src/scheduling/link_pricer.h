@@ -11,13 +11,9 @@
 
 namespace stripeline {
 
-// Tracks each link's backlog, the wire bytes that the rest of the batch puts on it, and derives two
-// sets of prices from the batch's:
-//
-//  - Balanced prices rise on links whose backlog takes longer than the batch's, so that the
-//    bottleneck links finish together although the run departs from the batch's solution.
-//  - Congested prices also rise on links that are fully granted, so that a plan made for immediate
-//    admission sends its parities where there is free capacity.
+// Tracks each link's backlog, the wire bytes that the rest of the batch puts on it, and derives
+// balanced prices from the batch's. They rise on links whose backlog takes longer than the batch's,
+// so that the bottleneck links finish together although the run departs from the batch's solution.
 //
 // The arguments of the constructor must outlive the pricer.
 class LinkPricer {
@@ -33,7 +29,6 @@ class LinkPricer {
   void Refresh();
 
   std::span<const double> GetBalancedPrices();
-  std::span<const double> GetCongestedPrices();
   // Returns the cost of `demand` at the balanced prices.
   double GetCost(std::span<const LinkDemand> demand) const;
 
@@ -49,6 +44,8 @@ class LinkPricer {
   // The mean backlog time of the bottleneck links, weighted by price; above zero.
   double reference_backlog_s() const { return reference_backlog_s_; }
   double peak_weight() const;
+  // The price that every link would have if all were bottlenecks.
+  double mean_price() const { return mean_price_; }
   // Of the solution for the whole batch.
   double first_makespan_s() const { return first_makespan_s_; }
 
@@ -72,7 +69,6 @@ class LinkPricer {
   double inbound_bytes_per_stripe_ = 0;
   double planned_inbound_bytes_ = 0;
   std::vector<double> balanced_prices_;
-  std::vector<double> congested_prices_;
   double block_bytes_ = 0;  // The mean length of a parity.
   double mean_price_ = 0;
   double confidence_ = 0;  // In the backlogs, from 0 for one stripe to 1.
@@ -83,9 +79,5 @@ class LinkPricer {
 
 // Returns the payload bytes per second that `ledger` can grant, indexed by LinkId.
 std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& ledger);
-
-// Returns how many plans should share a link with this budget. More plans hide the idle time
-// between two of them, but each takes an allowance.
-double GetTargetConcurrency(double budget);
 
 }  // namespace stripeline

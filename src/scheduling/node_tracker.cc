@@ -77,14 +77,9 @@ bool NodeTracker::IsRecentlyDown(NodeId node) const {
 }
 
 bool NodeTracker::CanRunPlan(const Plan& plan) const {
-  bool has_space = true;
-  VisitNewPieces(
-      plan, [&](NodeId node, uint64_t bytes) { has_space &= topology_->CanStore(node, bytes); });
-  return has_space && CanStillRunPlan(plan);
-}
-
-bool NodeTracker::CanStillRunPlan(const Plan& plan) const {
   bool can_run = true;
+  VisitNewPieces(plan,
+                 [&](NodeId node, uint64_t bytes) { can_run &= topology_->CanStore(node, bytes); });
   const auto require_alive = [&](NodeId node) { can_run &= topology_->node_state(node).alive; };
   for (const PlanOutput& output : plan.outputs) require_alive(output.node);
   for (const KeptReplica& kept : plan.kept) {

@@ -32,8 +32,6 @@ class NodeTracker {
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;
-  // The same for a plan whose space is already reserved.
-  bool CanStillRunPlan(const Plan& plan) const;
   size_t CountLiveHolders(const Plan& plan) const;
   void ReserveSpace(const Plan& plan);
   void ReleaseSpace(const Plan& plan);

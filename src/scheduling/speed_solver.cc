@@ -5,17 +5,16 @@
 namespace stripeline {
 namespace {
 
-constexpr int kSweepCount = 6;
-// Limits the sum of the target rates on a link, relative to its budget.
-constexpr double kMaxOversubscription = 1.6;
+constexpr int kSweepCount = 12;
 constexpr double kSaturatedFraction = 0.9;
 // Keeps a link that has no capacity left from getting an infinite price.
 constexpr double kMinCapacity = 1;
 
 }  // namespace
 
-std::vector<double> SpeedSolver::Solve(std::span<const SpeedRequest> requests) {
-  CollectLinks(requests);
+std::vector<double> SpeedSolver::Solve(std::span<const SpeedRequest> requests,
+                                       std::span<const SpeedRequest> ending) {
+  CollectLinks(requests, ending);
   CollectTerms(requests);
   for (int sweep = 0; sweep < kSweepCount; ++sweep) {
     for (const LinkId link : scarce_links_) AdjustPrice(links_[link]);
@@ -27,40 +26,13 @@ std::vector<double> SpeedSolver::Solve(std::span<const SpeedRequest> requests) {
   return speeds;
 }
 
-double SpeedSolver::QuoteCost(std::span<const LinkDemand> demand, double weight,
-                              double speed) const {
-  double cost = 0;
-  for (const LinkDemand& entry : demand) {
-    cost += (GetPrice(entry.link) + GetPriceIncrease(entry, speed)) * entry.paced_bytes * speed;
-    // However high its weight, it must not crowd a link that enough attempts share already.
-    if (cost > weight || IsCrowded(entry, speed)) return kUnlimitedRate;
-  }
-  return cost / weight;
-}
-
-void SpeedSolver::AddQuotedAttempt(std::span<const LinkDemand> demand, double weight,
-                                   double speed) {
-  for (const LinkDemand& entry : demand) {
-    LinkState& link = links_[entry.link];
-    link.price += GetPriceIncrease(entry, speed);
-    if (link.term_count == 0) {
-      used_links_.Insert(entry.link);
-      link.capacity = ledger_->GetFreeRate(entry.link);
-      link.term_count = 1;
-    }
-    const double rate = entry.paced_bytes * speed;
-    link.load = std::min(link.load + rate + entry.allowance_bytes, link.capacity);
-    link.sensitivity += rate * rate / weight;
-    link.quoted_rate += rate;
-  }
-}
-
 bool SpeedSolver::IsSaturated(LinkId link) const {
   const LinkState& state = links_[link];
   return state.price > 0 || state.load > kSaturatedFraction * state.capacity;
 }
 
-void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests) {
+void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests,
+                               std::span<const SpeedRequest> ending) {
   links_.resize(ledger_->link_id_limit());
   used_links_.Resize(links_.size());
   for (const LinkId link : used_links_.members()) {
@@ -75,8 +47,14 @@ void SpeedSolver::CollectLinks(std::span<const SpeedRequest> requests) {
       }
       link.capacity += request.current_speed > 0 ? request.current_speed * entry.paced_bytes
                                                  : -entry.allowance_bytes;
-      link.quoted_rate += request.target_speed * entry.paced_bytes;
       link.load += request.max_speed * entry.paced_bytes;
+    }
+  }
+  for (const SpeedRequest& request : ending) {
+    for (const LinkDemand& entry : request.demand) {
+      LinkState& link = links_[entry.link];
+      if (link.term_count > 0)
+        link.capacity += (request.current_speed * entry.paced_bytes) + entry.allowance_bytes;
     }
   }
   scarce_links_.clear();
@@ -118,15 +96,15 @@ void SpeedSolver::CollectTerms(std::span<const SpeedRequest> requests) {
 void SpeedSolver::AdjustPrice(LinkState& link) {
   const std::span<const Term> terms = std::span(terms_).subspan(link.first_term, link.term_count);
   link.load = 0;
-  link.sensitivity = 0;
+  double sensitivity = 0;  // The decrease of the load per unit of price.
   for (const Term& term : terms) {
     const double bytes_per_price = term.paced_bytes / path_prices_[term.request];
     const double rate = weights_[term.request] * bytes_per_price;
     link.load += rate;
-    link.sensitivity += rate * bytes_per_price;
+    sensitivity += rate * bytes_per_price;
   }
   const double change = std::max(
-      -link.price, (link.load - link.capacity) * link.load / (link.capacity * link.sensitivity));
+      -link.price, (link.load - link.capacity) * link.load / (link.capacity * sensitivity));
   if (change == 0) return;
   link.price += change;
   if (link.price > 0) link.load = link.capacity;
@@ -135,23 +113,6 @@ void SpeedSolver::AdjustPrice(LinkState& link) {
     double& path_price = path_prices_[term.request];
     path_price = std::max(path_price + (change * term.paced_bytes), min_path_prices_[term.request]);
   }
-}
-
-bool SpeedSolver::IsCrowded(const LinkDemand& entry, double speed) const {
-  const LinkState& link = links_[entry.link];
-  return link.quoted_rate + (entry.paced_bytes * speed) >
-         kMaxOversubscription * ledger_->GetBudget(entry.link);
-}
-
-// Returns the price at which the other attempts would make room for `entry` at `speed`.
-double SpeedSolver::GetPriceIncrease(const LinkDemand& entry, double speed) const {
-  const LinkState& link = links_[entry.link];
-  const double rate = (entry.paced_bytes * speed) + entry.allowance_bytes;
-  const double capacity = link.term_count > 0 ? link.capacity : ledger_->GetFreeRate(entry.link);
-  const double remaining = capacity - rate;
-  if (link.load <= remaining) return 0;
-  if (remaining <= 0 || link.sensitivity <= 0) return kUnlimitedRate;
-  return (link.load - remaining) * link.load / (remaining * link.sensitivity);
 }
 
 }  // namespace stripeline

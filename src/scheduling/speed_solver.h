@@ -15,7 +15,6 @@ struct SpeedRequest {
   std::span<const LinkDemand> demand;
   double weight = 0;
   double current_speed = 0;  // Zero if the attempt holds neither rates nor allowances yet.
-  double target_speed = 0;
   double max_speed = 0;
 };
 
@@ -27,26 +26,19 @@ class SpeedSolver {
   // `ledger` must outlive the solver.
   explicit SpeedSolver(const LinkLedger& ledger) : ledger_(&ledger) {}
 
-  // Returns a speed for each request. Takes time linear in the total size of the demands.
-  std::vector<double> Solve(std::span<const SpeedRequest> requests);
-
-  // Returns the part of `weight` that a new attempt would have to pay for `speed` at the latest
-  // solution's prices, with its own effect on them. At 1 or less, it would be given that speed.
-  double QuoteCost(std::span<const LinkDemand> demand, double weight, double speed) const;
-  // Raises the prices as if that attempt had been added, for the following quotes.
-  void AddQuotedAttempt(std::span<const LinkDemand> demand, double weight, double speed);
+  // Returns a speed for each of `requests`, counting what `ending` holds as free. Takes time linear
+  // in the total size of the demands.
+  std::vector<double> Solve(std::span<const SpeedRequest> requests,
+                            std::span<const SpeedRequest> ending);
 
   // Whether the latest solution uses nearly all of `link`.
   bool IsSaturated(LinkId link) const;
-  double GetPrice(LinkId link) const { return link < links_.size() ? links_[link].price : 0; }
 
  private:
   struct LinkState {
     double price = 0;
-    double capacity = 0;     // What the requests can have together.
-    double load = 0;         // What they have at the current prices.
-    double sensitivity = 0;  // The decrease of the load per unit of price.
-    double quoted_rate = 0;  // What they would have at their target speeds.
+    double capacity = 0;  // What the requests can have together.
+    double load = 0;      // What they have at the current prices.
     uint32_t first_term = 0;
     uint32_t term_count = 0;
   };
@@ -57,11 +49,9 @@ class SpeedSolver {
     float paced_bytes = 0;
   };
 
-  void CollectLinks(std::span<const SpeedRequest> requests);
+  void CollectLinks(std::span<const SpeedRequest> requests, std::span<const SpeedRequest> ending);
   void CollectTerms(std::span<const SpeedRequest> requests);
   void AdjustPrice(LinkState& link);
-  bool IsCrowded(const LinkDemand& entry, double speed) const;
-  double GetPriceIncrease(const LinkDemand& entry, double speed) const;
 
   const LinkLedger* ledger_;
   std::vector<LinkState> links_;  // By LinkId.

@@ -14,6 +14,8 @@ constexpr Duration kJobStartLatency = 300ms;
 constexpr Duration kPlanningTimePerBlock = 3us;
 constexpr Duration kDispatchLatency = 30ms;
 constexpr Duration kConfirmationLatency = 5ms;
+// From the end of one flow to the first byte of a held one: a report, a rate and a handshake.
+constexpr Duration kResumeLatency = 10ms;
 constexpr Duration kCommitLatency = 100ms;
 constexpr Duration kReclaimLatency = 300ms;
 constexpr Duration kHeartbeatTimeout = 3s;
@@ -191,10 +193,17 @@ void FlowModel::StartAttempt(Admission admission) {
 void FlowModel::ChangeRates(const RateChange& change) {
   Attempt& attempt = *attempts_.at(change.attempt);
   if (attempt.phase != Phase::kTransferring) return;
+  const Duration earlier_fill_time = GetChainFillTime(attempt.flows);
   for (const auto& [index, rate] : change.rates) {
     ModelFlow& flow = attempt.flows[index];
     meter_.ChangeRate(flow.flow, flow.cost, std::exchange(flow.rate, rate), rate);
   }
+  const Duration fill_time = GetChainFillTime(attempt.flows);
+  if (attempt.speed == 0) {
+    attempt.progress_time = std::max(attempt.progress_time, now_ + kResumeLatency) +
+                            std::max(fill_time - earlier_fill_time, {});
+  }
+  attempt.progress_time = std::min(attempt.progress_time, now_ + kDispatchLatency + fill_time);
   if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change.attempt);
   UpdateSpeed(attempt);
 }

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "placement/random.h"
+#include "scheduling/candidate.h"
+
+namespace stripeline {
+
+// A new source for a feed, or a new destination for a delivery.
+struct Reroute {
+  uint32_t flow_index = 0;
+  NodeId node = kNoNode;
+};
+
+struct PlanFit {
+  // What the plan costs more than on idle links, as a fraction. Rates beyond a link's unreserved
+  // rate carry a surcharge, and a rerouted flow may use links with higher prices.
+  double extra_cost = 0;
+  absl::InlinedVector<Reroute, kStripeBlockCount> reroutes;
+};
+
+struct FitLimits {
+  double max_extra_cost = 0;
+  double max_oversubscription = 0;  // As a fraction of each link's budget.
+  LinkId served_link = kNoLink;     // Flows on it are not rerouted.
+};
+
+// Fits a waiting plan to the links that have unreserved capacity now. A feed can come from any
+// holder of its block and a parity can go to almost any node, so a new attempt can take over the
+// links that others have left. The plans of a link-blind strategy are evaluated but not rerouted.
+class PlanFitter {
+ public:
+  explicit PlanFitter(const BatchContext& context) : context_(context) {}
+
+  // Call before FitCandidate() whenever reservations were released or the topology has grown.
+  void RefreshOpenRacks();
+  // Returns nothing if the plan does not fit within `limits` at its target speed.
+  std::optional<PlanFit> FitCandidate(const Candidate& candidate, const FitLimits& limits);
+
+ private:
+  struct Path {
+    NodeId source = kNoNode;
+    NodeId destination = kNoNode;
+    double extra_cost = 0;  // Infinite if a link would be oversubscribed too far.
+  };
+
+  bool IsReroutable(const Candidate& candidate, size_t flow_index) const;
+  double GetPathPrice(NodeId source, NodeId destination) const;
+  double GetSurcharge(NodeId source, NodeId destination, double rate) const;
+  void AddPath(const Path& path, double rate);
+  Path FindCheaperPath(const Candidate& candidate, size_t flow_index, const PlanFit& fit,
+                       Path best);
+  std::vector<NodeId> SampleDestinations(const Candidate& candidate, const Flow& flow,
+                                         const PlanFit& fit);
+
+  BatchContext context_;
+  std::vector<RackId> open_racks_;  // Their incoming uplinks have unreserved capacity.
+  SeededRandom random_{0};
+  // Of the current FitCandidate() call.
+  FitLimits limits_;
+  std::span<const double> prices_;
+  std::vector<double> added_rates_;  // By LinkId.
+  std::vector<LinkId> added_links_;
+};
+
+// Returns the plan of `candidate` with the reroutes of `fit`.
+Plan ApplyReroutes(const Candidate& candidate, const PlanFit& fit);
+
+}  // namespace stripeline
