@@ -37,12 +37,17 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
   // the only algorithm that every process may select. Other sockets keep the system's default: BBR
   // has no slow start after an idle period, which protects reads. See journal/pacing.md.
   constexpr std::string_view kCongestionControl = "reno";
+  const int traffic_class = options.is_low_priority ? IPTOS_CLASS_CS1 : 0;
+  int domain = 0;
+  socklen_t domain_size = sizeof(domain);
   if (set_option(IPPROTO_TCP, TCP_NODELAY, 1) && set_option(SOL_SOCKET, SO_KEEPALIVE, 1) &&
       set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds) &&
       set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds) &&
       set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                  static_cast<int>(ToMilliseconds(options.user_timeout))) &&
-      set_option(IPPROTO_IP, IP_TOS, options.is_low_priority ? IPTOS_CLASS_CS1 : 0) &&
+      set_option(IPPROTO_IP, IP_TOS, traffic_class) &&
+      getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &domain_size) == 0 &&
+      (domain != AF_INET6 || set_option(IPPROTO_IPV6, IPV6_TCLASS, traffic_class)) &&
       (options.receive_buffer_bytes == 0 ||
        set_option(SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes)) &&
       (!options.is_low_priority ||

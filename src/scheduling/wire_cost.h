@@ -47,9 +47,11 @@ inline constexpr uint32_t kMaxFrameSegments = 180;
 // A flow reaches its rate as long as its round trip plus any delay of its sender is below this.
 inline constexpr Duration kPacingSlack = 20ms;
 
-// TCP_USER_TIMEOUT of flow sockets: how long the kernel of a paused or partitioned node may still
-// retransmit after its last write.
-inline constexpr Duration kFlowUserTimeout = 3s;
+// How long the kernel of a paused or partitioned node may still retransmit after its last write.
+inline constexpr Duration kMaxRetransmissionTime = 3s;
+// TCP_USER_TIMEOUT of flow sockets. Linux counts it from the first retransmission, which follows
+// the write by 200 ms plus about one round trip.
+inline constexpr Duration kFlowUserTimeout = kMaxRetransmissionTime - 500ms;
 
 struct FlowCost {
   // Forward bytes of the whole flow. At rate r it takes wire_bytes / r.

@@ -20,7 +20,7 @@ constexpr Duration kCommitLatency = 100ms;
 constexpr Duration kReclaimLatency = 300ms;
 constexpr Duration kHeartbeatTimeout = 3s;
 // The lease of an unreachable node, then the retransmissions of its kernel.
-constexpr Duration kLeaseExpiry = 2s + kFlowUserTimeout;
+constexpr Duration kLeaseExpiry = 2s + kMaxRetransmissionTime;
 constexpr Duration kMetaFailoverTime = 3s;
 
 // Events are handled in batches of this duration, as on the archiver's event loop.

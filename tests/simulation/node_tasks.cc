@@ -44,7 +44,7 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   std::vector<ActiveFlow> flows;
   // The kernel of a paused process retransmits until the user timeout.
   const bool is_paused = timeline().now() < paused_until();
-  const bool may_retransmit = is_paused && now() < grants_.expiry() + kFlowUserTimeout;
+  const bool may_retransmit = is_paused && now() < grants_.expiry() + kMaxRetransmissionTime;
   for (const uint64_t task_id : running_task_ids_) {
     const Task& task = tasks_.at(task_id);
     if (!HoldsLease(task) && !may_retransmit) continue;

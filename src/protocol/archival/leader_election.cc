@@ -41,7 +41,7 @@ void LeaderElection::OnResponse(const proto::AcquireLeaseResponse& response, Tim
     state_ = State::kLeader;
     epoch_ = lease.epoch();
     // The previous leader's node leases have expired, but paused nodes may still retransmit.
-    links_idle_at_ = epoch_ == 1 ? now : now + kFlowUserTimeout;
+    links_idle_at_ = epoch_ == 1 ? now : now + kMaxRetransmissionTime;
   }
   valid_until_ = std::max(valid_until_, sent_at + kLeadershipDuration);
 }

@@ -49,7 +49,7 @@ TimePoint LeaseIssuer::AbandonSession(NodeId node, uint64_t session) {
   const bool is_current = lease.current.session == session;
   if (is_current) lease.is_abandoned = true;
   const TimePoint expiry = is_current ? lease.expiry : lease.earlier_sessions_expiry;
-  return expiry + kFlowUserTimeout + kClockDriftAllowance;
+  return expiry + kMaxRetransmissionTime + kClockDriftAllowance;
 }
 
 }  // namespace stripeline

@@ -39,7 +39,7 @@ TEST(LeaderElectionTest, LeadershipCountsFromTheRequestAndWaitsForEarlierFlows) 
   election.OnResponse(MakeAnswer(true, 2, 12), kStart, kStart + 1s);
   EXPECT_EQ(election.state(), State::kLeader);
   EXPECT_EQ(election.valid_until(), kStart + kLeadershipDuration);
-  EXPECT_EQ(election.links_idle_at(), kStart + 1s + kFlowUserTimeout);
+  EXPECT_EQ(election.links_idle_at(), kStart + 1s + kMaxRetransmissionTime);
 }
 
 TEST(LeaderElectionTest, LeaderIsDeposedForGoodByAnotherEpoch) {
@@ -102,7 +102,7 @@ TEST_F(LeaseIssuerTest, LeaseNeverOutlivesTheLeadership) {
 TEST_F(LeaseIssuerTest, AbandonedSessionIsNotRenewedAndDrainsAfterItsLastRenewal) {
   const uint64_t session = EstablishSession(kStart);
   const TimePoint idle_at = issuer_.AbandonSession(kNode, session);
-  EXPECT_GE(idle_at, kStart + kNodeLeaseDuration + kFlowUserTimeout);
+  EXPECT_GE(idle_at, kStart + kNodeLeaseDuration + kMaxRetransmissionTime);
   EXPECT_EQ(issuer_.FindSession(kNode, kStart), std::nullopt);
 
   EXPECT_NE(EstablishSession(kStart + 1s), session);
