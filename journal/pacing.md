@@ -93,9 +93,58 @@ on `lab-three-rack` and on `lab-fixed-stripes` at `--scale 0.5`, and 1.28 (16.2 
 21.6 ms before, 34.5 during and 31.0 after. Since most of that stays after the job, it is probably blocks
 that can now be read only from slow racks, not pacing.
 
-What remains is inherent in many slow flows. One frame in flight yields only to a queue that lasts longer
-than the flow's frame interval: with eight flows on the link that interval is 33 ms, and the read takes 25.
-The lever for that is fewer, faster flows per link.
+One frame in flight yields only to a queue that lasts longer than the flow's frame interval: with eight flows on
+the link that interval is 33 ms, and the read takes 25. The next section removes that limit.
+
+## Read notices
+
+A copy of the lab's recorder kept every packet, and the gateway logged each request to a node. The slowest 1.5% of
+the reads in `lab-three-rack` are 64 KiB reads behind another read, before archival as well as during it. Archival
+added 4.5 ms to their transfer (p95 of the 64 KiB reads, 14.3 to 18.8 ms): 7 KB of frames ahead of the response, 6 KB
+between its packets, and an emptier shaper bucket. It added 2.5 ms outside the links when the cores were 60% busy.
+
+A sender that only measures delay learns of a read by queueing a frame behind it, which is already the damage. A model
+of one 50 Mbit/s uplink with the lab's shaper (p99 17.4 ms without archival, as in the lab) gave these ratios:
+
+| Flows on the link | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| One frame in flight per flow | 1.09 | 1.11 | 1.13 | 1.14 |
+| One-segment frames | 1.05 | 1.08 | 1.11 | 1.13 |
+| Catch-up at no more than twice the rate | 1.09 | 1.11 | 1.13 | 1.14 |
+| A pause as long as the last frame queued | 1.08 | 1.10 | 1.12 | 1.14 |
+| One frame in flight per node, four nodes | 1.09 | 1.11 | 1.10 | 1.10 |
+| Senders are told of 64 KiB reads | 1.03 | 1.04 | 1.06 | 1.06 |
+| **Senders are told of every read** | **1.02** | **1.03** | **1.03** | **1.04** |
+
+So fewer flows and a shared pacer per node, the two expected levers, are weak. Every sender on an uplink is in the
+rack of the node that serves the read, so that node tells them.
+
+- **A pause is free by construction.** A flow holds a frame only while its balance still grows, then sends regardless.
+  So notices need no fairness rule, cannot starve archival, and leave the bound above untouched.
+- **UDP that nobody waits for.** An RPC per notice costs about three wake-ups per peer, estimated at a third more than
+  all of archival's, and wake-ups are the other cause of the tail. The sender drains the socket just before a write,
+  and the kernel's timestamps say how old each notice is.
+- **The first version** checked only the source address, used the customer port and went to every peer. It broke
+  two rules: internal traffic is authenticated, and what archival causes counts against its cap. Now an HMAC key
+  comes with the lease, a sequence number rejects replays, and only subscribers get notices. A receiver that
+  restarts under the same key would accept each old datagram once more.
+
+Half of `lab-three-rack` (ten racks at full link rates, 2 GiB, seed 11) on one 8-core VM, one run each. The VM's speed
+varied threefold with its host's load, so the transfer column is the comparable one.
+
+| Version | Node CPU, s | Archival ahead of and inside a slow read | 64 KiB transfer p95, before / during | p99 ratio | Time / bound |
+|---|---|---|---|---|---|
+| No notices | 190 | 13.3 KB | 14.3 / 18.8 ms | 1.40 | 1.23 |
+| Notices | 167 | 1.4 KB | 14.3 / 16.6 ms | 1.29 | 1.24 |
+| And a 300 us time slice on the read path | 176 | 1.1 KB | 14.0 / 14.6 ms | 1.24 | 1.25 |
+| The same, authenticated, on a quiet host | 57 | 1.3 KB | 13.9 / 14.2 ms | **1.05** | 1.20 |
+
+The time slice's own gain is within the noise of these runs: p99 of a node's service time went from 3.9 to 3.3 ms, and
+the metadata lookup did not change.
+
+**A trap in the measurement.** On a busy host the lab's client stalls for 10 to 60 ms about once a second, nearly only
+during the job, while packets keep flowing. Without the reads around those stalls, one run's 28.9 ms was 22.5 ms.
+`client_lag_p99_ms` above 3 marks such a run.
 
 ## Use of the grant
 

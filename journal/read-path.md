@@ -53,6 +53,36 @@ and one fast uplink silently drops to a tenth from 20 s to 30 s. Cells are p99 /
 In `lab-faults` at `--scale 0.4`, cut off after 90 s with every fault fired, none of 21,176 reads failed or was
 wrong. Its p99 was 419 ms; at that scale 64 KiB take 131 ms on an idle slow uplink.
 
+## Blocks that exist only in slow racks
+
+In `lab-two-rack` they get about 3% of the reads, and their 64 KiB reads alone are 0.6%. So p99 lies on a steep slope
+(p98 20 ms, p99.5 94 ms), and a few dozen reads more or less in a sample of 10,000 move it by half. A queue model of
+the 20 uplinks, over 48 seeds, with archival as a constant 1 ms:
+
+| Read path | p99 before: median, worst tenth, ms | Seeds within 1.2x during and after |
+|---|---|---|
+| Whole chunks from one copy | 22.2, 65 | 69% |
+| Only the requested bytes | 19.7, 46 | 81% |
+| Split between two racks if that saves 10 ms | 21.4, 35 | 81% |
+| **Both** | **19.3, 27** | **88%** |
+| Split if that saves 4 ms, so on fast racks too | 18.2, 35 | 60% |
+| Gateways share their pending bytes | 19.0, 32 | 67% |
+
+The last two shorten reads that have a choice of replica, which archived blocks lack.
+
+**Only the requested bytes.** Rounding to 4 KiB chunks made an unaligned 16 KiB read a quarter longer. The node could
+verify a cut chunk and checksum the rest, but then the gateway would no longer check what the disk returned. Instead
+the node XORs the difference between the stored and the computed checksum into that of the trimmed chunk.
+
+**A slowdown is at least 1.** Short reads pass a shaper within its burst, so samples of 0.3 hid a slow link, and all
+gateways moved together to whichever rack had been luckiest. In the model the floor lowers p99 by 4%, with or without
+a slow uplink. Weighting samples by size, or letting the average fall more slowly than it rises, added under 3% to that.
+
+The three together, `lab-two-rack`, seed 12, one run each: p99 before / during / after went from 21.7 / 35.6 / 35.5 ms
+to 18.1 / 23.5 / 24.2 ms, and the job from 1.35 to 1.28 times its bound, because flows on slow uplinks pause less. The
+ratio still misses on that seed, by sampling: reads over 28 ms rose from 49 to 80 in 10,000 on the hot blocks, which
+archival does not touch, and from 13 to 17 on the archived ones.
+
 ## What went wrong
 
 - The first lab runs showed a p99 of 0.9 to 1.8 s during archival, and a storm of hedges was the suspect. The
@@ -65,5 +95,5 @@ wrong. Its p99 was 419 ms; at that scale 64 KiB take 131 ms on an idle slow upli
 
 ## Not built
 
-Splitting one small read across three replicas would shorten it, but only until its block is archived, and it
-triples the requests. Gateways do not share their pending bytes, so two of them can queue on one uplink at once.
+Splitting every read across its replicas would shorten it, but only until its block is archived, and it
+multiplies the requests. Gateways do not share their pending bytes, so two of them can queue on one uplink at once.

@@ -11,8 +11,8 @@ namespace {
 
 // Any other value of a message is a notice, and counts the bytes of a response.
 constexpr uint32_t kSubscriptionValue = 0;
-constexpr Duration kSubscriptionInterval = 2s;
-constexpr Duration kSubscriptionDuration = 2 * kSubscriptionInterval;
+constexpr Duration kSubscriptionInterval = 4s;
+constexpr Duration kSubscriptionDuration = kSubscriptionInterval + 1s;
 
 // Few frames meet a shorter response. This also limits an uplink to 500 notices per second.
 constexpr Duration kMinNoticeTime = 2ms;

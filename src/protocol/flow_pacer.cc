@@ -9,7 +9,8 @@ namespace {
 // SYN, with its options, and the acknowledgement of the reply.
 constexpr double kConnectBytes = 2 * kPacketHeaderBytes + 8;
 
-constexpr double kWindowRoundTrips = 2;
+// Of the shortest round trip, which a busy host or a burst of frames easily doubles.
+constexpr double kWindowRoundTrips = 4;
 constexpr Duration kMaxBatchTime = 20ms;
 
 // Polling several times per frame lets a flow make up for a delay of up to kPacingSlack.

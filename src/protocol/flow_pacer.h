@@ -26,7 +26,7 @@ struct TransportSample {
 //
 // Three limits apply. The flow pays for each frame before writing it, from a balance that starts
 // empty and that, together with the unacknowledged bytes, never exceeds the allowance. It pays
-// likewise for the acknowledgements that it causes. And it keeps only one frame plus twice the
+// likewise for the acknowledgements that it causes. And it keeps only one frame plus four times the
 // bandwidth-delay product in flight, so it stops as soon as a queue forms on its path.
 class FlowPacer {
  public:

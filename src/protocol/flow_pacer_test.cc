@@ -36,7 +36,7 @@ class PathModel {
       if (decision.write_bytes > 0 && yields_ && pacer_.GetYieldDeadline() > now_) {
         now_ = pacer_.GetYieldDeadline();
       } else if (decision.write_bytes > 0) {
-        Send(decision.write_bytes, draw_delay());
+        Send(decision.write_bytes, queue_delay_ + draw_delay());
       } else {
         now_ = std::min(decision.retry_at, end) + draw_delay();
       }
@@ -64,6 +64,7 @@ class PathModel {
   FlowPacer& pacer() { return pacer_; }
   TransportSample& sample() { return sample_; }
   void set_acks_per_frame(uint64_t count) { acks_per_frame_ = count; }
+  void set_queue_delay(Duration delay) { queue_delay_ = delay; }
   void set_yields(bool yields) { yields_ = yields; }
 
  private:
@@ -100,6 +101,7 @@ class PathModel {
   size_t acked_count_ = 0;
   uint64_t acks_per_frame_ = 1;
   bool yields_ = false;
+  Duration queue_delay_{};
 };
 
 Duration DrawNoDelay() { return {}; }
@@ -145,6 +147,13 @@ TEST(FlowPacerTest, KeepsOneFrameInAQueue) {
   path.Run([] { return 20ms; });
   EXPECT_LE(path.sample().unacknowledged_bytes, path.pacer().GetFrameBytes());
   EXPECT_LT(path.GetMeanRate(), 0.1 * 2e6);
+}
+
+TEST(FlowPacerTest, ReachesItsRateIfTheRoundTripTriples) {
+  PathModel path(3.75e8, 2ms);
+  path.set_queue_delay(4ms);
+  path.Run(DrawNoDelay);
+  EXPECT_NEAR(path.GetMeanRate() / 3.75e8, 1, 0.01);
 }
 
 TEST(FlowPacerTest, WritesGrowFromOneRecordToAFrame) {

@@ -19,6 +19,9 @@ constexpr Duration kLateMargin = 10ms;
 constexpr Duration kSlowReadCost = 25ms;
 // A slice is read in two halves if that costs less than this fraction of reading it whole.
 constexpr double kMaxSplitCostFraction = 0.75;
+// A decode also asks the block's own copy unless that costs this many times more. Its answer keeps
+// the estimate of a slow link current, which otherwise decays until a read waits for that link.
+constexpr int kMaxProbeCostFactor = 4;
 // A damaged copy may still be intact in this range, so it is the last choice.
 constexpr Duration kDamagedCopyCost = 3s;
 constexpr Duration kMinRefreshInterval = 20ms;
@@ -180,8 +183,14 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   std::optional<Alternative> ChooseAlternative(TimePoint now) const {
     const std::optional<Source> direct = ChooseCopy(block(), now);
     std::optional<Alternative> decode = PlanDecode(now);
-    if (!direct || (decode && decode->cost < direct->estimate.cost)) return decode;
-    return Alternative{.sources = {*direct}, .cost = direct->estimate.cost};
+    if (!direct) return decode;
+    if (!decode || decode->cost >= direct->estimate.cost) {
+      return Alternative{.sources = {*direct}, .cost = direct->estimate.cost};
+    }
+    if (direct->estimate.cost < kMaxProbeCostFactor * decode->cost) {
+      decode->sources.push_back(*direct);
+    }
+    return decode;
   }
 
   // Sends more requests if they are due, and returns when to decide again.
