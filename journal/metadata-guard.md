@@ -65,6 +65,30 @@ etcd's quorum rule found it, and `replace_three_member_generation` reproduced it
 Every batch is now a log entry, even an empty one, so no answer depends on etcd's quorum. Members of a
 three-member generation also probe the voters once a second.
 
+## Slow rejoins, and reads during them
+
+In the lab, restarted voters sometimes took over 4.5 s to rejoin. Five voters on two cores with twelve busy loops
+reproduce it (`benchmarks/metadata_rejoin.py`), and logging each step gave two causes:
+
+- Starting a generation is two etcd start-ups in series and an election: 0.5 s on idle cores and 3-4 s on those.
+  Its profile is flat. Reads stopped for all of that time.
+- Of two voters that restart together, one opens its database up to a second later, misses the first one's
+  proposal, waits for that generation and then proposes another.
+
+| 20 restarts of two voters, 12 busy loops | Until both are ready: median, worst | Longest gap in reads: median, worst |
+|---|---|---|
+| Before | 5.7 s, 12.5 s | 3.8 s, 6.0 s |
+| After | 5.5 s, 6.6 s | 0.1 s, 0.3 s |
+
+The first voter now waits a second for an absent one, which removed the worst rejoins and delays a lone one by
+that second. The read gap fell because former members keep answering for their last generation: while three of them
+hold no later entry, nothing later is acknowledged. An entry that only one or two of them have would block those
+reads, so the proposer first lets the writer finish. The gain of that step was not measured separately.
+
+Not built: counting a voter as verified as soon as it has caught up. Its disk may have forgotten a promise, which
+gives the second schedule that Spin found below. Wrong guesses: an expiring fence, and etcd's 6 s retry of a
+member's first proposal; neither appeared in the logs that were read.
+
 ## What Spin found
 
 The implementation had passed all 22 fault tests before the model ran. The model found two real losses, both

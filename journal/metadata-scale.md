@@ -62,3 +62,24 @@ Both columns use [jemalloc](allocator.md). The profile of the event loop was fla
 of it waking a pool thread for each query, so queries that become ready together now share one task. That gains about
 25% on a warm replica, which then meets the goal with almost no margin. The consecutive runs of the two columns are
 from two machines of the same kind. Beyond two replicas the machine's eight cores are the likely limit.
+
+## 100 million records on idle cores
+
+The 20,000 lookups/s at 100 million records were the busy machine, not the size. On 16 idle cores, shared with the
+clients and the other replicas, and with no change to the read path or to RocksDB's table options:
+
+| One 5 s run each | 10 million | 100 million |
+|---|---|---|
+| Lookups/s, one replica, after its first start and after a catch-up | 58,600; 56,200 | 66,600; 55,400 |
+| 2, 4 and 8 replicas | 113,700; 191,500; 227,400 | 110,000; 160,800; 199,800 |
+| Blocks/s at 16 per request | 463,000 | 304,000 |
+| One replica, tables evicted from the page cache | 51,900 | 22,200 |
+
+Four more runs of one replica at 100 million, on 8 cores, gave 66,100 to 73,600. Its event loop was 100% busy and
+its eight pool threads 23% each. RocksDB runs on the pool, where its largest item, the index search, is 8% of the
+process. So a larger block cache, other filters or `MultiGet` cannot raise the rate of single lookups, and none was
+tried. Several event loops per replica would; a second replica on the same machine does the same today.
+
+With evicted tables each lookup is one disk read, eight at a time. This disk gave 42,000 random reads/s with 8
+threads and 55,000 with 32, so more threads would gain about 30% here. A replica whose tables exceed its memory is
+limited by its disk; at 10 million they are cached again within the run.
