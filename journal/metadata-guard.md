@@ -79,6 +79,8 @@ reproduce it (`benchmarks/metadata_rejoin.py`), and logging each step gave two c
 |---|---|---|
 | Before | 5.7 s, 12.5 s | 3.8 s, 6.0 s |
 | After | 5.5 s, 6.6 s | 0.1 s, 0.3 s |
+| Before, 10 restarts without busy loops | 1.1 s, 1.4 s | 0.78 s, 1.13 s |
+| After, the same | 1.1 s, 1.3 s | 0.06 s, 0.10 s |
 
 The first voter now waits a second for an absent one, which removed the worst rejoins and delays a lone one by
 that second. The read gap fell because former members keep answering for their last generation: while three of them
@@ -112,10 +114,11 @@ remove their symmetry was already in. Forgetting a proposal's counters once it s
 | guard | 3 generations, 2 damaged disks | 20,879,964 (137 s) | holds |
 | guard | 3 generations, 1 damaged disk | 1,571,422 | holds; in CI |
 | guard | 2 generations, 2 damaged disks | 76,442 | holds; in CI |
+| guard | The same with `require_all_voters`, and so no exception | 76,442 | holds; in CI |
 | guard | 2 generations, 5 empty disks, none rolled back | 150,342 | holds; in CI |
 | commit | 2 attempts, 1 lost disk, power losses | 371,045 | holds; in CI |
 
-Eight planted bugs in the guard and seven in commit each fail. `REACH_THREE_FAILURES` shows that the documented
+Nine planted bugs in the guard and seven in commit each fail. `REACH_THREE_FAILURES` shows that the documented
 limit is real. The guard model has one entry per generation and leaves out etcd, writer changes within a
 generation, reads and the forced recovery; the append histories on real processes cover those.
 
