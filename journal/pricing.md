@@ -128,3 +128,17 @@ seeds; "small" is six batches with a long tail, with twelve seeds.
 
 The last two together gave 7.3% on the small batches and 0.5% on the suite. Starting the guard at a quarter or a
 third of the batch's time in place of half changed the suite by less than its noise of 1%.
+
+## Grants that stay unused
+
+With 70% of the blocks at 1 MiB and the rest at 128 KiB to 4 MiB, the lab-three-rack cluster took 135 s in
+the model, 50 s of it for one stripe on an almost idle slow uplink. That stripe sent six short feeds from
+nodes that were also hops of its second chain. A short flow runs at the stripe's pace, and its grant is
+released only when its node's whole task ends, so the uplink was reserved for six full-length blocks.
+
+| Change | That batch | Geometric mean of 21 with mixed sizes |
+|---|---|---|
+| **The guard against long plans counts granted bytes** | **0.66** | **0.993** |
+| Also try other encoders if the exact cost is 1.5 times the route's estimate | 0.77 | 1.000 |
+
+A report from the node at the end of each flow would remove the cause, for one more message per flow.

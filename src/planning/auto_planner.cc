@@ -159,7 +159,7 @@ class PlanSelection {
   PricedPlan PricePlan(Plan plan) const {
     const CostModel& costs = problem_.costs();
     PricedPlan priced{.plan = std::move(plan)};
-    for (const LinkBytes& load : ComputeLinkBytes(priced.plan, costs.topology())) {
+    for (const LinkBytes& load : ComputeGrantedLinkBytes(priced.plan, costs.topology())) {
       const auto bytes = static_cast<double>(load.bytes);
       priced.cost += bytes * costs.GetPrice(load.link);
       priced.peak_s = std::max(priced.peak_s, bytes * costs.GetSecondsPerByte(load.link));
@@ -172,10 +172,11 @@ class PlanSelection {
   PricedPlan best_;
 };
 
-// Returns whether ten blocks would hold a link of some holder for a harmful part of the batch.
+// Returns whether ten full-length blocks would hold a link of some holder for a harmful part of the
+// batch.
 bool CanOverrun(const StripeProblem& problem) {
   const CostModel& costs = problem.costs();
-  const double bytes = problem.SumLengths(kAllInputs);
+  const double bytes = static_cast<double>(kStripeBlockCount * problem.max_length());
   return std::ranges::any_of(problem.holders(), [&](const Holder& holder) {
     const double seconds_per_byte = std::max(costs.GetSecondsPerByte(GetNodeOutLink(holder.node)),
                                              costs.GetSecondsPerByte(GetUplinkOut(holder.rack)));
@@ -204,7 +205,7 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
   if (!is_peak_bound && !CanOverrun(problem)) return plan;
 
   PlanSelection selection(problem, std::move(plan));
-  // A route's cost leaves out the uplinks of feeds, and moves. Either can make a plan overrun.
+  // A route's cost leaves out moves, the peak on the uplinks of feeds, and grants that stay unused.
   if (costs.GetOverrunWeight(selection.peak_s()) > 0) {
     for (const EncoderCandidate& rack : candidates) {
       selection.TryChains(

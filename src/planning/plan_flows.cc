@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
+
+#include "planning/flow_pace.h"
 
 namespace stripeline {
 namespace {
@@ -87,22 +90,14 @@ void VisitDiskAccesses(const Plan& plan, const Visitor& visit) {
 constexpr size_t kUsualFlowCount = 24;
 constexpr size_t kUsualLinkUseCount = 96;
 
-}  // namespace
-
-std::vector<Flow> ListFlows(const Plan& plan) {
-  std::vector<Flow> flows;
-  flows.reserve(kUsualFlowCount);
-  VisitFlows(plan, [&](const Flow& flow) { flows.push_back(flow); });
-  return flows;
-}
-
-std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology) {
+std::vector<LinkBytes> SumLinkBytes(const Plan& plan, std::span<const Flow> flows,
+                                    const Topology& topology) {
   std::vector<LinkBytes> loads;
   loads.reserve(kUsualLinkUseCount);
-  VisitFlows(plan, [&](const Flow& flow) {
+  for (const Flow& flow : flows) {
     topology.VisitPath(flow.source, flow.destination,
                        [&](LinkId link) { loads.push_back({.link = link, .bytes = flow.bytes}); });
-  });
+  }
   VisitDiskAccesses(plan, [&](NodeId node, uint64_t bytes) {
     if (bytes > 0) loads.push_back({.link = GetDiskLink(node), .bytes = bytes});
   });
@@ -117,6 +112,30 @@ std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topolo
   }
   loads.resize(count);
   return loads;
+}
+
+}  // namespace
+
+std::vector<Flow> ListFlows(const Plan& plan) {
+  std::vector<Flow> flows;
+  flows.reserve(kUsualFlowCount);
+  VisitFlows(plan, [&](const Flow& flow) { flows.push_back(flow); });
+  return flows;
+}
+
+std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology) {
+  return SumLinkBytes(plan, ListFlows(plan), topology);
+}
+
+std::vector<LinkBytes> ComputeGrantedLinkBytes(const Plan& plan, const Topology& topology) {
+  const std::vector<Flow> flows = ListFlows(plan);
+  std::vector<Flow> granted_flows = flows;
+  for (Flow& flow : granted_flows) {
+    const double factor =
+        GetFlowReleaseFraction(plan, flows, flow) / GetFlowTimeFraction(plan, flow);
+    flow.bytes = static_cast<uint64_t>(factor * static_cast<double>(flow.bytes));
+  }
+  return SumLinkBytes(plan, granted_flows, topology);
 }
 
 uint64_t ComputeCrossRackBytes(const Plan& plan, const Topology& topology) {

@@ -37,6 +37,10 @@ std::vector<Flow> ListFlows(const Plan& plan);
 // counts the reads of folds, feeds and moves, the writes, and the verification of kept replicas.
 std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology);
 
+// The same for the bytes that its grants could carry until they are released, which is more for a
+// short flow whose sender has a longer one. See flow_pace.h.
+std::vector<LinkBytes> ComputeGrantedLinkBytes(const Plan& plan, const Topology& topology);
+
 // Returns the payload bytes that a valid plan sends between racks.
 uint64_t ComputeCrossRackBytes(const Plan& plan, const Topology& topology);
 

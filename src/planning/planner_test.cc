@@ -180,6 +180,18 @@ TEST_F(PlannerTest, FeedsAreSpreadOverSlowUplinksIfOneWouldOutlastTheBatch) {
   }
 }
 
+TEST_F(PlannerTest, ShortFeedKeepsItsGrantAsLongAsItsSendersLongestFlow) {
+  StripeBlocks blocks = MakeBlocks([](RackId input) { return Racks{0, input + 1, input + 1}; });
+  blocks[0].holders = {GetNode(12, 0), kNoNode, kNoNode};
+  blocks[1] = {.length = test_cluster::kBlockLength / 4, .holders = blocks[0].holders};
+  const Plan plan = MakePlan(blocks);
+  EXPECT_EQ(GetLinkLoad(plan, GetUplinkOut(12)), 1.25);
+  const std::vector<LinkBytes> granted = ComputeGrantedLinkBytes(plan, topology_);
+  const auto uplink = std::ranges::find(granted, GetUplinkOut(12), &LinkBytes::link);
+  ASSERT_NE(uplink, granted.end());
+  EXPECT_EQ(uplink->bytes, 2 * test_cluster::kBlockLength);
+}
+
 TEST_F(PlannerTest, MostReadBlocksStayOnFastRacksAndSlackPaysForMoves) {
   // Five blocks have rack 0 as their only fast rack, which has room for three beside its parity.
   StripeBlocks blocks = MakeBlocks([](RackId input) {

@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "placement/random.h"
+#include "planning/flow_pace.h"
 #include "planning/planner.h"
-#include "scheduling/flow_pace.h"
 
 namespace stripeline {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "scheduling/flow_pace.h"
+#include "planning/flow_pace.h"
 
 namespace stripeline {
 namespace {
@@ -17,20 +17,12 @@ std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
   flows.reserve(admission.flows.size());
   for (size_t index = 0; index < admission.flows.size(); ++index) {
     const Flow& flow = admission.flows[index];
-    const double end_progress = GetFlowTimeFraction(admission.plan, flow);
-    flows.push_back({.flow = flow,
-                     .cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]),
-                     .rate = admission.flow_rates[index],
-                     .end_progress = end_progress,
-                     .release_progress = end_progress});
-  }
-  for (ModelFlow& flow : flows) {
-    if (flow.end_progress == 1) continue;
-    for (const ModelFlow& other : flows) {
-      if (other.flow.source == flow.flow.source || other.flow.destination == flow.flow.source) {
-        flow.release_progress = std::max(flow.release_progress, other.end_progress);
-      }
-    }
+    flows.push_back(
+        {.flow = flow,
+         .cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]),
+         .rate = admission.flow_rates[index],
+         .end_progress = GetFlowTimeFraction(admission.plan, flow),
+         .release_progress = GetFlowReleaseFraction(admission.plan, admission.flows, flow)});
   }
   return flows;
 }

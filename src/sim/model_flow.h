@@ -15,7 +15,6 @@ struct ModelFlow {
   FlowCost cost;
   double rate = 0;
   double end_progress = 1;
-  // The archiver learns of the end when the sender's task returns, after all flows of that node.
   double release_progress = 1;
   bool is_stopped = false;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 #include "planning/plan.h"
 #include "planning/plan_flows.h"
@@ -20,6 +21,19 @@ inline double GetFlowTimeFraction(const Plan& plan, const Flow& flow) {
   const int row_count = flow.kind == FlowKind::kPartial ? std::popcount(chain.rows) : 1;
   const double full_bytes = row_count * static_cast<double>(chain.end - chain.begin);
   return std::clamp(static_cast<double>(flow.bytes) / full_bytes, kMinFraction, 1.0);
+}
+
+// Returns the part of the transfer time after which the grant of `flow`, one of the plan's `flows`,
+// is released. The sender reports only when all of its flows have ended, incoming ones included.
+inline double GetFlowReleaseFraction(const Plan& plan, std::span<const Flow> flows,
+                                     const Flow& flow) {
+  double fraction = GetFlowTimeFraction(plan, flow);
+  for (const Flow& other : flows) {
+    if (fraction == 1) break;
+    if (other.source != flow.source && other.destination != flow.source) continue;
+    fraction = std::max(fraction, GetFlowTimeFraction(plan, other));
+  }
+  return fraction;
 }
 
 }  // namespace stripeline
