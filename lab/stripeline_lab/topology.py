@@ -94,6 +94,8 @@ def format_topology(
             "stripe_policy": scenario.archive.stripe_policy,
             "max_pieces_per_rack": scenario.archive.max_pieces_per_rack,
         },
+        # The lab's networks are private, and its clients speak plain HTTP.
+        "gateway": {"plain_http": True},
         "racks": [
             {
                 "name": rack.name,

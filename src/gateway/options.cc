@@ -55,7 +55,7 @@ std::optional<CertificateFiles> GetHttpsCertificate(const ClusterConfig& config,
                                                     const GatewayOptions& options,
                                                     const ProcessConfig& gateway) {
   if (options.certificate) return options.certificate;
-  if (options.plain_http.value_or(true)) return std::nullopt;
+  if (options.plain_http.value_or(IsLoopbackHost(gateway.address.host))) return std::nullopt;
   return CertificateFiles{.certificate_path = config.GetCertificatePath(gateway.name),
                           .private_key_path = config.GetPrivateKeyPath(gateway.name)};
 }

@@ -104,3 +104,20 @@ def test_warns_of_a_host_that_is_several_failure_domains(tmp_path: Path) -> None
     assert result.returncode == 0
     assert "host=one.example.net runs nodes of the racks r0, r1, r2" in result.stderr
     assert "runs the metadata voters meta0, meta1" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("host", "settings", "scheme"),
+    [
+        ("127.0.0.1", "", "http"),
+        ("localhost", "", "http"),
+        ("192.0.2.1", "", "https"),
+        ("s3.example.net", "", "https"),
+        ("s3.example.net", "[gateway]\nplain_http = true", "http"),
+    ],
+)
+def test_s3_is_https_except_on_loopback(
+    tmp_path: Path, host: str, settings: str, scheme: str
+) -> None:
+    run_init(tmp_path, create_topology(host, rack_count=1, settings=settings).encode())
+    assert f"AWS_ENDPOINT_URL='{scheme}://{host}:" in (tmp_path / "cluster/env").read_text()
