@@ -140,6 +140,7 @@ absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config) 
 
 absl::Status ExportHostFiles(const ClusterConfig& config, const std::string& host,
                              const fs::path& output_directory) {
+  ASSIGN_OR_RETURN(const std::vector<fs::path> gateway_paths, ListGatewayFiles(config));
   std::vector<fs::path> paths;
   for (const ProcessConfig* process : config.ListProcesses()) {
     if (process->address.host != host) continue;
@@ -147,6 +148,9 @@ absl::Status ExportHostFiles(const ClusterConfig& config, const std::string& hos
     paths.push_back(config.GetPrivateKeyPath(process->name));
     if (process->role == Role::kGateway || process->role == Role::kArchiver) {
       paths.push_back(config.GetCredentialsPath());
+    }
+    if (process->role == Role::kGateway) {
+      paths.insert(paths.end(), gateway_paths.begin(), gateway_paths.end());
     }
   }
   if (paths.empty()) return absl::NotFoundError(absl::StrCat("no process has host=", host));

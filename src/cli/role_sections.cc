@@ -16,6 +16,18 @@ absl::Status ValidateRoleSections(const ClusterConfig& config) {
   return gateway::ParseGatewayOptions(config).status();
 }
 
+absl::StatusOr<std::vector<std::filesystem::path>> ListGatewayFiles(const ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const gateway::GatewayOptions options, gateway::ParseGatewayOptions(config));
+  std::vector<std::filesystem::path> paths;
+  if (!options.certificate) return paths;
+  for (const auto& path :
+       {options.certificate->certificate_path, options.certificate->private_key_path}) {
+    if (*path.lexically_normal().lexically_relative(config.directory).begin() != "..")
+      paths.push_back(path);
+  }
+  return paths;
+}
+
 absl::StatusOr<S3Endpoint> GetS3Endpoint(const ClusterConfig& config) {
   ASSIGN_OR_RETURN(const gateway::GatewayOptions options, gateway::ParseGatewayOptions(config));
   const ProcessConfig& process = config.gateways.front();

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "config/cluster_config.h"
@@ -9,6 +11,9 @@ namespace stripeline {
 
 // Returns the first error in the tables that the roles parse by themselves.
 absl::Status ValidateRoleSections(const ClusterConfig& config);
+
+// Returns the files that [gateway] names inside the configuration's directory.
+absl::StatusOr<std::vector<std::filesystem::path>> ListGatewayFiles(const ClusterConfig& config);
 
 struct S3Endpoint {
   std::string url;

@@ -121,3 +121,15 @@ def test_s3_is_https_except_on_loopback(
 ) -> None:
     run_init(tmp_path, create_topology(host, rack_count=1, settings=settings).encode())
     assert f"AWS_ENDPOINT_URL='{scheme}://{host}:" in (tmp_path / "cluster/env").read_text()
+
+
+def test_export_sends_the_https_key_only_to_gateways(tmp_path: Path) -> None:
+    settings = '[gateway]\ntls_certificate = "/etc/s3.crt"\ntls_private_key = "https/s3.key"'
+    topology = create_topology("other.example.net", settings=settings)
+    run_init(tmp_path, topology.replace("other.example.net", "s3.example.net", 1).encode())
+    (tmp_path / "cluster/https").mkdir()
+    (tmp_path / "cluster/https/s3.key").write_text("key")
+    for host, has_key in [("s3.example.net", True), ("other.example.net", False)]:
+        arguments = ["--dir", tmp_path / "cluster", "--output", tmp_path / host]
+        run_stripeline("cluster", "export", "--host", host, *arguments)
+        assert (tmp_path / host / "https/s3.key").exists() == has_key
