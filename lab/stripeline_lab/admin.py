@@ -34,11 +34,10 @@ class ClusterAdmin:
 
     def get_s3_access(self, endpoints: list[str]) -> S3Access:
         """Returns access through `endpoints` or, if there are none, cluster.json's endpoint."""
-        return S3Access(
-            tuple(endpoints or [self.description["endpoint"]]),
-            self.description["access_key"],
-            self.description["secret_key"],
-        )
+        urls = tuple(endpoints or [self.description["endpoint"]])
+        if not all(url.startswith("http://") for url in urls):
+            raise LabError(f"expected http:// endpoints ([gateway] plain_http = true): {urls}")
+        return S3Access(urls, self.description["access_key"], self.description["secret_key"])
 
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self._binary), *arguments, "--config", self.description["config"]]
