@@ -68,6 +68,26 @@ A small GET has a flat profile: no user-space function takes more than 4%. It co
 at the lab's 140 requests/s per gateway, where each of its three wakeups finds cold caches. `malloc` and `free` are
 12% of that, so another allocator is the largest single gain left.
 
+With jemalloc, a profile of 4 KiB GETs is 39% kernel, half of it switching between threads, and no user-space function
+takes more than 2.1%. On a busy machine a GET cost 286 us in the gateway, 264 us in `meta` and 126 us in the node. Closing
+the gap to SeaweedFS therefore needs fewer hops, not faster functions; that was not attempted.
+
+## Threads
+
+Fewer event loops find more requests ready at each wakeup. These are three alternating runs on 8 quiet cores that also
+ran 24 nodes and the client, with data on tmpfs and 32 connections.
+
+| `threads` | 4 KiB GETs per s | Gateway CPU per GET, us | 1 MiB GETs per s |
+|---|---|---|---|
+| 1 | 4,203-4,717 | 179-202 | 503-546 |
+| 2 | 5,646-6,316 | 216-247 | 889-923 |
+| 4 | 5,815-6,592 | 271-312 | 1,247-1,270 |
+| 8 | 5,456-5,819 | 356-374 | 1,297-1,373 |
+
+The default of half the cores is the best compromise. But it used `std::thread::hardware_concurrency`, which ignores
+`taskset`, so on 8 cores of a 32-core machine it chose 8. It now counts the affinity mask. The comparison with SeaweedFS ran
+on whole 8-core machines and is not affected.
+
 ## The cache is off by default
 
 It wins the two GET rows, and immutable blocks make it trivially correct. But a cached read says nothing about the

@@ -1,7 +1,8 @@
 #include "gateway/options.h"
 
+#include <sched.h>
+
 #include <algorithm>
-#include <thread>
 
 namespace stripeline::gateway {
 namespace {
@@ -9,6 +10,13 @@ namespace {
 constexpr int kMaxThreadCount = 256;
 constexpr int kMaxDefaultThreadCount = 8;
 constexpr int64_t kMaxConnectionCount = 1'000'000;
+
+// Unlike std::thread::hardware_concurrency, this obeys taskset and cpusets.
+int CountUsableCores() {
+  cpu_set_t cores;
+  // The call fails only on a machine with more cores than the set can hold.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
 
 Duration ReadTimeout(const TomlValue& value) {
   const Duration timeout = value.AsDuration();
@@ -20,8 +28,8 @@ Duration ReadTimeout(const TomlValue& value) {
 
 absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) {
   const TomlTable table = config.GetSection("gateway");
-  const int core_count = static_cast<int>(std::thread::hardware_concurrency());
-  GatewayOptions options{.thread_count = std::clamp(core_count / 2, 1, kMaxDefaultThreadCount)};
+  GatewayOptions options{.thread_count =
+                             std::clamp(CountUsableCores() / 2, 1, kMaxDefaultThreadCount)};
   if (auto value = table.Find("threads")) {
     options.thread_count = static_cast<int>(value->AsInteger(1, kMaxThreadCount));
   }
