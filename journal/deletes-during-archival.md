@@ -36,9 +36,6 @@ delete pay one point lookup, not a scan. An attempt pays ten puts, ten deletes a
 Opening also refuses a block that is already deleted, which cancels the tasks within one transaction
 time. Before, a node that had opened the file sent it to the end.
 
-A delete between the archiver's lookup and its commit, a few milliseconds, still changes the block's
-version and aborts the attempt.
-
 ## Result
 
 | Version | Time | Attempts refused at the commit for a delete |

@@ -22,7 +22,6 @@ mtype = { UNUSED, PENDING, LIVE, SPARE, DAMAGED, TOMBSTONED, OPEN, COMMITTED, AB
 mtype states[COPY_COUNT] = { LIVE, LIVE, LIVE, UNUSED, UNUSED };
 mtype attempts[2] = UNUSED;
 byte incarnations[COPY_COUNT];
-byte block_version;
 byte stripe = NONE;
 byte pin = NONE; /* The attempt that pins the block. */
 bool is_deleted;
@@ -32,7 +31,6 @@ mtype files[COPY_COUNT] = { SYNCED, SYNCED, SYNCED, ABSENT, ABSENT };
 
 typedef CommitRequest {
   bool is_sent;
-  byte block_version;
   byte kept_incarnation;
   byte parity_incarnation
 }
@@ -89,7 +87,7 @@ proctype Archiver(byte attempt) {
     files[KEPT(attempt)] != ABSENT;
     requests[attempt].kept_incarnation = incarnations[KEPT(attempt)]
   }
-  atomic { requests[attempt].block_version = block_version; requests[attempt].is_sent = true }
+  requests[attempt].is_sent = true;
 #ifdef BUG_DELETE_BEFORE_COMMIT
   states[2] = TOMBSTONED;
 #endif
@@ -110,11 +108,9 @@ proctype Abort(byte attempt) {
 #define IS_OPEN(attempt) (attempts[attempt] == OPEN)
 #endif
 #ifdef BUG_SKIP_BLOCK_CHECK
-#define IS_BLOCK_UNCHANGED(attempt) true
+#define CAN_KEEP_REPLICA(attempt) true
 #else
-#define IS_BLOCK_UNCHANGED(attempt) \
-  (requests[attempt].block_version == block_version && stripe == NONE && \
-   states[KEPT(attempt)] == LIVE)
+#define CAN_KEEP_REPLICA(attempt) (stripe == NONE && states[KEPT(attempt)] == LIVE)
 #endif
 #ifdef BUG_SKIP_INCARNATION_CHECK
 #define ARE_REPORTS_CURRENT(attempt) true
@@ -129,13 +125,12 @@ proctype Commit(byte attempt) {
   atomic {
     requests[attempt].is_sent;
     if
-    :: IS_OPEN(attempt) && IS_BLOCK_UNCHANGED(attempt) && ARE_REPORTS_CURRENT(attempt) ->
+    :: IS_OPEN(attempt) && CAN_KEEP_REPLICA(attempt) && ARE_REPORTS_CURRENT(attempt) ->
 #ifdef REACH_COMMIT_AFTER_DELETE
        assert(!is_deleted);
 #endif
        attempts[attempt] = COMMITTED;
        stripe = attempt;
-       block_version++;
        for (copy : 0 .. REPLICA_COUNT - 1) {
          states[copy] = (states[copy] == LIVE -> SPARE : states[copy])
        }
@@ -151,7 +146,6 @@ proctype Commit(byte attempt) {
 proctype DeleteObject() {
   atomic {
     is_deleted = true;
-    block_version++;
 #ifdef BUG_DELETE_IGNORES_PIN
     erase_block_if(true)
 #else
@@ -198,7 +192,7 @@ proctype LoseDisk() {
     files[copy] = ABSENT;
     incarnations[copy]++;
     if
-    :: states[copy] == LIVE || states[copy] == SPARE -> states[copy] = DAMAGED; block_version++
+    :: states[copy] == LIVE || states[copy] == SPARE -> states[copy] = DAMAGED
     :: else
     fi
   }
