@@ -55,6 +55,15 @@ def test_failed_write_may_apply_late_but_never_reverts() -> None:
     assert list_checks(*history, create_operation("get", OLD, 7, 8)) == ["linearizability"]
 
 
+def test_many_failed_writes_of_one_key_are_decided() -> None:
+    history = [create_operation("put", 100 + index, index, 99, "timeout") for index in range(40)]
+    history += [create_operation("delete", ABSENT, index, 99, "timeout") for index in range(40)]
+    for index, tag in enumerate([ABSENT, 120, ABSENT, 107]):
+        history.append(create_operation("get", tag, 100 + 2 * index, 101 + 2 * index))
+    assert not list_checks(*history)
+    assert list_checks(*history, create_operation("get", 120, 200, 201)) == ["linearizability"]
+
+
 def is_valid_order(order: tuple[Operation, ...]) -> bool:
     current_tag, latest_start = OLD, -math.inf
     for operation in order:

@@ -1,5 +1,6 @@
 """Checks that each key behaved as one register, and that no read returned foreign bytes."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -78,12 +79,27 @@ def _find_unexplained_call(calls: tuple[_Call, ...], initial_tag: int) -> _Call 
         )
         if furthest_call is None or deadline > furthest_call.end_time:
             furthest_call = next(call for call in pending if call.end_time == deadline)
-        for index, call in enumerate(pending):
-            if call.start_time > deadline:
-                break
-            if call.is_write:
-                state = (pending[:index] + pending[index + 1 :], call.tag)
-                if state not in visited:
-                    visited.add(state)
-                    stack.append(state)
+        for index in _list_next_writes(pending, deadline):
+            state = (pending[:index] + pending[index + 1 :], pending[index].tag)
+            if state not in visited:
+                visited.add(state)
+                stack.append(state)
     return furthest_call
+
+
+def _list_next_writes(pending: tuple[_Call, ...], deadline: float) -> list[int]:
+    """Returns the indexes of the writes that are worth linearizing next.
+
+    A failed write matters only directly before a read of its value, and failed writes of one value
+    are interchangeable. Trying all of them would take time exponential in their number.
+    """
+    started = list(itertools.takewhile(lambda call: call.start_time <= deadline, pending))
+    read_tags = {call.tag for call in started if not call.is_write}
+    writes = [(index, call) for index, call in enumerate(started) if call.is_write]
+    failed_index_by_tag = {
+        call.tag: index
+        for index, call in writes
+        if call.end_time == math.inf and call.tag in read_tags
+    }
+    acknowledged_indexes = [index for index, call in writes if call.end_time != math.inf]
+    return acknowledged_indexes + list(failed_index_by_tag.values())
