@@ -54,6 +54,13 @@ fsck's `broken_object` had no test. The first one, with an absent block record, 
 lookup that confirms the finding took the record's presence for an invariant, and a client would have
 retried on each member in turn. Such a lookup now returns `DataLoss`, and the object can be deleted.
 
+## fsck passed a stripe that had lost a piece
+
+`test_audit.py` once found a piece's file absent just after `fsck` had passed. The logs show that its stripe was
+being compacted; the records were gone by then. A test with such a stripe shows how it happens: the loss margin
+counted a piece whose live copy is damaged as long as it had a spare. A spare may share its node with another
+piece, so the margin was too high, for `fsck` and for the order of repairs. Only live copies count toward it now.
+
 ## Wrong guesses
 
 - **Kept replicas in slow racks starve the slow uplinks.** 11% of reads could be served only by slow racks,
@@ -67,6 +74,8 @@ retried on each member in turn. Such a lookup now returns `DataLoss`, and the ob
 
 ## Findings in the lab itself
 
+- The linearizability search tried every subset of a key's failed writes, and did not end with 19 of them after
+  a long metadata outage. It now tries a failed write only directly before a read of its value.
 - `--scale` left `overwrites_per_s` unscaled, which saturated the slow downlinks and timed out PUTs.
 - With an equal share of the cores, 1,000 nodes starved `meta` until its writer changed six times in 40 s.
   Above 256 hosts, nodes now run at a lower priority, since in a real cluster they do not share cores with

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "maintenance/fsck.h"
+#include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/metadata_test_support.h"
 
 namespace stripeline {
@@ -149,6 +150,14 @@ TEST_F(FsckRecordsTest, AnObjectThatChangesDuringTheCheckIsNotBroken) {
     PutObject("4");
   };
   EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
+}
+
+TEST_F(FsckRecordsTest, AStripeIsDegradedWhileAPieceHasOnlyASpare) {
+  EditPiece(0, [&](proto::BlockRecord& piece) {
+    piece.mutable_copies(0)->set_state(proto::COPY_DAMAGED);
+    SetBlockCopy(piece, /*node_id=*/1, MakeId(), proto::COPY_SPARE);
+  });
+  ExpectProblem(RunFsck(), "degraded_stripe", "loss_margin=3");
 }
 
 TEST_F(FsckRecordsTest, AStripeIsDegradedUpToFourDeadNodesAndThenUnreadable) {

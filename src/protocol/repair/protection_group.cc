@@ -30,7 +30,14 @@ int GetLossMargin(const ProtectionGroup& group, const Topology& topology) {
   const auto readable_count = std::ranges::count_if(group.blocks, [&](const auto& piece) {
     return std::ranges::any_of(piece.copies(), is_readable);
   });
-  return static_cast<int>(readable_count) - kDataPieceCount;
+  if (readable_count < kDataPieceCount) return static_cast<int>(readable_count) - kDataPieceCount;
+  // A spare may share its node with other pieces, so it makes no further loss safe.
+  const auto live_count = std::ranges::count_if(group.blocks, [&](const auto& piece) {
+    return std::ranges::any_of(piece.copies(), [&](const proto::BlockCopy& copy) {
+      return copy.state() == proto::COPY_LIVE && is_readable(copy);
+    });
+  });
+  return std::max(0, static_cast<int>(live_count) - kDataPieceCount);
 }
 
 }  // namespace stripeline

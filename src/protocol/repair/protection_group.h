@@ -25,7 +25,7 @@ struct ProtectionGroup {
 bool IsReadable(const proto::BlockCopy& copy, const Topology& topology);
 
 // Returns how many more node losses the group is sure to survive, counting only readable copies:
-// 2 for three replicas, 4 for a whole stripe, and below 0 if some of its data is unreadable now.
+// 2 for three replicas, 4 for 14 live pieces, and below 0 if some of its data is unreadable now.
 int GetLossMargin(const ProtectionGroup& group, const Topology& topology);
 
 }  // namespace stripeline
