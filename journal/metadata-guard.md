@@ -87,6 +87,10 @@ that second. The read gap fell because former members keep answering for their l
 hold no later entry, nothing later is acknowledged. An entry that only one or two of them have would block those
 reads, so the proposer first lets the writer finish. The gain of that step was not measured separately.
 
+With 30 busy loops a rejoin took 11-13 s and reads stalled for 0.4 s at most (three trials). There etcd needs 6-7 s to
+start, more than the 4 s after which a member gives a generation up, and one trial started a needless second one. On
+cores that are busier still, writes may never resume. A timeout that doubles would fix that and is not built.
+
 Not built: counting a voter as verified as soon as it has caught up. Its disk may have forgotten a promise, which
 gives the second schedule that Spin found below. Wrong guesses: an expiring fence, and etcd's 6 s retry of a
 member's first proposal; neither appeared in the logs that were read.
