@@ -128,6 +128,8 @@ rack of the node that serves the read, so that node tells them.
   two rules: internal traffic is authenticated, and what archival causes counts against its cap. Now an HMAC key
   comes with the lease, a sequence number rejects replays, and only subscribers get notices. A receiver that
   restarts under the same key would accept each old datagram once more.
+- **Their budget** was first 0.5% of the uplink's rate, which a node knows from its configuration. At a share of 0.3%
+  the notices alone then used 0.93 of a node link's cap. The budget now follows the caps and comes with the lease.
 
 Half of `lab-three-rack` (ten racks at full link rates, 2 GiB, seed 11) on one 8-core VM, one run each. The VM's speed
 varied threefold with its host's load, so the transfer column is the comparable one.

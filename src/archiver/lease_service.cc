@@ -38,13 +38,9 @@ Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor execut
   RpcServer server(executor, context.tls);
   // Only this thread writes `status_`, so it may read it without the lock.
   server.Register<proto::RenewLeaseRequest>(
-      [this, read_notice_key = RawId::Generate().ToBytes()](
-          proto::RenewLeaseRequest request) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
+      [this](proto::RenewLeaseRequest request) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
         if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
-        absl::StatusOr<proto::RenewLeaseResponse> response =
-            status_.node_leases->RenewLease(request, Clock::now());
-        if (response.ok()) response->set_read_notice_key(read_notice_key);
-        co_return response;
+        co_return status_.node_leases->RenewLease(request, Clock::now());
       });
   server.AllowStorageNodes<proto::RenewLeaseRequest>();
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/cluster_view.h"
+#include "scheduling/read_notice_budget.h"
 
 namespace stripeline {
 namespace {
@@ -85,6 +86,7 @@ void NodeDirectory::RebuildTopology() {
     spdlog::error("ApplyShareOverrides failed: {}", status.ToString());
   }
   topology_ = std::move(topology);
+  leases_->SetReadNoticeRates(ComputeReadNoticeRates(topology_));
   ++topology_revision_;
   for (const Subscriber& subscriber : subscribers_) subscriber.on_topology_change();
 }

@@ -3,6 +3,9 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "protocol/archival/lease_issuer.h"
 
@@ -30,7 +33,20 @@ class NodeLeases {
   absl::StatusOr<proto::RenewLeaseResponse> RenewLease(const proto::RenewLeaseRequest& request,
                                                        TimePoint now) {
     const std::scoped_lock lock(mutex_);
-    return issuer_.RenewLease(request, now, leadership_end_);
+    ASSIGN_OR_RETURN(proto::RenewLeaseResponse response,
+                     issuer_.RenewLease(request, now, leadership_end_));
+    response.set_read_notice_key(read_notice_key_);
+    if (request.node_id() < read_notice_rates_.size()) {
+      response.set_read_notice_bytes_per_s(
+          static_cast<uint32_t>(read_notice_rates_[request.node_id()]));
+    }
+    return response;
+  }
+
+  // `rates` is indexed by node, and reaches each with its next renewal.
+  void SetReadNoticeRates(std::vector<double> rates) {
+    const std::scoped_lock lock(mutex_);
+    read_notice_rates_ = std::move(rates);
   }
 
   std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const {
@@ -48,6 +64,8 @@ class NodeLeases {
  private:
   mutable std::mutex mutex_;
   LeaseIssuer issuer_;
+  const std::string read_notice_key_ = RawId::Generate().ToBytes();
+  std::vector<double> read_notice_rates_;
   TimePoint leading_since_;
   TimePoint leadership_end_;
 };

@@ -226,7 +226,10 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
   }
   const GrantLease lease{.epoch = response->epoch(), .session = response->session()};
   const Duration duration = std::chrono::milliseconds(response->duration_ms());
-  context_.read_backlog.RefreshKey(response->read_notice_key(), context_.incarnation);
+  context_.read_backlog.RenewPermit({.key = response->read_notice_key(),
+                                     .incarnation = context_.incarnation,
+                                     .bytes_per_s = response->read_notice_bytes_per_s(),
+                                     .expiry = asked_at + duration});
   grants_.ApplyRenewal(lease, asked_at, duration);
   // Queued before the session is echoed, and so before any task of that session arrives.
   asio::post(context_.executors.task,

@@ -9,6 +9,7 @@
 #include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <utility>
 
 #include "net/socket.h"
 
@@ -40,13 +41,9 @@ struct RackChannel::Datagram {
 };
 
 absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& address,
-                                                               std::span<const Address> peers,
-                                                               double max_bytes_per_s) {
+                                                               std::span<const Address> peers) {
   auto channel = std::make_unique<RackChannel>();
   channel->name_ = address.ToString();
-  channel->max_messages_per_s_ = static_cast<size_t>(max_bytes_per_s) /
-                                 (kDatagramHeaderBytes + sizeof(Datagram)) /
-                                 std::max<size_t>(peers.size(), 1);
   Udp::resolver resolver(channel->context_);
   Udp::endpoint local;
   try {
@@ -75,17 +72,19 @@ absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& ad
   return channel;
 }
 
-void RackChannel::SetKey(const std::string& key, uint64_t incarnation) {
-  last_sequence_ = std::max(last_sequence_, incarnation << kSequenceBits);
-  if (key == key_) return;
-  key_ = key;
-  // Incarnations go back when the metadata is restored from a backup.
-  for (Peer& peer : peers_) peer.last_sequence = 0;
+void RackChannel::SetPermit(Permit permit) {
+  last_sequence_ = std::max(last_sequence_, permit.incarnation << kSequenceBits);
+  if (permit.key != permit_.key) {
+    // Incarnations go back when the metadata is restored from a backup.
+    for (Peer& peer : peers_) peer.last_sequence = 0;
+  }
+  permit_ = std::move(permit);
 }
 
 void RackChannel::Send(uint32_t value, std::span<const size_t> peer_indexes, TimePoint now) {
   while (!send_times_.empty() && send_times_.front() < now - 1s) send_times_.pop_front();
-  if (key_.empty() || peer_indexes.empty() || send_times_.size() >= max_messages_per_s_) return;
+  const uint64_t max_count = permit_.bytes_per_s / (kDatagramHeaderBytes + sizeof(Datagram));
+  if (peer_indexes.empty() || now >= permit_.expiry || send_times_.size() >= max_count) return;
   send_times_.push_back(now);
   Datagram datagram{};
   datagram.sequence = ++last_sequence_;
@@ -131,7 +130,7 @@ uint64_t RackChannel::ComputeTag(const Datagram& datagram, const std::string& se
   const std::string text =
       absl::StrCat(sender_name, " ", datagram.sequence.value(), " ", datagram.value.value());
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  STRIPELINE_CHECK(HMAC(EVP_sha256(), key_.data(), static_cast<int>(key_.size()),
+  STRIPELINE_CHECK(HMAC(EVP_sha256(), permit_.key.data(), static_cast<int>(permit_.key.size()),
                         reinterpret_cast<const unsigned char*>(text.data()), text.size(),
                         digest.data(), nullptr) != nullptr);
   return boost::endian::load_little_u64(digest.data());
@@ -140,7 +139,8 @@ uint64_t RackChannel::ComputeTag(const Datagram& datagram, const std::string& se
 std::optional<size_t> RackChannel::AcceptDatagram(const Datagram& datagram,
                                                   const Udp::endpoint& source) {
   const auto peer = std::ranges::find(peers_, std::optional(source), &Peer::endpoint);
-  if (key_.empty() || peer == peers_.end() || datagram.sequence.value() <= peer->last_sequence ||
+  if (permit_.key.empty() || peer == peers_.end() ||
+      datagram.sequence.value() <= peer->last_sequence ||
       datagram.tag.value() != ComputeTag(datagram, peer->name)) {
     return std::nullopt;
   }

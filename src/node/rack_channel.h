@@ -27,16 +27,21 @@ class RackChannel {
     TimePoint arrival_time;
   };
 
-  // If all nodes of the rack use the same `max_bytes_per_s`, each sends and receives at most that
-  // many wire bytes in any second. Blocks to resolve names; a peer that does not resolve is mute.
+  // What a node needs to send and to accept messages. It comes with the lease.
+  struct Permit {
+    std::string key;
+    uint64_t incarnation = 0;  // Higher after each restart.
+    uint64_t bytes_per_s = 0;  // On the wire, to each peer, in any second.
+    TimePoint expiry;
+  };
+
+  // Blocks to resolve names. A peer that does not resolve is left out of all exchanges.
   static absl::StatusOr<std::unique_ptr<RackChannel>> Open(const Address& address,
-                                                           std::span<const Address> peers,
-                                                           double max_bytes_per_s);
+                                                           std::span<const Address> peers);
 
-  // Nothing is sent or accepted without a key. A restarted node has a higher `incarnation`.
-  void SetKey(const std::string& key, uint64_t incarnation);
+  void SetPermit(Permit permit);
 
-  // Drops the message if it would exceed the rate.
+  // Drops the message if the permit does not cover it.
   void Send(uint32_t value, std::span<const size_t> peer_indexes, TimePoint now);
 
   // Returns what has arrived since the last call, without forged and replayed messages.
@@ -60,9 +65,8 @@ class RackChannel {
   Udp::socket socket_{context_};
   std::string name_;
   std::vector<Peer> peers_;
-  std::string key_;
+  Permit permit_;
   uint64_t last_sequence_ = 0;
-  size_t max_messages_per_s_ = 0;
   std::deque<TimePoint> send_times_;  // Within the last second.
 };
 

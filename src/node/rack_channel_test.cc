@@ -12,15 +12,20 @@ namespace {
 
 using Udp = asio::ip::udp;
 
-constexpr double kHighRate = 1e6;
 constexpr std::array<size_t, 1> kOnlyPeer = {0};
+
+RackChannel::Permit MakePermit(std::string key = "key", uint64_t incarnation = 1) {
+  return {.key = std::move(key),
+          .incarnation = incarnation,
+          .bytes_per_s = 1'000'000,
+          .expiry = TimePoint::max()};
+}
 
 class RackChannelTest : public testing::Test {
  protected:
-  static std::unique_ptr<RackChannel> OpenChannel(const Address& address, const Address& peer,
-                                                  double max_bytes_per_s = kHighRate) {
-    auto channel = RackChannel::Open(address, {&peer, 1}, max_bytes_per_s).value();
-    channel->SetKey("key", 1);
+  static std::unique_ptr<RackChannel> OpenChannel(const Address& address, const Address& peer) {
+    auto channel = RackChannel::Open(address, {&peer, 1}).value();
+    channel->SetPermit(MakePermit());
     return channel;
   }
 
@@ -47,9 +52,9 @@ class RackChannelTest : public testing::Test {
 TEST_F(RackChannelTest, IgnoresAnotherKey) {
   const auto sender = OpenChannel(sender_address_, receiver_address_);
   const auto receiver = OpenChannel(receiver_address_, sender_address_);
-  sender->SetKey("another key", 1);
+  sender->SetPermit(MakePermit("another key"));
   sender->Send(1, kOnlyPeer, Clock::now());
-  sender->SetKey("key", 1);
+  sender->SetPermit(MakePermit());
   sender->Send(2, kOnlyPeer, Clock::now());
   EXPECT_EQ(ReceiveUntil(*receiver, 2), std::vector<uint32_t>{2});
 }
@@ -75,20 +80,26 @@ TEST_F(RackChannelTest, IgnoresDuplicatedAndDamagedDatagramsButNotARestartedPeer
     }
   }
   const auto restarted = OpenChannel(sender_address_, receiver_address_);
-  restarted->SetKey("key", 2);
+  restarted->SetPermit(MakePermit("key", 2));
   restarted->Send(2, kOnlyPeer, Clock::now());
   EXPECT_EQ(ReceiveUntil(*receiver, 2), (std::vector<uint32_t>{1, 2}));
 }
 
-TEST_F(RackChannelTest, DropsMessagesAboveTheRate) {
-  constexpr double kTwoMessagesPerSecond = 200;
-  const auto sender = OpenChannel(sender_address_, receiver_address_, kTwoMessagesPerSecond);
+TEST_F(RackChannelTest, DropsMessagesAboveTheRateAndAfterTheExpiry) {
+  constexpr uint64_t kTwoMessagesPerSecond = 200;
+  const auto sender = OpenChannel(sender_address_, receiver_address_);
   const auto receiver = OpenChannel(receiver_address_, sender_address_);
   const TimePoint start = Clock::now();
-  for (uint32_t value = 0; value <= 3; ++value) {
-    sender->Send(value, kOnlyPeer, start + (value * 400ms));
+  RackChannel::Permit permit = MakePermit();
+  permit.bytes_per_s = kTwoMessagesPerSecond;
+  permit.expiry = start + 2s;
+  sender->SetPermit(permit);
+  for (uint32_t value = 0; value <= 5; ++value) {
+    sender->Send(value, kOnlyPeer, start + (value * 450ms));
   }
-  EXPECT_EQ(ReceiveUntil(*receiver, 3), (std::vector<uint32_t>{0, 1, 3}));
+  sender->SetPermit(MakePermit());
+  sender->Send(6, kOnlyPeer, start + 3s);
+  EXPECT_EQ(ReceiveUntil(*receiver, 6), (std::vector<uint32_t>{0, 1, 3, 4, 6}));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "scheduling/read_notice_budget.h"
 #include "scheduling/wire_cost.h"
 
 namespace stripeline {
@@ -33,26 +34,25 @@ void Enqueue(TimePoint& drain_time, TimePoint arrival_time, Duration transfer_ti
 
 absl::Status ReadBacklog::Start(RackLinks links) {
   links_ = std::move(links);
-  const auto get_notice_rate = [this](const RackLinks::Node& node) {
-    return GetReadNoticeRate(node.bytes_per_s, links_.uplink_bytes_per_s);
+  const auto exchanges_notices = [this](const RackLinks::Node& node) {
+    return ExchangesReadNotices(node.bytes_per_s, links_.uplink_bytes_per_s);
   };
-  if (get_notice_rate(links_.self) == 0) return absl::OkStatus();
+  if (!exchanges_notices(links_.self)) return absl::OkStatus();
   std::vector<Address> peers;
   for (const RackLinks::Node& peer : links_.peers) {
-    if (get_notice_rate(peer) == 0) continue;
+    if (!exchanges_notices(peer)) continue;
     peers.push_back(peer.address.WithPortOffset(kArchivalPortOffset));
   }
   subscription_end_times_.resize(peers.size());
-  ASSIGN_OR_RETURN(channel_,
-                   RackChannel::Open(links_.self.address.WithPortOffset(kArchivalPortOffset), peers,
-                                     get_notice_rate(links_.self)));
+  ASSIGN_OR_RETURN(
+      channel_, RackChannel::Open(links_.self.address.WithPortOffset(kArchivalPortOffset), peers));
   return absl::OkStatus();
 }
 
-void ReadBacklog::RefreshKey(const std::string& key, uint64_t incarnation) {
+void ReadBacklog::RenewPermit(RackChannel::Permit permit) {
   const std::scoped_lock lock(mutex_);
   if (!channel_) return;
-  channel_->SetKey(key, incarnation);
+  channel_->SetPermit(std::move(permit));
   // On an idle node, subscriptions would fill the socket's buffer.
   ReceiveMessages();
 }

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <vector>
 
 #include "base/address.h"
@@ -35,8 +34,8 @@ class ReadBacklog {
   // Blocks to resolve the names of the peers.
   absl::Status Start(RackLinks links);
 
-  // Call about once a second. See RackChannel::SetKey.
-  void RefreshKey(const std::string& key, uint64_t incarnation);
+  // Call after each renewal of the lease.
+  void RenewPermit(RackChannel::Permit permit);
 
   // Call when the node starts to send a response of `payload_bytes`.
   void RecordResponse(uint64_t payload_bytes, TimePoint now);

@@ -19,8 +19,10 @@ class ReadBacklogTest : public testing::Test {
     const RackLinks::Node peer{peer_address_, node_bytes_per_s};
     ASSERT_TRUE(server_.Start({server, {peer}, kUplinkRate}).ok());
     ASSERT_TRUE(peer_.Start({peer, {server}, kUplinkRate}).ok());
-    server_.RefreshKey("key", 1);
-    peer_.RefreshKey("key", 1);
+    const RackChannel::Permit permit{
+        .key = "key", .incarnation = 1, .bytes_per_s = 1'000'000, .expiry = TimePoint::max()};
+    server_.RenewPermit(permit);
+    peer_.RenewPermit(permit);
   }
 
   const Address server_address_{.host = ChooseLoopbackHost(), .port = 7000};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduling/read_notice_budget.h"
+
 namespace stripeline {
 namespace {
 
@@ -14,8 +16,6 @@ constexpr double kControlRackNodeCount = 5;
 constexpr double kFastControlBaseRate = 40'000;
 constexpr double kFastControlCapFraction = 0.001;
 constexpr double kMaxControlCapFraction = 0.15;
-// Covers all read notices from a share of 1% on.
-constexpr double kMaxNoticeCapFraction = 0.5;
 
 // Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
 // room for the acknowledgements of flows in the other direction.
@@ -200,16 +200,12 @@ double LinkLedger::GetControlRate(LinkId link) const {
   const size_t node_count =
       IsUplink(link) ? topology_->nodes_in_rack(GetLinkOwner(link)).size() : 1;
   const double scale = std::max(1.0, static_cast<double>(node_count) / kControlRackNodeCount);
+  // Notices use the archival port, also during a repair.
   const double notice_rate =
-      IsUplink(link)
-          ? 0
-          : GetReadNoticeRate(
-                topology_->link_rate(link),
-                topology_->link_rate(GetUplinkOut(topology_->rack_of(GetLinkOwner(link)))));
-  return std::min(notice_rate, kMaxNoticeCapFraction * cap) +
-         std::min({kMaxControlCapFraction * cap,
-                   scale * (kControlBaseRate + (kControlCapFraction * cap)),
-                   kFastControlBaseRate + (kFastControlCapFraction * cap)});
+      options_.share_override > 0 ? 0 : GetReadNoticeReserve(*topology_, link);
+  return notice_rate + std::min({kMaxControlCapFraction * cap,
+                                 scale * (kControlBaseRate + (kControlCapFraction * cap)),
+                                 kFastControlBaseRate + (kFastControlCapFraction * cap)});
 }
 
 bool LinkLedger::IsOverloaded(LinkId link) const {

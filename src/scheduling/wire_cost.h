@@ -72,13 +72,6 @@ inline uint32_t ChooseFrameSegments(double lowest_cap_bytes_per_s, bool is_withi
   return static_cast<uint32_t>(std::clamp<double>(segments, 2, kMaxFrameSegments)) / 2 * 2;
 }
 
-// Returns the most wire bytes of read notices on each direction of a node's link in any second.
-// A node whose link is slower than the uplink cannot form a queue there, and exchanges none.
-inline double GetReadNoticeRate(double node_bytes_per_s, double uplink_bytes_per_s) {
-  constexpr double kUplinkFraction = 0.005;
-  return node_bytes_per_s >= uplink_bytes_per_s ? kUplinkFraction * uplink_bytes_per_s : 0;
-}
-
 // A receiver can use a TLS record only once it is complete, so each hop delays a chain by one
 // record. Short flows use short records to keep that delay near 1/32 of their duration.
 inline uint64_t ChooseRecordBytes(uint64_t payload_bytes) {
