@@ -200,12 +200,9 @@ double LinkLedger::GetControlRate(LinkId link) const {
   const size_t node_count =
       IsUplink(link) ? topology_->nodes_in_rack(GetLinkOwner(link)).size() : 1;
   const double scale = std::max(1.0, static_cast<double>(node_count) / kControlRackNodeCount);
-  // Notices use the archival port, also during a repair.
-  const double notice_rate =
-      options_.share_override > 0 ? 0 : GetReadNoticeReserve(*topology_, link);
-  return notice_rate + std::min({kMaxControlCapFraction * cap,
-                                 scale * (kControlBaseRate + (kControlCapFraction * cap)),
-                                 kFastControlBaseRate + (kFastControlCapFraction * cap)});
+  return std::min({kMaxControlCapFraction * cap,
+                   scale * (kControlBaseRate + (kControlCapFraction * cap)),
+                   kFastControlBaseRate + (kFastControlCapFraction * cap)});
 }
 
 bool LinkLedger::IsOverloaded(LinkId link) const {
@@ -215,7 +212,12 @@ bool LinkLedger::IsOverloaded(LinkId link) const {
          charge > std::min(kHeadroomTolerance * state.budget, GetCapBudget(link));
 }
 
-double LinkLedger::GetCapBudget(LinkId link) const { return GetCap(link) - GetControlRate(link); }
+double LinkLedger::GetCapBudget(LinkId link) const {
+  // Notices use the archival port, also during a repair.
+  const double notice_rate =
+      options_.share_override > 0 ? 0 : GetReadNoticeReserve(*topology_, link);
+  return GetCap(link) - GetControlRate(link) - notice_rate;
+}
 
 void LinkLedger::RefreshBudget(LinkId link) {
   const double cap_budget = GetCapBudget(link) * (1 - kRoundingMargin);
