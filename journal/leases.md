@@ -23,7 +23,7 @@ the record would have made the cap depend on clock agreement.
 |---|---|---|
 | Node lease | 2 s, renewed every 0.5 s | Tolerates two lost heartbeats. It never outlasts the leadership. |
 | Leadership | 4 s, renewed every 0.25 s | Longer than a metadata failover, which would otherwise abort every stripe. 5 s was the first choice; with the next row it left under 2 s of the 10 s goal. |
-| Drain | 3 s | `TCP_USER_TIMEOUT` of flows. The new leader lists and prices the batch meanwhile. |
+| Drain | 3 s | `TCP_USER_TIMEOUT` of flows, plus the time to the first retransmission. The new leader lists and prices the batch meanwhile. |
 
 A crashed node could free its grants at once, since its peers see a reset. But a reset on the control
 connection does not prove that the process is dead, so its outgoing flows stay charged for lease plus

@@ -146,7 +146,15 @@ the metadata lookup did not change.
 
 **A trap in the measurement.** On a busy host the lab's client stalls for 10 to 60 ms about once a second, nearly only
 during the job, while packets keep flowing. Without the reads around those stalls, one run's 28.9 ms was 22.5 ms.
-`client_lag_p99_ms` above 3 marks such a run.
+`client_lag_p99_ms` above 3 marks such a run. A profile of the client's core shows almost no samples during the long
+stalls, so the host is not running that virtual CPU, and the kernel's `kdamond` during the short ones.
+
+**What remains.** With notices, the transfer of a 64 KiB read takes as long during archival as before it (p95 11.9 and
+11.9 ms in `lab-fixed-stripes`). The rest is CPU that the lab's 110 processes share: a read wakes about a dozen threads,
+and on full cores each waits. In `lab-node-bound` p99 is under 5 ms, so 1.2x allows 0.9 ms. The median read alone is
+0.26 ms slower on the busier cores, a frame that is already in the shaper adds up to 0.6 ms (1.8 ms within a rack), and
+lookups add 1.4 ms at their own p99. Letting lookups skip log entries that change no object was not built: only 3% of
+them wait for a commit, typically for 0.4 ms.
 
 ## Use of the grant
 
@@ -158,6 +166,17 @@ Wire bytes over the integral of the granted rate:
 | The same at 3 Gb/s, 256 MiB | 0.94-1.00 |
 | Cross-rack flows in the lab, cores not full | 0.97-0.99; about 1% each for the handshake and for filling the chain |
 | The same with the cores full | 0.79-0.94 |
+| 300 Mbit/s through a relay that adds 2 ms of round trip, with or without 4 ms of jitter | 0.97-0.99 |
+| 64 MiB at 3 Gb/s through that relay, quiet cores | 0.98; 0.90-0.92 with a new connection's handshake and slow start |
+| The same without the delay | 0.99; 0.93-0.96 on a new connection |
+
+On loaded cores the relay's round trip averaged 4.5 ms against a minimum of 2.1, which filled a window of two minimal
+round trips; the rate was 0.62-0.94. The window is now four (0.59-0.96, too noisy to show a gain; a unit test shows it).
+Frames of at most 60 segments would free 1% of a 10 Gb/s uplink's cap, but a flow then reached only 0.79-0.98 of
+3 Gb/s without the delay, because it has one frame in flight and polls for the acknowledgement.
+
+CPU per stripe has no single cause left in the node. With 170 nodes, `send` and the virtual network under it take a
+quarter of the product's time, and no other system call more than 7%.
 
 ## A link slower than declared
 
@@ -165,3 +184,24 @@ There is no separate controller. A flow sends one frame per round trip, so it sl
 adds at most one frame to the queue. A controller that halves the rate on a standing queue was considered
 and not built: it would save a read those few frames, on a link where the read is already ten times
 slower, and it would take a stalled receiver for congestion.
+
+With an uplink of `lab-three-rack` at a tenth, archival does fill what reads leave of it. But p99 is no better after the
+job (18.0 ms) than during it (17.6, against 12.6 before; seed 11, one run), so backing off would slow the job and still
+miss the goal. The cause is that 1.25% of the reads then have their only copy behind that link, and decoding 64 KiB
+takes 40 ms on the uplink of a rack with four of the pieces.
+
+## Assumptions about TCP
+
+Checked against `tcp(7)` and `socket(7)` of man-pages 6.03, and excerpts of `tcp_timer.c` and `tcp_input.c`.
+
+| Assumption | Result |
+|---|---|
+| `TCP_USER_TIMEOUT` ends retransmissions that long after the last write | **Wrong.** It counts from the first retransmission. The option is now 2.5 s under a bound of 3 s. |
+| `IP_TOS` marks every flow | **Wrong** for IPv6, which needs `IPV6_TCLASS`. Now set. |
+| It also ends a connection whose data waits behind a closed window; accepted sockets inherit it | Holds. |
+| `TCP_QUICKACK` must be set again and again | Holds. |
+| Two segments below `SO_RCVLOWAT` are acknowledged without waking the receiver | Holds. |
+| `TCP_CORK` holds a partial segment, also with `TCP_NODELAY` | For at most 200 ms. The pacer charges the packet that a slower flow then sends. |
+| The sockets of a killed node may keep sending | Holds: they linger after `exit`, until the user timeout. |
+
+`SO_MAX_PACING_RATE` is not used.

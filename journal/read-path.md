@@ -83,6 +83,10 @@ to 18.1 / 23.5 / 24.2 ms, and the job from 1.35 to 1.28 times its bound, because
 ratio still misses on that seed, by sampling: reads over 28 ms rose from 49 to 80 in 10,000 on the hot blocks, which
 archival does not touch, and from 13 to 17 on the archived ones.
 
+**A decode also asks the block's own copy.** Without samples the estimate of a slow link decays, and about every second
+read went back to wait for it. With an uplink at a tenth during archival, 16 KiB reads of archived blocks over 28 ms fell
+from 46 to 15 in 10,000 (one run each, on different machines).
+
 ## What went wrong
 
 - The first lab runs showed a p99 of 0.9 to 1.8 s during archival, and a storm of hedges was the suspect. The
