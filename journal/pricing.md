@@ -142,3 +142,8 @@ released only when its node's whole task ends, so the uplink was reserved for si
 | Also try other encoders if the exact cost is 1.5 times the route's estimate | 0.77 | 1.000 |
 
 A report from the node at the end of each flow would remove the cause, for one more message per flow.
+
+On two node-bound clusters with mixed sizes `central-priced` was still 6 to 9% faster. Switching off one of
+`auto`'s shapes at a time showed the second core rack that imports blocks, for the same reason. It is now
+used only in stripes that are 90% full: 2.9% on ten scenarios with mixed sizes, 7 to 10% on those three that
+are node-bound.

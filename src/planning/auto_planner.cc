@@ -19,6 +19,9 @@ constexpr RowMask kSecondCoreRow = 1U << (kStripeParityCount - 1);
 // busy, and if the peak term is a large enough fraction of price x bytes.
 constexpr double kMinParallelPeakWeight = 1.0 / 128;
 constexpr double kMinPeakFraction = 0.5;
+// In a stripe that is less full than this, two chains must not import blocks: their sources are
+// usually hops of the other chain, so short feeds would keep their grants to the end.
+constexpr double kMinFillForImports = 0.9;
 constexpr int kRangeSplitAttemptCount = 8;
 
 // Chains before their pieces are placed.
@@ -62,7 +65,10 @@ const EncoderCandidate* FindSecondCore(const StripeProblem& problem,
   const EncoderCandidate* second = nullptr;
   double max_cost = static_cast<double>(problem.max_length()) *
                     (first.encoder->exit_price + problem.destinations().GetTypicalPrice());
+  const bool allows_imports =
+      problem.SumLengths(kAllInputs) >= kMinFillForImports * problem.padded_bytes();
   for (const EncoderCandidate& candidate : candidates) {
+    if (!allows_imports && (candidate.rack_inputs & first.rack_inputs) != kAllInputs) continue;
     if (&candidate != &first && candidate.can_store_parity && candidate.import_cost < max_cost) {
       max_cost = candidate.import_cost;
       second = &candidate;
@@ -176,11 +182,10 @@ class PlanSelection {
 // batch.
 bool CanOverrun(const StripeProblem& problem) {
   const CostModel& costs = problem.costs();
-  const double bytes = static_cast<double>(kStripeBlockCount * problem.max_length());
   return std::ranges::any_of(problem.holders(), [&](const Holder& holder) {
     const double seconds_per_byte = std::max(costs.GetSecondsPerByte(GetNodeOutLink(holder.node)),
                                              costs.GetSecondsPerByte(GetUplinkOut(holder.rack)));
-    return costs.GetOverrunWeight(bytes * seconds_per_byte) > 0;
+    return costs.GetOverrunWeight(problem.padded_bytes() * seconds_per_byte) > 0;
   });
 }
 

@@ -120,6 +120,15 @@ TEST_F(PlannerTest, TwoCoreRacksSendTwoParitiesFromTheCheaperUplink) {
   }
 }
 
+TEST_F(PlannerTest, SecondCoreImportsABlockOnlyInAStripeOfEqualLengths) {
+  StripeBlocks blocks = MakeBlocks([](RackId input) { return Racks{0, 1, input + 2}; });
+  blocks[0].holders[1] = kNoNode;
+  blocks[0].length /= 2;
+  EXPECT_EQ(MakePlan(blocks).chains.size(), 2);
+  blocks[1].length /= 4;
+  EXPECT_EQ(MakePlan(blocks).chains.size(), 1);
+}
+
 TEST_F(PlannerTest, OneCoreRackSendsThreeParities) {
   const StripeBlocks blocks = MakeBlocks([](RackId input) { return Racks{0, 0, 1 + input}; });
   for (const Strategy strategy : {Strategy::kAuto, Strategy::kEar, Strategy::kCentralPriced}) {

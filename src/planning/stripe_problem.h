@@ -59,6 +59,7 @@ class StripeProblem {
   // See CostModel::ComputeTransferPrice().
   double transfer_price() const { return transfer_price_; }
   uint64_t max_length() const { return max_length_; }
+  double padded_bytes() const { return static_cast<double>(kStripeBlockCount * max_length_); }
   double SumLengths(InputMask inputs) const;
 
   std::span<const Holder> holders() const { return holders_; }
