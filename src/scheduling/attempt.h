@@ -42,6 +42,10 @@ struct Attempt {
   TimePoint progress_time;
   double backlog_fraction = 1;  // The fraction of the demand that is in the pricer's backlog.
   double solved_speed = 0;      // Zero if the solver left the attempt out.
+  // While the attempt is held: the lowest speed among the inputs that were started ahead of its
+  // deliveries, and when the latest one was.
+  double input_speed = kUnlimitedRate;
+  TimePoint input_start_time;
   std::vector<LinkDemand> open_demand;  // Of the unreleased flows, if some are released.
   std::vector<double> announced_rates;
   bool is_announced = false;

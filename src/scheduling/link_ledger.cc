@@ -126,6 +126,17 @@ std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
   return demand_;
 }
 
+std::vector<LinkDemand> LinkLedger::ComputeCharges(const Grant& grant) {
+  demand_.clear();
+  for (const FlowGrant& flow : grant.flows) {
+    if (flow.charged_rate == 0) continue;
+    VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+      AddDemand(link, 0, ratio * flow.charged_rate, allowance);
+    });
+  }
+  return demand_;
+}
+
 double LinkLedger::GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const {
   double speed = kMaxSpeed;
   for (const LinkDemand& entry : demand) {
@@ -165,23 +176,21 @@ double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
 
 void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
   grant.speed = speed;
-  for (FlowGrant& flow : grant.flows) {
-    const double rate = speed * flow.paced_bytes;
-    if (flow.is_released || rate <= flow.rate) continue;
-    flow.rate = rate;
-    SetChargedRate(flow, rate);
-  }
+  for (FlowGrant& flow : grant.flows) RaiseFlowRate(flow, speed * flow.paced_bytes);
 }
 
-void LinkLedger::RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction) {
-  double extra_rate = max_rate - flow.rate;
+double LinkLedger::GetFreePathRate(const FlowGrant& flow) const {
+  double rate = kUnlimitedRate;
   VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
-    const double free_rate = GetFreeRate(link) - (flow.charged_rate > 0 ? 0 : allowance);
-    extra_rate = std::min(extra_rate, free_fraction * free_rate / ratio);
+    rate = std::min(rate, (GetFreeRate(link) - (flow.charged_rate > 0 ? 0 : allowance)) / ratio);
   });
-  if (extra_rate <= 0) return;
-  flow.rate += extra_rate;
-  SetChargedRate(flow, flow.rate);
+  return std::max(rate, 0.0);
+}
+
+void LinkLedger::RaiseFlowRate(FlowGrant& flow, double rate) {
+  if (flow.is_released || rate <= flow.rate) return;
+  flow.rate = rate;
+  SetChargedRate(flow, rate);
 }
 
 void LinkLedger::ConfirmDecrease(Grant& grant) {

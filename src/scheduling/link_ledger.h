@@ -87,6 +87,8 @@ class LinkLedger {
   Grant CreateGrant(std::span<const Flow> flows, std::span<const LinkBytes> disks = {}) const;
   // Returns the links of the flows that are not released, each once, uplinks first.
   std::vector<LinkDemand> ComputeDemand(const Grant& grant);
+  // Returns what `grant` is charged now, as a demand at speed 1.
+  std::vector<LinkDemand> ComputeCharges(const Grant& grant);
   // Returns the highest speed at which `demand` fits now, or zero if that is below `min_speed`.
   double GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const;
   // Returns the highest speed of `demand` on idle links, or zero if its allowances do not fit.
@@ -96,8 +98,10 @@ class LinkLedger {
 
   // Raises each rate to at least `speed` x paced_bytes. `speed` comes from one of the calls above.
   void RaiseSpeed(Grant& grant, double speed);
-  // Raises one flow's rate by at most `free_fraction` of what is free on its path.
-  void RaiseFlowRate(FlowGrant& flow, double max_rate, double free_fraction);
+  // Returns by how much the rate of `flow` alone can be raised.
+  double GetFreePathRate(const FlowGrant& flow) const;
+  // Does nothing unless `rate` is above the flow's. The increase must fit.
+  void RaiseFlowRate(FlowGrant& flow, double rate);
   // Frees the difference between each flow's charged rate and its lowered rate.
   void ConfirmDecrease(Grant& grant);
 

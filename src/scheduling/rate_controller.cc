@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <utility>
 
 namespace stripeline {
@@ -37,6 +38,21 @@ constexpr double kMaxUrgency = 100;
 constexpr double kUncontendedBacklogFraction = 0.4;
 constexpr double kUncontendedRateFactor = 6;
 constexpr double kUncontendedFreeFraction = 0.1;
+
+// Inputs start ahead of their deliveries if a TLS record is at least this part of a parity, and
+// if this part of their solved rate is free.
+constexpr double kMinRecordFraction = 1.0 / 128;
+constexpr double kMinInputRateFraction = 0.85;
+
+// A hop folds whole TLS records, so a delivery runs behind its inputs by this part of the plan.
+double GetRecordFraction(const Attempt& attempt) {
+  const uint64_t length = std::max<uint64_t>(attempt.candidate->plan.outputs.front().length, 1);
+  return static_cast<double>(ChooseRecordBytes(length)) / static_cast<double>(length);
+}
+
+bool HasEarlyInputs(const Attempt& attempt) {
+  return attempt.grant().speed == 0 && attempt.input_speed < kUnlimitedRate;
+}
 
 // Returns the speed above which an increase is worth its messages.
 double GetMinUsefulSpeed(const Attempt& attempt) {
@@ -120,7 +136,12 @@ void RateController::IncreaseSpeeds(TimePoint now) {
         attempt->solved_speed <= GetMinUsefulSpeed(*attempt)) {
       return true;
     }
-    if (!FindBlockingLink(*attempt, pending)) IncreaseSpeed(*attempt, now);
+    if (attempt->grant().speed == 0 && GetRecordFraction(*attempt) >= kMinRecordFraction) {
+      IncreaseSpeed(*attempt, now);
+      if (attempt->grant().speed == 0) StartFreeInputs(*attempt, now);
+    } else if (!FindBlockingLink(*attempt, pending)) {
+      IncreaseSpeed(*attempt, now);
+    }
     return false;
   });
 }
@@ -150,6 +171,7 @@ TimePoint RateController::GetNextRedistributionTime() const {
 void RateController::SolveSpeeds(TimePoint now) {
   std::vector<SpeedRequest> requests;
   std::vector<SpeedRequest> ending;
+  std::deque<std::vector<LinkDemand>> charges;
   std::vector<Attempt*> solved_attempts;
   for (Attempt& attempt : table_->attempts()) {
     attempt.solved_speed = 0;
@@ -161,6 +183,9 @@ void RateController::SolveSpeeds(TimePoint now) {
         .weight = GetSolverWeight(attempt, context_.pricer->reference_backlog_s()),
         .current_speed = speed,
         .max_speed = kMaxSpeedFactor * std::max(speed, attempt.candidate->target_speed)};
+    if (HasEarlyInputs(attempt)) {
+      ending.push_back({.demand = charges.emplace_back(context_.ledger->ComputeCharges(attempt.grant())), .current_speed = 1});
+    }
     (IsEnding(attempt) ? ending : requests).push_back(request);
     if (!IsEnding(attempt)) solved_attempts.push_back(&attempt);
   }
@@ -183,6 +208,10 @@ void RateController::ListIncreases() {
     for (const LinkDemand& entry : table_->GetContendedDemand(attempt)) {
       needed_rates_[entry.link] += ((attempt.solved_speed - speed) * entry.paced_bytes) +
                                    (speed > 0 ? 0 : entry.allowance_bytes);
+    }
+    if (!HasEarlyInputs(attempt)) continue;
+    for (const LinkDemand& entry : context_.ledger->ComputeCharges(attempt.grant())) {
+      needed_rates_[entry.link] -= entry.paced_bytes + entry.allowance_bytes;
     }
   }
 }
@@ -228,7 +257,7 @@ void RateController::DecreaseSpeed(Attempt& attempt, double speed) {
 
 double RateController::GetMinStartSpeed(const Attempt& attempt) const {
   return kMinStartFraction *
-         std::min(attempt.solved_speed, context_.ledger->GetIdleSpeed(attempt.candidate->demand));
+         std::min({attempt.solved_speed, attempt.input_speed, context_.ledger->GetIdleSpeed(attempt.candidate->demand)});
 }
 
 // Returns whether a contended link lacks the rate for a useful increase, and records it if so.
@@ -251,11 +280,34 @@ void RateController::IncreaseSpeed(Attempt& attempt, TimePoint now) {
   // A further increase in the same poll needs no further message.
   double min_speed = attempt.is_changed ? grant.speed : GetMinUsefulSpeed(attempt);
   if (grant.speed == 0) min_speed = GetMinStartSpeed(attempt);
-  const double speed = ledger.GetReachableSpeed(grant, attempt.solved_speed);
+  const double max_speed = std::min(attempt.solved_speed, attempt.input_speed);
+  const double speed = ledger.GetReachableSpeed(grant, max_speed);
   if (speed <= min_speed) return;
   attempt.UpdateProgress(now);
+  if (HasEarlyInputs(attempt)) {
+    attempt.remaining_fraction -=
+        std::min(speed * ToSeconds(now - attempt.input_start_time), GetRecordFraction(attempt));
+  }
+  attempt.input_speed = kUnlimitedRate;
   ledger.RaiseSpeed(grant, speed);
   table_->MarkChanged(attempt);
+}
+
+// The feeds of an ending attempt finish a record's time before its deliveries. Its successor's
+// feeds take over their links at once, and have sent a record when its own deliveries can start.
+void RateController::StartFreeInputs(Attempt& attempt, TimePoint now) {
+  const std::vector<Flow>& flows = attempt.candidate->flows;
+  for (size_t index = 0; index < flows.size(); ++index) {
+    FlowGrant& flow = attempt.grant().flows[index];
+    if (flow.rate > 0 || flow.is_released || flows[index].kind != FlowKind::kFeed) continue;
+    const double speed =
+        std::min(attempt.solved_speed, context_.ledger->GetFreePathRate(flow) / flow.paced_bytes);
+    if (speed < kMinInputRateFraction * attempt.solved_speed) continue;
+    context_.ledger->RaiseFlowRate(flow, speed * flow.paced_bytes);
+    attempt.input_speed = std::min(attempt.input_speed, speed);
+    attempt.input_start_time = now;
+    table_->MarkChanged(attempt);
+  }
 }
 
 // A flow on links with little backlog gets several times the rate that it needs. That fills the
@@ -268,8 +320,9 @@ void RateController::RaiseUncontendedFlows(Attempt& attempt) const {
     context_.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
       is_uncontended &= context_.pricer->GetBacklogSeconds(link) < max_backlog_s;
     });
-    if (is_uncontended)
-      context_.ledger->RaiseFlowRate(flow, max_speed * flow.paced_bytes, kUncontendedFreeFraction);
+    if (!is_uncontended) continue;
+    const double free_rate = kUncontendedFreeFraction * context_.ledger->GetFreePathRate(flow);
+    context_.ledger->RaiseFlowRate(flow, std::min(max_speed * flow.paced_bytes, flow.rate + free_rate));
   }
 }
 

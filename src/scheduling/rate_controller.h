@@ -48,6 +48,7 @@ class RateController {
   double GetMinStartSpeed(const Attempt& attempt) const;
   bool FindBlockingLink(Attempt& attempt, PendingIncrease& pending) const;
   void IncreaseSpeed(Attempt& attempt, TimePoint now);
+  void StartFreeInputs(Attempt& attempt, TimePoint now);
   void RaiseUncontendedFlows(Attempt& attempt) const;
 
   BatchContext context_;
