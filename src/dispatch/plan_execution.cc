@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "scheduling/wire_cost.h"
+
 namespace stripeline {
 namespace {
 
@@ -158,6 +160,8 @@ void PlanExecution::AwaitReports(TaskState& state) {
 
 void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
   state.phase = Phase::kEnded;
+  // An aborted flow has not waited for its overdraft to be repaid.
+  TimePoint idle_at = Clock::now() + kCatchUpTime;
   if (status.ok()) {
     auto failure = CollectTaskResponse(state.node, state.request.task(), state.response, result_);
     if (failure) RecordFailure(*std::move(failure));
@@ -165,17 +169,17 @@ void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
     RecordFailure(MakeRefusalFailure(state.node, status));
   } else {
     RecordFailure(MakeLostNodeFailure(state.node, status));
-    const TimePoint idle_at =
-        channel_.directory().AbandonSession(state.node, state.session.session);
-    if (!state.has_released_flows) {
-      Spawn(channel_.executor(), [this, &state, idle_at]() -> Task<void> {
-        co_await SleepUntil(idle_at);
-        ReleaseTask(state);
-      });
-      return;
-    }
+    idle_at =
+        std::max(idle_at, channel_.directory().AbandonSession(state.node, state.session.session));
   }
-  ReleaseTask(state);
+  if (!result_.failure || state.has_released_flows) {
+    ReleaseTask(state);
+    return;
+  }
+  Spawn(channel_.executor(), [this, &state, idle_at]() -> Task<void> {
+    co_await SleepUntil(idle_at);
+    ReleaseTask(state);
+  });
 }
 
 void PlanExecution::ReleaseTask(TaskState& state) {

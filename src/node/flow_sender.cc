@@ -39,13 +39,17 @@ uint64_t FlowSender::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_
          2 * std::min({payload_bytes, queue_bytes, max_frame_bytes});
 }
 
-void FlowSender::SetGrant(double wire_bytes_per_s, uint32_t frame_segments) {
+TimePoint FlowSender::SetGrant(double wire_bytes_per_s, uint32_t frame_segments) {
+  const TimePoint now = Clock::now();
+  const TimePoint confirmation_time =
+      wire_bytes_per_s < pacer_.rate() ? pacer_.GetRepaymentTime(now) : now;
   if (frame_segments != 0) {
     pacer_.set_cost(GetFlowCost(options_.header.payload_bytes.value(),
                                 std::min(frame_segments, kMaxFrameSegments)));
   }
-  pacer_.SetRate(wire_bytes_per_s, Clock::now());
+  pacer_.SetRate(wire_bytes_per_s, now);
   grant_changed_.NotifyAll();
+  return confirmation_time;
 }
 
 Task<absl::Status> FlowSender::Run() {
@@ -54,6 +58,8 @@ Task<absl::Status> FlowSender::Run() {
   CO_RETURN_IF_ERROR(co_await WaitForAcknowledgement());
   options_.connections->Put(std::move(connection_));
   plaintext_.shrink_to_fit();
+  const TimePoint now = Clock::now();
+  if (const TimePoint end = pacer_.GetRepaymentTime(now); end > now) co_await SleepUntil(end);
   co_return absl::OkStatus();
 }
 

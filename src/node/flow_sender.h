@@ -39,8 +39,9 @@ class FlowSender {
   // Returns an upper bound of the memory of a sender.
   static uint64_t EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes);
 
-  // Takes effect at once. A `frame_segments` of 0 keeps the current value.
-  void SetGrant(double wire_bytes_per_s, uint32_t frame_segments);
+  // Takes effect at once. A `frame_segments` of 0 keeps the current value. Returns the time until
+  // which the earlier rate must stay granted.
+  TimePoint SetGrant(double wire_bytes_per_s, uint32_t frame_segments);
 
   // Connects and sends. Returns OK when the peer's kernel has acknowledged the whole payload.
   Task<absl::Status> Run();

@@ -100,14 +100,14 @@ void TaskRun::Fail(const absl::Status& status) {
   progressed_.NotifyAll();
 }
 
-void TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
+TimePoint TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
   const auto sender = ports_.senders.find(grant.flow_index());
-  if (sender == ports_.senders.end()) return;
+  if (sender == ports_.senders.end()) return TimePoint::min();
   if (context_.options.pacing || grant.wire_bytes_per_s() == 0) {
-    sender->second.SetGrant(static_cast<double>(grant.wire_bytes_per_s()), grant.frame_segments());
-  } else {
-    sender->second.SetGrant(kUnpacedBytesPerSecond, kMaxFrameSegments);
+    return sender->second.SetGrant(static_cast<double>(grant.wire_bytes_per_s()),
+                                   grant.frame_segments());
   }
+  return sender->second.SetGrant(kUnpacedBytesPerSecond, kMaxFrameSegments);
 }
 
 absl::Status TaskRun::AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection) {

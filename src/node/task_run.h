@@ -38,8 +38,8 @@ class TaskRun {
   // Resets every socket before it returns, and makes Run end. The first error is kept.
   void Fail(const absl::Status& status);
 
-  // Ignores a flow that this node does not send.
-  void ApplyGrant(const proto::FlowGrant& grant);
+  // Ignores a flow that this node does not send. Returns the time from which it may be confirmed.
+  TimePoint ApplyGrant(const proto::FlowGrant& grant);
 
   // Takes `connection` if the task expects the flow that `header` names.
   absl::Status AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);

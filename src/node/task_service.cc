@@ -42,7 +42,8 @@ void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
       [this](const proto::AwaitTaskRequest& request) { return AwaitTask(request.task_id()); });
   server.Register<proto::SetRatesRequest>(
       [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
-        SetRates(request);
+        const TimePoint confirmation_time = SetRates(request);
+        if (confirmation_time > Clock::now()) co_await SleepUntil(confirmation_time);
         co_return proto::SetRatesResponse();
       });
   server.Register<proto::CancelTasksRequest>(
@@ -94,12 +95,16 @@ Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::AwaitTask(uint64_t tas
   co_return response;
 }
 
-void TaskService::SetRates(const proto::SetRatesRequest& request) {
+TimePoint TaskService::SetRates(const proto::SetRatesRequest& request) {
+  TimePoint confirmation_time = TimePoint::min();
   for (const auto& task : request.tasks()) {
     const auto entry = tasks_.find(task.task_id());
     if (entry == tasks_.end()) continue;
-    for (const proto::FlowGrant& grant : task.grants()) entry->second->ApplyGrant(grant);
+    for (const proto::FlowGrant& grant : task.grants()) {
+      confirmation_time = std::max(confirmation_time, entry->second->ApplyGrant(grant));
+    }
   }
+  return confirmation_time;
 }
 
 absl::Status TaskService::CheckAdmissible(const proto::RunTaskRequest& request) const {

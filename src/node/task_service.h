@@ -36,7 +36,8 @@ class TaskService {
   Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(proto::RunTaskRequest request,
                                                        TaskClass task_class);
   Task<absl::StatusOr<proto::RunTaskResponse>> AwaitTask(uint64_t task_id);
-  void SetRates(const proto::SetRatesRequest& request);
+  // Returns the time from which the new rates may be confirmed.
+  TimePoint SetRates(const proto::SetRatesRequest& request);
 
   absl::Status CheckAdmissible(const proto::RunTaskRequest& request) const;
   TaskBufferSizes ChooseBufferSizes() const;

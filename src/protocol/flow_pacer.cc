@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace stripeline {
 namespace {
@@ -42,6 +43,8 @@ double GetReceivedWireBytes(const TransportSample& sample) {
 
 void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
   Refill(now);
+  // The floors assume that the rate does not fall, and `forfeited_` bounds all earlier ones.
+  if (wire_bytes_per_s < rate_ || rate_ == 0) window_floors_ = {{.time = now, .bytes = forfeited_}};
   rate_ = wire_bytes_per_s;
 }
 
@@ -67,7 +70,9 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
                                       TimePoint now) {
   Refill(now);
   ChargeKernelTraffic(sample);
-  in_flight_ = GetWireBytes(sample, sample.unacknowledged_bytes);
+  const double earlier_in_flight =
+      std::exchange(in_flight_, GetWireBytes(sample, sample.unacknowledged_bytes));
+  if (in_flight_ < earlier_in_flight && can_catch_up()) RecordWindowFloor();
   if (rate_ == 0) return {.retry_at = TimePoint::max()};
 
   const uint64_t frame_bytes = std::min(pending_bytes, GetAlignedFrameBytes(sample));
@@ -80,7 +85,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
     return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval())};
   }
   const double wait_s =
-      std::max((price - forward_balance_) / rate_,
+      std::max((price - forward_balance_ - GetMaxOverdraft()) / rate_,
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
   return {.write_bytes = bytes, .retry_at = now + GetPollInterval()};
@@ -98,6 +103,12 @@ TimePoint FlowPacer::GetYieldDeadline() const {
   return updated_at_ + FromSeconds((GetMaxBalance() - forward_balance_) / rate_) - kYieldMargin;
 }
 
+TimePoint FlowPacer::GetRepaymentTime(TimePoint now) {
+  Refill(now);
+  if (!can_catch_up() || forward_balance_ >= 0 || rate_ == 0) return now;
+  return now + FromSeconds(std::min(-forward_balance_ / rate_, ToSeconds(kCatchUpTime)));
+}
+
 Duration FlowPacer::GetPollInterval() const {
   const double frame_s = cost_.frame_segments * kSegmentWireBytes / std::max(rate_, 1.0);
   return std::clamp(FromSeconds(frame_s / kPollsPerFrame), kMinPollInterval, kMaxPollInterval);
@@ -105,6 +116,22 @@ Duration FlowPacer::GetPollInterval() const {
 
 double FlowPacer::GetMaxBalance() const {
   return std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
+}
+
+// A window's bytes are at most what was in flight at its start plus what is paid for within it.
+void FlowPacer::RecordWindowFloor() {
+  window_floors_.push_back(
+      {.time = updated_at_,
+       .bytes = forfeited_ + forward_balance_ + in_flight_ - GetForwardAllowance(cost_, rate_)});
+}
+
+double FlowPacer::GetMaxOverdraft() const {
+  if (!can_catch_up()) return 0;
+  const WindowFloor& oldest = window_floors_.front();
+  const double elapsed_s = std::max(0.0, ToSeconds(updated_at_ - kCapWindow - oldest.time));
+  // A window that starts before the flow has no allowance, so its floor is zero.
+  const double floor = std::max(0.0, oldest.bytes + (rate_ * elapsed_s));
+  return std::clamp(forfeited_ - floor, 0.0, rate_ * ToSeconds(kCatchUpTime));
 }
 
 uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
@@ -117,7 +144,11 @@ uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
 void FlowPacer::Refill(TimePoint now) {
   const double earned = rate_ * ToSeconds(now - updated_at_);
   updated_at_ = now;
+  forfeited_ += std::max(0.0, forward_balance_ + earned - GetMaxBalance());
   forward_balance_ = std::min(forward_balance_ + earned, GetMaxBalance());
+  while (window_floors_.size() > 1 && window_floors_[1].time <= now - kCapWindow) {
+    window_floors_.pop_front();
+  }
   // The reverse allowance is the room to go into debt, so no surplus is kept.
   reverse_balance_ = std::min(reverse_balance_ + earned * cost_.reverse_ratio, 0.0);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 
 #include "base/clock.h"
 #include "scheduling/wire_cost.h"
@@ -28,6 +29,9 @@ struct TransportSample {
 // empty and that, together with the unacknowledged bytes, never exceeds the allowance. It pays
 // likewise for the acknowledgements that it causes. And it keeps only one frame plus four times the
 // bandwidth-delay product in flight, so it stops as soon as a queue forms on its path.
+//
+// A flow on a slow path may overdraw its balance by what it has forfeited in earlier pauses, if the
+// window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
 class FlowPacer {
  public:
   struct Decision {
@@ -36,9 +40,11 @@ class FlowPacer {
   };
 
   // Starts with a rate of zero.
-  FlowPacer(const FlowCost& cost, TimePoint now) : cost_(cost), updated_at_(now) {}
+  FlowPacer(const FlowCost& cost, TimePoint now)
+      : cost_(cost), updated_at_(now), window_floors_{{.time = now}} {}
 
   void SetRate(double wire_bytes_per_s, TimePoint now);
+  double rate() const { return rate_; }
   void set_cost(const FlowCost& cost) { cost_ = cost; }
 
   // Returns how many bytes the sender should prepare for the next write, given records of
@@ -69,11 +75,23 @@ class FlowPacer {
   // rate, because the balance is still growing.
   TimePoint GetYieldDeadline() const;
 
+  // Returns when the current rate will have paid for the overdraft. The grant must last until then.
+  TimePoint GetRepaymentTime(TimePoint now);
+
   // Returns how long to wait between samples while bytes are unacknowledged.
   Duration GetPollInterval() const;
 
  private:
+  // A window that starts at `time` holds as long as balance + forfeited bytes stays above `bytes`.
+  struct WindowFloor {
+    TimePoint time;
+    double bytes = 0;
+  };
+
+  bool can_catch_up() const { return cost_.frame_segments == 1; }
   double GetMaxBalance() const;
+  void RecordWindowFloor();
+  double GetMaxOverdraft() const;
   void Refill(TimePoint now);
   void ChargeKernelTraffic(const TransportSample& sample);
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
@@ -84,10 +102,13 @@ class FlowPacer {
   // All in wire bytes.
   double forward_balance_ = 0;
   double reverse_balance_ = 0;
+  double forfeited_ = 0;  // Earned while the forward balance was at its limit.
   double written_ = 0;
   double forward_charged_ = 0;
   double reverse_charged_ = 0;
   double in_flight_ = 0;  // As of the last sample or write, so never below the true value.
+  // Back to the last one before the current window. Between two, the floor rises with the rate.
+  std::deque<WindowFloor> window_floors_;
 };
 
 }  // namespace stripeline

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <vector>
 
 #include "placement/random.h"
@@ -51,6 +52,19 @@ class PathModel {
       sum += frame.wire_bytes;
       for (; oldest->leaves_at < frame.leaves_at - 1s; ++oldest) sum -= oldest->wire_bytes;
       peak = std::max(peak, sum);
+    }
+    return peak;
+  }
+
+  // Returns the most by which the bytes from any time on exceed `rate` until the overdraft is
+  // repaid.
+  double GetPeakFinalExcess(double rate) {
+    const TimePoint end = std::max(pacer_.GetRepaymentTime(now_), frames_.back().leaves_at);
+    double peak = 0;
+    double sum = 0;
+    for (const Frame& frame : std::views::reverse(frames_)) {
+      sum += frame.wire_bytes;
+      peak = std::max(peak, sum - (rate * ToSeconds(end - frame.leaves_at)));
     }
     return peak;
   }
@@ -140,6 +154,40 @@ TEST_P(FlowPacerRateTest, NoWindowExceedsTheRatePlusTheAllowance) {
     });
     EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
   }
+}
+
+// About three pauses of 80 ms in a second, like 64 KiB reads on a 5 Mbit/s link.
+std::function<Duration()> MakeReadPauses(SeededRandom& random) {
+  return [&random] { return random.DrawFraction() < 0.02 ? Duration(80ms) : Duration(); };
+}
+
+TEST(FlowPacerTest, MakesUpForPausesOnASlowPathWithinEveryWindow) {
+  constexpr double kRate = 6e4;
+  constexpr uint64_t kSeedCount = 200;
+  double rate_sum = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    SeededRandom random(seed);
+    PathModel path(kRate, 50us);
+    path.Run(MakeReadPauses(random));
+    const double allowance = GetForwardAllowance(path.cost(), kRate);
+    ASSERT_LE(path.GetPeakWindowBytes(), kRate + allowance) << seed;
+    ASSERT_LE(path.GetPeakFinalExcess(kRate), allowance) << seed;
+    ASSERT_LE(path.GetMeanRate(), kRate) << seed;
+    rate_sum += path.GetMeanRate();
+  }
+  // Without kCatchUpTime the mean is 0.86 of the rate.
+  EXPECT_GT(rate_sum / kSeedCount, 0.9 * kRate);
+}
+
+TEST(FlowPacerTest, CatchesUpOnNothingThatAnEarlierRateForfeited) {
+  PathModel path(6e4, 50us);
+  path.sample().peer_window_bytes = 0;
+  path.Run(DrawNoDelay);
+  path.pacer().SetRate(3e4, TimePoint(kRunTime));
+  path.sample().peer_window_bytes = uint64_t{1} << 30;
+  path.Run(DrawNoDelay);
+  EXPECT_LE(path.GetPeakFinalExcess(3e4), GetForwardAllowance(path.cost(), 3e4));
+  EXPECT_LE(path.GetPeakWindowBytes(), 3e4 + GetForwardAllowance(path.cost(), 3e4));
 }
 
 TEST(FlowPacerTest, KeepsOneFrameInAQueue) {

@@ -27,8 +27,6 @@ constexpr double kRoundingMargin = 1e-5;
 // The speed of a plan that uses no link.
 constexpr double kMaxSpeed = 1e6;
 
-constexpr Duration kCapWindow = 1s;
-
 }  // namespace
 
 LinkLedger::LinkLedger(const Topology& topology, const LedgerOptions& options)

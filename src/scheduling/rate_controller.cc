@@ -184,7 +184,9 @@ void RateController::SolveSpeeds(TimePoint now) {
         .current_speed = speed,
         .max_speed = kMaxSpeedFactor * std::max(speed, attempt.candidate->target_speed)};
     if (HasEarlyInputs(attempt)) {
-      ending.push_back({.demand = charges.emplace_back(context_.ledger->ComputeCharges(attempt.grant())), .current_speed = 1});
+      ending.push_back(
+          {.demand = charges.emplace_back(context_.ledger->ComputeCharges(attempt.grant())),
+           .current_speed = 1});
     }
     (IsEnding(attempt) ? ending : requests).push_back(request);
     if (!IsEnding(attempt)) solved_attempts.push_back(&attempt);
@@ -256,8 +258,8 @@ void RateController::DecreaseSpeed(Attempt& attempt, double speed) {
 }
 
 double RateController::GetMinStartSpeed(const Attempt& attempt) const {
-  return kMinStartFraction *
-         std::min({attempt.solved_speed, attempt.input_speed, context_.ledger->GetIdleSpeed(attempt.candidate->demand)});
+  return kMinStartFraction * std::min({attempt.solved_speed, attempt.input_speed,
+                                       context_.ledger->GetIdleSpeed(attempt.candidate->demand)});
 }
 
 // Returns whether a contended link lacks the rate for a useful increase, and records it if so.
@@ -322,7 +324,8 @@ void RateController::RaiseUncontendedFlows(Attempt& attempt) const {
     });
     if (!is_uncontended) continue;
     const double free_rate = kUncontendedFreeFraction * context_.ledger->GetFreePathRate(flow);
-    context_.ledger->RaiseFlowRate(flow, std::min(max_speed * flow.paced_bytes, flow.rate + free_rate));
+    context_.ledger->RaiseFlowRate(flow,
+                                   std::min(max_speed * flow.paced_bytes, flow.rate + free_rate));
   }
 }
 

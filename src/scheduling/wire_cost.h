@@ -3,11 +3,15 @@
 // What a flow puts on the wire. The pacer of a node enforces these figures and the scheduler
 // reserves them, so this is the only place that states them. See journal/pacing.md.
 //
-// The guarantee, for every link on a flow's path and every time window: the flow's forward bytes
+// The guarantee, for every link on a flow's path and every 1 s window: the flow's forward bytes
 // are at most the integral of its granted rate, plus GetForwardAllowance if it was running when the
 // window began. On the opposite direction of the same links, its bytes are at most `reverse_ratio`
 // times that integral, plus GetReverseAllowance. Headers, TLS, handshake and acknowledgements are
 // included. Retransmissions are the kernel's decision and are charged right after they happen.
+//
+// A flow that has caught up counts as granted until it has earned those bytes, at most kCatchUpTime
+// later. Its node reports its end, or confirms a lower rate, only then. After a failure the
+// archiver waits that long.
 //
 // So a link direction stays under its cap in every 1 s window if, summed over its flows,
 // rate x 1 s + allowance <= cap x 1 s. A held flow (rate 0) that never ran needs nothing.
@@ -46,6 +50,12 @@ inline constexpr uint32_t kMaxFrameSegments = 180;
 
 // A flow reaches its rate as long as its round trip plus any delay of its sender is below this.
 inline constexpr Duration kPacingSlack = 20ms;
+
+// On a slow link one read takes longer than kPacingSlack. A flow with one-segment frames makes up
+// for such pauses by sending up to this much of its rate ahead, as far as every window allows.
+inline constexpr Duration kCatchUpTime = 100ms;
+// The length of the windows in which caps hold.
+inline constexpr Duration kCapWindow = 1s;
 
 // How long the kernel of a paused or partitioned node may still retransmit after its last write.
 inline constexpr Duration kMaxRetransmissionTime = 3s;

@@ -126,8 +126,8 @@ void FlowModel::SetCustomerRates(const std::vector<double>& rates, double read_b
   pacing_efficiencies_.resize(topology_.link_id_limit());
   for (const LinkId link : topology_.links()) {
     engine_->SetCustomerLoad(link, customer_rates_[link]);
-    pacing_efficiencies_[link] = static_cast<float>(
-        GetPacingEfficiency(topology_.link_rate(link), customer_rates_[link], read_bytes));
+    pacing_efficiencies_[link] = static_cast<float>(GetPacingEfficiency(
+        topology_.link_rate(link), topology_.link_cap(link), customer_rates_[link], read_bytes));
   }
 }
 

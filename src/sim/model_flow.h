@@ -25,7 +25,8 @@ std::vector<ModelFlow> ListModelFlows(const Admission& admission);
 Duration GetChainFillTime(std::span<const ModelFlow> flows);
 
 // Returns the fraction of its granted rate that a flow reaches on a link that it shares with reads
-// of `read_bytes`. A flow stops while reads are queued, and makes up only for kPacingSlack.
-double GetPacingEfficiency(double link_rate, double customer_rate, double read_bytes);
+// of `read_bytes`. A flow stops while reads are queued, and makes up only for kPacingSlack
+// and, under a low `cap`, part of kCatchUpTime.
+double GetPacingEfficiency(double link_rate, double cap, double customer_rate, double read_bytes);
 
 }  // namespace stripeline
