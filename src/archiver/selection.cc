@@ -97,7 +97,8 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
                     .striping = {.policy = ParseStripePolicy(selection.stripe_policy()).value(),
                                  .seed = seed,
                                  .max_pieces_per_rack = config.max_pieces_per_rack,
-                                 .listed_stripes = segment.dictated_stripes}}};
+                                 .listed_stripes = segment.dictated_stripes}},
+          .concurrency_factor = config.concurrency_factor};
 }
 
 SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection,

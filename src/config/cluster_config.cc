@@ -65,6 +65,9 @@ void ReadArchiveTable(const TomlTable& table, ClusterConfig& config) {
   if (auto value = table.Find("stripe_policy")) {
     config.stripe_policy = value->AsChoice({"locality", "sequential", "random"});
   }
+  if (auto value = table.Find("concurrency_factor")) {
+    config.concurrency_factor = static_cast<int>(value->AsInteger(1, 16));
+  }
   if (auto value = table.Find("pacing")) config.pacing = value->AsBool();
 }
 

@@ -60,6 +60,7 @@ struct ClusterConfig {
   double repair_share = 0.2;
   int max_pieces_per_rack = 4;
   std::string stripe_policy = "locality";
+  int concurrency_factor = 1;
   bool pacing = true;  // False breaks the cap; it exists to show that the lab detects that.
 
   std::vector<RackConfig> racks;

@@ -219,7 +219,8 @@ BatchContext BatchEngine::GetContext() {
           .reservations = &reservations_,
           .queue = &queue_,
           .pricer = &pricer_,
-          .nodes = &nodes_};
+          .nodes = &nodes_,
+          .concurrency_factor = options_.concurrency_factor};
 }
 
 void BatchEngine::RefreshPrices(TimePoint now) {

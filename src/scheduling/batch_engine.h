@@ -30,6 +30,9 @@ struct EngineOptions {
   std::optional<Duration> window;
   // Bounds the attempts between admission and commit, and with them memory and reserved space.
   size_t max_attempts_in_flight = 20'000;
+  // Runs this many times the attempts, each that much slower. 1 is fastest if flows reach their
+  // rates (journal/scheduling.md); more helps where one flow cannot, as on a long round trip.
+  int concurrency_factor = 1;
 };
 
 // Schedules one batch: groups its blocks, plans each stripe, admits it when its links have room,

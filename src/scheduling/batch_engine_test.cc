@@ -71,6 +71,7 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
+  size_t early_feed_count = 0;    // Flows started while others of their attempt stay held.
   double delivered_fraction = 1;  // Of the granted rates.
 
   // Returns the attempts that have a flow out of `rack`, held ones included.
@@ -99,7 +100,10 @@ class EngineDriver {
   void ApplyRateChange(const RateChange& change) {
     const auto entry = running_.find(change.attempt);
     if (entry == running_.end()) return;
-    for (const auto& [index, rate] : change.rates) entry->second.admission.flow_rates[index] = rate;
+    Admission& admission = entry->second.admission;
+    for (const auto& [index, rate] : change.rates) admission.flow_rates[index] = rate;
+    if (!change.is_decrease && std::ranges::min(admission.flow_rates) == 0)
+      early_feed_count += change.rates.size();
     if (change.is_decrease) engine->ConfirmRateDecrease(change.attempt);
   }
 
@@ -227,13 +231,16 @@ TEST(BatchEngineTest, SharesAnUplinkAmongFewAttempts) {
   EngineDriver driver(6000);
   const double attempt_count = MeasureConcurrency(driver);
   EXPECT_GT(attempt_count, 1);
-  EXPECT_LT(attempt_count, 4);
+  EXPECT_LT(attempt_count, 6);
+
+  EngineDriver slower_driver(6000, {.concurrency_factor = 3});
+  EXPECT_GT(MeasureConcurrency(slower_driver), 2 * attempt_count);
 }
 
 TEST(BatchEngineTest, BoundsTheSuccessorsOfOverdueAttempts) {
   EngineDriver driver(6000);
   driver.delivered_fraction = 0.05;
-  EXPECT_LT(MeasureConcurrency(driver), 8);
+  EXPECT_LT(MeasureConcurrency(driver), 12);
 }
 
 TEST(BatchEngineTest, DispatchesASuccessorWithItsCrossRackFlowsHeld) {
@@ -245,6 +252,14 @@ TEST(BatchEngineTest, DispatchesASuccessorWithItsCrossRackFlowsHeld) {
   });
   EXPECT_GT(held_count, driver.admissions.size() / 2);
   EXPECT_EQ(driver.archived_blocks.size(), 3000);
+}
+
+TEST(BatchEngineTest, StartsFeedsWhileTheirDeliveriesAreHeld) {
+  EngineDriver driver(1000, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
+  driver.RunFor(1h);
+  EXPECT_GT(driver.early_feed_count, 50);
+  EXPECT_EQ(driver.archived_blocks.size(), 1000);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {

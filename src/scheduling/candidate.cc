@@ -11,14 +11,14 @@ namespace stripeline {
 namespace {
 
 // A shorter attempt would lose too large a part of its grant to its start and end.
-constexpr Duration kMinTargetDuration = 1s;
+constexpr Duration kMinTargetDuration = 1500ms;
 // A plan with many flows on a link takes a larger part of it, so that allowances stay below 4%.
 constexpr double kMinRatePerAllowance = 25;
 // The rest of a link is for the acknowledgements of flows in the other direction.
 constexpr double kForwardFraction = 0.97;
 constexpr double kMinCost = 1e-12;
 
-constexpr double kConcurrencyUnitRate = 2'900'000;
+constexpr double kConcurrencyUnitRate = 1'300'000;
 constexpr double kMaxConcurrency = 5;
 // A second plan covers the start and end of the first, so the count is rounded up early.
 constexpr double kConcurrencyRoundingBias = 0.2;
@@ -109,7 +109,7 @@ double CandidatePlanner::ComputeTargetSpeed(const Candidate& candidate) const {
     const double charge = std::max(share, kMinRatePerAllowance * entry.allowance_bytes);
     speed = std::min(speed, (std::min(charge, budget) - entry.allowance_bytes) / entry.paced_bytes);
   }
-  return std::max(speed, 0.0);
+  return std::max(speed, 0.0) / context_.concurrency_factor;
 }
 
 double CandidatePlanner::ComputeCost(const Candidate& candidate) const {

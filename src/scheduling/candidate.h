@@ -43,6 +43,7 @@ struct BatchContext {
   StripeQueue* queue = nullptr;
   LinkPricer* pricer = nullptr;
   NodeTracker* nodes = nullptr;
+  int concurrency_factor = 1;  // See EngineOptions.
 };
 
 // Plans stripes and works out what their plans need and cost.
