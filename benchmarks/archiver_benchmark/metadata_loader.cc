@@ -181,8 +181,7 @@ class Loader {
 
   absl::Status Flush() {
     const metalog::pb::Position position = database_.GetSnapshot().position;
-    std::string entry = metalog::EncodeEntry(position, position.generation(), writes_.writes());
-    writes_.Clear();
+    std::string entry = metalog::EncodeEntry(position, position.generation(), writes_.TakeWrites());
     RETURN_IF_ERROR(database_.Apply({std::move(entry)}).status());
     return database_.TrimLog(position.index());
   }

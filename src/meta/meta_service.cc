@@ -17,6 +17,8 @@ constexpr int kScanThreadCount = 8;
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
 // it.
 constexpr int kMaxInlineQueryCount = 16;
+// A longer request names many records, which a dry run reads off the event loop.
+constexpr size_t kMaxShortTransactionBytes = 2048;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
 
@@ -101,12 +103,21 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
     std::string response;
   };
   const auto call = std::make_shared<Call>(Call{.request = request});
-  CO_RETURN_IF_ERROR(co_await store_.Execute([this, call](KeyValueTransaction& transaction) {
+  const auto run = [this, call](KeyValueTransaction& transaction) {
     environment_.now_unix_ms = GetUnixMilliseconds();
     ASSIGN_OR_RETURN(call->response,
                      metadata::RunTransaction(transaction, environment_, call->request));
     return absl::OkStatus();
-  }));
+  };
+  TransactionFunction dry_run;
+  if (request.body().size() > kMaxShortTransactionBytes) {
+    dry_run = [call](KeyValueTransaction& transaction) {
+      return metadata::RunTransaction(transaction, {.now_unix_ms = GetUnixMilliseconds()},
+                                      call->request)
+          .status();
+    };
+  }
+  CO_RETURN_IF_ERROR(co_await store_.Execute(run, std::move(dry_run)));
   co_return std::move(call->response);
 }
 

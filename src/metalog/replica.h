@@ -60,6 +60,10 @@ class Replica {
   const pb::LogIndex& member_index() const { return member_index_; }
   // The latest state known to be acknowledged; until the first is known, the state on disk.
   const ReadSnapshot& committed_snapshot() const { return committed_.snapshot; }
+  // After a successful Apply, the state at position(). It may be uncommitted.
+  const ReadSnapshot& latest_snapshot() const {
+    return (uncommitted_.empty() ? committed_ : uncommitted_.back()).snapshot;
+  }
   uint64_t committed_index() const { return committed_.position.index(); }
   const std::shared_ptr<Database>& database() const { return database_; }
   const DataDirectory& directory() const { return directory_; }

@@ -60,11 +60,11 @@ class EtcdStore final : public ReplicatedStore {
     co_return environment_.failure;
   }
 
-  Task<absl::Status> Execute(TransactionFunction function) override {
+  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) override {
     const std::shared_ptr<Writer> writer = guard_.GetLocalWriter();
     if (writer == nullptr) co_return MakeNotWriterError();
     const TimePoint start = Clock::now();
-    const absl::Status status = co_await writer->Execute(std::move(function));
+    const absl::Status status = co_await writer->Execute(std::move(function), std::move(dry_run));
     metrics_.transaction_seconds.Observe(ToSeconds(Clock::now() - start));
     co_return status;
   }

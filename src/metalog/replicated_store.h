@@ -54,7 +54,13 @@ class ReplicatedStore {
   //                     is full. Retry, on the writer.
   //   DeadlineExceeded  unknown outcome: the writes may take effect, now or later.
   // A transaction that writes more than kMaxTransactionBytes fails with InvalidArgument.
-  virtual Task<absl::Status> Execute(TransactionFunction function) = 0;
+  //
+  // `dry_run`, unless empty, first runs on another thread against a recent state, and its writes
+  // are discarded. The keys that it reads then cost `function` no database read on the event loop.
+  virtual Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) = 0;
+  Task<absl::Status> Execute(TransactionFunction function) {
+    return Execute(std::move(function), nullptr);
+  }
 
   // Returns a snapshot that contains every transaction acknowledged before the call and only
   // durable ones. Works on any replica; concurrent calls share one query of three voters. Returns

@@ -132,11 +132,19 @@ bool Writer::CanAcceptTransaction() const {
   return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < kFullBatchBytes);
 }
 
-Task<absl::Status> Writer::Execute(TransactionFunction function) {
+Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunction dry_run) {
+  std::optional<PrefetchingReader::Prefetch> prefetch;
+  if (dry_run) {
+    prefetch = reader_.CreatePrefetch();
+    co_await environment_.pool.Run([&] { prefetch->Load(dry_run); });
+  }
   if (!CanAcceptTransaction()) {
     CO_RETURN_IF_ERROR(co_await WaitForCapacity(Clock::now() + kAdmissionTimeout));
   }
+  reader_.SetPrefetch(prefetch ? &*prefetch : nullptr);
   const absl::Status result = RunTransaction(function);
+  reader_.SetPrefetch(nullptr);
+  prefetch.reset();
   const std::shared_ptr<Batch> batch = open_batch_;
   if (!co_await batch->done.WaitFor(kCommitTimeout)) {
     co_return absl::DeadlineExceededError("metadata commit timed out: outcome unknown");
@@ -217,7 +225,7 @@ Task<void> Writer::ApplyEntry(std::string entry, uint64_t index) {
   apply_status_ = environment_.CheckReplicaStatus(
       co_await environment_.replica.Apply(id().generation(), std::move(entries)));
   if (apply_status_.ok()) {
-    applying_writes_.Clear();
+    reader_.NoteApplied(applying_writes_.TakeWrites(), environment_.replica.latest_snapshot());
     NoteSynced(id().name(), index);
   } else {
     Stop();

@@ -8,6 +8,7 @@
 
 #include "metalog/environment.h"
 #include "metalog/etcd_log.h"
+#include "metalog/prefetching_reader.h"
 #include "metalog/replicated_store.h"
 
 namespace stripeline::metalog {
@@ -35,7 +36,7 @@ class Writer {
   Task<void> Drain();
 
   // See ReplicatedStore::Execute.
-  Task<absl::Status> Execute(TransactionFunction function);
+  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run);
 
   Task<absl::StatusOr<pb::FetchLogResponse>> ServeFetch(pb::FetchLogRequest request);
 
@@ -82,7 +83,8 @@ class Writer {
 
   // Transactions read open_writes_, appending_writes_, applying_writes_ and then the database.
   std::shared_ptr<Database> database_;
-  BufferedTransaction applying_writes_{*database_};
+  PrefetchingReader reader_{*database_};
+  BufferedTransaction applying_writes_{reader_};
   BufferedTransaction appending_writes_{applying_writes_};
   BufferedTransaction open_writes_{appending_writes_};
   std::shared_ptr<Batch> open_batch_;

@@ -83,8 +83,9 @@ void BufferedTransaction::Write(std::string key, std::optional<std::string> valu
 }
 
 void BufferedTransaction::CommitTo(KeyValueTransaction& target) {
-  for (auto next_write = writes_.begin(); next_write != writes_.end();) {
-    auto write = writes_.extract(next_write++);
+  WriteSet writes = TakeWrites();
+  for (auto next_write = writes.begin(); next_write != writes.end();) {
+    auto write = writes.extract(next_write++);
     std::optional<std::string>& value = write.mapped();
     if (value.has_value()) {
       target.Put(std::move(write.key()), std::move(*value));
@@ -92,7 +93,6 @@ void BufferedTransaction::CommitTo(KeyValueTransaction& target) {
       target.Delete(std::move(write.key()));
     }
   }
-  Clear();
 }
 
 void BufferedTransaction::HandOverTo(BufferedTransaction& target) {
@@ -102,10 +102,10 @@ void BufferedTransaction::HandOverTo(BufferedTransaction& target) {
   std::swap(ordered_keys_, target.ordered_keys_);
 }
 
-void BufferedTransaction::Clear() {
-  writes_.clear();
+WriteSet BufferedTransaction::TakeWrites() {
   is_first_byte_ordered_.reset();
   ordered_keys_.clear();
+  return std::exchange(writes_, {});
 }
 
 std::optional<std::string> MemoryKeyValueStore::Get(std::string_view key) const {

@@ -76,8 +76,8 @@ class BufferedTransaction final : public KeyValueTransaction {
   // As CommitTo, in constant time. `target` must be empty.
   void HandOverTo(BufferedTransaction& target);
 
-  // Discards every buffered write.
-  void Clear();
+  // Returns every buffered write and leaves the buffer empty.
+  WriteSet TakeWrites();
 
  private:
   void Write(std::string key, std::optional<std::string> value);
