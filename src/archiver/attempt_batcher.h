@@ -11,17 +11,23 @@
 
 namespace stripeline {
 
-// Merges concurrent single-attempt requests of one type into batches. A request is sent at once
-// unless kMaxBatchesInFlight are outstanding, so batches grow only with load.
-template <typename Request>
+// Merges concurrent items of one request type, each for one attempt, into batches. An item is sent
+// at once unless kMaxBatchesInFlight are outstanding, so batches grow only with load.
+template <typename Request, typename Item>
 class AttemptBatcher {
  public:
-  AttemptBatcher(Executor executor, MetaClient& meta)
-      : executor_(std::move(executor)), meta_(meta) {}
+  using AddItem = Item* (Request::*)();
 
-  // `request` names exactly one attempt. Waits through outages of the metadata service.
-  Task<absl::StatusOr<proto::AttemptResult>> Submit(Request request) {
-    Entry entry{.request = std::move(request)};
+  // Each batch is a copy of `header` with the items that `add_item` appends.
+  AttemptBatcher(Executor executor, MetaClient& meta, Request header, AddItem add_item)
+      : executor_(std::move(executor)),
+        meta_(meta),
+        header_(std::move(header)),
+        add_item_(add_item) {}
+
+  // Waits through outages of the metadata service.
+  Task<absl::StatusOr<proto::AttemptResult>> Submit(Item item) {
+    Entry entry{.item = std::move(item)};
     queue_.push_back(&entry);
     if (sender_count_ < kMaxBatchesInFlight) {
       ++sender_count_;
@@ -32,11 +38,12 @@ class AttemptBatcher {
   }
 
  private:
-  static constexpr int kMaxBatchesInFlight = 4;
-  static constexpr size_t kMaxBatchSize = 100;
+  static constexpr int kMaxBatchesInFlight = 8;
+  // A batch of commits holds the writer's event loop for about 0.3 ms per stripe.
+  static constexpr size_t kMaxBatchSize = 32;
 
   struct Entry {
-    Request request;
+    Item item;
     absl::StatusOr<proto::AttemptResult> result = absl::UnknownError("unanswered");
     Event is_answered;
   };
@@ -47,8 +54,8 @@ class AttemptBatcher {
           queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kMaxBatchSize));
       const std::vector<Entry*> entries(queue_.begin(), end);
       queue_.erase(queue_.begin(), end);
-      Request batch;
-      for (const Entry* entry : entries) batch.MergeFrom(entry->request);
+      Request batch = header_;
+      for (Entry* entry : entries) *(batch.*add_item_)() = std::move(entry->item);
 
       auto response = co_await CallUntilAnswered(meta_, std::move(batch));
       if (response.ok() && std::cmp_not_equal(response->results_size(), entries.size())) {
@@ -69,6 +76,8 @@ class AttemptBatcher {
 
   Executor executor_;
   MetaClient& meta_;
+  Request header_;
+  AddItem add_item_;
   std::deque<Entry*> queue_;
   int sender_count_ = 0;
 };

@@ -5,16 +5,32 @@
 #include <utility>
 
 namespace stripeline {
+namespace {
+
+proto::OpenAttemptsRequest MakeOpenHeader(uint64_t epoch) {
+  proto::OpenAttemptsRequest request;
+  request.set_epoch(epoch);
+  return request;
+}
+
+proto::CommitStripesRequest MakeCommitHeader(uint64_t epoch, int max_pieces_per_rack) {
+  proto::CommitStripesRequest request;
+  request.set_epoch(epoch);
+  request.set_max_pieces_per_rack(max_pieces_per_rack);
+  request.set_reclaim_spares(true);
+  return request;
+}
+
+}  // namespace
 
 AttemptStore::AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer& reclaimer,
                            uint64_t epoch, int max_pieces_per_rack)
     : executor_(executor),
       reclaimer_(reclaimer),
-      epoch_(epoch),
-      max_pieces_per_rack_(max_pieces_per_rack),
-      opens_(executor, meta),
-      commits_(executor, meta),
-      aborts_(executor, meta) {}
+      opens_(executor, meta, MakeOpenHeader(epoch), &proto::OpenAttemptsRequest::add_attempts),
+      commits_(executor, meta, MakeCommitHeader(epoch, max_pieces_per_rack),
+               &proto::CommitStripesRequest::add_stripes),
+      aborts_(executor, meta, {}, &proto::AbortAttemptsRequest::add_attempt_ids) {}
 
 Task<void> AttemptStore::ResizePool(size_t size) {
   pool_size_ = size;
@@ -38,25 +54,15 @@ std::optional<AttemptIds> AttemptStore::TakeReservation() {
 }
 
 Task<AttemptStore::Result> AttemptStore::OpenAttempt(proto::OpenAttemptsRequest::Attempt entry) {
-  proto::OpenAttemptsRequest request;
-  request.set_epoch(epoch_);
-  *request.add_attempts() = std::move(entry);
-  co_return ForwardTombstones(co_await opens_.Submit(std::move(request)));
+  co_return ForwardTombstones(co_await opens_.Submit(std::move(entry)));
 }
 
 Task<AttemptStore::Result> AttemptStore::CommitStripe(proto::StripeCommit commit) {
-  proto::CommitStripesRequest request;
-  request.set_epoch(epoch_);
-  request.set_max_pieces_per_rack(max_pieces_per_rack_);
-  request.set_reclaim_spares(true);
-  *request.add_stripes() = std::move(commit);
-  co_return ForwardTombstones(co_await commits_.Submit(std::move(request)));
+  co_return ForwardTombstones(co_await commits_.Submit(std::move(commit)));
 }
 
 Task<AttemptStore::Result> AttemptStore::AbortAttempt(StripeId stripe_id) {
-  proto::AbortAttemptsRequest request;
-  request.add_attempt_ids(stripe_id.ToBytes());
-  co_return ForwardTombstones(co_await aborts_.Submit(std::move(request)));
+  co_return ForwardTombstones(co_await aborts_.Submit(stripe_id.ToBytes()));
 }
 
 Task<void> AttemptStore::ReserveAttempt() {

@@ -43,11 +43,9 @@ class AttemptStore {
 
   Executor executor_;
   Reclaimer& reclaimer_;
-  uint64_t epoch_;
-  int max_pieces_per_rack_;
-  AttemptBatcher<proto::OpenAttemptsRequest> opens_;
-  AttemptBatcher<proto::CommitStripesRequest> commits_;
-  AttemptBatcher<proto::AbortAttemptsRequest> aborts_;
+  AttemptBatcher<proto::OpenAttemptsRequest, proto::OpenAttemptsRequest::Attempt> opens_;
+  AttemptBatcher<proto::CommitStripesRequest, proto::StripeCommit> commits_;
+  AttemptBatcher<proto::AbortAttemptsRequest, std::string> aborts_;
   std::vector<AttemptIds> pool_;
   size_t pool_size_ = 0;
   size_t reserving_count_ = 0;

@@ -125,10 +125,12 @@ void BatchRun::SynchronizeEngine() {
   // Missing leases would look like dead nodes, and their blocks would be skipped.
   if (!directory.is_settled()) return;
   const Topology& topology = directory.topology();
-  if (std::exchange(topology_revision_, directory.topology_revision()) != topology_revision_) {
+  if (topology_revision_ != directory.topology_revision()) {
+    topology_revision_ = directory.topology_revision();
     engine_->UpdateTopology(topology);
   }
-  if (std::exchange(state_revision_, directory.state_revision()) == state_revision_) return;
+  if (state_revision_ == directory.state_revision()) return;
+  state_revision_ = directory.state_revision();
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     engine_->SetNodeState(node, topology.node_state(node));
   }
@@ -200,9 +202,8 @@ Task<void> BatchRun::OpenAndExecute(Attempt& attempt) {
 Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
   if (protocol.step() == Step::kCommit) {
-    proto::StripeCommit commit = protocol.MakeCommit(co_await LookUpBlocks(attempt.stripe.blocks));
     ReachStopPoint("pieces-verified");
-    protocol.OnResolution(co_await services_.attempts.CommitStripe(std::move(commit)));
+    protocol.OnResolution(co_await services_.attempts.CommitStripe(protocol.MakeCommit()));
     ReachStopPoint("commit-answered");
   }
   while (protocol.step() == Step::kAbort) {

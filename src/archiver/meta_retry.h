@@ -14,11 +14,13 @@ template <typename Request>
 Task<absl::StatusOr<MetaResponseOf<Request>>> CallUntilAnswered(MetaClient& meta, Request request) {
   constexpr Duration kRetryInterval = 200ms;
   while (true) {
-    auto response = co_await meta.Call(request);
-    const absl::Status& status = response.status();
+    MetaResponseOf<Request> response;
+    const absl::Status status =
+        co_await meta.Invoke(request, response, MetaMethod<Request>::kKind, kDefaultMetaTimeout);
+    if (status.ok()) co_return response;
     if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) &&
         !absl::IsPermissionDenied(status)) {
-      co_return response;
+      co_return status;
     }
     spdlog::warn("Repeating {}: {}", Request::descriptor()->name(), status.ToString());
     co_await Sleep(kRetryInterval);

@@ -19,7 +19,7 @@ constexpr Duration kMinDispatchInterval = 5ms;
 constexpr Duration kPollInterval = 1s;
 constexpr double kRelistedCopiesPerSecond = 5000;
 constexpr int kConcurrentPurges = 4;
-constexpr int kCopiesPerPurge = 2000;
+constexpr int kCopiesPerPurge = 1000;
 constexpr uint32_t kStripesPerPoll = 1000;
 constexpr uint32_t kTombstonesPerNodeAndPoll = 8 * ReclaimQueue::kMaxBatchSize;
 constexpr Duration kDeleteTimeout = 30s;
@@ -64,7 +64,9 @@ Task<void> Reclaimer::WaitUntilIdle(TimePoint deadline) {
 }
 
 Task<void> Reclaimer::DispatchBatches() {
-  const auto is_deletable = [this](NodeId node) { return !is_frozen_ && IsReachable(node); };
+  const auto is_deletable = [this](NodeId node) {
+    return !is_frozen_ && directory_.HasSession(node);
+  };
   while (true) {
     has_work_.Reset();
     for (DeleteBatch& batch : queue_.TakeBatches(Clock::now(), is_flushing_, is_deletable)) {
@@ -157,16 +159,11 @@ Task<absl::Status> Reclaimer::LoadTombstones() {
   proto::ListTombstonesRequest request;
   request.set_per_node_limit(kTombstonesPerNodeAndPoll);
   for (NodeId node = 0; node < directory_.topology().node_count(); ++node) {
-    if (!IsReachable(node)) request.add_skipped_node_ids(node);
+    if (!directory_.HasSession(node)) request.add_skipped_node_ids(node);
   }
   co_return co_await meta_.VisitPages(
       std::move(request),
       [this](const proto::ListCopiesResponse& page) { AddTombstones(page.copies()); });
-}
-
-bool Reclaimer::IsReachable(NodeId node) const {
-  return node < directory_.topology().node_count() &&
-         directory_.FindSession(node, Clock::now()).has_value();
 }
 
 }  // namespace stripeline

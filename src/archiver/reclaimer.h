@@ -52,7 +52,6 @@ class Reclaimer {
   Task<void> PollMetadata();
   Task<absl::Status> ReclaimDeferredSpares();
   Task<absl::Status> LoadTombstones();
-  bool IsReachable(NodeId node) const;
 
   MetaClient& meta_;
   ControlChannel& archival_channel_;

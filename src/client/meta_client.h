@@ -39,6 +39,11 @@ class MetaClient {
     co_return response;
   }
 
+  // The untyped form of Call. `request` and `response` must outlive it.
+  Task<absl::Status> Invoke(const google::protobuf::Message& request,
+                            google::protobuf::Message& response, MetaMethodKind kind,
+                            Duration timeout);
+
   // Calls a paged method and passes each page to `visit`, which returns void or a
   // Task<absl::Status>.
   template <typename Request, typename Visitor>
@@ -57,10 +62,6 @@ class MetaClient {
 
  private:
   class Router;
-
-  Task<absl::Status> Invoke(const google::protobuf::Message& request,
-                            google::protobuf::Message& response, MetaMethodKind kind,
-                            Duration timeout);
 
   std::shared_ptr<Router> router_;
 };

@@ -51,6 +51,11 @@ class NodeDirectory {
     return leases_->AbandonSession(node, session);
   }
 
+  // As of the last Refresh, and cheaper than FindSession.
+  bool HasSession(NodeId node) const {
+    return node < known_sessions_.size() && known_sessions_[node] != 0;
+  }
+
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
   // Until then a node that is not alive in topology() may well be running.
   bool is_settled() const { return is_settled_; }

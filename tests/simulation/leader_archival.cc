@@ -208,7 +208,7 @@ Coroutine<> Leader::CommitStripe(StripeAttempt& attempt, proto::LookupBlocksRequ
   request.set_epoch(directory_.epoch());
   request.set_max_pieces_per_rack(kMaxPiecesPerRack);
   request.set_reclaim_spares(MayReclaimSpares() && world_.timeline.DrawChance(0.5));
-  proto::StripeCommit& commit = *request.add_stripes() = attempt.MakeCommit(*found);
+  proto::StripeCommit& commit = *request.add_stripes() = attempt.MakeCommit();
   if (world_.bug == PlantedBug::kSkipFingerprintCheck) ForgeFingerprints(commit);
   if (world_.bug == PlantedBug::kDeleteSparesBeforeCommit) {
     const proto::BlockCopy& replica = found->blocks(0).copies(0);

@@ -76,17 +76,13 @@ void StripeAttempt::OnRunResult(PlanResult result) {
   step_ = result_.failure ? Step::kAbort : Step::kCommit;
 }
 
-proto::StripeCommit StripeAttempt::MakeCommit(const proto::LookupBlocksResponse& blocks) const {
+proto::StripeCommit StripeAttempt::MakeCommit() const {
   STRIPELINE_CHECK(step_ == Step::kCommit);
   proto::StripeCommit commit;
   commit.set_stripe_id(stripe_id_.ToBytes());
   commit.set_job_id(job_id_.ToBytes());
   for (size_t index = 0; index < plan_.kept.size(); ++index) {
-    const BlockId block_id = bindings_.inputs[index].block_id;
-    AddPiece(plan_.kept[index].node, block_id, commit);
-    const auto record =
-        std::ranges::find(blocks.blocks(), block_id.ToBytes(), &proto::BlockRecord::block_id);
-    commit.add_block_versions(record == blocks.blocks().end() ? 0 : record->version());
+    AddPiece(plan_.kept[index].node, bindings_.inputs[index].block_id, commit);
   }
   for (size_t index = 0; index < plan_.outputs.size(); ++index) {
     AddPiece(plan_.outputs[index].node, bindings_.outputs[index].block_id, commit);

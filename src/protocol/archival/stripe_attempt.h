@@ -52,9 +52,8 @@ class StripeAttempt {
 
   void OnRunResult(PlanResult result);
 
-  // `blocks` are the current records of the inputs that still exist. A repair that touched only
-  // other replicas since planning changes a block's version and does not invalidate the run.
-  proto::StripeCommit MakeCommit(const proto::LookupBlocksResponse& blocks) const;
+  // A repair that touched only other replicas since planning does not invalidate the commit.
+  proto::StripeCommit MakeCommit() const;
 
   // Takes the answer to a commit or an abort. After an error the step is kAbort.
   void OnResolution(const absl::StatusOr<proto::AttemptResult>& result);

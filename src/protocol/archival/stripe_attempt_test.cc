@@ -83,16 +83,11 @@ TEST(StripeAttemptTest, CommitHasThePiecesInOrderAndTheCurrentVersions) {
             : attempt.bindings().outputs[node - kStripeBlockCount].block_id.ToBytes());
   }
   attempt.OnRunResult(result);
-  proto::LookupBlocksResponse blocks;
-  blocks.add_blocks()->set_block_id(BlockId(1, 4).ToBytes());
-  blocks.mutable_blocks(0)->set_version(8);
 
-  const proto::StripeCommit commit = attempt.MakeCommit(blocks);
+  const proto::StripeCommit commit = attempt.MakeCommit();
 
   ASSERT_EQ(commit.pieces_size(), 14);
   for (int index = 0; index < 14; ++index) EXPECT_EQ(commit.pieces(index).node_id(), index);
-  EXPECT_EQ(commit.block_versions(4), 8);
-  EXPECT_EQ(commit.block_versions(5), 0);
 }
 
 TEST(PlanResultTest, NodesOwnFailureOutranksTheBrokenFlowsThatItCauses) {

@@ -181,7 +181,6 @@ proto::CommitStripesRequest MetadataTest::PrepareStripe(const std::vector<NodeId
     payloads.emplace_back(100 + index, static_cast<char>('a' + index));
     const proto::BlockRecord block = PutObject(std::to_string(index), payloads.back(), index);
     *commit.add_pieces() = MakeReport(block, index, block.copies(0).copy_id());
-    commit.add_block_versions(block.version());
   }
   const std::vector<std::string_view> sources(payloads.begin(), payloads.end());
   std::vector<proto::VerifiedCopy> parities;

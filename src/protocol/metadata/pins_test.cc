@@ -20,11 +20,7 @@ class PinTest : public MetadataTest {
     return Call(open).results(0);
   }
 
-  proto::AttemptResult CommitAtCurrentVersions() {
-    for (int index = 0; index < 10; ++index) {
-      request_.mutable_stripes(0)->set_block_versions(
-          index, state().GetBlock(commit().pieces(index).block_id()).version());
-    }
+  proto::AttemptResult CommitStripe() {
     request_.set_reclaim_spares(true);
     return Call(request_).results(0);
   }
@@ -47,7 +43,7 @@ TEST_F(PinTest, AnAttemptCommitsAfterADeleteAndAnOverwriteOfItsInputs) {
   EXPECT_EQ(Call(proto::SelectColdBlocksRequest()).blocks_size(), 9);
   EXPECT_EQ(PinInputs(commit().stripe_id()).state(), proto::OPERATION_OPEN);
 
-  const proto::AttemptResult result = CommitAtCurrentVersions();
+  const proto::AttemptResult result = CommitStripe();
 
   EXPECT_EQ(result.state(), proto::OPERATION_COMMITTED) << result.cause();
   EXPECT_EQ(result.tombstones_size(), 20);
@@ -70,7 +66,7 @@ TEST_F(PinTest, AnAbortErasesTheDeletedInputs) {
 TEST_F(PinTest, AStripeOfOnlyDeletedBlocksIsNotCommitted) {
   PinInputs(commit().stripe_id());
   for (int index = 0; index < 10; ++index) DeleteObject(std::to_string(index));
-  EXPECT_THAT(CommitAtCurrentVersions().cause(), HasSubstr("all ten blocks were deleted"));
+  EXPECT_THAT(CommitStripe().cause(), HasSubstr("all ten blocks were deleted"));
   PurgeAllTombstones();
   EXPECT_EQ(GetSpace().ByteSizeLong(), 0);
 }
@@ -89,7 +85,7 @@ TEST_F(PinTest, TheEndOfAnEarlierAttemptLeavesTheLaterPins) {
   PinInputs(commit().stripe_id());
   DeleteObject("3");
   EXPECT_EQ(AbortAttempt(earlier_id).tombstones_size(), 0);
-  EXPECT_EQ(CommitAtCurrentVersions().state(), proto::OPERATION_COMMITTED);
+  EXPECT_EQ(CommitStripe().state(), proto::OPERATION_COMMITTED);
 }
 
 TEST_F(PinTest, ALateReadReportOfADeletedInputIsDropped) {

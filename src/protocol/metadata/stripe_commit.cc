@@ -19,11 +19,9 @@ constexpr size_t kMaxStripesPerCommit = 200;
 using Blocks = std::vector<proto::BlockRecord>;
 
 absl::Status CheckShape(const proto::StripeCommit& commit) {
-  if (commit.pieces_size() != kStripePieceCount ||
-      commit.block_versions_size() != kDataPieceCount) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "has %d pieces and %d block_versions, expected %d and %d", commit.pieces_size(),
-        commit.block_versions_size(), kStripePieceCount, kDataPieceCount));
+  if (commit.pieces_size() != kStripePieceCount) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("has %d pieces, expected %d", commit.pieces_size(), kStripePieceCount));
   }
   std::set<std::string_view> ids;
   for (const proto::VerifiedCopy& piece : commit.pieces()) {
@@ -41,10 +39,12 @@ absl::StatusOr<Blocks> LoadDataBlocks(const Reader& state, const proto::StripeCo
   Blocks blocks;
   for (int index = 0; index < kDataPieceCount; ++index) {
     const std::string& block_id = commit.pieces(index).block_id();
-    auto block = FindUnchangedBlock(state, block_id, commit.block_versions(index), result);
-    if (!block) continue;
-    if (IsStriped(*block)) result.add_stale_block_ids(block_id);
-    blocks.push_back(*std::move(block));
+    std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+    if (block && !IsStriped(*block)) {
+      blocks.push_back(*std::move(block));
+    } else {
+      result.add_stale_block_ids(block_id);
+    }
   }
   if (!result.stale_block_ids().empty()) return MakeStaleBlocksError(result);
   if (std::ranges::all_of(blocks, &proto::BlockRecord::deleted)) {

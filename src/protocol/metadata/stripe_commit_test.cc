@@ -122,10 +122,9 @@ TEST_F(StripeCommitTest, RejectsAnOverwrittenBlock) {
   ExpectAborted(request, "changed or was deleted");
 }
 
-TEST_F(StripeCommitTest, RejectsADamagedKeptReplicaEvenAtTheCurrentVersion) {
+TEST_F(StripeCommitTest, RejectsADamagedKeptReplica) {
   proto::CommitStripesRequest request = PrepareStripe();
   ReportBadCopy(2, GetReport(request, 2).copy_id());
-  request.mutable_stripes(0)->set_block_versions(2, LookUp("2").blocks(0).version());
   ExpectAborted(request, "is not live");
 }
 
