@@ -100,6 +100,8 @@ void BufferedTransaction::HandOverTo(BufferedTransaction& target) {
   std::swap(writes_, target.writes_);
   std::swap(is_first_byte_ordered_, target.is_first_byte_ordered_);
   std::swap(ordered_keys_, target.ordered_keys_);
+  // The next batch is probably as large, and a rehash reads every key.
+  writes_.reserve(target.writes_.size());
 }
 
 WriteSet BufferedTransaction::TakeWrites() {
