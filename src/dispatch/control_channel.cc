@@ -38,6 +38,7 @@ ControlChannel::ControlChannel(const Executor& executor, const TlsContext& tls,
       is_handshake_charged_(directory.topology().node_count()) {
   const auto refresh_links = [this] {
     ledger_.RefreshBudgets();
+    pacer_.RefreshReserves(Clock::now());
     is_handshake_charged_.resize(directory_.topology().node_count());
   };
   directory.Subscribe({.on_topology_change = refresh_links, .on_session_end = [this](NodeId node) {

@@ -10,15 +10,31 @@ constexpr double kBackgroundReserveFraction = 0.75;
 
 }  // namespace
 
+void ControlPacer::RefreshReserves(TimePoint now) {
+  windows_.resize(topology_.link_id_limit());
+  for (const LinkId link : topology_.links()) {
+    Window& window = windows_[link];
+    const double reserve = ledger_.GetControlRate(link);
+    if (reserve < window.reserve) {
+      window.previous_reserve = window.reserve;
+      window.previous_reserve_end = now + kPreviousReserveTime;
+    }
+    window.reserve = reserve;
+  }
+}
+
 bool ControlPacer::TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority,
                              TimePoint now) {
-  const double fraction = priority == ControlPriority::kUrgent ? 1 : kBackgroundReserveFraction;
   for (const LinkCharge& charge : ListCharges(node, bytes)) {
     const Window& window = AdvanceWindow(charge.link, now);
     const double used = std::accumulate(window.slot_bytes.begin(), window.slot_bytes.end(), 0.0);
-    if (used > 0 && used + charge.bytes > fraction * ledger_.GetControlRate(charge.link)) {
-      return false;
+    double limit = window.reserve;
+    if (priority == ControlPriority::kBackground) {
+      limit *= kBackgroundReserveFraction;
+    } else if (now < window.previous_reserve_end) {
+      limit = std::max(limit, window.previous_reserve);
     }
+    if (used > 0 && used + charge.bytes > limit) return false;
   }
   Charge(node, bytes, now);
   return true;
@@ -41,7 +57,6 @@ std::array<ControlPacer::LinkCharge, 4> ControlPacer::ListCharges(NodeId node,
 }
 
 ControlPacer::Window& ControlPacer::AdvanceWindow(LinkId link, TimePoint now) {
-  if (link >= windows_.size()) windows_.resize(topology_.link_id_limit());
   Window& window = windows_[link];
   const int64_t slot = now.time_since_epoch() / kSlotDuration;
   for (int64_t expired = std::max(window.last_slot, slot - kSlotCount) + 1; expired <= slot;

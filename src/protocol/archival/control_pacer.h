@@ -31,9 +31,18 @@ class ControlPacer {
   // The interval at which capacity can become available.
   static constexpr Duration kSlotDuration = 50ms;
 
+  // A lower cap applies 2 s after it is set. Until this long after, urgent messages may use the
+  // previous reserve: they carry the rate decreases, which the new one could delay for seconds.
+  static constexpr Duration kPreviousReserveTime = 800ms;
+
   // `topology` and `ledger` must outlive the pacer.
   ControlPacer(const Topology& topology, const LinkLedger& ledger)
-      : topology_(topology), ledger_(ledger) {}
+      : topology_(topology), ledger_(ledger) {
+    RefreshReserves({});
+  }
+
+  // Call after a change of the links or their caps.
+  void RefreshReserves(TimePoint now);
 
   // Charges `bytes` and returns true if they fit on the node's link and on its rack's uplink.
   bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now);
@@ -48,6 +57,9 @@ class ControlPacer {
   struct Window {
     std::array<float, kSlotCount> slot_bytes{};
     int64_t last_slot = 0;
+    double reserve = 0;  // As of RefreshReserves.
+    double previous_reserve = 0;
+    TimePoint previous_reserve_end;
   };
 
   struct LinkCharge {

@@ -46,6 +46,18 @@ TEST_F(ControlPacerTest, BackgroundMessagesLeaveRoomForUrgentOnes) {
   EXPECT_TRUE(pacer_.TryCharge(kOtherRackNode, message, ControlPriority::kBackground, kStart));
 }
 
+TEST_F(ControlPacerTest, UrgentMessagesKeepThePreviousReserveBrieflyAfterACapFalls) {
+  ASSERT_TRUE(topology_.SetRackShare(0, 0.003).ok());
+  pacer_.RefreshReserves(kStart);
+  const ControlBytes message{.to_node = reserve_ / 10};
+  for (NodeId node = 0; node < 5; ++node) {
+    EXPECT_TRUE(pacer_.TryCharge(node, message, ControlPriority::kUrgent, kStart));
+  }
+  EXPECT_FALSE(pacer_.TryCharge(0, message, ControlPriority::kBackground, kStart));
+  EXPECT_FALSE(pacer_.TryCharge(0, message, ControlPriority::kUrgent,
+                                kStart + ControlPacer::kPreviousReserveTime));
+}
+
 TEST_F(ControlPacerTest, LateResponsesDelayRequestsAndAnOversizedRequestWaitsForAnEmptyWindow) {
   pacer_.Charge(0, {.from_node = ledger_.GetControlRate(GetUplinkOut(0))}, kStart);
   const ControlBytes oversized{.to_node = 2 * reserve_, .from_node = 1};
