@@ -38,7 +38,7 @@ class AttemptBatcher {
   }
 
  private:
-  static constexpr int kMaxBatchesInFlight = 8;
+  static constexpr int kMaxBatchesInFlight = 24;
   // A batch of commits holds the writer's event loop for about 0.3 ms per stripe.
   static constexpr size_t kMaxBatchSize = 32;
 

@@ -17,6 +17,8 @@ using Step = StripeAttempt::Step;
 
 // Bounds the time until the engine hears of a dead node or a new share.
 constexpr Duration kMaxPollInterval = 50ms;
+// A poll scans the waiting stripes, so events are collected for longer when many are in flight.
+constexpr Duration kPollDelayPerAttempt = 15us;
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kBlocksPerLookup = 200;
 constexpr BlockIndex kBlocksPerLogStep = 100'000;
@@ -82,6 +84,9 @@ Task<void> BatchRun::Run() {
     const bool is_idle =
         executions_.empty() && pending_rate_change_count_ == 0 && !is_refreshing_blocks_;
     if (is_idle && (is_stopping_ || engine_->is_finished())) break;
+    const Duration poll_delay =
+        std::min(kMaxPollInterval, kPollDelayPerAttempt * static_cast<int64_t>(executions_.size()));
+    co_await Sleep(poll_delay);
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
   services_.reclaimer.SetObserver(nullptr);

@@ -1,6 +1,7 @@
 #include "client/meta_client.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -84,7 +85,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     bool is_suspect = false;  // Failed or was slow, and has not answered since.
     bool is_being_probed = false;
     TimePoint last_answer_time;
-    TimePoint last_query_time;  // When it last answered a query.
+    std::map<MetaMethodKind, TimePoint> last_result_times;  // When it last answered such a call.
     TimePoint last_probe_time;
   };
 
@@ -107,15 +108,14 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     return fallback;
   }
 
-  // Returns false once it is time to hedge. A member that answers other queries meanwhile is only
-  // busy, and hedging would multiply the load that makes it so.
+  // Returns false once it is time to hedge. A member that answers other calls of the kind meanwhile
+  // is only busy, and hedging would multiply the load that makes it so.
   Task<bool> WaitForRpc(PendingCall& call, std::optional<size_t> member, TimePoint deadline) {
     while (true) {
       const TimePoint start_time = Clock::now();
       const TimePoint hedge_time = start_time + GetHedgeDelay(call.kind, call.request);
       if (co_await call.rpc_finished.WaitUntil(std::min(deadline, hedge_time))) co_return true;
-      const bool is_busy =
-          member && !NeedsWriter(call.kind) && members_[*member].last_query_time > start_time;
+      const bool is_busy = member && members_[*member].last_result_times[call.kind] > start_time;
       if (!is_busy || hedge_time >= deadline) co_return false;
     }
   }
@@ -143,8 +143,9 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
                          size_t index) {
     absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, call->request);
     std::erase(call->busy_members, index);
-    if (response.ok() && !NeedsWriter(call->kind))
-      self->members_[index].last_query_time = Clock::now();
+    if (response.ok() && !response->redirect()) {
+      self->members_[index].last_result_times[call->kind] = Clock::now();
+    }
     if (!call->result) self->RecordResponse(*call, index, std::move(response));
     call->rpc_finished.NotifyAll();
   }

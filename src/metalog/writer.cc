@@ -21,7 +21,9 @@ constexpr Duration kDrainDuration = 1s;
 constexpr Duration kStallTimeout = 3s;
 
 // A batch accepts no further transaction beyond this size.
-constexpr uint64_t kFullBatchBytes = 1 * kMiB;
+constexpr uint64_t kFullBatchBytes = 768 * kKiB;
+// Nor a large transaction beyond this size, so that small ones do not queue behind a bulk load.
+constexpr uint64_t kBulkBatchBytes = 512 * kKiB;
 // A larger entry is encoded and hashed off the event loop.
 constexpr size_t kMaxInlineEncodedWrites = 200;
 constexpr uint64_t kMaxUnacknowledgedEntries = 16;
@@ -128,8 +130,8 @@ bool Writer::CanAppendBatch() const {
          head_.position().index() - commit_index_ < kMaxUnacknowledgedEntries;
 }
 
-bool Writer::CanAcceptTransaction() const {
-  return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < kFullBatchBytes);
+bool Writer::CanAcceptTransaction(uint64_t max_batch_bytes) const {
+  return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < max_batch_bytes);
 }
 
 Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunction dry_run) {
@@ -138,8 +140,9 @@ Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunc
     prefetch = reader_.CreatePrefetch();
     co_await environment_.pool.Run([&] { prefetch->Load(dry_run); });
   }
-  if (!CanAcceptTransaction()) {
-    CO_RETURN_IF_ERROR(co_await WaitForCapacity(Clock::now() + kAdmissionTimeout));
+  const uint64_t max_batch_bytes = dry_run ? kBulkBatchBytes : kFullBatchBytes;
+  if (!CanAcceptTransaction(max_batch_bytes)) {
+    CO_RETURN_IF_ERROR(co_await WaitForCapacity(max_batch_bytes, Clock::now() + kAdmissionTimeout));
   }
   reader_.SetPrefetch(prefetch ? &*prefetch : nullptr);
   const absl::Status result = RunTransaction(function);
@@ -152,15 +155,15 @@ Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunc
   co_return batch->status.ok() ? result : batch->status;
 }
 
-Task<absl::Status> Writer::WaitForCapacity(TimePoint deadline) {
+Task<absl::Status> Writer::WaitForCapacity(uint64_t max_batch_bytes, TimePoint deadline) {
   bool may_wait = waiting_count_ < kMaxWaitingTransactions;
   ++waiting_count_;
-  while (may_wait && !is_stopped_ && !CanAcceptTransaction()) {
+  while (may_wait && !is_stopped_ && !CanAcceptTransaction(max_batch_bytes)) {
     may_wait = co_await capacity_available_.WaitUntil(deadline);
   }
   --waiting_count_;
   if (is_stopped_) co_return MakeNotWriterError();
-  if (CanAcceptTransaction()) co_return absl::OkStatus();
+  if (CanAcceptTransaction(max_batch_bytes)) co_return absl::OkStatus();
   co_return absl::UnavailableError(
       absl::StrFormat("the metadata writer is busy: waiting_transactions=%d", waiting_count_));
 }
