@@ -136,6 +136,8 @@ Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
     }
     if (run) co_await ExecuteRun(std::move(run));
     if (is_last) break;
+    // The links are idle, so the next segment starts with what has been listed.
+    loader.SetMinBlockCount(kFirstSegmentBlocks);
     co_await next.is_ready.Wait();
   }
   // The remainders of several segments may add up to further stripes.

@@ -113,12 +113,13 @@ SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selec
 }
 
 Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_count) {
+  min_block_count_ = min_block_count;
   Segment segment;
   for (const proto::DictatedStripe& stripe : selection_.stripes()) {
     CO_RETURN_IF_ERROR(co_await LoadDictatedStripe(stripe, segment));
     is_finished_ = true;
   }
-  while (!is_finished_ && segment.blocks.size() < min_block_count) {
+  while (!is_finished_ && segment.blocks.size() < min_block_count_) {
     CO_RETURN_IF_ERROR(co_await LoadPage(segment));
   }
   co_return segment;

@@ -48,6 +48,8 @@ class SelectionLoader {
 
   // Returns the next blocks: all of them, or at least `min_block_count`.
   Task<absl::StatusOr<Segment>> LoadSegment(size_t min_block_count);
+  // Replaces the `min_block_count` of a pending LoadSegment.
+  void SetMinBlockCount(size_t min_block_count) { min_block_count_ = min_block_count; }
 
   bool is_finished() const { return is_finished_; }
   uint64_t last_write_sequence() const { return request_.through_write_sequence(); }
@@ -59,6 +61,7 @@ class SelectionLoader {
   MetaClient& meta_;
   proto::ArchiveSelection selection_;
   proto::SelectColdBlocksRequest request_;
+  size_t min_block_count_ = 0;
   bool is_finished_ = false;
 };
 
