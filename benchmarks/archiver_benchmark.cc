@@ -1,11 +1,5 @@
-// Drives real archiver and meta processes with stub nodes, and prints one JSON object:
-//
-//   METAS="meta0 meta1 meta2 meta3 meta4"
-//   stripeline cluster up --dir D --racks 3 --nodes-per-rack 1 --only $METAS
-//   stripeline cluster down --dir D
-//   archiver_benchmark --config D/stripeline.toml load --nodes 10000 --blocks 1500000
-//   stripeline cluster up --dir D --only $METAS archiver0
-//   archiver_benchmark --config D/stripeline.toml job      (or: restart --nodes 1000)
+// Drives real archiver and meta processes with stub nodes, and prints one JSON object. See
+// archiver_scale.sh for the sequence of commands.
 //
 // The archiver must run on this machine. A load serves for one measurement, and the cluster is of
 // no other use afterwards.

@@ -100,8 +100,14 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     for (size_t step = 0; step < members_.size(); ++step) {
       const size_t index = next_member_++ % members_.size();
       if (!is_idle(index)) continue;
-      if (!members_[index].is_suspect) return index;
-      StartProbe(index);
+      if (members_[index].is_suspect) {
+        StartProbe(index);
+      } else if (call.kind == MetaMethodKind::kScan && writer_ == index) {
+        // Scans would delay the writer's transactions.
+        fallback = index;
+      } else {
+        return index;
+      }
       if (!fallback) fallback = index;
     }
     if (fallback) next_member_ = *fallback + 1;

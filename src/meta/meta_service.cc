@@ -13,7 +13,8 @@ namespace {
 
 using metadata::IsMethod;
 
-constexpr int kScanThreadCount = 8;
+constexpr int kScanThreadCount = 4;
+constexpr int kQueryThreadCount = 8;
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
 // it.
 constexpr int kMaxInlineQueryCount = 16;
@@ -34,7 +35,7 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 }  // namespace
 
 MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
-    : store_(store), scan_pool_(kScanThreadCount) {
+    : store_(store), scan_pool_(kScanThreadCount), query_pool_(kQueryThreadCount) {
   environment_.write_timeout = write_timeout;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
 }

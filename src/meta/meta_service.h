@@ -44,7 +44,8 @@ class MetaService {
   NodeHealthTable health_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
-  BatchingExecutor short_queries_{scan_pool_};
+  BlockingPool query_pool_;  // Apart, so that a lookup does not queue behind scans.
+  BatchingExecutor short_queries_{query_pool_};
   int query_count_ = 0;  // In progress.
 };
 

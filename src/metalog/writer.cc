@@ -22,7 +22,8 @@ constexpr Duration kStallTimeout = 3s;
 
 // A batch accepts no further transaction beyond this size.
 constexpr uint64_t kFullBatchBytes = 768 * kKiB;
-// Nor a large transaction beyond this size, so that small ones do not queue behind a bulk load.
+// A transaction with a dry run waits sooner, so that small ones do not queue behind a bulk load.
+constexpr size_t kMaxSealedBatchesForBulk = 2;
 constexpr uint64_t kBulkBatchBytes = 512 * kKiB;
 // A larger entry is encoded and hashed off the event loop.
 constexpr size_t kMaxInlineEncodedWrites = 200;
@@ -130,7 +131,9 @@ bool Writer::CanAppendBatch() const {
          head_.position().index() - commit_index_ < kMaxUnacknowledgedEntries;
 }
 
-bool Writer::CanAcceptTransaction(uint64_t max_batch_bytes) const {
+bool Writer::CanAcceptTransaction(bool is_bulk) const {
+  if (is_bulk && sealed_batches_.size() > kMaxSealedBatchesForBulk) return false;
+  const uint64_t max_batch_bytes = is_bulk ? kBulkBatchBytes : kFullBatchBytes;
   return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < max_batch_bytes);
 }
 
@@ -140,9 +143,9 @@ Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunc
     prefetch = reader_.CreatePrefetch();
     co_await environment_.pool.Run([&] { prefetch->Load(dry_run); });
   }
-  const uint64_t max_batch_bytes = dry_run ? kBulkBatchBytes : kFullBatchBytes;
-  if (!CanAcceptTransaction(max_batch_bytes)) {
-    CO_RETURN_IF_ERROR(co_await WaitForCapacity(max_batch_bytes, Clock::now() + kAdmissionTimeout));
+  const bool is_bulk = dry_run != nullptr;
+  if (!CanAcceptTransaction(is_bulk)) {
+    CO_RETURN_IF_ERROR(co_await WaitForCapacity(is_bulk, Clock::now() + kAdmissionTimeout));
   }
   reader_.SetPrefetch(prefetch ? &*prefetch : nullptr);
   const absl::Status result = RunTransaction(function);
@@ -155,15 +158,15 @@ Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunc
   co_return batch->status.ok() ? result : batch->status;
 }
 
-Task<absl::Status> Writer::WaitForCapacity(uint64_t max_batch_bytes, TimePoint deadline) {
+Task<absl::Status> Writer::WaitForCapacity(bool is_bulk, TimePoint deadline) {
   bool may_wait = waiting_count_ < kMaxWaitingTransactions;
   ++waiting_count_;
-  while (may_wait && !is_stopped_ && !CanAcceptTransaction(max_batch_bytes)) {
+  while (may_wait && !is_stopped_ && !CanAcceptTransaction(is_bulk)) {
     may_wait = co_await capacity_available_.WaitUntil(deadline);
   }
   --waiting_count_;
   if (is_stopped_) co_return MakeNotWriterError();
-  if (CanAcceptTransaction(max_batch_bytes)) co_return absl::OkStatus();
+  if (CanAcceptTransaction(is_bulk)) co_return absl::OkStatus();
   co_return absl::UnavailableError(
       absl::StrFormat("the metadata writer is busy: waiting_transactions=%d", waiting_count_));
 }
@@ -285,7 +288,7 @@ void Writer::NoteSynced(const std::string& name, uint64_t index) {
   const uint64_t quorum_index = indexes[kCommitQuorum - 1];
   if (quorum_index < id().first_index() || quorum_index <= commit_index_) return;
 
-  if (commit_index_ == 0) capacity_available_.NotifyAll();
+  capacity_available_.NotifyAll();
   commit_index_ = quorum_index;
   NoteFollowerProgress();
   environment_.replica.NoteCommitted(MakeLogIndex(id().generation(), commit_index_));

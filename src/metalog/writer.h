@@ -60,8 +60,8 @@ class Writer {
 
   Task<absl::Status> AppendUntilStopped();
   bool CanAppendBatch() const;
-  bool CanAcceptTransaction(uint64_t max_batch_bytes) const;
-  Task<absl::Status> WaitForCapacity(uint64_t max_batch_bytes, TimePoint deadline);
+  bool CanAcceptTransaction(bool is_bulk) const;
+  Task<absl::Status> WaitForCapacity(bool is_bulk, TimePoint deadline);
   absl::Status RunTransaction(const TransactionFunction& function);
   Task<absl::Status> AppendOpenBatch();
   Task<absl::Status> AppendEntry();

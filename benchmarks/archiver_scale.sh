@@ -1,0 +1,23 @@
+#!/bin/bash
+# Runs archiver_benchmark against a new cluster of five metas and one archiver on this machine:
+#
+#   benchmarks/archiver_scale.sh DIRECTORY NODE_COUNT BLOCK_COUNT job [--seconds 120]
+#   benchmarks/archiver_scale.sh DIRECTORY NODE_COUNT BLOCK_COUNT restart [--nodes 1000]
+#
+# DIRECTORY must not exist, and is deleted at the end. 10,000 nodes need 20,000 file descriptors.
+set -euo pipefail
+
+directory=$1 node_count=$2 block_count=$3
+shift 3
+PATH=${STRIPELINE_BINARY_DIRECTORY:-$(dirname "$0")/../build/bin}:$PATH
+metas=(meta0 meta1 meta2 meta3 meta4)
+benchmark=(archiver_benchmark --config "$directory/stripeline.toml")
+ulimit -n "$(ulimit -Hn)"
+
+mkdir "$directory"
+trap 'stripeline cluster down --dir "$directory" >&2; rm -r "$directory"' EXIT
+stripeline cluster up --dir "$directory" --racks 3 --nodes-per-rack 1 --only "${metas[@]}" >&2
+stripeline cluster down --dir "$directory" >&2
+"${benchmark[@]}" load --nodes "$node_count" --blocks "$block_count"
+stripeline cluster up --dir "$directory" --only "${metas[@]}" archiver0 >&2
+"${benchmark[@]}" "$@"
