@@ -23,6 +23,7 @@ struct Attempt {
   };
 
   Grant& grant() const { return candidate->grant; }
+  bool has_pending_decrease() const { return is_decreased || unconfirmed_decrease_count > 0; }
   bool is_transferring() const { return unreleased_count > 0; }
 
   // Advances `remaining_fraction` to `now`. Call before each change of speed.
@@ -49,8 +50,10 @@ struct Attempt {
   std::vector<LinkDemand> open_demand;  // Of the unreleased flows, if some are released.
   std::vector<double> announced_rates;
   bool is_announced = false;
-  bool is_decrease_pending = false;
+  // Since the last poll.
   bool is_changed = false;
+  bool is_decreased = false;
+  int unconfirmed_decrease_count = 0;
 };
 
 }  // namespace stripeline

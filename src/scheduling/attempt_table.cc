@@ -56,8 +56,8 @@ void AttemptTable::ReleaseFlows(AttemptId id) {
 void AttemptTable::ConfirmDecrease(AttemptId id) {
   Attempt* attempt = Find(id);
   if (attempt == nullptr) return;
-  attempt->is_decrease_pending = false;
-  context_.ledger->ConfirmDecrease(attempt->grant());
+  --attempt->unconfirmed_decrease_count;
+  if (!attempt->has_pending_decrease()) context_.ledger->ConfirmDecrease(attempt->grant());
 }
 
 std::unique_ptr<Candidate> AttemptTable::Finish(AttemptId id) {
@@ -114,17 +114,18 @@ Decisions AttemptTable::TakeDecisions() {
       decisions.admissions.push_back(MakeAdmission(attempt));
       continue;
     }
-    RateChange change = {.attempt = id, .is_decrease = attempt.is_decrease_pending};
+    RateChange change = {.attempt = id, .is_decrease = std::exchange(attempt.is_decreased, false)};
+    if (change.is_decrease) ++attempt.unconfirmed_decrease_count;
     for (uint32_t index = 0; index < attempt.announced_rates.size(); ++index) {
       const FlowGrant& flow = attempt.grant().flows[index];
       if (flow.is_released || flow.rate == attempt.announced_rates[index]) continue;
       attempt.announced_rates[index] = flow.rate;
       change.rates.push_back({.flow_index = index, .rate = flow.rate});
     }
-    if (change.rates.empty()) {
-      ConfirmDecrease(id);
-    } else {
+    if (!change.rates.empty()) {
       decisions.rate_changes.push_back(std::move(change));
+    } else if (change.is_decrease) {
+      ConfirmDecrease(id);
     }
   }
   changed_attempts_.clear();

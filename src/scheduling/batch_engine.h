@@ -65,7 +65,7 @@ class BatchEngine {
   // its task has returned, its cancellation is acknowledged, or its lease and sockets have expired.
   void ReleaseFlow(AttemptId attempt, size_t flow_index);
   void ReleaseFlows(AttemptId attempt);
-  // Every sender has applied the attempt's latest RateChange with is_decrease.
+  // Every sender has applied one RateChange with is_decrease. Call once for each.
   void ConfirmRateDecrease(AttemptId attempt);
 
   // End an attempt. Both imply ReleaseFlows(). A failed stripe is planned again after a backoff, a

@@ -262,6 +262,25 @@ TEST(BatchEngineTest, StartsFeedsWhileTheirDeliveriesAreHeld) {
   EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
+TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
+  EngineDriver driver(3000);
+  driver.RunFor(3s);
+  const LinkId link = GetUplinkOut(0);
+  driver.SetShare(0.2);
+  const Decisions first = driver.engine->Poll(driver.now);
+  EXPECT_TRUE(driver.engine->Poll(driver.now).rate_changes.empty());
+  driver.SetShare(0.02);
+  const Decisions second = driver.engine->Poll(driver.now);
+
+  for (const Decisions& decisions : {first, second}) {
+    EXPECT_TRUE(driver.engine->ledger().IsOverloaded(link));
+    for (const RateChange& change : decisions.rate_changes) {
+      if (change.is_decrease) driver.engine->ConfirmRateDecrease(change.attempt);
+    }
+  }
+  EXPECT_FALSE(driver.engine->ledger().IsOverloaded(link));
+}
+
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {
   EngineDriver driver(100);
   driver.SetShare(0.0001);

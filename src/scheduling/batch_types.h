@@ -36,7 +36,7 @@ struct FlowRate {
 struct RateChange {
   AttemptId attempt = 0;
   std::vector<FlowRate> rates;
-  // The old rates stay charged, and the attempt gets no further change, until
+  // The old rates stay charged, and the attempt gets no increase, until each decrease has had its
   // BatchEngine::ConfirmRateDecrease(). If a sender does not confirm, fail the attempt.
   bool is_decrease = false;
 };

@@ -22,6 +22,8 @@ constexpr Duration kMinSavedTimePerLink = 8ms;
 constexpr double kMinIncreaseFraction = 0.005;
 constexpr double kAlwaysUsefulIncreaseFraction = 0.3;
 constexpr double kMaxDecreaseFactor = 0.99;
+// Rates that were already lowered to the budget differ from it only by rounding.
+constexpr double kMaxReliefFactor = 1 - 1e-9;
 
 // Speeds relative to the target speed: of a new attempt, and the range of a solved speed.
 constexpr double kStartSpeedFactor = 1.03;
@@ -100,7 +102,6 @@ void RateController::RelieveOverloadedLinks(TimePoint now) {
     }
   }
   for (Attempt& attempt : table_->attempts()) {
-    if (attempt.is_decrease_pending) continue;
     attempt.UpdateProgress(now);
     Grant& grant = attempt.grant();
     for (FlowGrant& flow : grant.flows) {
@@ -111,12 +112,12 @@ void RateController::RelieveOverloadedLinks(TimePoint now) {
         factor =
             std::min(factor, (ledger.GetBudget(link) - ledger.GetAllowance(link)) / entry->second);
       });
-      if (flow.rate == 0 || factor >= 1) continue;
+      if (flow.rate == 0 || factor >= kMaxReliefFactor) continue;
       flow.rate *= std::max(factor, 0.0);
       grant.speed = std::min(grant.speed, flow.rate / flow.paced_bytes);
-      attempt.is_decrease_pending = true;
+      attempt.is_decreased = true;
     }
-    if (!attempt.is_decrease_pending) continue;
+    if (!attempt.is_decreased) continue;
     // The other flows cannot run ahead, so they return what they would not use.
     for (FlowGrant& flow : grant.flows) {
       flow.rate = std::min(flow.rate, grant.speed * flow.paced_bytes);
@@ -132,7 +133,7 @@ void RateController::IncreaseSpeeds(TimePoint now) {
       return false;
     }
     Attempt* attempt = table_->Find(pending.id);
-    if (attempt == nullptr || !attempt->is_transferring() || attempt->is_decrease_pending ||
+    if (attempt == nullptr || !attempt->is_transferring() || attempt->has_pending_decrease() ||
         attempt->solved_speed <= GetMinUsefulSpeed(*attempt)) {
       return true;
     }
@@ -175,7 +176,7 @@ void RateController::SolveSpeeds(TimePoint now) {
   std::vector<Attempt*> solved_attempts;
   for (Attempt& attempt : table_->attempts()) {
     attempt.solved_speed = 0;
-    if (!attempt.is_transferring() || attempt.is_decrease_pending) continue;
+    if (!attempt.is_transferring() || attempt.has_pending_decrease()) continue;
     attempt.UpdateProgress(now);
     const double speed = attempt.grant().speed;
     const SpeedRequest request = {
@@ -252,7 +253,7 @@ void RateController::DecreaseSpeed(Attempt& attempt, double speed) {
     if (is_saturated) flow.rate = std::min(flow.rate, speed * flow.paced_bytes);
   }
   // Rates that no node has been sent yet are free at once.
-  attempt.is_decrease_pending = attempt.is_announced;
+  attempt.is_decreased = attempt.is_announced;
   if (!attempt.is_announced) context_.ledger->ConfirmDecrease(grant);
   table_->MarkChanged(attempt);
 }

@@ -21,6 +21,7 @@ class RateController {
   // backlog start at once, which fills its chains.
   void StartAttempt(Attempt& attempt, TimePoint now);
   // Lowers the rates of the flows on overloaded links, to zero where not even their allowances fit.
+  // Does not wait for the confirmation of an earlier decrease.
   void RelieveOverloadedLinks(TimePoint now);
   // Raises attempts toward their solved speeds as far as capacity has become free.
   void IncreaseSpeeds(TimePoint now);
