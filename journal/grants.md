@@ -66,8 +66,8 @@ and showed a gain.
 
 On a 5 Mbit/s uplink one 64 KiB read takes 105 ms. A flow stops meanwhile and can make up only its
 slack, so about a tenth of the grant is lost. A longer slack is charged to the cap and gains nothing:
-on a reduced two-rack lab, 20, 50 and 100 ms all delivered 0.83 to 0.84 of the cap. This loss is
-what separates lab-two-rack from its bound.
+on a reduced two-rack lab, 20, 50 and 100 ms all delivered 0.83 to 0.84 of the cap. A sliding window recovers half of it
+([scheduling.md](scheduling.md#catching-up-on-slow-links)).
 
 ## The budget's floor
 

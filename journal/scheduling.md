@@ -14,7 +14,9 @@ Planner and pacer changed meanwhile, so compare only within a row.
 - **A pool of planned stripes, admitted when they fit, with greedy increases.** Built first: 1.50 on
   three-rack and 1.70 on fixed-stripes. No setting of a dozen parameters moved three-rack by more than
   0.07, which showed that the structure was at fault.
-- **The same, with rates redistributed by a solver.** Kept.
+- **The same, with rates redistributed by a solver.** The first release. The next three sections
+  describe it.
+- **The solver, with admission by reservations and rerouting.** Kept; see "Reservations" below.
 
 ## Each change by itself
 
@@ -73,7 +75,83 @@ can be read only from slow racks.
   help, since the others speed up. `OverloadGuard` lowers budgets instead; it has a unit test, but
   its gain is unmeasured.
 
+## Reservations
+
+A plan had to fit the free rates by chance, so an uplink needed 9 to 16 slow flows, and the solver
+gave every free byte to someone, which hid where one more flow belonged. No parameter helped: with
+half the flows three-rack went from 1.235 to 1.269, and solving five times as often gained 0.02 for
+four times the messages. Admission now fills a separate table of target rates and moves the flows
+that have a choice. That replaced admission by the solver's prices and planning again at congested
+prices.
+
+Modelled, each row on top of the one before; 2 to 4 seeds, noise about 0.01 (node-bound 0.03).
+
+| Change | three-rack | two-rack | fixed-stripes | node-bound |
+|---|---|---|---|---|
+| Before (flows per uplink) | 1.235 (9) | 1.405 (13) | 1.331 (16) | 1.83 |
+| Reservations and rerouting, half the concurrency | 1.238 (4) | 1.379 (6) | 1.387 (11) | 1.97 |
+| Solve after each start or end; more plans per node link | 1.246 | 1.395 | 1.337 | 1.66 |
+| Decrease only what an increase needs; concurrency by the plan's link count | 1.212 | 1.436 | 1.294 (17) | 1.61 |
+| Increase threshold in saved time | 1.201 | 1.407 | 1.298 | 1.60 |
+| Successor dispatched before the end | 1.183 | 1.411 | 1.293 | 1.60 |
+| Limits grow while a list is blocked (6 seeds) | none | 1.433 to 1.397 | none | none |
+| Three stripes per uplink, not two | none | none | none | none |
+
+The last row is for lab-thousand-nodes without faults (1.46 to 1.38), where a tenth of the plans has
+three crossings and two slots pack badly. Few flows were meant to protect read p99, but read notices
+made that independent of the flow count. A tenth of the three-rack night went from 1.150 to 1.132
+and of the fixed-stripes night from 1.175 to 1.161, in the same or less CPU time: the fitter costs
+what the planner calls did.
+
+What failed:
+
+- **Exact slots with no solver.** All flows at one rate and no oversubscription need no rate
+  messages, but fixed-stripes took 1.40 to 1.49. An encoder needs six incoming slots at once, and
+  parities take them one by one.
+- **A solver nearer to maximum throughput** (speed as a power of weight / price): 1.297 became 1.312
+  and 1.322. Anchoring it at the current speed gained nothing.
+- **A fixed dead band for decreases** starved new attempts with small rates: everyone else was within
+  the band. With 3% up and 8% down, half-size fixed-stripes took 1.82, not 1.55.
+- **Admitting long plans regardless of fit** near the end: fixed-stripes 1.29 to 1.36. Preferring
+  long plans at the start was worse on small batches (3.3 to 4.3), because the worst plans then
+  started before spare planner calls had improved them.
+- **Rerouting flows that fit** to cheaper links ignored the peak term: one stripe took 5.1 s, not 4.1.
+- **No ramp at the start** gains 0.01 in the model. In the lab the first attempts then ended 1.5 s
+  late, probably because their tasks exceed the control reserve of one second.
+- **Small batches were not a scheduling problem.** Their tail was one plan with its encoder in a
+  slow rack ([pricing.md](pricing.md)). The rest is granularity: at half rates one stripe holds a
+  slow uplink for 13 s.
+
+### Feeds end before their deliveries
+
+The model gave 1.29 for fixed-stripes and the lab 1.325. Attempts ended 0.25 s late, of 6.5 s: a hop
+folds whole TLS records, and 16 KiB take 0.19 s at a feed's rate. The feeds ended on time, and their
+links idled until the successor could start all its flows. Starting each feed by itself gave 1.303 on
+the same 16 cores and 1.298 on 8 (one run each). The model does not let a feed run ahead, so it
+shows that change as a loss of 0.02. Records of 4 KiB would gain about as much, for 0.4% more bytes
+and four times the folds; not built.
+
+### Catching up on slow links
+
+The slow uplinks of lab-two-rack carried 0.77 to 0.83 of their cap. A token bucket forgets what a
+flow could not send during a read, although every window that contains the pause has room for it.
+The pacer now checks the window itself. A window that ends the flow has no later pause to pay for a
+burst, so the flow keeps its grant until it has earned what it sent. Delivered fraction of the grant
+in a fluid model of a 4.7 s flow:
+
+| Read load on the link | No overdraft | 50 ms | 100 ms (kept) | 250 ms |
+|---|---|---|---|---|
+| 10% | 0.956 | 0.972 | 0.979 | 0.979 |
+| 18% | 0.911 | 0.946 | 0.963 | 0.966 |
+| 30% | 0.824 | 0.887 | 0.919 | 0.933 |
+
+In the lab the slow uplinks then carried 0.88 to 0.89, and the job took 1.238. Smaller read responses
+arrived at the same time and alone gave 1.275 on another seed, so the lab gain of this change by
+itself is not separated. Yielding to reads for the whole possible overdraft cost 11% of the rate in
+the pacer's test, and was dropped. Fast flows do not overdraw: their pauses fit in the slack.
+
 ## Left to try
 
 Acknowledging less often on links of several Gb/s and a shorter slack there would give up to 4%.
-Buffering small blocks at a hop would decouple a plan's flows.
+A hop buffers 512 KiB of each flow, so small blocks could be scheduled flow by flow; on
+fixed-stripes that could fill the 5% that lies between plans and halve the allowances.
