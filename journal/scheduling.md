@@ -128,7 +128,8 @@ The model gave 1.29 for fixed-stripes and the lab 1.325. Attempts ended 0.25 s l
 folds whole TLS records, and 16 KiB take 0.19 s at a feed's rate. The feeds ended on time, and their
 links idled until the successor could start all its flows. Starting each feed by itself gave 1.303 on
 the same 16 cores and 1.298 on 8 (one run each). The model does not let a feed run ahead, so it
-shows that change as a loss of 0.02. Records of 4 KiB would gain about as much, for 0.4% more bytes
+shows that change as a loss of 0.02. Feeds that wait for their deliveries hold links, so two
+attempts could deadlock; they stop after a second. Records of 4 KiB would gain about as much, for 0.4% more bytes
 and four times the folds; not built.
 
 ### Catching up on slow links

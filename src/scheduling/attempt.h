@@ -47,6 +47,7 @@ struct Attempt {
   // deliveries, and when the latest one was.
   double input_speed = kUnlimitedRate;
   TimePoint input_start_time;
+  bool may_start_inputs_early = true;
   std::vector<LinkDemand> open_demand;  // Of the unreleased flows, if some are released.
   std::vector<double> announced_rates;
   bool is_announced = false;

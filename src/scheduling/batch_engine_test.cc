@@ -71,8 +71,9 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
-  size_t early_feed_count = 0;    // Flows started while others of their attempt stay held.
-  double delivered_fraction = 1;  // Of the granted rates.
+  size_t early_feed_count = 0;       // Flows started while others of their attempt stay held.
+  size_t stopped_attempt_count = 0;  // Decreases that left every flow held.
+  double delivered_fraction = 1;     // Of the granted rates.
 
   // Returns the attempts that have a flow out of `rack`, held ones included.
   size_t CountAttemptsLeaving(RackId rack) const {
@@ -104,6 +105,7 @@ class EngineDriver {
     for (const auto& [index, rate] : change.rates) admission.flow_rates[index] = rate;
     if (!change.is_decrease && std::ranges::min(admission.flow_rates) == 0)
       early_feed_count += change.rates.size();
+    if (std::ranges::max(admission.flow_rates) == 0) ++stopped_attempt_count;
     if (change.is_decrease) engine->ConfirmRateDecrease(change.attempt);
   }
 
@@ -279,6 +281,15 @@ TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
     }
   }
   EXPECT_FALSE(driver.engine->ledger().IsOverloaded(link));
+}
+
+TEST(BatchEngineTest, StopsEarlyFeedsIfTheirDeliveriesStayHeld) {
+  EngineDriver driver(600, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
+  driver.SetShare(0.03);
+  driver.RunFor(1h);
+  EXPECT_GT(driver.stopped_attempt_count, 0);
+  EXPECT_EQ(driver.archived_blocks.size(), 600);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {

@@ -45,11 +45,17 @@ constexpr double kUncontendedFreeFraction = 0.1;
 // if this part of their solved rate is free.
 constexpr double kMinRecordFraction = 1.0 / 128;
 constexpr double kMinInputRateFraction = 0.85;
+constexpr Duration kEarlyInputTimeout = 1s;
 
 // A hop folds whole TLS records, so a delivery runs behind its inputs by this part of the plan.
 double GetRecordFraction(const Attempt& attempt) {
   const uint64_t length = std::max<uint64_t>(attempt.candidate->plan.outputs.front().length, 1);
   return static_cast<double>(ChooseRecordBytes(length)) / static_cast<double>(length);
+}
+
+bool CanStartInputsEarly(const Attempt& attempt) {
+  return attempt.grant().speed == 0 && attempt.may_start_inputs_early &&
+         GetRecordFraction(attempt) >= kMinRecordFraction;
 }
 
 bool HasEarlyInputs(const Attempt& attempt) {
@@ -137,7 +143,7 @@ void RateController::IncreaseSpeeds(TimePoint now) {
         attempt->solved_speed <= GetMinUsefulSpeed(*attempt)) {
       return true;
     }
-    if (attempt->grant().speed == 0 && GetRecordFraction(*attempt) >= kMinRecordFraction) {
+    if (CanStartInputsEarly(*attempt)) {
       IncreaseSpeed(*attempt, now);
       if (attempt->grant().speed == 0) StartFreeInputs(*attempt, now);
     } else if (!FindBlockingLink(*attempt, pending)) {
@@ -150,6 +156,7 @@ void RateController::IncreaseSpeeds(TimePoint now) {
 void RateController::Redistribute(TimePoint now) {
   last_redistribution_time_ = now;
   solved_revision_ = table_->reservation_revision();
+  StopExpiredInputs(now);
   SolveSpeeds(now);
   ListIncreases();
   DecreaseSpeeds();
@@ -309,6 +316,19 @@ void RateController::StartFreeInputs(Attempt& attempt, TimePoint now) {
     context_.ledger->RaiseFlowRate(flow, speed * flow.paced_bytes);
     attempt.input_speed = std::min(attempt.input_speed, speed);
     attempt.input_start_time = now;
+    table_->MarkChanged(attempt);
+  }
+}
+
+// Two held attempts would deadlock if the feeds of each held a link that the other's deliveries
+// need.
+void RateController::StopExpiredInputs(TimePoint now) {
+  for (Attempt& attempt : table_->attempts()) {
+    if (!HasEarlyInputs(attempt) || now < attempt.input_start_time + kEarlyInputTimeout) continue;
+    for (FlowGrant& flow : attempt.grant().flows) flow.rate = 0;
+    attempt.input_speed = kUnlimitedRate;
+    attempt.may_start_inputs_early = false;
+    attempt.is_decreased = true;
     table_->MarkChanged(attempt);
   }
 }
