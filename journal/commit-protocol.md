@@ -39,9 +39,9 @@ add nothing, and would need 32 more bytes for each block of the batch in memory.
 
 The first design kept each block's version from the selection. But repair after a node loss changes
 the version of every block that had a replica there: 3% of the blocks on 100 nodes, so 26% of the
-stripes would do their whole transfer and then be refused. The archiver now looks the ten blocks up
-between the run and the commit, off the links' critical path. That is safe because the transaction
-checks the 14 copies themselves.
+stripes would do their whole transfer and then be refused. The second looked the ten blocks up
+between the run and the commit, which checked nothing more. The commit now has no versions: it checks
+that each block exists and is in no stripe, and checks the 14 copies themselves.
 
 ## Deletes during a job
 

@@ -76,6 +76,9 @@ piece, so the margin was too high, for `fsck` and for the order of repairs. Only
 
 - The linearizability search tried every subset of a key's failed writes, and did not end with 19 of them after
   a long metadata outage. It now tries a failed write only directly before a read of its value.
+  Dozens of concurrent successful writes did the same; those that no read returns are now ordered at once.
+- A PUT that timed out was committed 50-85 s later, after the final read, and the disks then contradicted that
+  read. The lab now reads again while it waits for the cluster to be quiet.
 - `--scale` left `overwrites_per_s` unscaled, which saturated the slow downlinks and timed out PUTs.
 - With an equal share of the cores, 1,000 nodes starved `meta` until its writer changed six times in 40 s.
   Above 256 hosts, nodes now run at a lower priority, since in a real cluster they do not share cores with

@@ -31,7 +31,7 @@ from .report import Job, Observations, build_report, get_node_racks, list_link_c
 from .scenario import Scenario
 from .topology import NODE_PORT, ROLE_PORTS, format_topology, list_hosts
 from .traffic import Traffic, serve_traffic
-from .verification import create_final_state_checker, read_final_values
+from .verification import create_final_state_checker, get_current_tags, read_final_values
 from .workers import Worker
 from .workload import ARCHIVAL_PHASE, Phase, Workload, serve_workload
 
@@ -120,7 +120,8 @@ class LabRun:
                 self._scenario.archive.max_pieces_per_rack,
                 injector.corrupted_files,
                 injector.list_unreachable_hosts(),
-            )
+            ),
+            history,
         )
         traffic: Traffic = testbed.traffic_worker.call("finish")
         file_events = testbed.file_event_worker.call(("list", None))
@@ -269,7 +270,7 @@ class LabRun:
             duration_s = max((burst.at_s + burst.duration_s for burst in reads.bursts), default=0)
             clients.call(Phase(name, duration_s, _MIN_READS_PER_PHASE))
 
-    def _wait_until_quiet(self, checker: FinalStateChecker) -> FinalState:
+    def _wait_until_quiet(self, checker: FinalStateChecker, history: list[Operation]) -> FinalState:
         """Gives repair and garbage collection time to finish; what remains is a violation."""
         scanner = InventoryScanner(self._node_directories)
         deadline = time.monotonic() + self._options.settle_timeout_s
@@ -283,6 +284,11 @@ class LabRun:
                 *state.violations[0],
             )
             time.sleep(_SETTLE_POLL_S)
+            if any(operation.error and operation.kind != "get" for operation in history):
+                # A write that timed out may have taken effect since the last read.
+                history += read_final_values(self._access, self._dataset, history, all_keys=False)
+                current_tags = get_current_tags(self._dataset, history)
+                checker.current_tags = checker.values.keys() & current_tags
 
 
 def _split_cpus() -> tuple[set[int], set[int]]:

@@ -29,6 +29,17 @@ def read_final_values(
     return read_objects(access, [versions[key] for key in keys])
 
 
+def get_current_tags(dataset: Dataset, history: Sequence[Operation]) -> set[int]:
+    """Returns the value of each key, as loaded or as last returned by `read_final_values`."""
+    tags_by_key = {value.key: value.tag for value in dataset.list_values()}
+    tags_by_key.update(
+        (operation.key, operation.tag)
+        for operation in history
+        if operation.phase == FINAL_PHASE and not operation.error
+    )
+    return set(tags_by_key.values())
+
+
 def create_final_state_checker(
     dataset: Dataset,
     history: Sequence[Operation],
@@ -43,15 +54,9 @@ def create_final_state_checker(
         for versions in index_values_by_key(dataset, history).values()
         for value in versions
     }
-    current_tags = {value.key: value.tag for value in dataset.list_values()}
-    current_tags.update(
-        (operation.key, operation.tag)
-        for operation in history
-        if operation.phase == FINAL_PHASE and not operation.error
-    )
     return FinalStateChecker(
         values,
-        values.keys() & current_tags.values(),
+        values.keys() & get_current_tags(dataset, history),
         racks,
         max_pieces_per_rack,
         corrupted_files,

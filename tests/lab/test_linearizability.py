@@ -64,6 +64,13 @@ def test_many_failed_writes_of_one_key_are_decided() -> None:
     assert list_checks(*history, create_operation("get", 120, 200, 201)) == ["linearizability"]
 
 
+def test_many_concurrent_writes_of_one_key_are_decided() -> None:
+    history = [create_operation("put", 100 + index, index, 99) for index in range(60)]
+    history.append(create_operation("get", 130, 100, 101))
+    assert not list_checks(*history)
+    assert list_checks(*history, create_operation("get", 131, 102, 103)) == ["linearizability"]
+
+
 def is_valid_order(order: tuple[Operation, ...]) -> bool:
     current_tag, latest_start = OLD, -math.inf
     for operation in order:

@@ -17,6 +17,11 @@ class _Call(NamedTuple):
     tag: int
 
 
+# The calls that are not linearized yet, and the register's value.
+_State = tuple[tuple[_Call, ...], int]
+_UNREAD_TAG = -(2**63)
+
+
 def group_by_key(history: Iterable[Operation]) -> dict[str, list[Operation]]:
     operations = defaultdict(list)
     for operation in history:
@@ -61,7 +66,7 @@ def _find_unexplained_call(calls: tuple[_Call, ...], initial_tag: int) -> _Call 
 
     A read that may return the current value now is linearized at once, which loses no solution.
     """
-    stack = [(calls, initial_tag)]
+    stack: list[_State] = [(calls, initial_tag)]
     visited = set(stack)
     furthest_call = None
     while stack:
@@ -79,27 +84,37 @@ def _find_unexplained_call(calls: tuple[_Call, ...], initial_tag: int) -> _Call 
         )
         if furthest_call is None or deadline > furthest_call.end_time:
             furthest_call = next(call for call in pending if call.end_time == deadline)
-        for index in _list_next_writes(pending, deadline):
-            state = (pending[:index] + pending[index + 1 :], pending[index].tag)
+        for state in _list_next_states(pending, tag, deadline):
             if state not in visited:
                 visited.add(state)
                 stack.append(state)
     return furthest_call
 
 
-def _list_next_writes(pending: tuple[_Call, ...], deadline: float) -> list[int]:
-    """Returns the indexes of the writes that are worth linearizing next.
+def _list_next_states(pending: tuple[_Call, ...], tag: int, deadline: float) -> list[_State]:
+    """Returns the states after each write that is worth linearizing next.
 
-    A failed write matters only directly before a read of its value, and failed writes of one value
-    are interchangeable. Trying all of them would take time exponential in their number.
+    Trying every write would take time exponential in the number of concurrent or failed ones.
     """
-    started = list(itertools.takewhile(lambda call: call.start_time <= deadline, pending))
-    read_tags = {call.tag for call in started if not call.is_write}
+    read_tags = {call.tag for call in pending if not call.is_write}
+    if tag in read_tags and not any(call.is_write and call.tag == tag for call in pending):
+        return []  # A later read needs the current value, and no write can restore it.
+    # A write that no read returns is linearized directly before the next write, where it is hidden.
+    remaining = tuple(
+        call for call in pending if call.tag in read_tags or call.start_time > deadline
+    )
+    states = [(remaining, _UNREAD_TAG)] if len(remaining) < len(pending) else []
+    started = list(itertools.takewhile(lambda call: call.start_time <= deadline, remaining))
     writes = [(index, call) for index, call in enumerate(started) if call.is_write]
+    # A failed write matters only directly before a read of its value, and one per value suffices.
+    started_read_tags = {call.tag for call in started if not call.is_write}
     failed_index_by_tag = {
         call.tag: index
         for index, call in writes
-        if call.end_time == math.inf and call.tag in read_tags
+        if call.end_time == math.inf and call.tag in started_read_tags
     }
-    acknowledged_indexes = [index for index, call in writes if call.end_time != math.inf]
-    return acknowledged_indexes + list(failed_index_by_tag.values())
+    indexes = [index for index, call in writes if call.end_time != math.inf]
+    return states + [
+        (remaining[:index] + remaining[index + 1 :], remaining[index].tag)
+        for index in (*indexes, *failed_index_by_tag.values())
+    ]
