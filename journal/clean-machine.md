@@ -1,0 +1,19 @@
+# A machine with nothing installed, and one with two cores
+
+`make demo` and `make test` had only run on a 32-core machine that already had every package.
+
+The check used a Debian 12 root from `debootstrap --variant=minbase --include=make` and a fresh clone. It was entered
+with `pivot_root` in a private mount namespace, since the kernel refuses user namespaces, which the lab needs, to a
+process under `chroot`.
+
+| Command | Result |
+|---|---|
+| `make demo`, 16 cores | Passed in 6 minutes, package installation included; 28 CPU-minutes |
+| `taskset -c 14,15 make test` | Passed in 40 minutes, with other work on both cores. The code was compiled beforehand on more cores, with a shared compiler cache. |
+
+No package was missing from the lists, and no test failed in either of the two runs on two cores (the first without the
+sanitizers).
+
+The compiler is the cost that remains. The sanitizer build takes 60 CPU-minutes, so a first `make test` on two cores should
+take well over an hour. In three sampled files outside `src/cli`, parsing headers was 53% to 71% of the compile time.
+Precompiled headers are the next step; they were not tried.
