@@ -1,8 +1,8 @@
 #!/bin/bash
 # Runs archiver_benchmark against a new cluster of five metas and one archiver on this machine:
 #
-#   benchmarks/archiver_scale.sh DIRECTORY NODE_COUNT BLOCK_COUNT job [--seconds 120]
-#   benchmarks/archiver_scale.sh DIRECTORY NODE_COUNT BLOCK_COUNT restart [--nodes 1000]
+#   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS job [--seconds 120]
+#   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS restart [--nodes 1000]
 #
 # DIRECTORY must not exist, and is deleted at the end. 10,000 nodes need 20,000 file descriptors.
 set -euo pipefail

@@ -21,10 +21,10 @@ constexpr Duration kDrainDuration = 1s;
 constexpr Duration kStallTimeout = 3s;
 
 // A batch accepts no further transaction beyond this size.
-constexpr uint64_t kFullBatchBytes = 768 * kKiB;
+constexpr uint64_t kFullBatchBytes = 512 * kKiB;
 // A transaction with a dry run waits sooner, so that small ones do not queue behind a bulk load.
 constexpr size_t kMaxSealedBatchesForBulk = 2;
-constexpr uint64_t kBulkBatchBytes = 512 * kKiB;
+constexpr uint64_t kBulkBatchBytes = 256 * kKiB;
 // A larger entry is encoded and hashed off the event loop.
 constexpr size_t kMaxInlineEncodedWrites = 200;
 constexpr uint64_t kMaxUnacknowledgedEntries = 16;
