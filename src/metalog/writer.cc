@@ -132,7 +132,8 @@ bool Writer::CanAppendBatch() const {
 }
 
 bool Writer::CanAcceptTransaction(bool is_bulk) const {
-  if (is_bulk && sealed_batches_.size() > kMaxSealedBatchesForBulk) return false;
+  // During the encoding it would hold the event loop, and so delay the append that it can overlap.
+  if (is_bulk && (is_encoding_ || sealed_batches_.size() > kMaxSealedBatchesForBulk)) return false;
   const uint64_t max_batch_bytes = is_bulk ? kBulkBatchBytes : kFullBatchBytes;
   return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < max_batch_bytes);
 }
@@ -192,7 +193,6 @@ absl::Status Writer::RunTransaction(const TransactionFunction& function) {
 Task<absl::Status> Writer::AppendOpenBatch() {
   const std::shared_ptr<Batch> batch = std::exchange(open_batch_, nullptr);
   sealed_batches_.push_back(batch);
-  capacity_available_.NotifyAll();
   batch->index = head_.position().index() + 1;
   open_writes_.HandOverTo(appending_writes_);
   co_return co_await AppendEntry();
@@ -208,8 +208,11 @@ Task<absl::Status> Writer::AppendEntry() {
   if (appending_writes_.writes().size() <= kMaxInlineEncodedWrites) {
     encode();
   } else {
+    is_encoding_ = true;
     co_await environment_.pool.Run(encode);
+    is_encoding_ = false;
   }
+  capacity_available_.NotifyAll();
   CO_RETURN_IF_ERROR(co_await UpdateHead(position, &entry));
   environment_.metrics.appended_entries.Increment();
   environment_.metrics.appended_bytes.Increment(static_cast<double>(entry.size()));

@@ -90,6 +90,7 @@ class Writer {
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> sealed_batches_;
   std::deque<std::string> last_entries_;  // Up to the head. The earlier ones are in the database.
+  bool is_encoding_ = false;
   Event is_apply_idle_;
   absl::Status apply_status_;
   size_t waiting_count_ = 0;
