@@ -37,3 +37,24 @@ No constant depends on the scenario.
 The first profile had retries of rate increases at 12% and the solver at 20%. Now a blocked increase
 waits on one link, the solver sees only contended links, and extra planner calls are limited to a
 million a batch. The profile is flat after that and bound by memory access.
+
+Each plan used to price every rack as a destination and sum every uplink's cap. Sampling 32 racks and keeping
+the sums in the topology took a tenth of model-headroom from 133 to 115 CPU seconds, side by side on a loaded
+machine, and did not lengthen the night. Transparent huge pages gave 10% and are not used, since the allocator
+is shared with the nodes.
+
+## Customer load
+
+The load of each link was estimated from 500,000 cold blocks. On model-four-uplinks-two-rack, where reads
+set the budget of the slow uplinks, the sampling error made some budgets several percent too small, and
+those racks ended last. It is now computed from every cold block, for every strategy. This is a change of
+the model and not of the product, and its part of the step from 2.67 h to 2.54 h was not measured separately.
+
+## The floor of a night
+
+At 10 Gb/s, headers and TLS cost 4.7%, acknowledgements 2.2% where both directions are full, and the pacing
+slack 2%. With 54 s of planning and the control reserve, model-one-uplink-three-rack cannot end before 1.097
+times its bound, even without allowances or idle time.
+
+The 98% of model-one-uplink-two-rack at six hours is limited by the fast uplinks and not by the slow ones:
+their blocks need 5.35 h of payload and 5.83 h on the wire.

@@ -147,3 +147,15 @@ On two node-bound clusters with mixed sizes `central-priced` was still 6 to 9% f
 `auto`'s shapes at a time showed the second core rack that imports blocks, for the same reason. It is now
 used only in stripes that are 90% full: 2.9% on ten scenarios with mixed sizes, 7 to 10% on those three that
 are node-bound.
+
+## Outgoing uplinks in a long batch
+
+Once admission rerouted plans in place of planning them again, nothing told the planner that an outgoing
+uplink was idle or flooded: its backlog is the solution's estimate for the stripes queued under its rack,
+and a stripe can be sent by either core. Only the whole nights showed it. The slow uplinks of
+model-one-uplink-three-rack were used to 0.29 (1.138 times the bound; a tenth of the batch gave 0.94).
+model-headroom took 14.0 h in place of 5, because plans that waited for slow uplinks filled the fast racks'
+parts of the pool. A pool three times as large gave 7.3 h, so it only delays the effect.
+
+The price of an outgoing uplink now also follows its planned time against the mean, while at least 10,000
+stripes are queued. The results are in [performance](../docs/performance.md).

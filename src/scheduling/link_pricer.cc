@@ -40,6 +40,12 @@ constexpr double kSolutionWeightInStripes = 256;
 // The same for one rack's nodes, in planned blocks on its outgoing uplink.
 constexpr double kSolutionWeightInBlocks = 100;
 
+// While this many stripes are queued, an outgoing uplink's price is corrected if its planned time,
+// divided by the mean, is outside this range.
+constexpr size_t kLongQueueStripeCount = 10'000;
+constexpr double kMinPlannedRatio = 0.6;
+constexpr double kMaxPlannedRatio = 2;
+
 constexpr size_t kLengthSampleSize = 1000;
 
 }  // namespace
@@ -201,8 +207,25 @@ void LinkPricer::UpdateChangedPrices() {
   ledger_->changed_links().Clear();
 }
 
-double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
+// Returns the solution's price, corrected so that each outgoing uplink has a similar time planned.
+// In a long batch its backlog is almost all prediction, so an uplink that is priced a little too
+// high would stay idle for hours, and the plans that wait for a cheap one would fill the pool.
+double LinkPricer::GetBasePrice(LinkId link) const {
   const double price = solution_.prices[link];
+  if (GetLinkKind(link) != LinkKind::kUplinkOut || queue_->queued_count() < kLongQueueStripeCount ||
+      planned_inbound_bytes_ <= 0) {
+    return price;
+  }
+  const double budget = ledger_->GetBudget(link);
+  const double mean_planned_s = planned_inbound_bytes_ / topology_->total_cap(LinkKind::kUplinkIn);
+  const double ratio = std::max(planned_bytes_[link], block_bytes_) / budget / mean_planned_s;
+  if (ratio <= kMaxPlannedRatio) return price * std::min(ratio / kMinPlannedRatio, 1.0);
+  const double factor = ratio / kMaxPlannedRatio;
+  return std::min(std::max(price, mean_price_) * factor * factor, 1 / budget);
+}
+
+double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
+  const double price = GetBasePrice(link);
   // The price of the batch's only bottleneck: each of its seconds adds a second to the batch.
   const double max_price = 1 / ledger_->GetBudget(link);
   const double backlog_s = (GetBacklogBytes(link) + added_bytes) * max_price;

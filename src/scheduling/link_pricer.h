@@ -52,6 +52,7 @@ class LinkPricer {
  private:
   double PredictQueuedBytes(LinkId link, double planned_bytes) const;
   double GetQueuedUplinkBytes(RackId rack) const;
+  double GetBasePrice(LinkId link) const;
   double ComputePrice(LinkId link, double added_bytes) const;
   void RaisePricesForWindow();
   void UpdateChangedPrices();

@@ -12,7 +12,7 @@ namespace {
 
 using test_cluster::kBlockLength;
 
-// A batch of 4,000 stripes, all of them queued.
+// A batch of 12,000 stripes, all of them queued.
 class LinkPricerTest : public ::testing::Test {
  protected:
   LinkPricerTest() { pricer_.SetSolution(batch_.solution, batch_.stripes.size()); }
@@ -30,7 +30,7 @@ class LinkPricerTest : public ::testing::Test {
   Topology topology_ = BuildTopology({test_cluster::MakeRacks(10, 40, 10, 40)}).value();
   LinkLedger ledger_{topology_, {}};
   std::vector<Block> blocks_ =
-      test_cluster::PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 40'000);
+      test_cluster::PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 120'000);
   Batch batch_ = PrepareBatch(topology_, GetPayloadRates(topology_, ledger_), blocks_, {}).value();
   StripeQueue queue_{topology_, blocks_, batch_, {}};
   LinkPricer pricer_{topology_, ledger_, queue_, std::nullopt};
@@ -42,6 +42,18 @@ TEST_F(LinkPricerTest, PlansThatShareANodeRaiseItsPriceWhileMostStripesAreQueued
   AddPlannedBlocks(GetNodeInLink(0), 160);
   EXPECT_GT(pricer_.GetBacklogSeconds(GetNodeInLink(0)), 2 * pricer_.reference_backlog_s());
   EXPECT_GT(GetCostPerSecond(GetNodeInLink(0)), 100 * GetCostPerSecond(GetNodeInLink(1)));
+}
+
+TEST_F(LinkPricerTest, UplinkPriceFollowsItsPlansWhileMostStripesAreQueued) {
+  const double price = GetCostPerSecond(GetUplinkOut(0));
+  for (RackId rack = 1; rack < topology_.rack_count(); ++rack) {
+    AddPlannedBlocks(GetUplinkOut(rack), 200);
+    AddPlannedBlocks(GetUplinkIn(rack), 200);
+  }
+  pricer_.Refresh();
+  EXPECT_LT(GetCostPerSecond(GetUplinkOut(0)), price / 10);
+  AddPlannedBlocks(GetUplinkOut(0), 800);
+  EXPECT_GT(GetCostPerSecond(GetUplinkOut(0)), 4 * price);
 }
 
 TEST_F(LinkPricerTest, SlowLinkThatOutlastsTheBatchIsPricedAsTheOnlyBottleneck) {
