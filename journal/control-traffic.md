@@ -25,6 +25,10 @@ There are two priorities. Tasks that move data, rate changes and cancellations m
 reserve. Verification of kept replicas, report collection and deletes may use 75% of it, because no
 link waits for them. A single queue would have put each commit's 20 deletes ahead of the next stripe.
 
+When a share falls to 1%, so does the reserve, and the rate decreases themselves waited in it: the lab saw flows
+at their old rates for 3.5 s. Urgent messages now keep the previous reserve for 0.8 s, so their bytes have left the
+1 s window when the new cap applies.
+
 ## Keeping it small
 
 - Each node gets only its own task, not the plan.
