@@ -44,6 +44,8 @@ time. Before, a node that had opened the file sent it to the end.
 | Pins | 226 s | 0 |
 | Pins and the [write window](write-window.md) | 170 s | 0 |
 
+With the later changes to planning, admission and pacing it takes 138 s.
+
 The first guess was that deletes were the whole cause. They made the tail endless, but the attempts were
 long for another reason, which the write window removes.
 

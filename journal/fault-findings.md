@@ -10,6 +10,8 @@ what goes wrong, not how fast the product is.
 | `lab-faults`, seeds 11-20, full size, after the fixes below | 0 | 0 | 0 | 0 (173-318 s) |
 | The same 12 combinations after the fixes, two labs to a machine | 0 in the 11 that finished; 8 `orphan` findings in the other | 0 | 0 | 1, `two-rack` with `locality` |
 | `stripeline-lab generate`, 51 seeds | 0 | 0 | 0 | 0 |
+| The 12 combinations with pins and the write window, two labs to a machine | 0 | 0 | 0 | 0 (106-206 s) |
+| `lab-faults` x 0.4, seeds 21-30, two labs to a machine | 0 | 0 | 0 | 0 (157-251 s) |
 
 No run broke one of the five promises. The unfinished job led to [pins](deletes-during-archival.md) and the
 [write window](write-window.md), and its orphans are explained below.
@@ -45,8 +47,23 @@ compaction on its links.
 | Wait | Size | Outcome |
 |---|---|---|
 | The queue that a PUT builds on a slow downlink | 0.5 s for each round trip; up to 2.3 s for a read that decodes | Removed by the [write window](write-window.md) |
-| The lookup, while `meta` starts a generation for a returning voter or replaces its writer | 0.6 to 0.95 s for all reads, three times in a run; up to 5 s on full cores | See [the guard](metadata-guard.md) |
+| The lookup, while `meta` starts a generation for a returning voter or replaces its writer | 0.6 to 0.95 s for all reads, three times in a run; up to 5 s on full cores | Lookups now continue while a voter rejoins; see [the guard](metadata-guard.md) |
+| The lookup, while three of five voters are out | 7 to 13 s in four of seeds 21-30, with three cores for the cluster | Open. In the seed examined, two restarted voters took 3.7 and 4.6 s to open their databases, and the writer was killed 4 s after their restart. Alone on eight cores they take 1 s, and that seed's slowest read 1.1 s |
+| The end of the pause, during the 3 s in which two nodes are paused and a rack is cut off | 2 to 3 s for one or two reads in some runs | Inferred from their end times: too few of their copies are reachable |
 | The bytes themselves | 131 ms for 64 KiB from a slow rack at `--scale 0.4` | |
+
+## Why lab-faults takes three times its bound
+
+Seed 20 with `--scale 0.4 --set data.cold_size=4GiB`, bound 41 s, single runs on cores that were not full:
+
+| Scenario | Time | Crossings | What is added |
+|---|---|---|---|
+| Reads only | 87 s | 3.6 | The bound assumes equal blocks. A fifth are 16 KiB to 2 MiB, a parity is as long as the longest, and about 125 slow-only blocks form few stripes of similar length in one rack. Flows also pause for reads |
+| With writes and deletes | 115 s | 3.9 | PUTs take 35-60% of the slow downlinks, and a delete regroups nine blocks |
+| With the faults | 233 s | 4.55 | About 10 s without a leader, 47 aborted attempts, and a 120 s tail in which the slow uplinks send twice the bound's bytes and also import blocks |
+
+The last row varies with which attempts the faults hit: 140 to 233 s over five runs. After the later changes to
+planning and admission it took 138 s.
 
 ## A broken object stopped the metadata service
 
