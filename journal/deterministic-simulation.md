@@ -44,6 +44,9 @@ STRIPELINE_SIMULATION_FIRST_SEED=100001 STRIPELINE_SIMULATION_SEED_COUNT=100000 
   build/bin/simulation_test --gtest_filter='*Schedules*'
 ```
 
+After pins and the new admission, seeds 300,001-400,000 passed in 9 minutes, with 412,349 committed stripes, of
+which 27,473 had a deleted block.
+
 A seed reproduces its schedule on the same commit. Any change to the planner or scheduler changes what
 a seed does, so debug a failure on the commit that showed it.
 
