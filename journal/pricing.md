@@ -158,4 +158,5 @@ model-headroom took 14.0 h in place of 5, because plans that waited for slow upl
 parts of the pool. A pool three times as large gave 7.3 h, so it only delays the effect.
 
 The price of an outgoing uplink now also follows its planned time against the mean, while at least 10,000
-stripes are queued. The results are in [performance](../docs/performance.md).
+stripes are queued. That took model-one-uplink-three-rack from 1.138 to 1.122 times its bound, with the slow
+uplinks at 0.96, and 1.5 PB on the cluster of model-headroom to 1.18.
