@@ -122,6 +122,11 @@ What failed:
   slow rack ([pricing.md](pricing.md)). The rest is granularity: at half rates one stripe holds a
   slow uplink for 13 s.
 
+**Surplus rates starved scarce links.** A flow on links with slack keeps a rate above its attempt's
+speed. When such a link became scarce, nothing took the surplus back: in a 150 TB part of
+model-headroom one node link carried 34 MB/s of it, and attempts lasted 500 s. Each redistribution now
+reclaims it.
+
 ### Feeds end before their deliveries
 
 The model gave 1.29 for fixed-stripes and the lab 1.325. Attempts ended 0.25 s late, of 6.5 s: a hop

@@ -37,6 +37,7 @@ constexpr double kMinEstimatedSpeedFraction = 0.5;
 constexpr double kUrgencyFactor = 1.3;
 constexpr double kMaxUrgency = 100;
 
+constexpr double kMaxSurplusFactor = 1.5;
 constexpr double kUncontendedBacklogFraction = 0.4;
 constexpr double kUncontendedRateFactor = 6;
 constexpr double kUncontendedFreeFraction = 0.1;
@@ -160,6 +161,7 @@ void RateController::Redistribute(TimePoint now) {
   SolveSpeeds(now);
   ListIncreases();
   DecreaseSpeeds();
+  ReclaimSurplusRates();
   IncreaseSpeeds(now);
 }
 
@@ -246,6 +248,27 @@ void RateController::DecreaseSpeeds() {
   }
 }
 
+// A flow keeps a rate above its attempt's speed while its links have slack. The solver counts that
+// surplus as taken, so on a link that has become scarce it would starve every other attempt.
+void RateController::ReclaimSurplusRates() {
+  for (Attempt& attempt : table_->attempts()) {
+    const Grant& grant = attempt.grant();
+    if (grant.speed == 0 || attempt.solved_speed == 0 || attempt.is_decreased) continue;
+    const bool has_scarce_surplus = std::ranges::any_of(grant.flows, [&](const FlowGrant& flow) {
+      return flow.rate > kMaxSurplusFactor * grant.speed * flow.paced_bytes && IsSaturated(flow);
+    });
+    if (has_scarce_surplus) DecreaseSpeed(attempt, grant.speed);
+  }
+}
+
+bool RateController::IsSaturated(const FlowGrant& flow) const {
+  bool is_saturated = false;
+  context_.ledger->VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+    is_saturated |= ratio >= 1 && solver_.IsSaturated(link);
+  });
+  return is_saturated;
+}
+
 void RateController::DecreaseSpeed(Attempt& attempt, double speed) {
   Grant& grant = attempt.grant();
   for (const LinkDemand& entry : table_->GetContendedDemand(attempt)) {
@@ -253,11 +276,7 @@ void RateController::DecreaseSpeed(Attempt& attempt, double speed) {
   }
   grant.speed = speed;
   for (FlowGrant& flow : grant.flows) {
-    bool is_saturated = false;
-    context_.ledger->VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
-      is_saturated |= ratio >= 1 && solver_.IsSaturated(link);
-    });
-    if (is_saturated) flow.rate = std::min(flow.rate, speed * flow.paced_bytes);
+    if (IsSaturated(flow)) flow.rate = std::min(flow.rate, speed * flow.paced_bytes);
   }
   // Rates that no node has been sent yet are free at once.
   attempt.is_decreased = attempt.is_announced;

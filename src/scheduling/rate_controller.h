@@ -45,6 +45,8 @@ class RateController {
   void SolveSpeeds(TimePoint now);
   void ListIncreases();
   void DecreaseSpeeds();
+  void ReclaimSurplusRates();
+  bool IsSaturated(const FlowGrant& flow) const;
   void DecreaseSpeed(Attempt& attempt, double speed);
   double GetMinStartSpeed(const Attempt& attempt) const;
   bool FindBlockingLink(Attempt& attempt, PendingIncrease& pending) const;
