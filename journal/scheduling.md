@@ -125,7 +125,11 @@ What failed:
 **Surplus rates starved scarce links.** A flow on links with slack keeps a rate above its attempt's
 speed. When such a link became scarce, nothing took the surplus back: in a 150 TB part of
 model-headroom one node link carried 34 MB/s of it, and attempts lasted 500 s. Each redistribution now
-reclaims it.
+reclaims it (1.62 to 1.56). Allowing 15% of oversubscription in place of 40%, and a quarter of the
+growth while blocked, gave 1.52 to 1.43 (two seeds) and changed no lab scenario. Solver weights at
+current prices added nothing to that. This ten-minute batch of 256 MiB blocks is still slower than
+before reservations (1.30): its slow racks have attempts of 400 s. Planning blocked stripes again at
+congested prices probably kept plans off those racks.
 
 ### Feeds end before their deliveries
 

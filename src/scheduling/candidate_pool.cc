@@ -21,8 +21,8 @@ constexpr double kMinUnreservedFraction = 0.5;
 // The limits of a fit. They grow while a list finds nothing, by this much over the batch's
 // remaining time, since a plan that needs several full links would otherwise start last.
 constexpr double kMaxExtraCost = 0.5;
-constexpr double kMaxOversubscription = 0.4;
-constexpr double kAgingGain = 2;
+constexpr double kMaxOversubscription = 0.15;
+constexpr double kAgingGain = 0.5;
 
 // Planner calls beyond each stripe's first are limited per stripe, per batch and per second.
 constexpr double kMaxPlannerCallsPerStripe = 32;
