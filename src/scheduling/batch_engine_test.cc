@@ -84,6 +84,20 @@ class EngineDriver {
     });
   }
 
+  // Returns the granted rate out of `node` that the attempts' speeds leave unused.
+  double SumSurplusRates(NodeId node) const {
+    double surplus_rate = 0;
+    for (const auto& [id, running] : running_) {
+      const Admission& admission = running.admission;
+      const double speed = GetSpeed(admission);
+      for (size_t index = 0; speed > 0 && index < admission.flows.size(); ++index) {
+        if (admission.flows[index].source != node) continue;
+        surplus_rate += admission.flow_rates[index] - speed * GetCost(admission, index).wire_bytes;
+      }
+    }
+    return surplus_rate;
+  }
+
  private:
   struct Running {
     Admission admission;
@@ -96,6 +110,15 @@ class EngineDriver {
 
   static FlowCost GetCost(const Admission& admission, size_t index) {
     return GetFlowCost(admission.flows[index].bytes, admission.flow_frame_segments[index]);
+  }
+
+  // Returns the fraction of its plan that an attempt transfers per second.
+  static double GetSpeed(const Admission& admission) {
+    double speed = kUnlimitedRate;
+    for (size_t index = 0; index < admission.flows.size(); ++index) {
+      speed = std::min(speed, admission.flow_rates[index] / GetCost(admission, index).wire_bytes);
+    }
+    return speed;
   }
 
   void ApplyRateChange(const RateChange& change) {
@@ -155,11 +178,7 @@ class EngineDriver {
   void AdvanceAttempts() {
     for (auto& [id, running] : running_) {
       auto& [admission, remaining_fraction] = running;
-      double speed = kUnlimitedRate;
-      for (size_t index = 0; index < admission.flows.size(); ++index) {
-        speed = std::min(speed, admission.flow_rates[index] / GetCost(admission, index).wire_bytes);
-      }
-      remaining_fraction -= delivered_fraction * speed * ToSeconds(kStep);
+      remaining_fraction -= delivered_fraction * GetSpeed(admission) * ToSeconds(kStep);
       if (remaining_fraction > 0) continue;
       if (should_fail(admission)) {
         engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
@@ -261,6 +280,30 @@ TEST(BatchEngineTest, StartsFeedsWhileTheirDeliveriesAreHeld) {
   driver.RunFor(1h);
   EXPECT_GT(driver.early_feed_count, 50);
   EXPECT_EQ(driver.archived_blocks.size(), 1000);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+TEST(BatchEngineTest, ReclaimsSurplusRatesOnNodeLinksThatBecomeScarce) {
+  EngineDriver driver(3000);
+  for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
+    for (const LinkId link : {GetNodeOutLink(node), GetNodeInLink(node)}) {
+      driver.engine->SetCustomerLoad(link, driver.topology.link_rate(link));
+    }
+  }
+  double surplus_fraction_sum = 0;
+  double full_link_count = 0;
+  while (!driver.engine->is_finished() && driver.now < TimePoint() + 1h) {
+    driver.RunFor(kStep);
+    for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
+      const LinkId link = GetNodeOutLink(node);
+      const LinkLedger& ledger = driver.engine->ledger();
+      if (ledger.GetFreeRate(link) > 0.1 * ledger.GetBudget(link)) continue;
+      surplus_fraction_sum += driver.SumSurplusRates(node) / ledger.GetBudget(link);
+      ++full_link_count;
+    }
+  }
+  EXPECT_LT(surplus_fraction_sum / full_link_count, 0.05);
+  EXPECT_EQ(driver.archived_blocks.size(), 3000);
   EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
