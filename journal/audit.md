@@ -1,10 +1,124 @@
 # Audit of the promises
 
+## Second audit
+
+The first audit ended at 0f84196. After it came pins on the inputs of an attempt, the pipelined metadata writer
+with parallel apply and prefetch, reads during a generation change, a new cold-start rule, reservations and early
+dispatch, read notices, trimmed and split reads, per-role certificates and upload expiry. A model that wrote none of
+the product read those changes and ran new schedules against them in two passes: on 6043890 to bad29cd while the
+code still changed, and on df82029, the final code.
+
+### Schedules
+
+The lab schedules have 30 to 36 nodes, open-loop reads, writes and deletes, and 70 s of faults drawn from the seed.
+
+| Name | Aims at | Faults |
+|---|---|---|
+| shares | The cap after `set-share` and a failover | The share drops from 0.5-0.7 to 0.04-0.2; a second later a leader or the four busiest nodes are killed, paused or cut off |
+| shares-cut | Decreases that cannot be delivered | The four busiest nodes are paused or cut off just before the share drops |
+| low-share | The control reserve, read notices | Shares of 0.02, 0.01 and 0.003 on racks of nine, with 500 reads a second |
+| stalls | Handovers, catching up | Senders, racks and the leader stall for 0.2 to 2.4 s, every few seconds, under read bursts |
+| notices | Read notices | A share of 0.03 to 0.1, node links as slow as the uplink; a rack and the leader fail |
+| node-bound | Reservations on node links | The three busiest nodes fail every few seconds |
+| split | Trimmed and split reads | Six of nine racks are slow; two nodes are corrupt and racks fail |
+| deletes | Pins | 14 deletes and overwrites a second of 1,400 blocks; a wipe, a rollback, and leaders and racks fail |
+| generations | Reads during a generation change | A voter restarts and two others are cut off while it rejoins; wipes, rollbacks and cold starts; 15 overwrites a second of a few keys |
+
+The other runs use the clients of `test_audit.py`, twelve at a time, plus one that deletes 200 objects in one request,
+which makes a log entry large enough for the dry run and the parallel apply. `fsck` runs throughout and must never
+find a corrupt copy or contradictory records.
+
+- **Metadata.** Two voters fail while a third rejoins; two are wiped; cold starts with five and with four; and the
+  rollback schedule of the design with one voter absent. Blocks have 4 KiB and the log retains 1 MiB, so voters copy
+  checkpoints while large entries are applied. At the end all six databases must be equal, key by key.
+- **Upgrade.** A cluster written by 0f84196 is upgraded under load in the order of the changelog. Another is stopped in
+  the middle of a job and started by the new binary; its old uploads must expire only if they are idle.
+- **Separate machines.** Eight machines with four nodes each, five with a voter, two with a gateway and an archiver.
+  Two clusters share them, one for the lab's clients and checker and one for the audit's. Power is cut, which drops
+  unsynced writes, on racks, on all voters and on everything; between these come partitions, pauses and wipes.
+
+### Runs
+
+The local runs shared a busy machine. Failed runs were repeated only after a fix of the product, except that seeds
+8242-8244 first hung on finding 11; two of them were repeated with the voters killed by process ID.
+
+| Commit | Runs | Recorded | Result |
+|---|---|---|---|
+| 6043890 to 1795e0e | Ten lab runs, seeds 7103-7117 | Of one only the history was checked, because the lab's search did not end | Findings 7 and 8; no other violation |
+| 6043890, bad29cd | `test_audit.py` seeds 7201-7203; metadata 7501; upgrades 7401, 7402 and from a stopped cluster | 60,876 operations | Finding 9 |
+| bad29cd | The two failed lab runs again, and seeds 7121-7124 | Peak 0.955 of the cap | No violation |
+| df82029 | 14 lab runs, seeds 8201-8214: each schedule, and three from `generate` | 296,212 requests, 144 faults, 3,190 stripes; peak 0.952 of the cap; no failed read | No violation; every job finished |
+| df82029 | `test_audit.py` seeds 8220-8225 with 6 rounds | 52,689 operations, 49 with an unknown outcome | No violation |
+| df82029 | Metadata, seed 8230 | 8,483 operations, 38 proposed generations, 34 checkpoints | No violation; equal databases |
+| df82029 | Upgrade under load, seed 8231, and from a stopped cluster | 15,795 operations | No violation |
+| df82029 | Separate machines, seeds 8101 and 8102: 18 power losses, 10 partitions, 6 pauses, two nodes and two voters wiped | Lab: 53,191 requests, 485 stripes, over 5,000 split reads. Audit: 44,424 operations, 1,248 stripes, 89 reports of `fsck` | No violation, no leaked file, a clean `fsck`; uplinks peaked at 0.957 of the cap |
+| df82029 | All voters killed or without power while transactions of 800 blocks are applied, seeds 8240-8243 | 292 acknowledged overwrites, 8 power losses, 9 kills; three voters recovered a half-applied entry | Nothing lost; equal databases; findings 10 and 11 |
+
+On separate machines 1,502 of the lab's reads and 108 of its writes failed, in a run where every server was down twice. The
+cap was recorded in segments of 15 s, and a power loss ends its segment without a result. The share was raised after
+the last fault so that the job would end in time.
+
+Six more lab runs of the first pass were starved of CPU and say nothing about time: the metas that were measured waited for
+a core 93% of the time. The first guess was a livelock of the writer election. The cause was the kernel's autogroups: `cluster up`
+gives each process a session and so a full share, and a whole lab has one. The histories of the four that left one are
+linearizable.
+
+### Verdicts on df82029
+
+| Promise | Source | Verdict |
+|---|---|---|
+| Promises 1, 2, 3 and 5 | design, guarantees | Held, also under real power losses |
+| Promise 4, also after pauses, failovers and a lower share; read notices count | design, guarantees, pacing | Held since findings 7 and 8 were fixed |
+| A lower share holds within 2 s, and an override outlives the leader | guarantees, archival | Finding 7, fixed |
+| Keys and listings are linearizable; a failed write takes effect at most once; conditions are atomic; a GET never mixes versions | guarantees, s3 | Held |
+| A delete does not restart an attempt, and pinned replicas are freed afterwards | changelog, repair | Held: stripes committed with deleted blocks, and the disks became empty |
+| A job outlives any failover and a restart of everything | archival | Held, over six epochs |
+| Two voters may be absent, empty or rolled back; four with data resume after 15 s | metadata | Held |
+| A replica completes a large entry after a crash, and all replicas agree | metadata | Held |
+| Lookups are linearizable while a voter rejoins | changelog, metadata | Held; their latency was not measured |
+| A voter whose disk fails exits with the cause | metadata | Finding 10 |
+| Trimmed, split and decoded reads return the exact bytes | s3 | Held |
+| Repair, compaction and drain keep the protection; `fsck` is safe under load; nothing leaks | repair, guarantees | Held |
+| The upgrade steps work, and data of 0.1.0 stays readable | changelog | Finding 9, fixed |
+| Only idle uploads expire | s3 | Held |
+| A node's certificate permits only its own requests | operations | Read, and every run used such certificates; refusals rest on `test_certificates.py` |
+| HTTPS, restore and forced recovery, nightly windows, forecasts, size limits, `repair_share`, memory bounds, wall-clock jumps | s3, metadata, archival, pacing | Not audited this time |
+| Read p99 and the other speed goals | design, README | Not audited; see docs/performance.md |
+
+### Findings
+
+7. **A lower share did not hold within 2 s.** Rate decreases waited for the control reserve of the new, small cap, and
+   behind increases granted under the old one: 7.7 times the cap after a drop from 0.7 to 0.04. Fixed in bab80a6 and bad29cd.
+8. **Read notices did not follow the share.** At a share of 0.003 they alone took 0.93 of a node link's cap. Fixed in afa821e.
+9. **No stripe committed during an upgrade**, between the restart of the archivers and that of the metas, which rejected
+   the new commit. The changelog now says to pause the job (35fcc45); the audit's upgrade does not pause it.
+10. **A voter whose disk fails during a parallel apply aborts in a RocksDB assertion** instead of logging the cause. Probably
+    one thread writes to the log file after another's write has failed, and Debian's build keeps assertions. The voter stops
+    either way and recovers. Open.
+11. **`cluster down` leaves a process running if its data disk has failed**, and reports success. Open.
+
+Two more were in the lab's checker. Its linearizability search did not end on keys with dozens of failed or concurrent
+writes (86d0e86, be63080). And it took the final read as the outcome of a write that had timed out, although such a
+write committed later and was then reported as a missing replica (be63080).
+
+### The changed checks
+
+The new search gives the verdict of the one in 0f84196 on 300,000 random histories, of which 190,398 are not
+linearizable. A third method, the zone test of Gibbons and Korach, accepts every lab history of df82029 and rejects a
+planted stale read. `unfinished-compaction` renames some orphans and is still a violation. The repeated final reads
+join the history, so they cannot hide a lost write. The packet capture now counts UDP as well. No assertion that changed
+in a test became weaker, apart from two on `block_versions`, which left with that field.
+
+## First audit
+
+Its findings are numbered 1 to 6. Of its open items, plain HTTP, the certificates' roles, the cold-start wait and the IPv6
+mark have been fixed since.
+
 The problem: every fault test so far was written by the author of the code that it tests. This audit was
 done by a model that wrote none of the product. It read the delete, commit, reclaim, reconcile, compaction,
 guard and gateway paths, and wrote a second client and checker, `tests/integration/test_audit.py`.
 
-## Method
+### Method
 
 Six clients on two gateways send puts, conditional puts, multipart uploads, copies, deletes, reads, range
 reads and paged listings to 192 keys, three of them hot. Objects have 0 to 82 blocks of 64 KiB. Nothing is
@@ -26,7 +140,7 @@ The cap needs shaped links, so the lab checked it, with five new kinds of schedu
 nodes: the archiver leader stalled for about its lease; the metadata writer failing every few seconds; the
 busiest nodes stalled for about their lease; all five voters killed, then a rack lost; and flapping racks.
 
-### The checker can fail
+#### The checker can fail
 
 Planted histories, bodies and files are part of the test. In addition, one bug at a time was compiled into
 the product:
@@ -39,7 +153,7 @@ the product:
 | A completed upload keeps its unlisted parts | The disks never became empty |
 | Lookups skip the read barrier | 14 violations, from a stale part list to a history that is not linearizable |
 
-## Runs
+### Runs
 
 The last commit audited is b925627. All local runs were on a busy machine.
 
@@ -58,7 +172,7 @@ which guarantees.md allows. The run on separate machines covered power losses, w
 of all racks, of all voters and of everything. It began too late for the earlier losses of that exercise,
 its bucket was never archived, and it checked the history but not the disks.
 
-## Verdicts
+### Verdicts
 
 "Held" means that no run above broke it.
 
@@ -89,7 +203,7 @@ its bucket was never archived, and it checked the history but not the disks.
 | Nightly windows, `set-share` within 2 s, size limits, forecasts | archival, s3 | Not audited; their own tests only |
 | Read p99 within 1.2x, and the other speed goals | design | Not audited; see docs/performance.md |
 
-## Findings
+### Findings
 
 All are in recovery procedures and at the edges. The recorded histories showed no wrong answer and no loss.
 
@@ -107,7 +221,7 @@ All are in recovery procedures and at the edges. The recorded histories showed n
 
 Findings 1 to 5 have a test each.
 
-### Open
+#### Open
 
 - S3 is plain HTTP by default, so an eavesdropper sees data and can replay a request for 15 minutes. A default
   certificate would make every client fail until it is given the CA.
@@ -122,7 +236,7 @@ Findings 1 to 5 have a test each.
   every copy until the writer changes. Found by reading; not reproduced.
 - `IP_TOS` does not mark IPv6 packets. Nothing depends on the mark.
 
-## Assumptions about other software
+### Assumptions about other software
 
 The RocksDB write and recovery options and the ISA-L calls were compared with the installed headers. The rest rests
 on runs and on the auditor's knowledge of the interfaces: the etcd, kernel and S3 documents were not opened.
@@ -138,13 +252,13 @@ on runs and on the auditor's knowledge of the interfaces: the etcd, kernel and S
 | `TCP_USER_TIMEOUT` bounds a paused sender's retransmissions | The cap held with nodes stalled around their lease |
 | Keys with spaces, line breaks, control bytes, `//` and `..` survive listing, copy and XML deletion | 20 such keys; each delete removed exactly its key |
 
-## Wrong guesses
+### Wrong guesses
 
 These looked like races and are closed: a node wiped between its sync and the commit (incarnations); reconcile
 calling a new parity unknown (reservations); a slice decoded with the piece index of an earlier stripe after
 compaction (block and stripe are replaced together); and a hedged commit applied twice (recorded results).
 
-## Repeat on b925627
+### Repeat on b925627
 
 Seeds 5301-5304, with 3 rounds each, recorded 4,638, 3,324, 3,402 and 7,189 operations on b925627 (18,553 in all,
 14 with an unknown outcome) and found no violation. A review of fd0c3f6 found no way to lose data or give a wrong
