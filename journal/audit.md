@@ -94,8 +94,10 @@ linearizable.
    the new commit. The changelog now says to pause the job (35fcc45); the audit's upgrade does not pause it.
 10. **A voter whose disk fails during a parallel apply aborts in a RocksDB assertion** instead of logging the cause. Probably
     one thread writes to the log file after another's write has failed, and Debian's build keeps assertions. The voter stops
-    either way and recovers. Open.
-11. **`cluster down` leaves a process running if its data disk has failed**, and reports success. Open.
+    either way and recovers. A listener now logs the I/O error first: all five assertions of a repeated run followed their
+    cause. `OnBackgroundError` was tried first and was never called (0 of 7).
+11. **`cluster down` leaves a process running if its data disk has failed**, and reports success. It finds a process through
+    a lock on that disk, so it still cannot stop it, but it now fails and names the process.
 
 Two more were in the lab's checker. Its linearizability search did not end on keys with dozens of failed or concurrent
 writes (86d0e86, be63080). And it took the final read as the outcome of a write that had timed out, although such a

@@ -74,7 +74,8 @@ Task<absl::StatusOr<nlohmann::json>> MeasureJob(const ClusterConfig& config,
   const TimePoint started_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto started, co_await archiver.Call<proto::StartJobResponse>(start));
   proto::JobStatus status = started.status();
-  const std::optional<pid_t> leader = FindRunningProcess(*config.FindProcess(status.leader()));
+  CO_ASSIGN_OR_RETURN(const std::optional<pid_t> leader,
+                      FindRunningProcess(*config.FindProcess(status.leader())));
   if (!leader) co_return absl::NotFoundError("the leader does not run on this machine");
   const double start_cpu_s = GetCpuSeconds(*leader);
 

@@ -76,7 +76,8 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
                                 {"port", process.address.port},
                                 {"data_directory", process.data_directory.string()}};
   if (process.role == Role::kNode) description["rack"] = process.rack;
-  if (const std::optional<pid_t> pid = FindRunningProcess(process)) description["pid"] = *pid;
+  if (const auto pid = FindRunningProcess(process).value_or(std::nullopt))
+    description["pid"] = *pid;
   return description;
 }
 

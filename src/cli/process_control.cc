@@ -38,6 +38,11 @@ std::string ReadLastLine(const std::filesystem::path& path) {
   return last_line;
 }
 
+// Returns nothing also if the lock is unreadable.
+std::optional<pid_t> FindKnownProcess(const ProcessConfig& process) {
+  return FindRunningProcess(process).value_or(std::nullopt);
+}
+
 // Starts processes and remembers them, so that it can notice their exit or undo a failed start.
 class Launcher {
  public:
@@ -47,7 +52,7 @@ class Launcher {
   Task<absl::Status> Launch(ProcessList processes) {
     CO_RETURN_IF_ERROR(CreateDirectories(config_.directory / "logs"));
     for (const ProcessConfig* process : processes) {
-      if (!FindRunningProcess(*process)) CO_RETURN_IF_ERROR(SpawnProcess(*process));
+      if (!FindKnownProcess(*process)) CO_RETURN_IF_ERROR(SpawnProcess(*process));
     }
     if (timeout_ == Duration::zero()) co_return absl::OkStatus();
     for (const ProcessConfig* process : processes) {
@@ -108,7 +113,7 @@ class Launcher {
     while (true) {
       const absl::Status health = co_await CheckHealth(process);
       // The lock shows that the answer came from this process, not from another on its port.
-      if (health.ok() && FindRunningProcess(process)) co_return health;
+      if (health.ok() && FindKnownProcess(process)) co_return health;
       CO_RETURN_IF_ERROR(CheckChildren());
       if (Clock::now() > deadline_) {
         co_return absl::DeadlineExceededError(absl::StrCat(process.name, " is not ready after ",
@@ -141,12 +146,16 @@ Task<absl::Status> StartProcesses(const ClusterConfig& config, ProcessList proce
 }
 
 Task<absl::Status> StopProcesses(ProcessList processes) {
+  // One failed disk must not leave the other processes running.
+  absl::Status status;
   for (const ProcessConfig* process : processes) {
-    if (const std::optional<pid_t> pid = FindRunningProcess(*process)) kill(*pid, SIGKILL);
+    const absl::StatusOr<std::optional<pid_t>> found = FindRunningProcess(*process);
+    status.Update(found.status());
+    if (const std::optional<pid_t> pid = found.value_or(std::nullopt)) kill(*pid, SIGKILL);
   }
   const TimePoint deadline = Clock::now() + kStopTimeout;
   for (const ProcessConfig* process : processes) {
-    while (const std::optional<pid_t> pid = FindRunningProcess(*process)) {
+    while (const std::optional<pid_t> pid = FindKnownProcess(*process)) {
       if (Clock::now() > deadline) {
         co_return absl::DeadlineExceededError(
             absl::StrCat("cannot stop ", process->name, " (pid=", *pid, ")"));
@@ -154,7 +163,7 @@ Task<absl::Status> StopProcesses(ProcessList processes) {
       co_await Sleep(kPollInterval);
     }
   }
-  co_return absl::OkStatus();
+  co_return status;
 }
 
 }  // namespace stripeline

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
@@ -43,6 +44,16 @@ void ExitOnReadError(const rocksdb::Status& status) {
   spdlog::critical("metadata database read failed: {}", status.ToString());
   std::_Exit(EXIT_FAILURE);
 }
+
+// Logs a failed write when it happens. A concurrent write can end the process in one of RocksDB's
+// assertions before the failed one has returned its status.
+class ErrorLogger final : public rocksdb::EventListener {
+ public:
+  bool ShouldBeNotifiedOnFileIO() override { return true; }
+  void OnIOError(const rocksdb::IOErrorInfo& error) override {
+    spdlog::error("metadata database I/O failed: {}", error.io_status.ToString());
+  }
+};
 
 std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }
 
@@ -135,6 +146,7 @@ rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
   // Recovery does not notice a missing write-ahead log if a later one exists. Flushing both column
   // families together leaves only one (journal/dependency-assumptions.md).
   options.atomic_flush = true;
+  options.listeners.push_back(std::make_shared<ErrorLogger>());
   return options;
 }
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <cerrno>
+
 #include "config/files.h"
 
 namespace stripeline {
@@ -32,14 +34,17 @@ absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process) {
   return file;
 }
 
-std::optional<pid_t> FindRunningProcess(const ProcessConfig& process) {
-  const FileDescriptor file(open(GetLockPath(process).c_str(), O_RDONLY | O_CLOEXEC));
+absl::StatusOr<std::optional<pid_t>> FindRunningProcess(const ProcessConfig& process) {
+  const std::filesystem::path path = GetLockPath(process);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno == ENOENT) return std::nullopt;
   struct flock lock = kExclusiveLock;
-  // A holder in another PID namespace is reported with the ID 0.
-  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
-      lock.l_pid <= 0) {
-    return std::nullopt;
+  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0) {
+    return MakeErrnoStatus(
+        absl::StrCat("cannot tell whether ", process.name, " is running: ", path.string()));
   }
+  // A holder in another PID namespace is reported with the ID 0.
+  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
   return lock.l_pid;
 }
 
