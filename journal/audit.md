@@ -111,6 +111,32 @@ planted stale read. `unfinished-compaction` renames some orphans and is still a 
 join the history, so they cannot hide a lost write. The packet capture now counts UDP as well. No assertion that changed
 in a test became weaker, apart from two on `block_versions`, which left with that field.
 
+### Repeat on f15fae5
+
+A model repeated part of the audit on f15fae5 with new seeds. It found no loss and no wrong answer, but **one run broke
+the cap** (finding 13), so the verdict on promise 4 above does not hold at the smallest share. No run was repeated.
+
+| Runs | Recorded | Result |
+|---|---|---|
+| Separate machines, seed 8301, 150 s of faults: 7 power losses, among them all racks, all voters twice and everything; 3 partitions; two voters wiped | Lab: 19,801 requests, 533 stripes; 295 reads and 9 writes failed. Audit: 10,146 operations | No violation, no leaked file, a clean `fsck`; uplinks peaked at 0.948 of the cap until the share was raised after the faults |
+| Each of the nine lab schedules once, seeds 8311-8313, 8316-8318 and 8320-8322 | 262,327 requests, 88 faults, 2,138 stripes; 208 writes failed; 11 reads got 503 when four voters were killed and further voter faults followed | Finding 13 in `low-share`; the other eight had no violation and peaked at 0.950 |
+| `test_audit.py` seeds 8330-8332 with 6 rounds | 17,439 operations, 24 with an unknown outcome | No violation |
+| Metadata, seed 8340 | 5,938 operations, 38 generations, 25 checkpoints | No violation; equal databases |
+| All voters lose power while large entries are applied, seed 8350 | 69 acknowledged overwrites, 4 power losses, no half-applied entry | Nothing lost; equal databases. All five RocksDB assertions followed their logged cause (finding 10) |
+| Upgrade from 0f84196 with `archive pause`: under load (seed 8341) and without clients; also from a stopped cluster | 13,779 operations | No violation. Under load the paused job ended early because its blocks were deleted; without clients it stayed paused, resumed and finished with no failed attempt |
+| `cluster down` with two running nodes on a failed disk | | It fails and stops every other process (finding 11); finding 12 |
+
+12. **`cluster down` names only the first process whose lock is unreadable.** With two on one failed disk both keep running,
+    and the second is named only when it is selected with `--only`. Open. The review of f15fae5 found nothing else.
+13. **An uplink carried 1.095 of its cap at a share of 0.003** (`low-share`, seed 8318, no faults). The share had dropped from 0.3,
+    which left 7,500 B/s of a 20 Mbit/s uplink. 3.8 s later, so after the 2 s that a lower share may take, one node sent
+    6,254 bytes within 100 ms, apparently four full segments to two racks. Seven overlapping windows exceeded the cap, the
+    worst by 716 bytes. The cause is not established; the guess is the one-frame allowances or retransmissions of flows
+    admitted under the old share. Pacing did not change after df82029, where this schedule passed with another seed. Open.
+
+Not covered: the 400 s fault plan, pauses and node wipes on separate machines, the lab's generated schedules, and whatever the
+verdicts above list as not audited.
+
 ## First audit
 
 Its findings are numbered 1 to 6. Of its open items, plain HTTP, the certificates' roles, the cold-start wait and the IPv6
