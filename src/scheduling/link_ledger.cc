@@ -16,6 +16,10 @@ constexpr double kControlRackNodeCount = 5;
 constexpr double kFastControlBaseRate = 40'000;
 constexpr double kFastControlCapFraction = 0.001;
 constexpr double kMaxControlCapFraction = 0.15;
+// Keep-alive probes of held flows and single control messages do not shrink with the cap, so flows
+// leave this much of a very small one unused.
+constexpr double kMinArchivalReserveRate = 4000;
+constexpr double kMaxArchivalReserveFraction = 0.9;
 
 // Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
 // room for the acknowledgements of flows in the other direction.
@@ -220,10 +224,13 @@ bool LinkLedger::IsOverloaded(LinkId link) const {
 }
 
 double LinkLedger::GetCapBudget(LinkId link) const {
+  const double cap = GetCap(link);
+  if (options_.share_override > 0 || GetLinkKind(link) == LinkKind::kDisk) {
+    return cap - GetControlRate(link);
+  }
+  const double min_reserve = std::min(kMinArchivalReserveRate, kMaxArchivalReserveFraction * cap);
   // Notices use the archival port, also during a repair.
-  const double notice_rate =
-      options_.share_override > 0 ? 0 : GetReadNoticeReserve(*topology_, link);
-  return GetCap(link) - GetControlRate(link) - notice_rate;
+  return cap - std::max(GetControlRate(link), min_reserve) - GetReadNoticeReserve(*topology_, link);
 }
 
 void LinkLedger::RefreshBudget(LinkId link) {
