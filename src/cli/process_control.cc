@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -147,10 +148,10 @@ Task<absl::Status> StartProcesses(const ClusterConfig& config, ProcessList proce
 
 Task<absl::Status> StopProcesses(ProcessList processes) {
   // One failed disk must not leave the other processes running.
-  absl::Status status;
+  std::vector<std::string> errors;
   for (const ProcessConfig* process : processes) {
     const absl::StatusOr<std::optional<pid_t>> found = FindRunningProcess(*process);
-    status.Update(found.status());
+    if (!found.ok()) errors.emplace_back(found.status().message());
     if (const std::optional<pid_t> pid = found.value_or(std::nullopt)) kill(*pid, SIGKILL);
   }
   const TimePoint deadline = Clock::now() + kStopTimeout;
@@ -163,7 +164,7 @@ Task<absl::Status> StopProcesses(ProcessList processes) {
       co_await Sleep(kPollInterval);
     }
   }
-  co_return status;
+  co_return errors.empty() ? absl::OkStatus() : absl::InternalError(absl::StrJoin(errors, "; "));
 }
 
 }  // namespace stripeline

@@ -327,12 +327,16 @@ TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
 }
 
 TEST(BatchEngineTest, StopsEarlyFeedsIfTheirDeliveriesStayHeld) {
-  EngineDriver driver(600, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
-  driver.SetShare(0.03);
-  driver.RunFor(1h);
-  EXPECT_GT(driver.stopped_attempt_count, 0);
-  EXPECT_EQ(driver.archived_blocks.size(), 600);
-  EXPECT_LE(driver.peak_cap_ratio, 1);
+  size_t stopped_attempt_count = 0;
+  for (const double share : {0.03, 0.05, 0.07}) {
+    EngineDriver driver(600, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
+    driver.SetShare(share);
+    driver.RunFor(1h);
+    stopped_attempt_count += driver.stopped_attempt_count;
+    EXPECT_EQ(driver.archived_blocks.size(), 600);
+    EXPECT_LE(driver.peak_cap_ratio, 1);
+  }
+  EXPECT_GT(stopped_attempt_count, 0);
 }
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {

@@ -30,6 +30,15 @@ TEST_F(LinkLedgerTest, GrantsMostOfTheCapAndNoMore) {
   EXPECT_FALSE(ledger_.Acquire(crossing_, 0.01).has_value());
 }
 
+TEST_F(LinkLedgerTest, LeavesAFixedReserveUnderAVerySmallCap) {
+  for (const double cap : {7500.0, 1000.0}) {
+    ASSERT_TRUE(topology_.SetClusterShare(cap / kUplinkRate).ok());
+    ledger_.RefreshBudgets();
+    EXPECT_GT(ledger_.GetBudget(uplink_), 0);
+    EXPECT_LT(ledger_.GetBudget(uplink_), cap / 2);
+  }
+}
+
 TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
   const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
   const FlowGrant& flow = grant.flows.at(0);
