@@ -127,12 +127,16 @@ the cap** (finding 13), so the verdict on promise 4 above does not hold at the s
 | `cluster down` with two running nodes on a failed disk | | It fails and stops every other process (finding 11); finding 12 |
 
 12. **`cluster down` names only the first process whose lock is unreadable.** With two on one failed disk both keep running,
-    and the second is named only when it is selected with `--only`. Open. The review of f15fae5 found nothing else.
+    and the second is named only when it is selected with `--only`. It now names all. The review of f15fae5 found nothing else.
 13. **An uplink carried 1.095 of its cap at a share of 0.003** (`low-share`, seed 8318, no faults). The share had dropped from 0.3,
     which left 7,500 B/s of a 20 Mbit/s uplink. 3.8 s later, so after the 2 s that a lower share may take, one node sent
     6,254 bytes within 100 ms, apparently four full segments to two racks. Seven overlapping windows exceeded the cap, the
     worst by 716 bytes. The cause is not established; the guess is the one-frame allowances or retransmissions of flows
-    admitted under the old share. Pacing did not change after df82029, where this schedule passed with another seed. Open.
+    admitted under the old share. Pacing did not change after df82029, where this schedule passed with another seed.
+    The counters show 0.4 to 1.5 KB/s of small packets in seconds with no flow data, which fits the keep-alive probes of held
+    flows, and 2.2 KB besides two whole frames in the worst window. The reserve for those was 15% of the cap, 1.1 KB/s, so the
+    two frames fitted the budget. Flows now leave at least 4 KB/s (7784fd8), and the same run peaks at 0.839. The packets
+    themselves were not captured. Probes and replies are still not paced, which `docs/guarantees.md` states.
 
 Not covered: the 400 s fault plan, pauses and node wipes on separate machines, the lab's generated schedules, and whatever the
 verdicts above list as not audited.

@@ -37,3 +37,15 @@ On 8 cores, a commit just before the baseline took 3.6 times the bound on lab-th
 a p99 of 440 ms. That looked like a scheduler fault and was CPU: nodes, gateways and metas together filled the
 machine, leases expired and attempts were aborted. It led to the low-priority archival loop and to reused flow
 connections (`pacing.md`). Full-size lab timings need more than 8 cores.
+
+## Against df82029
+
+The same method, seeds 201 to 203, with fixed-stripes and node-bound as a second pair. The times are in
+`docs/performance.md`. Median time against the baseline's: three-rack 0.95, two-rack 0.89, fixed-stripes 0.96 and node-bound
+0.64; no ranges overlap. Read p99 during the job fell from 24-79 ms to 17-26 ms on the first three, and from 12-14 ms to
+8-9 ms on node-bound. The two racks' runs together cost 8-16% more CPU time, for a reason that was not measured. The
+baseline's first run again waited for host CPUs.
+
+The comparison strategies were first run on three cores each, five at a time. Their read p99 was 15 s and one run had 255
+timeouts, so those runs measured the machine and were dropped. On four cores `archpipe` took 194 and 209 s on fixed-stripes,
+and on eight 152 s; only the last is published. That is why the modelled ratios are called the fairer ones.

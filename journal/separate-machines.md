@@ -18,8 +18,9 @@ One two-core machine per rack, capped at 30 or 3 Mbit/s each way; node links are
 | Control reserve of 10% of a slow cap | yes | 75.7 s | 359 | 70 / 85 / 91 | not measured |
 | Reserve trimmed to 6 KB/s + 0.9% (dfb84fa) | no | 96.3 s | 3,446 | 74 / 85 / 54 | 0.967 |
 | Reserve grows with the rack (75966e0) | yes | 68.3 s | 332 | 76 / 86 / 198 | 0.933 |
+| Reservations, read notices, trimmed reads (df82029) | yes | 65.9 s | 286 | 42 / 75 / 53 | 0.941 |
 
-The checker passed and no read failed in all three. Other tuning changed between the runs too.
+The checker passed and no read failed in all four. Other tuning changed between the runs too.
 
 - **A check that could not fail.** In the first run `cap` reported a peak of 0.0 on every machine and
   exited with success. It parsed an Ethernet header, and a tunnel has none. It now starts at the IP header
@@ -28,7 +29,23 @@ The checker passed and no read failed in all three. Other tuning changed between
   five. With 16 nodes a rack, requests batch less, and stripes whose flows had finished queued for their
   verification. The first guess, from the count in flight, was unbounded admission; the progress log
   showed links finishing near 60 s and commits trailing.
-- The p99 after the last run, 198 ms, is unexplained. Its p50 was unchanged, and the phase is only 15 s.
+- The p99 after the third run, 198 ms, is unexplained. Its p50 was unchanged, the phase is only 15 s, and it did not recur.
+
+## 1,000 nodes on one machine
+
+A profile on a busy machine projected a need for 45 cores. That was wrong: on 32 idle cores the job runs at full rate with a
+fifth of the CPU unused. Without faults, three alternating runs each, seed 7:
+
+| Commit | / bound | Fast uplinks' use of their cap | In flight |
+|---|---|---|---|
+| 0f84196 | 1.40-1.46 (six runs) | 88% | 286-299 |
+| 6d38422: prices follow planned load | 1.41-1.43 | | 298-309 |
+| 617b28a: reservations, few flows per uplink | 1.44, 1.45, and 1.53 with stolen CPU | 86%, falling to 81% | 223-256 |
+| f15fae5, seeds 201-203 | 1.36-1.39; 0f84196 gave 1.40-1.43 | | 248-263 |
+
+The regression led to more attempts per uplink (e163f81). The archiver's main thread was at 100% in all of them, because
+it polled the engine after every event; polls are now spaced by the number of attempts (13dde5a). A profile at 340 nodes
+showed no other large cost. Nodes spend 250 ms of CPU on a stripe, mostly waking with cold caches, a fifth of it in OpenSSL.
 
 ## Power loss
 
