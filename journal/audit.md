@@ -138,6 +138,10 @@ the cap** (finding 13), so the verdict on promise 4 above does not hold at the s
     two frames fitted the budget. Flows now leave at least 4 KB/s (7784fd8), and the same run peaks at 0.839. The packets
     themselves were not captured. Probes and replies are still not paced, which `docs/guarantees.md` states.
 
+After that fix, seven more lab runs on 7784fd8 (seeds 8401-8407: three `low-share`, `shares`, `shares-cut`, `notices` and
+`stalls`; 185,497 requests) had no violation and peaked at 0.948. The finding was intermittent, so that is not proof. The
+reserve does not grow with the number of held flows, and repair has none. Separate machines were not repeated.
+
 Not covered: the 400 s fault plan, pauses and node wipes on separate machines, the lab's generated schedules, and whatever the
 verdicts above list as not audited.
 
