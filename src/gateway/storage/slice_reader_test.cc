@@ -1,0 +1,152 @@
+#include "gateway/storage/slice_reader.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+#include "net/certificates.h"
+#include "tests/support/reference_encoder.h"
+#include "tests/support/test_data.h"
+
+namespace stripeline::gateway {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+using testing::SizeIs;
+
+// So low that no request becomes late: one piece takes minutes on its declared link.
+constexpr double kNodeRate = 10;
+constexpr double kUplinkRate = 1e9;
+
+// Piece i of one stripe is on node i. One server answers for `meta` and for all 14 nodes.
+class SliceReaderTest : public testing::Test {
+ protected:
+  SliceReaderTest() {
+    server_.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeView, this));
+    server_.Register<proto::ReadPieceRequest>(
+        [this](proto::ReadPieceRequest request, ServerCall& call) {
+          return ServePiece(std::move(request), call);
+        });
+    address_.port = server_.Listen(address_).value();
+    config_.metas.push_back({.name = "meta0", .address = address_});
+    view_.mutable_cluster()->set_topology_version(1);
+    proto::RackRecord& rack = *view_.add_racks();
+    rack.set_name("r0");
+    rack.set_uplink_bytes_per_second(kUplinkRate);
+    rack.set_link_share(kDefaultLinkShare);
+    for (NodeId node = 0; node < kStripePieceCount; ++node) {
+      AddNode(node);
+      AddPiece(node);
+    }
+  }
+
+  // Reads piece 0, whose link is `slowdown` times slower than the others. Returns the indexes of
+  // the pieces that were requested.
+  std::vector<int> ReadFirstPiece(double slowdown) {
+    view_.mutable_nodes(0)->mutable_declaration()->set_link_bytes_per_second(kNodeRate / slowdown);
+    backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
+    loop_.Run(backend_->Start());
+    const auto location = std::make_shared<BlockLocation>(stripe_.pieces(0), stripe_);
+    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
+    // The requests share one connection, so all have arrived once a later one is answered.
+    const proto::BlockRecord& piece = stripe_.pieces(1);
+    EXPECT_TRUE(
+        loop_.Run(backend_->StartCopyRead(piece.block_id(), piece.copies(0), 0, kChunkBytes, 1h))
+            .ok());
+    requested_indexes_.pop_back();
+    return requested_indexes_;
+  }
+
+ private:
+  static std::vector<std::string> EncodePayloads() {
+    std::vector<std::string> blocks(kDataPieceCount);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      blocks[index] = MakeRandomBytes(kChunkBytes, index);
+    }
+    return EncodeWithIsal(blocks);
+  }
+
+  void AddNode(NodeId node_id) {
+    proto::NodeRecord& node = *view_.add_nodes();
+    node.set_node_id(node_id);
+    node.set_reconciled(true);
+    proto::NodeDeclaration& declaration = *node.mutable_declaration();
+    declaration.set_name(absl::StrCat("r0n", node_id));
+    declaration.set_host(address_.host);
+    declaration.set_port(address_.port);
+    declaration.set_link_bytes_per_second(kNodeRate);
+    declaration.set_placement_weight(1);
+    view_.add_statuses()->set_alive(true);
+  }
+
+  void AddPiece(NodeId index) {
+    proto::BlockRecord& piece = *stripe_.add_pieces();
+    piece.set_block_id(BlockId(1, index).ToBytes());
+    piece.set_stripe_id(StripeId(3, 0).ToBytes());
+    piece.set_piece_index(index);
+    piece.set_length(kChunkBytes);
+    proto::BlockCopy& copy = *piece.add_copies();
+    copy.set_copy_id(CopyId(2, index).ToBytes());
+    copy.set_node_id(index);
+    copy.set_state(proto::COPY_LIVE);
+  }
+
+  Task<absl::StatusOr<proto::MetaResponse>> ServeView(proto::MetaRequest /*request*/) {
+    proto::MetaResponse response;
+    response.set_body(view_.SerializeAsString());
+    co_return response;
+  }
+
+  Task<absl::StatusOr<proto::ReadPieceResponse>> ServePiece(proto::ReadPieceRequest request,
+                                                            ServerCall& call) {
+    const uint64_t index = CopyId::FromBytes(request.copy_id())->low();
+    requested_indexes_.push_back(static_cast<int>(index));
+    call.response_payload = payloads_[index];
+    proto::ReadPieceResponse response;
+    response.set_chunk_checksums(ComputeChunkChecksums(BlockId(1, index), 0, payloads_[index]));
+    co_return response;
+  }
+
+  const std::vector<std::string> payloads_ = EncodePayloads();
+  proto::StripeDetail stripe_;
+  proto::ClusterView view_;
+  std::vector<int> requested_indexes_;
+  Address address_{.host = "127.0.0.1"};
+  ClusterConfig config_;
+  prometheus::Registry registry_;
+  SharedResources shared_{.config = config_,
+                          .cluster_tls = CreateEphemeralTls(),
+                          .metrics = GatewayMetrics(registry_),
+                          .slice_cache = SliceCache(0),
+                          .digest_pool = BlockingPool(1)};
+  EventLoop loop_;
+  RpcServer server_{loop_.executor(), shared_.cluster_tls};
+  std::unique_ptr<Backend> backend_;
+};
+
+TEST_F(SliceReaderTest, ReadsOnlyTheCopyIfItIsCheaperThanTenOtherPieces) {
+  EXPECT_THAT(ReadFirstPiece(/*slowdown=*/9), ElementsAre(0));
+}
+
+TEST_F(SliceReaderTest, ADecodeAlsoProbesTheCopyOnTheSlowLink) {
+  const std::vector<int> indexes = ReadFirstPiece(/*slowdown=*/39);
+  EXPECT_THAT(indexes, SizeIs(kDataPieceCount + 1));
+  EXPECT_THAT(indexes, Contains(0));
+}
+
+TEST_F(SliceReaderTest, ADecodeDoesNotProbeACopyThatCostsOverFourTimesAsMuch) {
+  const std::vector<int> indexes = ReadFirstPiece(/*slowdown=*/41);
+  EXPECT_THAT(indexes, SizeIs(kDataPieceCount));
+  EXPECT_THAT(indexes, Not(Contains(0)));
+}
+
+}  // namespace
+}  // namespace stripeline::gateway
