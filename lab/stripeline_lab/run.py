@@ -4,8 +4,6 @@ import contextlib
 import functools
 import logging
 import os
-import time
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -31,7 +29,7 @@ from .report import Job, Observations, build_report, get_node_racks, list_link_c
 from .scenario import Scenario
 from .topology import NODE_PORT, ROLE_PORTS, format_topology, list_hosts
 from .traffic import Traffic, serve_traffic
-from .verification import create_final_state_checker, get_current_tags, read_final_values
+from .verification import create_final_state_checker, read_final_values, wait_until_quiet
 from .workers import Worker
 from .workload import ARCHIVAL_PHASE, Phase, Workload, serve_workload
 
@@ -39,7 +37,6 @@ _LOGGER = logging.getLogger(__name__)
 _WARM_UP_S = 3.0
 _MIN_READS_PER_PHASE = 10_000
 _MIN_CPUS_TO_RESERVE_ONE = 4
-_SETTLE_POLL_S = 2.0
 _FORECAST_TIMEOUT_S = 600
 
 
@@ -271,24 +268,15 @@ class LabRun:
             clients.call(Phase(name, duration_s, _MIN_READS_PER_PHASE))
 
     def _wait_until_quiet(self, checker: FinalStateChecker, history: list[Operation]) -> FinalState:
-        """Gives repair and garbage collection time to finish; what remains is a violation."""
         scanner = InventoryScanner(self._node_directories)
-        deadline = time.monotonic() + self._options.settle_timeout_s
-        while True:
-            state = checker.check_disks(self._stripe_collector.list_stripes(), scanner.scan_disks())
-            if not state.violations or time.monotonic() > deadline:
-                return state
-            _LOGGER.info(
-                "not quiet yet: %s, the first is %s: %.200s",
-                dict(Counter(violation.check for violation in state.violations)),
-                *state.violations[0],
-            )
-            time.sleep(_SETTLE_POLL_S)
-            if any(operation.error and operation.kind != "get" for operation in history):
-                # A write that timed out may have taken effect since the last read.
-                history += read_final_values(self._access, self._dataset, history, all_keys=False)
-                current_tags = get_current_tags(self._dataset, history)
-                checker.current_tags = checker.values.keys() & current_tags
+        return wait_until_quiet(
+            checker,
+            lambda: (self._stripe_collector.list_stripes(), scanner.scan_disks()),
+            self._access,
+            self._dataset,
+            history,
+            self._options.settle_timeout_s,
+        )
 
 
 def _split_cpus() -> tuple[set[int], set[int]]:

@@ -1,19 +1,25 @@
 """The checks that need only clients, disks and the list of stripes, on any cluster."""
 
+import logging
 import math
+import time
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
+from .admin import Stripe
 from .bulk_transfer import FINAL_PHASE, read_objects
 from .checks import Violation
-from .checks.final_state import FinalStateChecker
+from .checks.final_state import FinalState, FinalStateChecker
 from .checks.linearizability import check_history
 from .dataset import Dataset
 from .history import Operation, index_values_by_key
+from .inventory import StoredFile
 from .s3 import S3Access
 
+_LOGGER = logging.getLogger(__name__)
 _MAX_LISTED_VIOLATIONS_PER_CHECK = 20
+_SETTLE_POLL_S = 2.0
 
 
 def read_final_values(
@@ -62,6 +68,35 @@ def create_final_state_checker(
         corrupted_files,
         down_nodes,
     )
+
+
+def wait_until_quiet(
+    checker: FinalStateChecker,
+    scan_cluster: Callable[[], tuple[Sequence[Stripe], Sequence[StoredFile]]],
+    access: S3Access,
+    dataset: Dataset,
+    history: list[Operation],
+    timeout_s: float,
+) -> FinalState:
+    """Gives repair and garbage collection `timeout_s` to finish; what remains is a violation.
+
+    Appends its own reads to `history`.
+    """
+    deadline = time.monotonic() + timeout_s
+    while True:
+        state = checker.check_disks(*scan_cluster())
+        if not state.violations or time.monotonic() > deadline:
+            return state
+        _LOGGER.info(
+            "not quiet yet: %s, the first is %s: %.200s",
+            dict(Counter(violation.check for violation in state.violations)),
+            *state.violations[0],
+        )
+        time.sleep(_SETTLE_POLL_S)
+        if any(operation.error and operation.kind != "get" for operation in history):
+            # A write that timed out may have taken effect since the last read.
+            history += read_final_values(access, dataset, history, all_keys=False)
+            checker.current_tags = checker.values.keys() & get_current_tags(dataset, history)
 
 
 def check_clients(dataset: Dataset, history: Sequence[Operation]) -> list[Violation]:
