@@ -10,7 +10,7 @@ from support.archival import (
     BLOCK_SIZE,
     BUCKET,
     count_skipped_blocks,
-    list_piece_files,
+    list_copy_files,
     run_job,
     upload_blocks,
     verify_archived_cluster,
@@ -24,7 +24,7 @@ def find_replicas(cluster: Cluster, objects: dict[str, bytes]) -> dict[str, list
     """Returns the files of each object, recognized by their payload."""
     keys = {contents: key for key, contents in objects.items()}
     replicas: dict[str, list[Path]] = {key: [] for key in objects}
-    for path in list_piece_files(cluster):
+    for path in list_copy_files(cluster):
         replicas[keys[path.read_bytes()[:BLOCK_SIZE]]].append(path)
     assert all(len(paths) == 3 for paths in replicas.values())
     return replicas

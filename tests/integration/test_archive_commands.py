@@ -12,7 +12,7 @@ from support.archival import (
     count_skipped_blocks,
     get_job_status,
     get_share,
-    list_piece_files,
+    list_copy_files,
     run_job,
     start_job,
     upload_blocks,
@@ -117,7 +117,7 @@ def test_bad_input_names_its_cause_and_starts_no_job(cluster, tmp_path: Path) ->
 
 def test_plan_forecasts_without_changing_anything(slow_cluster) -> None:
     upload_blocks(slow_cluster, [BLOCK_SIZE] * 40, bucket="forecast")
-    files = list_piece_files(slow_cluster)
+    files = list_copy_files(slow_cluster)
     arguments = ("archive", "plan", "--older-than", "0s", "--bucket", "forecast", "--window")
     missed = slow_cluster.run_json(*arguments, "1s")
     assert missed["archived_bytes"] == 40 * BLOCK_SIZE
@@ -125,7 +125,7 @@ def test_plan_forecasts_without_changing_anything(slow_cluster) -> None:
     assert not missed["window_met"] and missed["bottleneck_links"]
     assert missed["required_shares"][0]["required_share"] > float(get_share(100e3))
     assert slow_cluster.run_json(*arguments, "1h")["window_met"]
-    assert list_piece_files(slow_cluster) == files
+    assert list_copy_files(slow_cluster) == files
 
 
 def test_pause_resume_and_set_share_act_on_the_running_job(slow_cluster) -> None:
@@ -153,7 +153,7 @@ def test_pause_resume_and_set_share_act_on_the_running_job(slow_cluster) -> None
 def test_cancel_aborts_the_stripes_in_flight_and_leaves_no_file(slow_cluster) -> None:
     cluster = slow_cluster
     objects = upload_blocks(cluster, [4 * BLOCK_SIZE] * 100, bucket="cancel")
-    file_count = len(list_piece_files(cluster))
+    file_count = len(list_copy_files(cluster))
     start_job(cluster, "--bucket", "cancel")
     wait_for_stripes_in_flight(cluster)
     assert cluster.run_json("archive", "cancel")["state"] == "cancelled"
@@ -163,7 +163,7 @@ def test_cancel_aborts_the_stripes_in_flight_and_leaves_no_file(slow_cluster) ->
     assert count_skipped_blocks(status) == {"cancelled": 100 - status["archived_blocks"]}
     assert "has ended" in cluster.run("archive", "resume", check=False).stderr
     expected_count = file_count - 16 * status["stripes_committed"]
-    wait_until(lambda: len(list_piece_files(cluster)) == expected_count, "the files' removal")
+    wait_until(lambda: len(list_copy_files(cluster)) == expected_count, "the files' removal")
     verify_objects(cluster.create_s3_client(), "cancel", objects)
 
 

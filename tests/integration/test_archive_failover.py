@@ -13,7 +13,7 @@ from support.archival import (
     create_slow_topology,
     get_job_status,
     get_share,
-    list_piece_files,
+    list_copy_files,
     start_job,
     upload_blocks,
     verify_archived_cluster,
@@ -40,7 +40,7 @@ def wait_for_parity_target(cluster: Cluster) -> str:
 def test_killed_parity_target_deletes_no_replica_and_leaves_no_file(create_cluster) -> None:
     cluster = create_cluster(**create_slow_topology(50e3))
     objects = upload_blocks(cluster, [8 * BLOCK_SIZE] * 10)
-    replicas = list_piece_files(cluster)
+    replicas = list_copy_files(cluster)
     start_job(cluster)
     target = wait_for_parity_target(cluster)
     cluster.run("archive", "pause")
@@ -49,7 +49,7 @@ def test_killed_parity_target_deletes_no_replica_and_leaves_no_file(create_clust
     wait_until(lambda: get_job_status(cluster)["failed_attempts"] == 1, "the attempt's abort")
 
     assert list_stripes(cluster) == []
-    assert replicas <= list_piece_files(cluster)
+    assert replicas <= list_copy_files(cluster)
     cluster.start()
     cluster.run("archive", "set-share", "30%")
     cluster.run("archive", "resume")

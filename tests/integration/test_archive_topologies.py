@@ -8,7 +8,7 @@ from support.archival import (
     BLOCK_SIZE,
     count_skipped_blocks,
     create_slow_topology,
-    list_piece_files,
+    list_copy_files,
     run_job,
     start_job,
     upload_blocks,
@@ -39,14 +39,14 @@ def test_job_finishes_within_the_placement_rules(
 def test_too_few_racks_fail_the_job_with_the_cause_and_keep_every_replica(create_cluster) -> None:
     cluster = create_cluster(rack_count=3, nodes_per_rack=5)
     upload_blocks(cluster, [BLOCK_SIZE] * 20)
-    replicas = list_piece_files(cluster)
+    replicas = list_copy_files(cluster)
 
     result = cluster.run("archive", "run", "--older-than", "0s", "--json", check=False)
 
     status = json.loads(result.stdout)
     assert result.returncode != 0 and "rack" in result.stderr.splitlines()[-1]
     assert (status["state"], count_skipped_blocks(status)) == ("failed", {"job-failed": 20})
-    assert list_piece_files(cluster) == replicas
+    assert list_copy_files(cluster) == replicas
 
 
 def test_rack_added_mid_run_receives_parities(create_cluster) -> None:

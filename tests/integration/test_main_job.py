@@ -7,6 +7,7 @@ from pathlib import Path
 
 from support.cluster import STRIPELINE, Cluster
 from support.objects import upload_objects, verify_objects
+from support.storage import list_piece_files
 
 KIB = 1024
 BUCKET = "media"
@@ -19,11 +20,7 @@ def download_with_aws_cli(cluster: Cluster, key: str) -> bytes:
 
 
 def measure_piece_bytes(cluster: Cluster) -> int:
-    return sum(
-        path.stat().st_size
-        for node in cluster.list_processes("node")
-        for path in Path(node["data_directory"]).glob("pieces/*")
-    )
+    return sum(path.stat().st_size for path in list_piece_files(cluster))
 
 
 def test_objects_stay_exact_through_archival_losses_and_restart(create_cluster) -> None:

@@ -6,11 +6,7 @@ from pathlib import Path
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
 from support.objects import upload_objects, verify_objects
-from support.storage import run_fsck
-
-
-def count_piece_files(cluster: Cluster) -> int:
-    return len(list(cluster.directory.glob("r*n*/pieces/*")))
+from support.storage import list_piece_files, run_fsck
 
 
 def wait_for_reachable_voters(cluster: Cluster, voter_count: int) -> None:
@@ -27,7 +23,7 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert backup.stat().st_mode & 0o077 == 0
     assert "exists" in cluster.run("metadata", "backup", "--output", backup, check=False).stderr
     upload_objects(s3, "media", [10_000] * 5, prefix="after-backup-")
-    file_count = count_piece_files(cluster)
+    file_count = len(list_piece_files(cluster))
 
     restore = ("metadata", "restore", "--name", VOTERS[2], "--from")
     assert cluster.run(*restore, backup, check=False).returncode != 0  # It is running.
@@ -60,12 +56,12 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     verify_objects(s3, "media", objects)
     assert s3.list_objects_v2(Bucket="media")["KeyCount"] == len(objects)
     # Every node has reconciled, and the files that the backup does not know are still there.
-    assert count_piece_files(cluster) == file_count > 0
+    assert len(list_piece_files(cluster)) == file_count > 0
 
     # fsck names them, and only the operator's explicit choice lets them be deleted.
     report = run_fsck(cluster)
     assert report["problem_counts"] == {"orphan_file": 15} and report["deletes_frozen"]
-    assert count_piece_files(cluster) == file_count
+    assert len(list_piece_files(cluster)) == file_count
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     wait_until(lambda: run_fsck(cluster)["ok"], "the orphans to be deleted")
     verify_objects(s3, "media", objects)

@@ -23,18 +23,18 @@ SHORT_LOG = '[meta]\nlog_retention = "16KiB"\n'
 def inject_fault(metas: MetalogCluster, history: AppendHistory, generator: random.Random) -> None:
     """Fails the writer and perhaps another voter, waits for progress, and repairs them."""
     writer = metas.find_writer(*VOTERS)
-    victims = sorted({writer, generator.choice(VOTERS)})
+    targets = sorted({writer, generator.choice(VOTERS)})
     fault = generator.choice(["kill", "wipe", "pause", "pause-meta", "kill-etcd", "kill-all"])
     if fault in ("kill", "wipe"):
-        metas.kill(*victims)
+        metas.kill(*targets)
         history.wait_for_progress()
         if fault == "wipe":
-            metas.wipe(*victims)
-        metas.start(*victims)
+            metas.wipe(*targets)
+        metas.start(*targets)
     elif fault == "pause":
-        metas.send_signal(signal.SIGSTOP, *victims)
+        metas.send_signal(signal.SIGSTOP, *targets)
         history.wait_for_progress()
-        metas.send_signal(signal.SIGCONT, *victims)
+        metas.send_signal(signal.SIGCONT, *targets)
     elif fault == "pause-meta":
         metas.processes[writer].send_signal(signal.SIGSTOP)
         history.wait_for_progress()

@@ -32,8 +32,7 @@ MARKUP_PREFIX = '<b id="injected">&'
 
 
 def get_port(cluster: Cluster, name: str, offset: int) -> int:
-    archivers = tomllib.loads(cluster.config_path.read_text())["archivers"]
-    return int(next(entry["port"] for entry in archivers if entry["name"] == name)) + offset
+    return int(cluster.get_process(name)["port"]) + offset
 
 
 def get_password(cluster: Cluster) -> str:

@@ -75,7 +75,7 @@ def count_skipped_blocks(status: JobStatus) -> dict[str, int]:
     return {entry["reason"]: entry["blocks"] for entry in status["skipped"]}
 
 
-def list_piece_files(cluster: Cluster) -> set[Path]:
+def list_copy_files(cluster: Cluster) -> set[Path]:
     """Returns every finished or partial copy on the nodes' disks."""
     return {
         path
@@ -102,7 +102,7 @@ def verify_archived_cluster(
         assert max(Counter(piece["rack"] for piece in pieces).values()) <= 4, stripe
 
     def has_exact_files() -> bool:
-        files = list_piece_files(cluster)
+        files = list_copy_files(cluster)
         pieces = {
             Path(piece["file"]) for entry in list_stripes(cluster) for piece in entry["pieces"]
         }

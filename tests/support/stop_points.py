@@ -1,4 +1,7 @@
-"""Crashes roles while the archiver leader is frozen at one step of the commit protocol."""
+"""Crashes roles while the archiver leader is frozen at one step of the commit protocol.
+
+Each role has a test file of its own, because pytest runs files, not tests, in parallel.
+"""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -17,9 +20,9 @@ def crash_at_each_step(
     create_cluster: Callable[..., Cluster],
     monkeypatch: pytest.MonkeyPatch,
     directory: Path,
-    choose_victims: Callable[[Cluster, str], list[str]],
+    choose_targets: Callable[[Cluster, str], list[str]],
 ) -> None:
-    """Runs one job per step, killing and restarting `choose_victims(cluster, leader)` there."""
+    """Runs one job per step, killing and restarting `choose_targets(cluster, leader)` there."""
     monkeypatch.setenv("STRIPELINE_STOP_POINT_DIRECTORY", str(directory))
     cluster = create_cluster(**archival.create_slow_topology(2e6))
     objects: dict[str, bytes] = {}
@@ -29,9 +32,9 @@ def crash_at_each_step(
         leader = archival.start_job(cluster)["leader"]
         wait_until(lambda: not (directory / step).exists(), f"the stop point {step}")
 
-        victims = choose_victims(cluster, leader)
-        cluster.stop(*victims)
-        if leader not in victims:
+        targets = choose_targets(cluster, leader)
+        cluster.stop(*targets)
+        if leader not in targets:
             cluster.resume(leader)
         cluster.start()
 
