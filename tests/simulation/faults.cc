@@ -30,7 +30,8 @@ Process& DrawProcess(World& world) {
 
 Duration DrawFaultDuration(World& world) {
   const Duration maximum = world.timeline.DrawChance(0.5) ? 500ms : kMaxFaultDuration;
-  return std::min(world.timeline.DrawDuration({}, maximum), world.calm_time - world.timeline.now());
+  return std::min(world.timeline.DrawDuration({}, maximum),
+                  world.fault_end_time - world.timeline.now());
 }
 
 void CrashFor(World& world, Process& process, Duration duration) {
@@ -124,7 +125,7 @@ void ScheduleMessageFaults(World& world) {
   if (world.bug == PlantedBug::kRetryAsNewRequest) faults.long_delay = 0.2;
   world.bit_flip_probability = draw_probability(0.03);
   world.timeline.Schedule(kFirstFaultTime, [&world, faults] { world.network.SetFaults(faults); });
-  world.timeline.Schedule(world.calm_time - world.timeline.now(), [&world] {
+  world.timeline.Schedule(world.fault_end_time - world.timeline.now(), [&world] {
     world.network.SetFaults({});
     world.bit_flip_probability = 0;
   });
@@ -149,7 +150,7 @@ void ScheduleFaults(World& world) {
       StartDrain(world, drained_node);
     };
     world.timeline.Schedule(
-        world.timeline.DrawDuration(kFirstFaultTime, world.calm_time - world.timeline.now()),
+        world.timeline.DrawDuration(kFirstFaultTime, world.fault_end_time - world.timeline.now()),
         inject);
   }
 }

@@ -4,7 +4,7 @@
 
 namespace stripeline::simulation {
 
-// Schedules random faults between now and the world's calm time, by which all of them have ended.
+// Schedules random faults between now and `world.fault_end_time`, by which all of them have ended.
 // Any number of processes may be down at once, but at most two nodes ever lose synced data.
 void ScheduleFaults(World& world);
 

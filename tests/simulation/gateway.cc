@@ -23,7 +23,7 @@ Coroutine<> Gateway::RunCustomer() {
   const double delete_probability = timeline().random().DrawFraction();
   const Duration max_pause = timeline().DrawDuration(500ms, 6s);
   co_await SleepBetween({}, 5s);
-  while (timeline().now() < world_.calm_time) {
+  while (timeline().now() < world_.fault_end_time) {
     const std::string key = make_key(timeline().random().DrawIndex(kKeyCount));
     if (timeline().DrawChance(delete_probability)) {
       co_await DeleteObject(key);

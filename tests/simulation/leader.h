@@ -35,7 +35,7 @@ class Leader {
   }
   bool CanStartWork() const { return directory_.is_settled() && process_.now() >= links_idle_at_; }
   bool MayReclaimSpares() const {
-    return !world_.defers_reclaim || world_.timeline.now() >= world_.calm_time;
+    return !world_.defers_reclaim || world_.timeline.now() >= world_.fault_end_time;
   }
 
   // leader.cc

@@ -83,7 +83,7 @@ Coroutine<> Leader::RepairGroup(RepairQueue::Entry entry) {
     status = co_await RunNextStep(entry, is_done);
   if (!status.ok()) world_.last_repair_error = status;
   // The backoff only costs time, so it applies only while the faults last.
-  repair_queue_.Finish(entry.id, status.ok() || world_.timeline.now() >= world_.calm_time,
+  repair_queue_.Finish(entry.id, status.ok() || world_.timeline.now() >= world_.fault_end_time,
                        process_.now());
   StartRepairs();
 }

@@ -52,7 +52,7 @@ Coroutine<> PlanRun::RunTask(NodeId node, std::shared_ptr<PlanRun> /*self*/) {
     for (const proto::FlowGrant& grant : ListGrants(node)) *request.add_grants() = grant;
     Node& server = *world.nodes[node];
     const bool breaks_early =
-        world.timeline.now() < world.calm_time && world.timeline.DrawChance(0.01);
+        world.timeline.now() < world.fault_end_time && world.timeline.DrawChance(0.01);
     const auto response = co_await world.network.Call(
         process, server,
         breaks_early ? world.timeline.DrawDuration({}, kMinTaskTimeout) : kMaxTaskTimeout,

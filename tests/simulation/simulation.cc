@@ -50,10 +50,10 @@ void StartCluster(World& world) {
 }
 
 void RunUntilConverged(World& world) {
-  const TimePoint deadline = world.calm_time + kConvergenceTimeout;
+  const TimePoint deadline = world.fault_end_time + kConvergenceTimeout;
   while (world.outcome.violation.empty()) {
     world.timeline.RunUntil(world.timeline.now() + 1s);
-    if (world.timeline.now() < world.calm_time + kMaxMessageDelay) continue;
+    if (world.timeline.now() < world.fault_end_time + kMaxMessageDelay) continue;
     const std::string unfinished_work = world.invariants->FindUnfinishedWork();
     if (unfinished_work.empty()) return;
     if (world.timeline.now() < deadline) continue;
@@ -71,7 +71,7 @@ World::World(uint64_t seed, PlantedBug planted_bug)
       topology(DrawTopology(timeline.random())),
       placement{.policy = static_cast<PlacementPolicy>(timeline.random().DrawIndex(4))},
       placer(std::make_unique<ReplicaPlacer>(topology, placement)),
-      calm_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase)),
+      fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase)),
       invariants(std::make_unique<Invariants>(*this)),
       meta(std::make_unique<MetaServer>(*this)) {
   for (NodeId node = 0; node < topology.node_count(); ++node) {

@@ -42,7 +42,7 @@ struct World {
   PlacementOptions placement;
   std::unique_ptr<ReplicaPlacer> placer;
   // Until this time the customers write and faults happen.
-  TimePoint calm_time;
+  TimePoint fault_end_time;
   // The probability that a node computes a wrong row.
   double bit_flip_probability = 0;
   // Spares stay until the faults end, so that repair gets to adopt them.
