@@ -16,10 +16,10 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <fstream>
 
 #include "benchmarks/flow_benchmark/chain_driver.h"
 #include "benchmarks/flow_benchmark/servers.h"
+#include "benchmarks/process_usage.h"
 #include "config/files.h"
 #include "net/certificates.h"
 #include "scheduling/wire_cost.h"
@@ -67,21 +67,7 @@ class ChildProcess {
     waitpid(pid_, nullptr, 0);
   }
 
-  double GetCpuSeconds() const {
-    clockid_t clock = 0;
-    timespec time{};
-    STRIPELINE_CHECK(clock_getcpuclockid(pid_, &clock) == 0 && clock_gettime(clock, &time) == 0);
-    return ToSeconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-  }
-
-  uint64_t GetPeakMemoryKib() const {
-    std::ifstream status(absl::StrCat("/proc/", pid_, "/status"));
-    for (std::string word; status >> word && word != "VmHWM:";) {
-    }
-    uint64_t kib = 0;
-    status >> kib;
-    return kib;
-  }
+  pid_t pid() const { return pid_; }
 
  private:
   pid_t pid_;
@@ -124,10 +110,10 @@ void CompareHopWithRelay(const Options& options) {
   const auto measure = [&](const char* name, BenchmarkChain chain, const ChildProcess& process) {
     chain.row_count = options.row_count;
     chain.wire_bytes_per_s = kUnpacedRate;
-    const double cpu_before = process.GetCpuSeconds();
+    const double cpu_before = GetCpuSeconds(process.pid());
     double seconds = 0;
     for (int block = 0; block < kBlocksPerRun; ++block) seconds += local.driver.RunChain(chain);
-    const double cpu_seconds = process.GetCpuSeconds() - cpu_before;
+    const double cpu_seconds = GetCpuSeconds(process.pid()) - cpu_before;
     absl::PrintF("%s: %.2f GB/s, %.2f GB per CPU second; ", name, gigabytes / seconds,
                  gigabytes / cpu_seconds);
     return std::pair(seconds, cpu_seconds);
@@ -149,7 +135,7 @@ void MeasureBacklog(const Options& options) {
                                                 .wire_bytes_per_s = kUnpacedRate},
                                                options.chain_count);
   absl::PrintF("%d chains in %.1f s; peak memory of the hop: %d MiB\n", options.chain_count,
-               seconds, local.hop_process.GetPeakMemoryKib() / kKiB);
+               seconds, GetPeakMemoryKib(local.hop_process.pid()) / kKiB);
 }
 
 void WriteKeys(const Options& options) {

@@ -1,14 +1,13 @@
 #include "benchmarks/archiver_benchmark/job_measurement.h"
 
 #include <algorithm>
-#include <ctime>
-#include <fstream>
 #include <iostream>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "benchmarks/archiver_benchmark/metadata_loader.h"
+#include "benchmarks/process_usage.h"
 #include "net/process_lock.h"
 #include "protocol/archival/job_state.h"
 
@@ -23,22 +22,6 @@ struct Progress {
   uint64_t committed_count = 0;
   uint64_t pending_delete_count = 0;
 };
-
-double GetCpuSeconds(pid_t process) {
-  clockid_t clock = 0;
-  timespec time{};
-  STRIPELINE_CHECK(clock_getcpuclockid(process, &clock) == 0 && clock_gettime(clock, &time) == 0);
-  return ToSeconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
-
-uint64_t GetPeakMemoryKib(pid_t process) {
-  std::ifstream file(absl::StrCat("/proc/", process, "/status"));
-  for (std::string word; file >> word && word != "VmHWM:";) {
-  }
-  uint64_t kib = 0;
-  file >> kib;
-  return kib;
-}
 
 // Covers the time between 10% and 90% of the committed stripes.
 nlohmann::json SummarizeSustainedRates(const std::vector<Progress>& history,

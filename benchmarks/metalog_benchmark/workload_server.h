@@ -6,6 +6,7 @@ namespace stripeline {
 
 // Runs a replica, and serves these pages without authentication on its port + 1000:
 //   /get/KEY                          a linearizable read
+//   /get-in-transaction/KEY           a read inside a transaction that writes nothing
 //   /append/KEY/TEXT                  appends TEXT to the value and returns the new value
 //   /frozen                           "1" while deletes are frozen, else "0"
 //   /commit/CLIENTS/SECONDS/RECORDS   transactions that each insert RECORDS new block records
