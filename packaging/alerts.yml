@@ -26,7 +26,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The metadata service has no writer, so reads and writes fail.
+          summary: The metadata service has no writer, so writes and archival fail.
       - alert: StripelineDamagedCopies
         expr: max(stripeline_space{counter="damaged_copy_count"}) > 0
         for: 1h
