@@ -76,8 +76,7 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
                                 {"port", process.address.port},
                                 {"data_directory", process.data_directory.string()}};
   if (process.role == Role::kNode) description["rack"] = process.rack;
-  if (const auto pid = FindRunningProcess(process).value_or(std::nullopt))
-    description["pid"] = *pid;
+  if (const auto pid = FindKnownProcess(process)) description["pid"] = *pid;
   return description;
 }
 

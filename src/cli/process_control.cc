@@ -39,11 +39,6 @@ std::string ReadLastLine(const std::filesystem::path& path) {
   return last_line;
 }
 
-// Returns nothing also if the lock is unreadable.
-std::optional<pid_t> FindKnownProcess(const ProcessConfig& process) {
-  return FindRunningProcess(process).value_or(std::nullopt);
-}
-
 // Starts processes and remembers them, so that it can notice their exit or undo a failed start.
 class Launcher {
  public:

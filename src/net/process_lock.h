@@ -18,4 +18,9 @@ absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process);
 // cannot be read, as on a failed disk.
 absl::StatusOr<std::optional<pid_t>> FindRunningProcess(const ProcessConfig& process);
 
+// As FindRunningProcess, but returns nothing if the lock is unreadable.
+inline std::optional<pid_t> FindKnownProcess(const ProcessConfig& process) {
+  return FindRunningProcess(process).value_or(std::nullopt);
+}
+
 }  // namespace stripeline
