@@ -4,6 +4,7 @@
 
 #include "client/meta_client.h"
 #include "net/async.h"
+#include "net/rpc_status.h"
 
 namespace stripeline {
 
@@ -18,8 +19,7 @@ Task<absl::StatusOr<MetaResponseOf<Request>>> CallUntilAnswered(MetaClient& meta
     const absl::Status status =
         co_await meta.Invoke(request, response, MetaMethod<Request>::kKind, kDefaultMetaTimeout);
     if (status.ok()) co_return response;
-    if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) &&
-        !absl::IsPermissionDenied(status)) {
+    if (!IsRetryable(status) && !absl::IsPermissionDenied(status)) {
       co_return status;
     }
     spdlog::warn("Repeating {}: {}", Request::descriptor()->name(), status.ToString());

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/metadata_output.h"
 #include "net/rpc.h"
+#include "net/rpc_status.h"
 
 namespace stripeline {
 namespace {
@@ -27,7 +28,7 @@ Task<json> ProbeProcess(RpcClient& rpc, const ProcessConfig& process, std::strin
   const absl::Status status =
       (co_await rpc.Call<proto::MetaResponse>(process.address, probe, {.timeout = kProbeTimeout}))
           .status();
-  const bool is_up = !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+  const bool is_up = !IsRetryable(status);
   co_return json{{"name", process.name},
                  {"state", is_up ? "up" : "down"},
                  {"leader", is_up && process.name == leader_name}};

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "net/async.h"
+#include "net/rpc_status.h"
 
 namespace stripeline {
 namespace {
@@ -29,7 +30,7 @@ Task<absl::Status> ArchiverClient::Invoke(const google::protobuf::Message& reque
     for (size_t tried_count = 0; tried_count < addresses_.size(); ++tried_count) {
       status = co_await client_.Invoke(addresses_[leader_index_], request, response,
                                        {.timeout = options.attempt_timeout});
-      if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) co_return status;
+      if (!IsRetryable(status)) co_return status;
       leader_index_ = (leader_index_ + 1) % addresses_.size();
     }
     if (Clock::now() >= deadline) {

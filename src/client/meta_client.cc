@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "net/async.h"
 #include "net/rpc.h"
+#include "net/rpc_status.h"
 
 namespace stripeline {
 namespace {
@@ -30,10 +31,6 @@ bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 Duration GetHedgeDelay(MetaMethodKind kind, const proto::MetaRequest& request) {
   if (NeedsWriter(kind)) return kWriterHedgeDelay;
   return IsLongQuery(kind, request.body().size()) ? kScanHedgeDelay : kQueryHedgeDelay;
-}
-
-bool IsRetryable(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "net/rpc_status.h"
 #include "node/disk_identity.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
@@ -26,10 +27,6 @@ constexpr Duration kReconcileDelayAfterFailover = 10s;
 // Spreads the calls of nodes that started together.
 Duration AddJitter(Duration delay) {
   return FromSeconds(ToSeconds(delay) * absl::Uniform(absl::BitGen(), 0.5, 1.5));
-}
-
-bool IsTransient(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }
 
 proto::NodeDeclaration DeclareNode(const RoleContext& role, uint64_t capacity_bytes) {
@@ -81,7 +78,7 @@ Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() 
 Task<absl::Status> NodeAgent::Register() {
   CO_ASSIGN_OR_RETURN(const proto::RegisterNodeRequest request, co_await BuildRegistration());
   absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
-  while (IsTransient(response.status())) {
+  while (IsRetryable(response.status())) {
     spdlog::warn("cannot register yet: {}", ToStd(response.status().message()));
     co_await Sleep(AddJitter(kRetryDelay));
     response = co_await meta_.Call(request);
