@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "base/saturating.h"
 #include "node/task_failure.h"
 #include "protocol/task_validator.h"
 
@@ -12,11 +13,6 @@ namespace {
 
 // The unit in which a flow interleaves its rows. Part of the flow protocol.
 constexpr uint64_t kColumnBytes = 4096;
-
-// Returns how many of the `size` bytes at `position` are below `length`.
-uint64_t Clip(uint64_t position, uint64_t size, uint64_t length) {
-  return std::min(size, length - std::min(length, position));
-}
 
 uint64_t GetRowSegmentBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
   return std::min(step.length(), segment_bytes / step.row_count() / kColumnBytes * kColumnBytes);
@@ -51,7 +47,7 @@ uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t s
 Task<absl::Status> StepRunner::Run() {
   for (uint64_t position = 0; position < step_.length(); position += segment_bytes_) {
     CO_RETURN_IF_ERROR(ports_.status);
-    const uint64_t size = Clip(position, segment_bytes_, step_.length());
+    const uint64_t size = ClipRangeLength(position, segment_bytes_, step_.length());
     std::ranges::fill(rows_, '\0');
     if (!source_inputs_.empty()) {
       CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return FoldSources(position, size); }));
@@ -67,7 +63,8 @@ Task<absl::Status> StepRunner::Run() {
 absl::Status StepRunner::FoldSources(uint64_t position, uint64_t size) {
   for (const Input& input : source_inputs_) {
     const PieceReader& source = ports_.sources[input.description->source_index()];
-    const uint64_t length = Clip(position, size, ClipToStep(step_, source.info().length));
+    const uint64_t length =
+        ClipRangeLength(position, size, ClipToStep(step_, source.info().length));
     if (length == 0) continue;
     const absl::StatusOr<std::string_view> bytes =
         source.ReadVerified(step_.offset() + position, length, source_buffer_);
@@ -82,7 +79,8 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
     for (const Input& input : flow_inputs_) {
       const proto::TaskFlow& flow = input.description->flow();
       FlowReceiver& receiver = ports_.receivers.at(flow.index());
-      const uint64_t bytes = flow.row_count() * Clip(column, kColumnBytes, flow.row_length());
+      const uint64_t bytes =
+          flow.row_count() * ClipRangeLength(column, kColumnBytes, flow.row_length());
       if (bytes == 0) continue;
       if (receiver.queued_bytes().size() < bytes) {
         CO_RETURN_IF_ERROR(co_await receiver.WaitForBytes(bytes));
@@ -93,7 +91,7 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
     for (const proto::StepOutput* output : flow_outputs_) {
       const proto::TaskFlow& flow = output->flow();
       FlowSender& sender = ports_.senders.at(flow.index());
-      const uint64_t width = Clip(column, kColumnBytes, flow.row_length());
+      const uint64_t width = ClipRangeLength(column, kColumnBytes, flow.row_length());
       if (width == 0) continue;
       if (!sender.has_room()) CO_RETURN_IF_ERROR(co_await sender.WaitForRoom());
       for (uint32_t row = 0; row < flow.row_count(); ++row) {
@@ -107,7 +105,8 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
 absl::Status StepRunner::WriteOutputs(uint64_t position, uint64_t size) {
   for (const proto::StepOutput* output : file_outputs_) {
     const PieceWriter& writer = *ports_.outputs[output->output_index()];
-    const uint64_t length = Clip(position, size, ClipToStep(step_, writer.info().length));
+    const uint64_t length =
+        ClipRangeLength(position, size, ClipToStep(step_, writer.info().length));
     if (length == 0) continue;
     RETURN_IF_ERROR(AttributeToDisk(writer.WritePayload(
         step_.offset() + position, {GetRow(output->first_row(), position), length})));

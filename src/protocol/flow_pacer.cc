@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/saturating.h"
+
 namespace stripeline {
 namespace {
 
@@ -176,7 +178,7 @@ uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pen
   if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
   // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
   const uint64_t peer_room =
-      sample.peer_window_bytes - std::min(sample.peer_window_bytes, sample.unacknowledged_bytes);
+      SubtractSaturating(sample.peer_window_bytes, sample.unacknowledged_bytes);
   return pending_bytes <= peer_room ? pending_bytes : peer_room - peer_room % sample.segment_bytes;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/saturating.h"
 #include "coding/piece_limits.h"
 #include "coding/reed_solomon.h"
 
@@ -163,7 +164,7 @@ absl::Status ValidateNodeTask(const proto::NodeTask& task) {
 }
 
 uint64_t ClipToStep(const proto::TaskStep& step, uint64_t piece_length) {
-  return std::min(step.length(), piece_length - std::min(piece_length, step.offset()));
+  return ClipRangeLength(step.offset(), step.length(), piece_length);
 }
 
 }  // namespace stripeline

@@ -13,6 +13,7 @@
 #include <string>
 #include <utility>
 
+#include "base/saturating.h"
 #include "coding/piece_limits.h"
 #include "config/files.h"
 
@@ -22,8 +23,6 @@ namespace {
 constexpr const char* kDeletedCopyPayload = "stripeline/deleted-copy";
 
 constexpr size_t kRememberedDeleteCount = 100'000;
-
-uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 // File system blocks are as large as chunks.
 uint64_t GetAllocatedBytes(uint64_t file_size) { return AlignUpToChunk(file_size); }

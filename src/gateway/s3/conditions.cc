@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/saturating.h"
 #include "gateway/http/date.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/target.h"
@@ -33,7 +34,7 @@ std::optional<bool> IsModifiedSince(const Validators& validators, absl::string_v
 }  // namespace
 
 absl::StatusOr<ByteRange> RangeSpec::Resolve(uint64_t object_size) const {
-  const uint64_t offset = first ? *first : object_size - std::min(object_size, last.value_or(0));
+  const uint64_t offset = first ? *first : SubtractSaturating(object_size, last.value_or(0));
   if (offset >= object_size) {
     return MakeS3Error(kInvalidRange, absl::StrCat("the range selects no bytes: offset=", offset,
                                                    " object_size=", object_size));

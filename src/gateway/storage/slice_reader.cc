@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/saturating.h"
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 
@@ -96,7 +97,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 
   // Pieces that end before the range does count as zero-padded.
   uint64_t GetLengthIn(const proto::BlockRecord& piece) const {
-    return std::min(length_, piece.length() - std::min(piece.length(), offset_));
+    return ClipRangeLength(offset_, length_, piece.length());
   }
 
   std::vector<const proto::BlockRecord*> ListOtherPieces() const {

@@ -6,12 +6,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
+
 namespace stripeline {
-namespace {
-
-uint64_t SubtractOrZero(uint64_t total, uint64_t part) { return total - std::min(total, part); }
-
-}  // namespace
 
 std::string GetJobStateName(proto::JobState state) {
   return absl::AsciiStrToLower(absl::StripPrefix(proto::JobState_Name(state), "JOB_STATE_"));
@@ -92,9 +89,9 @@ void SetSkippedBlocks(const std::vector<SkipSummary>& summaries,
 }
 
 uint64_t GetUnaccountedBytes(const proto::JobRecord& record, const proto::JobCounters& counters) {
-  uint64_t bytes = SubtractOrZero(record.selected_bytes(), counters.archived_bytes());
+  uint64_t bytes = SubtractSaturating(record.selected_bytes(), counters.archived_bytes());
   for (const proto::SkippedBlocks& skipped : record.skipped()) {
-    bytes = SubtractOrZero(bytes, skipped.bytes());
+    bytes = SubtractSaturating(bytes, skipped.bytes());
   }
   return bytes;
 }
@@ -103,12 +100,12 @@ std::optional<SkipSummary> ExplainRemainingBlocks(const proto::JobRecord& record
                                                   const proto::JobCounters& counters,
                                                   const std::vector<SkipSummary>& skipped,
                                                   bool was_stopped) {
-  SkipSummary rest{.block_count = SubtractOrZero(record.selected_blocks(),
-                                                 counters.stripe_count() * kStripeBlockCount),
-                   .bytes = SubtractOrZero(record.selected_bytes(), counters.archived_bytes())};
+  SkipSummary rest{.block_count = SubtractSaturating(record.selected_blocks(),
+                                                     counters.stripe_count() * kStripeBlockCount),
+                   .bytes = SubtractSaturating(record.selected_bytes(), counters.archived_bytes())};
   for (const SkipSummary& summary : skipped) {
-    rest.block_count = SubtractOrZero(rest.block_count, summary.block_count);
-    rest.bytes = SubtractOrZero(rest.bytes, summary.bytes);
+    rest.block_count = SubtractSaturating(rest.block_count, summary.block_count);
+    rest.bytes = SubtractSaturating(rest.bytes, summary.bytes);
   }
   if (rest.block_count == 0) return std::nullopt;
   if (record.state() == proto::JOB_STATE_CANCELLED) {
