@@ -9,6 +9,7 @@
 
 #include "archiver/stop_point.h"
 #include "proto/node.pb.h"
+#include "protocol/copy_messages.h"
 
 namespace stripeline {
 namespace {
@@ -107,9 +108,7 @@ Task<void> Reclaimer::PurgeDeletedBatches() {
       const DeleteBatch& batch = batches.emplace_back(std::move(deleted_batches_.front()));
       deleted_batches_.pop_front();
       for (const std::string& copy_id : batch.copy_ids) {
-        proto::CopyLocation& copy = *request.add_copies();
-        copy.set_copy_id(copy_id);
-        copy.set_node_id(batch.node);
+        *request.add_copies() = MakeCopyLocation(batch.node, copy_id);
       }
     }
     if (deleted_batches_.empty()) has_deleted_batches_.Reset();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "maintenance/group_lookup.h"
+#include "protocol/copy_messages.h"
 
 namespace stripeline {
 namespace {
@@ -151,9 +152,7 @@ Task<absl::Status> RepairFinder::PurgeTombstones(const proto::ListCopiesResponse
   proto::PurgeCopiesRequest request;
   for (const proto::CopyRecord& copy : page.copies()) {
     if (copy.state() != proto::COPY_TOMBSTONED) continue;
-    proto::CopyLocation& location = *request.add_copies();
-    location.set_node_id(copy.node_id());
-    location.set_copy_id(copy.copy_id());
+    *request.add_copies() = MakeCopyLocation(copy.node_id(), copy.copy_id());
   }
   if (request.copies().empty()) co_return absl::OkStatus();
   co_return (co_await services_.meta.Call(std::move(request))).status();

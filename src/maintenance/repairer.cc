@@ -9,6 +9,7 @@
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
 #include "planning/plan_flows.h"
+#include "protocol/copy_messages.h"
 
 namespace stripeline {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "maintenance/group_lookup.h"
+#include "protocol/copy_messages.h"
 #include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
@@ -91,9 +92,7 @@ Task<absl::Status> RemoveDeletedCopies(MetaClient& meta, NodeId node,
 Task<absl::Status> ReportBadCopy(MetaClient& meta, NodeId node, std::string copy_id,
                                  std::string cause) {
   proto::ReportBadCopiesRequest request;
-  proto::CopyLocation& copy = *request.add_copies();
-  copy.set_node_id(node);
-  copy.set_copy_id(std::move(copy_id));
+  *request.add_copies() = MakeCopyLocation(node, std::move(copy_id));
   request.set_cause(std::move(cause));
   co_return (co_await meta.Call(std::move(request))).status();
 }

@@ -1,6 +1,7 @@
 // Drives repair, drain, compaction and the scrub, as src/maintenance does.
 
 #include "pricing/link_prices.h"
+#include "protocol/copy_messages.h"
 #include "protocol/metadata/block_copies.h"
 #include "tests/simulation/leader.h"
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/node_client.h"
+#include "protocol/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -19,10 +20,7 @@ constexpr uint64_t kDecodeMemoryDivisor = 2;
 }  // namespace
 
 proto::CopyLocation GenerateCopyLocation(NodeId node) {
-  proto::CopyLocation location;
-  location.set_copy_id(CopyId::Generate().ToBytes());
-  location.set_node_id(node);
-  return location;
+  return MakeCopyLocation(node, CopyId::Generate().ToBytes());
 }
 
 Backend::Backend(const Executor& executor, SharedResources& shared, uint64_t buffer_memory_bytes)

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/copy_messages.h"
+
 namespace stripeline::gateway {
 namespace {
 
@@ -36,9 +38,7 @@ void ReadReporter::RecordBadCopy(const proto::BlockCopy& copy, const absl::Statu
       std::ranges::find(copies, copy.copy_id(), &proto::CopyLocation::copy_id) != copies.end()) {
     return;
   }
-  proto::CopyLocation& location = *bad_copies_.add_copies();
-  location.set_copy_id(copy.copy_id());
-  location.set_node_id(copy.node_id());
+  *bad_copies_.add_copies() = MakeCopyLocation(copy.node_id(), copy.copy_id());
   bad_copies_.set_cause(absl::StrCat("a customer read failed: ", cause.message()));
   has_bad_copies_.Set();
 }

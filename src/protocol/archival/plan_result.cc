@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "protocol/copy_messages.h"
+
 namespace stripeline {
 namespace {
 
@@ -34,31 +36,26 @@ PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
   return {.status = status, .kind = GetKindWithoutOrigin(status), .node = node};
 }
 
-absl::Status CollectReport(NodeId node, const std::string& copy_id, const std::string& block_id,
-                           const proto::RunTaskResponse& response, PlanResult& result) {
+template <typename Copy>
+absl::Status CollectReport(NodeId node, const Copy& copy, const proto::RunTaskResponse& response,
+                           PlanResult& result) {
+  const std::string& copy_id = copy.copy_id();
   const auto report = std::ranges::find(response.reports(), copy_id, &proto::CopyReport::copy_id);
   if (report == response.reports().end()) {
     return absl::InternalError("RunTask: the response lacks a copy: copy_id=" + EncodeHex(copy_id));
   }
-  proto::VerifiedCopy& copy = result.copies.emplace_back();
-  copy.set_block_id(block_id);
-  copy.set_copy_id(copy_id);
-  copy.set_node_id(node);
-  copy.set_incarnation(response.incarnation());
-  copy.set_length(report->length());
-  copy.set_crc32c(report->crc32c());
-  copy.set_fingerprint(report->fingerprint());
+  result.copies.push_back(MakeVerifiedCopy(copy, node, response.incarnation(), *report));
   return absl::OkStatus();
 }
 
 absl::Status CollectReports(NodeId node, const proto::NodeTask& task,
                             const proto::RunTaskResponse& response, PlanResult& result) {
   for (const proto::OutputCopy& output : task.outputs()) {
-    RETURN_IF_ERROR(CollectReport(node, output.copy_id(), output.block_id(), response, result));
+    RETURN_IF_ERROR(CollectReport(node, output, response, result));
   }
   for (const uint32_t index : task.verified_source_indexes()) {
     const proto::SourceCopy& source = task.sources(static_cast<int>(index));
-    RETURN_IF_ERROR(CollectReport(node, source.copy_id(), source.block_id(), response, result));
+    RETURN_IF_ERROR(CollectReport(node, source, response, result));
   }
   return absl::OkStatus();
 }
@@ -99,9 +96,7 @@ std::optional<PlanFailure> CollectTaskResponse(NodeId node, const proto::NodeTas
                                                PlanResult& result) {
   if (response.has_failure()) {
     if (response.failure().has_bad_copy_id()) {
-      proto::CopyLocation& bad_copy = result.bad_copies.emplace_back();
-      bad_copy.set_copy_id(response.failure().bad_copy_id());
-      bad_copy.set_node_id(node);
+      result.bad_copies.push_back(MakeCopyLocation(node, response.failure().bad_copy_id()));
     }
     return ConvertTaskFailure(node, response.failure());
   }

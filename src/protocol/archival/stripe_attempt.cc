@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/copy_messages.h"
+
 namespace stripeline {
 namespace {
 
 void AddCopy(CopyId copy_id, NodeId node, proto::OpenAttemptsRequest::Attempt& entry) {
-  proto::CopyLocation& copy = *entry.add_copies();
-  copy.set_copy_id(copy_id.ToBytes());
-  copy.set_node_id(node);
+  *entry.add_copies() = MakeCopyLocation(node, copy_id.ToBytes());
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "protocol/repair/repair_step.h"
 
+#include "protocol/copy_messages.h"
 #include "protocol/repair/step_chooser.h"
 
 namespace stripeline {
@@ -10,9 +11,8 @@ proto::OpenAttemptsRequest RepairStep::MakeOpenRequest(uint64_t epoch) const {
   proto::OpenAttemptsRequest::Attempt& attempt = *request.add_attempts();
   attempt.set_attempt_id(commit.attempt_id());
   for (size_t index = 0; index < plan.outputs.size(); ++index) {
-    proto::CopyLocation& copy = *attempt.add_copies();
-    copy.set_copy_id(bindings.outputs[index].copy_id.ToBytes());
-    copy.set_node_id(plan.outputs[index].node);
+    *attempt.add_copies() =
+        MakeCopyLocation(plan.outputs[index].node, bindings.outputs[index].copy_id.ToBytes());
   }
   return request;
 }
@@ -87,19 +87,6 @@ ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string
   source.set_length(block.length());
   source.set_crc32c(block.crc32c());
   return {.source = source, .fingerprint = block.fingerprint()};
-}
-
-proto::VerifiedCopy MakeVerifiedCopy(const proto::SourceCopy& source, NodeId node_id,
-                                     uint64_t incarnation, const proto::CopyReport& report) {
-  proto::VerifiedCopy copy;
-  copy.set_block_id(source.block_id());
-  copy.set_copy_id(source.copy_id());
-  copy.set_node_id(node_id);
-  copy.set_incarnation(incarnation);
-  copy.set_length(report.length());
-  copy.set_crc32c(report.crc32c());
-  copy.set_fingerprint(report.fingerprint());
-  return copy;
 }
 
 }  // namespace stripeline

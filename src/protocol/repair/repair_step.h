@@ -77,8 +77,4 @@ bool ShouldCompact(const proto::StripeRecord& stripe, double compaction_threshol
 
 ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string& copy_id);
 
-// Returns a node's `report` on `source` in the form that commits take.
-proto::VerifiedCopy MakeVerifiedCopy(const proto::SourceCopy& source, NodeId node_id,
-                                     uint64_t incarnation, const proto::CopyReport& report);
-
 }  // namespace stripeline

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
+#include "protocol/copy_messages.h"
 #include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
@@ -279,9 +280,7 @@ void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced
   Copies obsolete = ListObsoleteCopies(block);
   obsolete.resize(std::min(obsolete.size(), max_replaced_count));
   for (const proto::BlockCopy* copy : obsolete) {
-    proto::CopyLocation& replaced = *repair.add_replaced();
-    replaced.set_copy_id(copy->copy_id());
-    replaced.set_node_id(copy->node_id());
+    *repair.add_replaced() = MakeCopyLocation(copy->node_id(), copy->copy_id());
   }
 }
 
