@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/metadata_output.h"
+#include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
 namespace {
@@ -66,7 +67,7 @@ Task<absl::Status> DumpNode(MetaConnection& connection, NodeId node_id) {
   request.set_node_id(node_id);
   return connection.meta.VisitPages(request, [&connection, node_id](const auto& page) {
     for (const proto::CopyRecord& copy : page.copies()) {
-      if (copy.state() != proto::COPY_PENDING && copy.state() != proto::COPY_TOMBSTONED) continue;
+      if (BelongsToBlock(copy)) continue;
       PrintRecord("copy", DescribeCopy(connection.cluster, node_id, copy.copy_id(), copy.state()));
     }
   });

@@ -18,11 +18,6 @@ Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupStripeGroups(
 Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupBlockGroups(
     MetaClient& meta, std::vector<std::string> block_ids);
 
-// True if the copy belongs to a block: it is live, spare or damaged.
-inline bool BelongsToBlock(const proto::CopyRecord& copy) {
-  return copy.state() != proto::COPY_PENDING && copy.state() != proto::COPY_TOMBSTONED;
-}
-
 // Returns the IDs of the blocks to which the copies of `page` belong.
 std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page);
 

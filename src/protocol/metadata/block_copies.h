@@ -20,6 +20,11 @@ inline bool IsArchivable(const proto::BlockRecord& block) {
   return !IsStriped(block) && !block.deleted();
 }
 
+// Returns whether a block lists `copy`: it is live, spare or damaged.
+inline bool BelongsToBlock(const proto::CopyRecord& copy) {
+  return copy.state() != proto::COPY_PENDING && copy.state() != proto::COPY_TOMBSTONED;
+}
+
 inline int GetRequiredCopyCount(const proto::BlockRecord& block) {
   return IsStriped(block) ? 1 : kLiveReplicaCount;
 }

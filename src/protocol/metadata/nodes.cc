@@ -1,5 +1,6 @@
 // Node registration, reconcile, modes and bad-copy reports.
 
+#include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
@@ -26,12 +27,11 @@ absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
 
 bool HoldsBlocks(const Reader& state, NodeId node_id) {
   bool holds_blocks = false;
-  state.store().ScanPrefix(
-      MakeKey(Table::kCopy, node_id), [&](std::string_view, std::string_view value) {
-        const auto copy_state = ParseRecord<proto::CopyRecord>(value).state();
-        holds_blocks = copy_state != proto::COPY_PENDING && copy_state != proto::COPY_TOMBSTONED;
-        return !holds_blocks;
-      });
+  state.store().ScanPrefix(MakeKey(Table::kCopy, node_id),
+                           [&](std::string_view, std::string_view value) {
+                             holds_blocks = BelongsToBlock(ParseRecord<proto::CopyRecord>(value));
+                             return !holds_blocks;
+                           });
   return holds_blocks;
 }
 
