@@ -5,16 +5,13 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "protocol/metadata/limits.h"
 
 namespace stripeline::gateway {
 
-inline constexpr uint64_t kMaxKeyBytes = 1024;
 inline constexpr uint64_t kMaxUserMetadataBytes = 2 * kKiB;
 inline constexpr uint64_t kMaxXmlBodyBytes = 2 * kMiB;
 inline constexpr uint64_t kMaxUploadBytes = 5 * kGiB;  // One PutObject, UploadPart or copy.
 inline constexpr uint64_t kMinPartBytes = 5 * kMiB;    // Except for the last part.
-inline constexpr uint32_t kMaxPartCount = 10000;
-inline constexpr uint32_t kMaxListEntryCount = 1000;
-inline constexpr uint32_t kMaxDeleteKeyCount = 1000;
 
 }  // namespace stripeline::gateway

@@ -5,11 +5,11 @@
 
 #include "coding/piece_limits.h"
 #include "placement/random.h"
+#include "protocol/metadata/limits.h"
 
 namespace stripeline::gateway {
 namespace {
 
-constexpr uint64_t kMaxBlockCount = 4096;
 // `meta` aborts a write that has not been touched for ten minutes.
 constexpr Duration kRenewInterval = 1min;
 
@@ -34,7 +34,7 @@ ObjectWriter::~ObjectWriter() {
   if (needs_abort_) StartAbort(backend_, write_id_);
 }
 
-uint64_t ObjectWriter::GetMaxSize() const { return kMaxBlockCount * block_size_; }
+uint64_t ObjectWriter::GetMaxSize() const { return kMaxBlocksPerWrite * block_size_; }
 
 uint64_t ObjectWriter::GetRemainingBlockBytes() const {
   const uint64_t remaining_bytes = block_size_ - (written_bytes_ % block_size_);

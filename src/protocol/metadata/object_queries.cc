@@ -5,12 +5,12 @@
 
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/limits.h"
 #include "protocol/metadata/objects.h"
 
 namespace stripeline::metadata {
 namespace {
 
-constexpr uint32_t kMaxListedKeys = 1000;
 constexpr int kMaxLookupBlocks = 1024;
 
 bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
@@ -85,7 +85,7 @@ std::string_view FindCommonPrefix(const Listing& listing, std::string_view key) 
 ListingPage ScanListing(const Reader& state, const Listing& listing,
                         absl::FunctionRef<void(std::string_view value)> add_entry) {
   ListingPage page;
-  uint32_t remaining_count = std::min(listing.max_count, kMaxListedKeys);
+  uint32_t remaining_count = std::min(listing.max_count, kMaxListEntryCount);
   if (remaining_count == 0) return page;
   const std::string end = GetPrefixEnd(listing.table_prefix + listing.prefix);
   std::string next_begin = std::max(listing.begin, listing.table_prefix + listing.prefix);

@@ -4,13 +4,12 @@
 
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/limits.h"
 
 namespace stripeline::metadata {
 namespace {
 
 constexpr size_t kMaxBucketNameBytes = 255;
-constexpr size_t kMaxKeyBytes = 1024;
-constexpr size_t kMaxDeletedKeys = 1000;
 // A bucket with more unfinished uploads counts as not empty.
 constexpr size_t kMaxAbortedUploads = 1000;
 
@@ -121,7 +120,7 @@ absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
 
 absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     Transaction& state, const proto::DeleteObjectsRequest& request) {
-  RETURN_IF_ERROR(CheckCount("keys", request.keys_size(), kMaxDeletedKeys));
+  RETURN_IF_ERROR(CheckCount("keys", request.keys_size(), kMaxDeleteKeyCount));
   if (!state.HasBucket(request.bucket())) {
     return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   }

@@ -11,8 +11,6 @@
 
 namespace stripeline::metadata {
 
-inline constexpr uint32_t kMaxPartCount = 10'000;
-
 using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 
 proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,

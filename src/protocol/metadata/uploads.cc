@@ -5,6 +5,7 @@
 
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/limits.h"
 #include "protocol/metadata/objects.h"
 
 namespace stripeline::metadata {

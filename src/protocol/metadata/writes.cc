@@ -5,13 +5,12 @@
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/limits.h"
 #include "protocol/metadata/objects.h"
 #include "protocol/metadata/operations.h"
 
 namespace stripeline::metadata {
 namespace {
-
-constexpr size_t kMaxBlocksPerWrite = 4096;
 
 absl::StatusOr<proto::OperationRecord> LoadUnfinishedWrite(const Reader& state,
                                                            const std::string& write_id) {
