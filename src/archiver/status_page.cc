@@ -1,18 +1,14 @@
 #include "archiver/status_page.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/crypto.h>
 
 #include <utility>
 
+#include "base/constant_time.h"
 #include "net/http_server.h"
 
 namespace stripeline {
 namespace {
-
-bool EqualsInConstantTime(const std::string& left, const std::string& right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
-}
 
 PageResponse AnswerRequest(const PageRequest& request, const std::string& expected_authorization,
                            const std::function<std::string()>& render_page) {

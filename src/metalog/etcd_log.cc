@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "config/files.h"
+#include "net/certificates.h"
 #include "proto/etcd.pb.h"
 
 namespace stripeline::metalog {
@@ -18,7 +19,6 @@ namespace etcd = proto::etcd;
 // etcd drops requests during its own election, so short timeouts with retries recover sooner.
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kTailTimeout = 5s;
-constexpr uint64_t kMaxPemBytes = kMiB;
 constexpr int kReconnectBackoffMs = 100;
 
 void AddPut(etcd::TxnRequest& request, std::string key, std::string value) {
@@ -65,11 +65,12 @@ absl::StatusOr<std::unique_ptr<EtcdLog>> EtcdLog::Connect(const ClusterConfig& c
   // Debian builds Abseil with lock-order tracking, which gRPC's mutexes would pay for on each call.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::SslCredentialsOptions tls;
-  ASSIGN_OR_RETURN(tls.pem_root_certs, ReadWholeFile(config.GetCaCertificatePath(), kMaxPemBytes));
-  ASSIGN_OR_RETURN(tls.pem_cert_chain,
-                   ReadWholeFile(config.GetCertificatePath(self.name), kMaxPemBytes));
-  ASSIGN_OR_RETURN(tls.pem_private_key,
-                   ReadWholeFile(config.GetPrivateKeyPath(self.name), kMaxPemBytes));
+  ASSIGN_OR_RETURN(tls.pem_root_certs,
+                   ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
+  ASSIGN_OR_RETURN(KeyPair identity, LoadKeyPair(config.GetCertificatePath(self.name),
+                                                 config.GetPrivateKeyPath(self.name)));
+  tls.pem_cert_chain = std::move(identity.certificate);
+  tls.pem_private_key = std::move(identity.private_key);
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

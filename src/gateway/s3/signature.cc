@@ -5,13 +5,13 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <map>
 #include <utility>
 #include <vector>
 
+#include "base/constant_time.h"
 #include "gateway/http/date.h"
 #include "gateway/s3/digest.h"
 #include "gateway/s3/error.h"
@@ -167,10 +167,7 @@ const std::string& SignatureChain::Sign(absl::string_view algorithm, absl::strin
 }
 
 absl::Status CompareSignatures(absl::string_view expected, absl::string_view actual) {
-  if (expected.size() == actual.size() &&
-      CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0) {
-    return absl::OkStatus();
-  }
+  if (EqualsInConstantTime(expected, actual)) return absl::OkStatus();
   return MakeS3Error(kSignatureDoesNotMatch,
                      "the signature does not match; check the secret key and the signing method");
 }
