@@ -111,7 +111,7 @@ std::string DrawFlow(const Flow& flow, const Layout& layout) {
   return absl::StrFormat(
       R"svg(<path class="flow" d="%s" stroke="%s" stroke-dasharray="%s" marker-end="url(#arrow)">)svg"
       "<title>%s</title></path>",
-      path, color, is_raw ? "5 4" : "none", FormatByteSize(static_cast<double>(flow.bytes)));
+      path, color, is_raw ? "5 4" : "none", FormatByteSize(flow.bytes));
 }
 
 }  // namespace

@@ -36,8 +36,6 @@ double GetPercent(double part, double total) {
   return total > 0 ? std::clamp(100 * part / total, 0.0, 100.0) : 0;
 }
 
-std::string FormatBytes(uint64_t bytes) { return FormatByteSize(static_cast<double>(bytes)); }
-
 std::string RenderSegment(const char* kind, double percent) {
   return absl::StrFormat(R"(<div class="%s" style="width:%.1f%%"></div>)", kind, percent);
 }
@@ -78,7 +76,7 @@ std::string RenderJob(const StatusSnapshot& snapshot) {
       R"(<h2>Job <span id="state">%s</span> <small id="selection">%s</small></h2>)"
       R"(<p id="progress">Archived: %s of %s (%.0f%%)</p><div class="bar">%s</div>%s)",
       GetJobStateName(record.state()), EscapeHtml(DescribeSelection(record.selection())),
-      FormatBytes(job.archived_bytes()), FormatBytes(record.selected_bytes()), percent,
+      FormatByteSize(job.archived_bytes()), FormatByteSize(record.selected_bytes()), percent,
       RenderSegment("archival", percent), RenderWindow(snapshot));
   for (const std::string& problem : {job.stall_cause(), record.error()}) {
     if (!problem.empty()) html += R"(<p class="late">)" + EscapeHtml(problem) + "</p>";
@@ -96,7 +94,7 @@ std::string RenderFigures(const StatusSnapshot& snapshot) {
       snapshot.read_p99_s ? absl::StrFormat("%.0f ms", 1000 * *snapshot.read_p99_s) : "no reads";
   return absl::StrCat(
       "<dl>", RenderFigure("rate", "Rate", FormatByteSize(job.rate_bytes_s()) + "/s"),
-      RenderFigure("freed", "Space freed", FormatBytes(job.freed_bytes())),
+      RenderFigure("freed", "Space freed", FormatByteSize(job.freed_bytes())),
       RenderFigure("eta", "ETA", job.eta_s() > 0 ? FormatDuration(FromSeconds(job.eta_s())) : "-"),
       RenderFigure("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
       RenderFigure("bottleneck", "Bottleneck",

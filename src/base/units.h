@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -32,5 +33,9 @@ absl::StatusOr<Duration> ParseDuration(std::string_view text);
 std::string FormatByteSize(double bytes);         // "1.5 GiB"
 std::string FormatRate(double bytes_per_second);  // "15.0 Mbit/s"
 std::string FormatDuration(Duration duration);    // "2.5s", "3m07s", "4h05m"
+
+std::string FormatByteSize(std::integral auto bytes) {
+  return FormatByteSize(static_cast<double>(bytes));
+}
 
 }  // namespace stripeline

@@ -22,7 +22,6 @@ constexpr Duration kPlainLineInterval = 2s;
 constexpr size_t kBarWidth = 20;
 constexpr int kListedShareCount = 12;
 
-std::string FormatBytes(uint64_t bytes) { return FormatByteSize(static_cast<double>(bytes)); }
 std::string FormatSeconds(double seconds) { return FormatDuration(FromSeconds(seconds)); }
 
 std::string FormatRow(std::string_view label, std::string_view value) {
@@ -44,7 +43,7 @@ std::string FormatSkipped(const SkippedList& list) {
   std::string text;
   for (const proto::SkippedBlocks& skipped : list) {
     text += FormatRow("Skipped", absl::StrFormat("%d blocks, %s: %s (%s)", skipped.blocks(),
-                                                 FormatBytes(skipped.bytes()), skipped.reason(),
+                                                 FormatByteSize(skipped.bytes()), skipped.reason(),
                                                  skipped.detail()));
   }
   return text;
@@ -52,9 +51,9 @@ std::string FormatSkipped(const SkippedList& list) {
 
 std::string FormatProgressFigures(const proto::JobStatus& status) {
   std::string text =
-      absl::StrFormat("%s of %s, %s/s, freed %s", FormatBytes(status.archived_bytes()),
-                      FormatBytes(status.record().selected_bytes()),
-                      FormatByteSize(status.rate_bytes_s()), FormatBytes(status.freed_bytes()));
+      absl::StrFormat("%s of %s, %s/s, freed %s", FormatByteSize(status.archived_bytes()),
+                      FormatByteSize(status.record().selected_bytes()),
+                      FormatByteSize(status.rate_bytes_s()), FormatByteSize(status.freed_bytes()));
   if (status.eta_s() > 0) text += ", ETA " + FormatSeconds(status.eta_s());
   if (!status.stall_cause().empty()) return text + ", waiting: " + status.stall_cause();
   if (!status.bottleneck_links().empty()) text += ", bottleneck " + status.bottleneck_links(0);
@@ -142,9 +141,9 @@ std::string FormatJobStatus(const proto::JobStatus& status) {
                                GetJobStateName(record.state()), FormatSeconds(status.elapsed_s())));
     text += FormatRow(
         "Archived",
-        absl::StrFormat("%s of %s in %d stripes", FormatBytes(status.archived_bytes()),
-                        FormatBytes(record.selected_bytes()), status.stripes_committed()));
-    text += FormatRow("Freed", FormatBytes(status.freed_bytes()));
+        absl::StrFormat("%s of %s in %d stripes", FormatByteSize(status.archived_bytes()),
+                        FormatByteSize(record.selected_bytes()), status.stripes_committed()));
+    text += FormatRow("Freed", FormatByteSize(status.freed_bytes()));
   }
   if (status.eta_s() > 0) {
     text += FormatRow(
@@ -169,10 +168,10 @@ std::string FormatJobStatus(const proto::JobStatus& status) {
 
 std::string FormatForecast(const proto::PlanJobResponse& forecast) {
   std::string text = FormatRow(
-      "Selected", absl::StrFormat("%s in %d blocks", FormatBytes(forecast.selected_bytes()),
+      "Selected", absl::StrFormat("%s in %d blocks", FormatByteSize(forecast.selected_bytes()),
                                   forecast.selected_blocks()));
-  text += FormatRow("Archives", FormatBytes(forecast.archived_bytes()));
-  text += FormatRow("Frees", FormatBytes(forecast.freed_bytes()));
+  text += FormatRow("Archives", FormatByteSize(forecast.archived_bytes()));
+  text += FormatRow("Frees", FormatByteSize(forecast.freed_bytes()));
   text += FormatRow("Takes", FormatSeconds(forecast.elapsed_s()));
   if (!forecast.bottleneck_links().empty()) {
     text += FormatRow("Bottleneck", absl::StrJoin(forecast.bottleneck_links(), ", "));
@@ -182,7 +181,7 @@ std::string FormatForecast(const proto::PlanJobResponse& forecast) {
   const std::string outcome =
       forecast.window_met()
           ? "met"
-          : "missed, with " + FormatBytes(forecast.bytes_left_at_window_end()) + " left";
+          : "missed, with " + FormatByteSize(forecast.bytes_left_at_window_end()) + " left";
   text += FormatRow("Window", FormatSeconds(forecast.window_s()) + ", " + outcome);
   const int share_count = forecast.required_shares_size();
   for (int index = 0; index < std::min(share_count, kListedShareCount); ++index) {

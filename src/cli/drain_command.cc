@@ -62,7 +62,7 @@ Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& conn
       if (!context.is_json && cluster.status(node).alive()) {
         const proto::NodeLoad& load = cluster.status(node).load();
         absl::FPrintF(stderr, "%d copies (%s) left\n", load.copy_count(),
-                      FormatByteSize(static_cast<double>(load.used_bytes())));
+                      FormatByteSize(load.used_bytes()));
       }
     }
     co_await Sleep(kPollInterval);

@@ -40,7 +40,7 @@ void PrintReport(const FsckReport& report, bool deletes_frozen) {
   for (const auto& [kind, detail] : report.problems) absl::PrintF("%s: %s\n", kind, detail);
   absl::PrintF("Checked %d objects, %d blocks, %d stripes, and %d copies on %d nodes (%s read)%s\n",
                report.object_count, report.block_count, report.stripe_count, report.copy_count,
-               report.node_count, FormatByteSize(static_cast<double>(report.verified_bytes)),
+               report.node_count, FormatByteSize(report.verified_bytes),
                report.problems.empty() ? ": no problems" : "");
   if (deletes_frozen) absl::PrintF("Deletes stay frozen\n");
 }

@@ -33,7 +33,6 @@ class ClusterViewWatcher {
   // Works without Start.
   Task<absl::Status> Refresh(Duration timeout = kDefaultMetaTimeout);
 
-  bool is_loaded() const { return loaded_.is_set(); }
   Task<void> WaitUntilLoaded() { return loaded_.Wait(); }
   // Returns after the next successful poll.
   Task<void> WaitForUpdate() { return updated_.Wait(); }

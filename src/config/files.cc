@@ -31,9 +31,9 @@ absl::StatusOr<std::string> ReadWholeFile(const std::filesystem::path& path,
     if (count == 0) return contents;
     contents.append(buffer.data(), count);
     if (contents.size() > max_size_bytes) {
-      return absl::InvalidArgumentError(
-          absl::StrCat(path.string(), ": the file is larger than the limit of ",
-                       FormatByteSize(static_cast<double>(max_size_bytes))));
+      return absl::InvalidArgumentError(absl::StrCat(path.string(),
+                                                     ": the file is larger than the limit of ",
+                                                     FormatByteSize(max_size_bytes)));
     }
   }
 }

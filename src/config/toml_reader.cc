@@ -106,6 +106,12 @@ double TomlValue::AsRate() const { return GetOrFail(ParseRate(GetQuantityText(no
 double TomlValue::AsShare() const { return GetOrFail(ParseShare(GetQuantityText(node_))); }
 Duration TomlValue::AsDuration() const { return GetOrFail(ParseDuration(GetQuantityText(node_))); }
 
+Duration TomlValue::AsPositiveDuration() const {
+  const Duration duration = AsDuration();
+  if (duration <= Duration::zero()) Fail("expected a duration above zero");
+  return duration;
+}
+
 std::string TomlValue::AsChoice(const std::vector<std::string_view>& choices) const {
   std::string text = AsString();
   if (std::ranges::find(choices, text) != choices.end()) return text;

@@ -32,6 +32,7 @@ class TomlValue {
   double AsRate() const;        // "10Gbit/s", in bytes per second
   double AsShare() const;       // 0.3 or "30%"
   Duration AsDuration() const;  // "6h"
+  Duration AsPositiveDuration() const;
   // A string that must be one of `choices`.
   std::string AsChoice(const std::vector<std::string_view>& choices) const;
   std::vector<TomlValue> AsArray() const;

@@ -18,12 +18,6 @@ int CountUsableCores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
-Duration ReadTimeout(const TomlValue& value) {
-  const Duration timeout = value.AsDuration();
-  if (timeout <= Duration::zero()) value.Fail("must be above zero");
-  return timeout;
-}
-
 }  // namespace
 
 absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) {
@@ -37,9 +31,15 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("max_connections")) {
     limits.max_connections = value->AsInteger(1, kMaxConnectionCount);
   }
-  if (auto value = table.Find("idle_timeout")) limits.idle_timeout = ReadTimeout(*value);
-  if (auto value = table.Find("transfer_timeout")) limits.transfer_timeout = ReadTimeout(*value);
-  if (auto value = table.Find("upload_expiry")) options.upload_expiry = ReadTimeout(*value);
+  if (auto value = table.Find("idle_timeout")) {
+    limits.idle_timeout = value->AsPositiveDuration();
+  }
+  if (auto value = table.Find("transfer_timeout")) {
+    limits.transfer_timeout = value->AsPositiveDuration();
+  }
+  if (auto value = table.Find("upload_expiry")) {
+    options.upload_expiry = value->AsPositiveDuration();
+  }
   if (auto value = table.Find("buffer_memory")) options.buffer_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("cache_memory")) options.cache_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("hedging")) options.reads.hedging = value->AsBool();

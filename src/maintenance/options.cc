@@ -1,23 +1,19 @@
 #include "maintenance/options.h"
 
 namespace stripeline {
-namespace {
-
-void ReadPositiveDuration(const TomlTable& table, std::string_view key, Duration& duration) {
-  const std::optional<TomlValue> value = table.Find(key);
-  if (!value) return;
-  duration = value->AsDuration();
-  if (duration <= Duration::zero()) value->Fail("expected a duration above zero");
-}
-
-}  // namespace
 
 absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& config) {
   const TomlTable table = config.GetSection("maintenance");
   MaintenanceOptions options;
-  ReadPositiveDuration(table, "repair_delay", options.repair_delay);
-  ReadPositiveDuration(table, "scrub_interval", options.scrub_interval);
-  ReadPositiveDuration(table, "compaction_interval", options.compaction_interval);
+  if (auto value = table.Find("repair_delay")) {
+    options.repair_delay = value->AsPositiveDuration();
+  }
+  if (auto value = table.Find("scrub_interval")) {
+    options.scrub_interval = value->AsPositiveDuration();
+  }
+  if (auto value = table.Find("compaction_interval")) {
+    options.compaction_interval = value->AsPositiveDuration();
+  }
   if (auto value = table.Find("scrub_rate")) options.scrub_rate = value->AsRate();
   if (auto value = table.Find("compaction_threshold")) {
     options.compaction_threshold = value->AsShare();
