@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "protocol/metadata/block_copies.h"
 

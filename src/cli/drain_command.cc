@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"

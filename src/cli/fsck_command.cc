@@ -6,7 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "cli/metadata_output.h"
+#include "cli/meta_connection.h"
 #include "maintenance/fsck.h"
 
 namespace stripeline {

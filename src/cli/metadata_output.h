@@ -5,20 +5,9 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "cli/command.h"
 #include "client/cluster_view.h"
-#include "client/meta_client.h"
 
 namespace stripeline {
-
-// A command's connection to `meta`. Call `cluster.Refresh()` before using the view.
-struct MetaConnection {
-  explicit MetaConnection(const ClientContext& context)
-      : meta(context.executor, context.tls, context.config), cluster(context.executor, meta) {}
-
-  MetaClient meta;
-  ClusterViewWatcher cluster;
-};
 
 // Returns "up", "reconciling", "down", "draining" or "drained".
 std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id);

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "net/rpc.h"
 #include "net/rpc_status.h"

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 
 namespace stripeline {
