@@ -98,7 +98,7 @@ Task<void> ArchiveJob::WaitUntilEnded(TimePoint deadline) {
 
 proto::JobStatus ArchiveJob::GetStatus() const {
   proto::JobStatus status = MakeJobStatus(GetCurrentRecord(), counters_, GetUnixMilliseconds());
-  if (!has_ended()) AddLiveFigures(status);
+  if (!has_ended()) AddProgressFields(status);
   return status;
 }
 
@@ -287,7 +287,7 @@ proto::JobRecord ArchiveJob::GetCurrentRecord() const {
   return record;
 }
 
-void ArchiveJob::AddLiveFigures(proto::JobStatus& status) const {
+void ArchiveJob::AddProgressFields(proto::JobStatus& status) const {
   status.set_stall_cause(stall_cause_);
   status.set_rate_bytes_s(meter_.GetRate());
   if (!run_) return;

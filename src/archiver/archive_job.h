@@ -66,7 +66,7 @@ class ArchiveJob {
   void End(const absl::Status& outcome);
   // Returns the record with the progress of the current run.
   proto::JobRecord GetCurrentRecord() const;
-  void AddLiveFigures(proto::JobStatus& status) const;
+  void AddProgressFields(proto::JobStatus& status) const;
 
   LeaderServices& services_;
   JobId id_;

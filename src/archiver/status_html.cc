@@ -40,7 +40,7 @@ std::string RenderSegment(const char* kind, double percent) {
   return absl::StrFormat(R"(<div class="%s" style="width:%.1f%%"></div>)", kind, percent);
 }
 
-std::string RenderFigure(const char* id, const char* label, const std::string& value) {
+std::string RenderMetric(const char* id, const char* label, const std::string& value) {
   return absl::StrFormat(R"(<div><dt>%s</dt><dd id="%s">%s</dd></div>)", label, id,
                          EscapeHtml(value));
 }
@@ -88,19 +88,19 @@ std::string RenderJob(const StatusSnapshot& snapshot) {
   return html;
 }
 
-std::string RenderFigures(const StatusSnapshot& snapshot) {
+std::string RenderMetrics(const StatusSnapshot& snapshot) {
   const proto::JobStatus& job = snapshot.job;
   const std::string read_p99 =
       snapshot.read_p99_s ? absl::StrFormat("%.0f ms", 1000 * *snapshot.read_p99_s) : "no reads";
   return absl::StrCat(
-      "<dl>", RenderFigure("rate", "Rate", FormatByteSize(job.rate_bytes_s()) + "/s"),
-      RenderFigure("freed", "Space freed", FormatByteSize(job.freed_bytes())),
-      RenderFigure("eta", "ETA", job.eta_s() > 0 ? FormatDuration(FromSeconds(job.eta_s())) : "-"),
-      RenderFigure("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
-      RenderFigure("bottleneck", "Bottleneck",
+      "<dl>", RenderMetric("rate", "Rate", FormatByteSize(job.rate_bytes_s()) + "/s"),
+      RenderMetric("freed", "Space freed", FormatByteSize(job.freed_bytes())),
+      RenderMetric("eta", "ETA", job.eta_s() > 0 ? FormatDuration(FromSeconds(job.eta_s())) : "-"),
+      RenderMetric("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
+      RenderMetric("bottleneck", "Bottleneck",
                    job.bottleneck_links().empty() ? "-" : job.bottleneck_links(0)),
-      RenderFigure("read-p99", "Read p99, last minute", read_p99),
-      RenderFigure("nodes", "Nodes up",
+      RenderMetric("read-p99", "Read p99, last minute", read_p99),
+      RenderMetric("nodes", "Nodes up",
                    absl::StrCat(snapshot.live_node_count, " of ", snapshot.topology->node_count())),
       "</dl>");
 }
@@ -134,7 +134,7 @@ std::string RenderLeaderPage(const StatusSnapshot& snapshot) {
   std::string html =
       absl::StrFormat("%s<h1>Stripeline archival <small>leader %s, epoch %d</small></h1>",
                       kDocumentStart, EscapeHtml(snapshot.job.leader()), snapshot.job.epoch());
-  html += RenderSection(RenderJob(snapshot) + RenderFigures(snapshot));
+  html += RenderSection(RenderJob(snapshot) + RenderMetrics(snapshot));
   if (snapshot.latest_plan) {
     html += RenderSection(
         "<h2>Latest stripe <small>one color per chain; solid arrows carry parity, dashed ones raw "

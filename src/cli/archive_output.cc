@@ -49,7 +49,7 @@ std::string FormatSkipped(const SkippedList& list) {
   return text;
 }
 
-std::string FormatProgressFigures(const proto::JobStatus& status) {
+std::string FormatProgressSummary(const proto::JobStatus& status) {
   std::string text =
       absl::StrFormat("%s of %s, %s/s, freed %s", FormatByteSize(status.archived_bytes()),
                       FormatByteSize(status.record().selected_bytes()),
@@ -210,7 +210,7 @@ void ProgressDisplay::Show(const proto::JobStatus& status) {
       1.0, static_cast<double>(status.archived_bytes()) /
                static_cast<double>(std::max<uint64_t>(1, status.record().selected_bytes())));
   const std::string line = absl::StrFormat("%3.0f%% %s: %s", std::floor(100 * fraction),
-                                           GetJobStateName(state), FormatProgressFigures(status));
+                                           GetJobStateName(state), FormatProgressSummary(status));
   if (is_terminal_) {
     std::string bar(static_cast<size_t>(fraction * kBarWidth), '#');
     bar.resize(kBarWidth, '.');

@@ -43,13 +43,14 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
                                            .prices = prices,
                                            .max_pieces_per_rack = options.max_pieces_per_rack},
                               .placer = &placer};
-  absl::Status obstacle;
+  absl::Status planning_status;
   for (const ProtectionGroup& group : groups) {
-    obstacle = AddContext(ChooseRepairStep(group, context).status(),
-                          (group.stripe ? "stripe_id=" : "block_id=") + EncodeHex(group.id()));
-    if (obstacle.ok()) break;
+    planning_status =
+        AddContext(ChooseRepairStep(group, context).status(),
+                   (group.stripe ? "stripe_id=" : "block_id=") + EncodeHex(group.id()));
+    if (planning_status.ok()) break;
   }
-  co_return AddContext(obstacle, "the drain cannot progress now, and stays in force");
+  co_return AddContext(planning_status, "the drain cannot progress now, and stays in force");
 }
 
 Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& connection,

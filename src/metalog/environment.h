@@ -8,7 +8,7 @@
 
 namespace stripeline::metalog {
 
-// A writer that shows no sign of life for this long no longer counts as known.
+// A writer without a NoteAlive call for this long no longer counts as known.
 inline constexpr Duration kWriterTimeout = 1s;
 
 // Tracks the newest writer that this process has heard of.
@@ -18,7 +18,7 @@ class WriterTracker {
   WriterTracker(const ClusterConfig& config, RpcClient& client)
       : config_(config), client_(client) {}
 
-  // Records a sign of life of `writer`, unless a newer one is alive.
+  // Records that `writer` is alive, unless a newer one is alive.
   void NoteAlive(const pb::WriterId& writer);
 
   // Returns the writer's entry in the configuration, or null if no writer is alive.

@@ -67,7 +67,7 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
   if (self != voters.end()) std::iter_swap(voters.begin(), self);
 
   const TimePoint start = Clock::now();
-  size_t asked_count = 0;
+  size_t queried_count = 0;
   size_t target_count = kCommitQuorum;
   while (round->answered.size() < kCommitQuorum) {
     if (round->failure_count + kCommitQuorum > voters.size() ||
@@ -76,11 +76,11 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
           absl::StrFormat("no metadata read quorum: generation=%d answer_count=%d",
                           minimum.generation(), round->answered.size()));
     }
-    while (asked_count < target_count) {
-      Spawn(environment_.executor, QueryVoter(round, voters[asked_count++]));
+    while (queried_count < target_count) {
+      Spawn(environment_.executor, QueryVoter(round, voters[queried_count++]));
     }
-    co_await round->changed.WaitUntil(start +
-                                      (asked_count < voters.size() ? kHedgeDelay : kRoundTimeout));
+    co_await round->changed.WaitUntil(
+        start + (queried_count < voters.size() ? kHedgeDelay : kRoundTimeout));
     target_count = voters.size();
   }
   std::ranges::partition(voters_, [&](const ProcessConfig* voter) {

@@ -316,7 +316,7 @@ Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogReques
   if (!is_stopped_ && (!is_elected() || !IsBefore(position, head_.position()))) {
     co_await entry_appended_.WaitFor(kLongPollTimeout);
   }
-  // An answer is a sign of life, which a writer with a stalled disk or etcd must not give.
+  // A response counts as a heartbeat, which a writer with a stalled disk or etcd must not send.
   if (!is_elected() || Clock::now() - last_update_time_ > kWriterTimeout ||
       IsBefore(head_.position(), position)) {
     co_return MakeNotWriterError();

@@ -17,8 +17,8 @@ namespace stripeline::metalog {
 //
 // Transactions write into an open batch. One batch at a time is appended to etcd, fenced by the
 // head's revision, then handed to the followers and synced locally while the next one is
-// appended. It is acknowledged once
-// kCommitQuorum members report it synced. Callers keep the writer alive during their calls.
+// appended. It is acknowledged once kCommitQuorum members report it synced. Callers keep the writer
+// alive during their calls.
 class Writer {
  public:
   // The replica must be at `tail`'s head, or at the generation's base if the tail is empty.

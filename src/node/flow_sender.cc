@@ -68,11 +68,11 @@ void FlowSender::Abort() {
   if (connection_) ResetSocket(connection_->tls.socket());
   grant_changed_.NotifyAll();
   record_ready_.NotifyAll();
-  room_available_.NotifyAll();
+  capacity_available_.NotifyAll();
 }
 
-Task<absl::Status> FlowSender::WaitForRoom() {
-  while (!has_room() && !is_aborted_) co_await room_available_.Wait();
+Task<absl::Status> FlowSender::WaitForCapacity() {
+  while (!has_capacity() && !is_aborted_) co_await capacity_available_.Wait();
   co_return CheckMaySend(Clock::now());
 }
 
@@ -162,7 +162,7 @@ absl::Status FlowSender::EncryptRecords() {
     plaintext_.consume(size);
     unencrypted_bytes_ -= size;
   }
-  if (has_room()) room_available_.NotifyAll();
+  if (has_capacity()) capacity_available_.NotifyAll();
   return absl::OkStatus();
 }
 

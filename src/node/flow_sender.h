@@ -49,9 +49,9 @@ class FlowSender {
   // Resets the connection, so that the kernel sends nothing more, and fails all waits.
   void Abort();
 
-  // The producer appends exactly the header's `payload_bytes`, waiting whenever there is no room.
-  bool has_room() const { return plaintext_.size() < options_.queue_bytes; }
-  Task<absl::Status> WaitForRoom();
+  // The producer appends exactly the header's `payload_bytes`, waiting whenever the queue is full.
+  bool has_capacity() const { return plaintext_.size() < options_.queue_bytes; }
+  Task<absl::Status> WaitForCapacity();
   void Append(std::string_view bytes);
 
  private:
@@ -76,7 +76,7 @@ class FlowSender {
   std::unique_ptr<FlowConnection> connection_;
   Condition grant_changed_;
   Condition record_ready_;
-  Condition room_available_;
+  Condition capacity_available_;
 };
 
 }  // namespace stripeline

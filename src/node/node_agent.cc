@@ -208,8 +208,8 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
 }
 
 Task<bool> NodeAgent::RenewLease(Address archiver) {
-  const TimePoint asked_at = Clock::now();
-  const GrantLease held = grants_.GetLease(asked_at);
+  const TimePoint requested_at = Clock::now();
+  const GrantLease held = grants_.GetLease(requested_at);
   proto::RenewLeaseRequest request;
   request.set_node_id(context_.node_id);
   request.set_incarnation(context_.incarnation);
@@ -226,11 +226,11 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
   context_.read_backlog.RenewPermit({.key = response->read_notice_key(),
                                      .incarnation = context_.incarnation,
                                      .bytes_per_s = response->read_notice_bytes_per_s(),
-                                     .expiry = asked_at + duration});
-  grants_.ApplyRenewal(lease, asked_at, duration);
+                                     .expiry = requested_at + duration});
+  grants_.ApplyRenewal(lease, requested_at, duration);
   // Queued before the session is echoed, and so before any task of that session arrives.
   asio::post(context_.executors.task,
-             [=, this] { tasks_.ApplyRenewal(lease, asked_at, duration); });
+             [=, this] { tasks_.ApplyRenewal(lease, requested_at, duration); });
   co_return lease != held;
 }
 

@@ -93,7 +93,7 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
       FlowSender& sender = ports_.senders.at(flow.index());
       const uint64_t width = ClipRangeLength(column, kColumnBytes, flow.row_length());
       if (width == 0) continue;
-      if (!sender.has_room()) CO_RETURN_IF_ERROR(co_await sender.WaitForRoom());
+      if (!sender.has_capacity()) CO_RETURN_IF_ERROR(co_await sender.WaitForCapacity());
       for (uint32_t row = 0; row < flow.row_count(); ++row) {
         sender.Append({GetRow(output->first_row() + row, column), width});
       }

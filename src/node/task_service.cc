@@ -176,8 +176,8 @@ Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connectio
   co_return tasks_.at(task_id)->AttachFlow(header, connection);
 }
 
-void TaskService::ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration) {
-  context_.grants.ApplyRenewal(lease, asked_at, duration);
+void TaskService::ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
+  context_.grants.ApplyRenewal(lease, requested_at, duration);
   RemoveTasksWithoutLease();
   lease_changed_.NotifyAll();
 }

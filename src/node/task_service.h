@@ -25,8 +25,8 @@ class TaskService {
   // Serves a connection whose first byte, already read, was kFlowMarker.
   Task<void> AcceptFlow(Socket socket);
 
-  // Applies the reply to a lease request that was sent at `asked_at`.
-  void ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration);
+  // Applies the reply to a lease request that was sent at `requested_at`.
+  void ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration);
 
   // Starts the timers that end leases and idle connections.
   void Start();

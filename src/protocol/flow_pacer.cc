@@ -177,9 +177,11 @@ uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pen
       kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip);
   if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
   // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
-  const uint64_t peer_room =
+  const uint64_t free_window_bytes =
       SubtractSaturating(sample.peer_window_bytes, sample.unacknowledged_bytes);
-  return pending_bytes <= peer_room ? pending_bytes : peer_room - peer_room % sample.segment_bytes;
+  return pending_bytes <= free_window_bytes
+             ? pending_bytes
+             : free_window_bytes - free_window_bytes % sample.segment_bytes;
 }
 
 }  // namespace stripeline

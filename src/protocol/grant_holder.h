@@ -18,7 +18,7 @@ struct GrantLease {
 // The node's side of the lease on which all of its grants depend. A task sends only while Holds()
 // is true for the lease that it was issued under.
 //
-// A lease is timed from when the node asked for it, so it ends on the node no later than the issuer
+// A lease is timed from when the node requested it, so it ends on the node no later than the issuer
 // assumes, whatever the delay of the reply.
 class GrantHolder {
  public:
@@ -30,18 +30,19 @@ class GrantHolder {
   // When the owner must reset the sockets of all tasks, unless a renewal comes first.
   TimePoint expiry() const { return expiry_; }
 
-  // Applies the reply to a request sent at `asked_at`. Ignores a reply that was overtaken by the
-  // reply to a later request. Afterwards the owner aborts the tasks whose lease it no longer holds.
-  void ApplyRenewal(GrantLease lease, TimePoint asked_at, Duration duration) {
-    if (asked_at < last_asked_at_) return;
-    last_asked_at_ = asked_at;
+  // Applies the reply to a request sent at `requested_at`. Ignores a reply that was overtaken by
+  // the reply to a later request. Afterwards the owner aborts the tasks whose lease it no longer
+  // holds.
+  void ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
+    if (requested_at < last_requested_at_) return;
+    last_requested_at_ = requested_at;
     lease_ = lease;
-    expiry_ = asked_at + duration;
+    expiry_ = requested_at + duration;
   }
 
  private:
   GrantLease lease_;
-  TimePoint last_asked_at_ = TimePoint::min();
+  TimePoint last_requested_at_ = TimePoint::min();
   TimePoint expiry_ = TimePoint::min();
 };
 

@@ -26,7 +26,7 @@ void ConnectionTable::Entry::MarkBusy() {
   idle_position_ = table_.idle_entries_.end();
 }
 
-bool ConnectionTable::MakeRoom() {
+bool ConnectionTable::EnsureCapacity() {
   if (connection_count_ < max_connections_) return true;
   if (idle_entries_.empty()) return false;
   Entry& oldest = *idle_entries_.front();

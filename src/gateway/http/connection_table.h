@@ -34,8 +34,8 @@ class ConnectionTable {
 
   explicit ConnectionTable(size_t max_connections) : max_connections_(max_connections) {}
 
-  // Makes room for one more entry. Returns false if the table is full of busy connections.
-  bool MakeRoom();
+  // Evicts an idle entry if the table is full. Returns false if every entry is busy.
+  bool EnsureCapacity();
 
  private:
   const size_t max_connections_;

@@ -12,17 +12,17 @@ TEST(ConnectionTableTest, EvictsTheLongestIdleConnectionAndNeverABusyOne) {
   std::string closed;
   ConnectionTable::Entry first(table, [&] { closed += "1"; });
   ConnectionTable::Entry second(table, [&] { closed += "2"; });
-  EXPECT_TRUE(table.MakeRoom());
+  EXPECT_TRUE(table.EnsureCapacity());
   ConnectionTable::Entry third(table, [&] { closed += "3"; });
   first.MarkBusy();
   second.MarkIdle();
-  EXPECT_TRUE(table.MakeRoom());
+  EXPECT_TRUE(table.EnsureCapacity());
   EXPECT_EQ(closed, "3");
 
   ConnectionTable::Entry fourth(table, [&] { closed += "4"; });
   second.MarkBusy();
   fourth.MarkBusy();
-  EXPECT_FALSE(table.MakeRoom());
+  EXPECT_FALSE(table.EnsureCapacity());
   EXPECT_EQ(closed, "3");
 }
 

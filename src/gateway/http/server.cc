@@ -234,7 +234,7 @@ HttpServer::HttpServer(HttpLimits limits, TlsContext tls, HttpHandler handler)
       connections_(limits.max_connections) {}
 
 Task<void> HttpServer::Serve(Socket socket) {
-  if (!connections_.MakeRoom()) co_return;
+  if (!connections_.EnsureCapacity()) co_return;
   beast::tcp_stream stream(std::move(socket));
   ConnectionTable::Entry entry(connections_, [&stream] { stream.close(); });
   if (tls_ == nullptr) {

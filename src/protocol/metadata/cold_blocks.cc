@@ -13,8 +13,8 @@ namespace {
 constexpr double kReadRateWindowSeconds = 600;
 
 // Write order follows the writers' clocks only roughly. So a selection does not end at the first
-// block that is too young, but after this many in a row.
-constexpr int kMaxYoungRunLength = 1000;
+// block that is too recent, but after this many in a row.
+constexpr int kMaxRecentRunLength = 1000;
 
 double GetDecayedReadRate(const proto::BlockReadRecord& reads, int64_t unix_ms) {
   const Duration age = std::chrono::milliseconds(unix_ms - reads.last_read_at_unix_ms());
@@ -77,7 +77,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
   if (request.after_write_sequence() >= last_sequence) return response;
 
   uint32_t remaining_count = ClampPageLimit(request.limit());
-  int young_run_length = 0;
+  int recent_run_length = 0;
   state.store().Scan(
       MakeKey(Table::kUnarchived, request.after_write_sequence() + 1),
       MakeKey(Table::kUnarchived, last_sequence) + '\0',
@@ -90,9 +90,9 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
         const auto entry = ParseRecord<proto::UnarchivedRecord>(value);
         if (request.written_before_unix_ms() != 0 &&
             entry.written_at_unix_ms() > request.written_before_unix_ms()) {
-          return ++young_run_length < kMaxYoungRunLength;
+          return ++recent_run_length < kMaxRecentRunLength;
         }
-        young_run_length = 0;
+        recent_run_length = 0;
         AddIfCold(state, request, cursors.last_read_report_unix_ms(), entry.block_id(), response);
         return true;
       });

@@ -12,8 +12,8 @@
 
 namespace stripeline {
 
-// Orders the groups that need work, most endangered first. It is a bounded cache of what scans of
-// the metadata have found: whatever it drops is found again by a later scan. Not thread-safe.
+// Orders the groups that need work, lowest loss margin first. It is a bounded cache of what scans
+// of the metadata have found: whatever it drops is found again by a later scan. Not thread-safe.
 class RepairQueue {
  public:
   struct Entry {
@@ -27,7 +27,7 @@ class RepairQueue {
   explicit RepairQueue(size_t capacity) : capacity_(capacity) {}
 
   // Adds a group or updates its margin. Ignores one that is running or failed recently. If the
-  // queue is full, drops the least endangered entry.
+  // queue is full, drops the entry with the highest margin.
   void Add(Entry entry, TimePoint now);
 
   // As Add, but leaves the margin of a queued group as it is.
@@ -35,7 +35,7 @@ class RepairQueue {
     if (!queued_margins_.contains(entry.id)) Add(std::move(entry), now);
   }
 
-  // Returns the most endangered entry, which counts as running until Finish.
+  // Returns the entry with the lowest margin, which counts as running until Finish.
   std::optional<Entry> TakeNext();
 
   // After a failure the group is not accepted for a time that doubles with each further one, so
