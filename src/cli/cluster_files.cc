@@ -36,16 +36,16 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
-// Keeps a certificate that has the host and the privileges of `process`, which is null for the
-// admin.
+// Keeps a certificate from `authority` that has the host and the privileges of `process`, which is
+// null for the admin.
 absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
                               const ProcessConfig* process) {
   const std::string name = process != nullptr ? process->name : kAdminIdentity;
   const std::string host = process != nullptr ? process->address.host : "localhost";
   const std::vector<std::string> privileges = ListPrivileges(process);
   const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
-  if (existing.ok() && IsCertificateValidFor(*existing, host) &&
-      ReadPrivileges(*existing) == privileges) {
+  if (existing.ok() && IsCertificateSignedBy(*existing, authority.certificate) &&
+      IsCertificateValidFor(*existing, host) && ReadPrivileges(*existing) == privileges) {
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));

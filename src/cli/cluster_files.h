@@ -19,8 +19,8 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
                                                 const std::filesystem::path& topology_path,
                                                 const std::filesystem::path& directory);
 
-// Creates the CA if there is none, and issues each certificate that is absent or no longer has its
-// process's host and privileges.
+// Creates the CA if there is none, and issues each certificate that is absent, is from another CA
+// or no longer has its process's host and privileges.
 absl::Status WriteCertificates(const ClusterConfig& config);
 
 // Writes cluster.json and env, with the IDs of the processes that run on this machine, and returns

@@ -40,6 +40,11 @@ Bio OpenText(const std::string& text) {
   return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
 }
 
+// Returns null if `text` is not a PEM certificate.
+Certificate ParseCertificate(const std::string& text) {
+  return Certificate(PEM_read_bio_X509(OpenText(text).get(), nullptr, nullptr, nullptr));
+}
+
 std::string GetText(const Bio& bio) {
   BUF_MEM* memory = nullptr;
   BIO_get_mem_ptr(bio.get(), &memory);
@@ -102,8 +107,7 @@ absl::StatusOr<KeyPair> CreateCertificateAuthority() {
 absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::string& name,
                                          const std::string& host,
                                          const std::vector<std::string>& privileges) {
-  const Certificate issuer(
-      PEM_read_bio_X509(OpenText(authority.certificate).get(), nullptr, nullptr, nullptr));
+  const Certificate issuer = ParseCertificate(authority.certificate);
   const Key issuer_key(
       PEM_read_bio_PrivateKey(OpenText(authority.private_key).get(), nullptr, nullptr, nullptr));
   if (!issuer || !issuer_key) return MakeOpenSslError("cannot read the cluster CA");
@@ -119,10 +123,15 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
 }
 
 bool IsCertificateValidFor(const std::string& certificate, const std::string& host) {
-  const Certificate parsed(
-      PEM_read_bio_X509(OpenText(certificate).get(), nullptr, nullptr, nullptr));
+  const Certificate parsed = ParseCertificate(certificate);
   return parsed && (X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
                     X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1);
+}
+
+bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca_certificate) {
+  const Certificate parsed = ParseCertificate(certificate);
+  const Certificate issuer = ParseCertificate(ca_certificate);
+  return parsed && issuer && X509_verify(parsed.get(), X509_get0_pubkey(issuer.get())) == 1;
 }
 
 std::vector<std::string> ReadPrivileges(const std::string& certificate) {

@@ -32,6 +32,9 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
 // Returns whether the PEM `certificate` names `host`.
 bool IsCertificateValidFor(const std::string& certificate, const std::string& host);
 
+// Returns whether the PEM `certificate` has a valid signature by the PEM `ca_certificate`.
+bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca_certificate);
+
 // Returns the privileges that the PEM `certificate` grants, in the order of ListPrivileges.
 std::vector<std::string> ReadPrivileges(const std::string& certificate);
 

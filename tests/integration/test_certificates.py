@@ -67,6 +67,19 @@ def test_cluster_up_replaces_certificates_without_privileges(create_cluster) -> 
     cluster.create_s3_client().create_bucket(Bucket="upgraded")
 
 
+def test_init_replaces_the_certificates_of_an_earlier_ca(create_cluster) -> None:
+    cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
+    certificates = cluster.directory / "certs"
+    (certificates / "ca.crt").unlink()
+
+    run_stripeline("init", "--topology", cluster.config_path, "--dir", cluster.directory)
+
+    paths = sorted(certificates.glob("*.crt"))
+    subprocess.run(["openssl", "verify", "-CAfile", certificates / "ca.crt", *paths], check=True)
+    cluster.start()
+    cluster.create_s3_client().create_bucket(Bucket="reissued")
+
+
 def test_gateway_serves_https_with_its_cluster_certificate(create_cluster, monkeypatch) -> None:
     cluster = create_cluster(settings="[gateway]\nplain_http = false", **SMALL_TOPOLOGY)
     summary = cluster.get_summary()
