@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "client/placement_options.h"
 #include "gateway/api/service.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
@@ -68,13 +69,6 @@ class Worker {
   std::atomic<int> connection_count_ = 0;
   std::thread thread_;
 };
-
-absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig& config) {
-  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(config.placement));
-  return PlacementOptions{.policy = policy,
-                          .copysets_per_node = config.copysets_per_node,
-                          .copyset_seed = config.placement_seed.value_or(0)};
-}
 
 absl::StatusOr<TlsContext> LoadHttps(const RoleContext& context, const GatewayOptions& options) {
   const auto files = GetHttpsCertificate(context.config, options, context.process);

@@ -1,5 +1,7 @@
 #include "maintenance/options.h"
 
+#include "client/placement_options.h"
+
 namespace stripeline {
 
 absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& config) {
@@ -19,9 +21,7 @@ absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& 
     options.compaction_threshold = value->AsShare();
   }
   RETURN_IF_ERROR(table.Finish());
-  ASSIGN_OR_RETURN(options.placement.policy, ParsePlacementPolicy(config.placement));
-  options.placement.copysets_per_node = config.copysets_per_node;
-  options.placement.copyset_seed = config.placement_seed.value_or(0);
+  ASSIGN_OR_RETURN(options.placement, GetPlacementOptions(config));
   options.max_pieces_per_rack = config.max_pieces_per_rack;
   return options;
 }

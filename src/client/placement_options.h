@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/status.h"
+#include "config/cluster_config.h"
+#include "placement/placement.h"
+
+namespace stripeline {
+
+// Returns the [cluster] placement, which writes and repairs must share.
+inline absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(config.placement));
+  return PlacementOptions{.policy = policy,
+                          .copysets_per_node = config.copysets_per_node,
+                          .copyset_seed = config.placement_seed.value_or(0)};
+}
+
+}  // namespace stripeline
