@@ -21,6 +21,21 @@ constexpr Duration kLoadRefreshInterval = 500ms;
 constexpr double kNewLoadSampleWeight = 0.25;
 constexpr double kMaxAverageToSampleRatio = 2;
 
+// Compares everything that a registration can change. Names never do.
+bool HaveSameDeclarations(const Topology& left, const Topology& right) {
+  if (left.links() != right.links()) return false;
+  for (NodeId node = 0; node < left.node_count(); ++node) {
+    if (left.rack_of(node) != right.rack_of(node) ||
+        left.node(node).placement_weight != right.node(node).placement_weight) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(left.links(), [&](LinkId link) {
+    return left.link_rate(link) == right.link_rate(link) &&
+           left.link_share(link) == right.link_share(link);
+  });
+}
+
 void AddNodeLoad(const Topology& topology, NodeId node, double in_rate, double out_rate,
                  std::vector<double>& rates) {
   const RackId rack = topology.rack_of(node);
@@ -64,11 +79,8 @@ void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology
   topology_version_ = view.cluster().topology_version();
   addresses_.clear();
   for (const proto::NodeRecord& node : view.nodes()) addresses_.push_back(GetNodeAddress(node));
-  // The version also grows when a node restarts, which changes no link.
-  if (view_topology.links() == declared_topology_.links() &&
-      view_topology.GetLinkCaps() == declared_topology_.GetLinkCaps()) {
-    return;
-  }
+  // The version also grows when a node restarts with the same declaration.
+  if (HaveSameDeclarations(view_topology, declared_topology_)) return;
   declared_topology_ = view_topology;
   known_sessions_.resize(view_topology.node_count());
   customer_rates_.resize(view_topology.link_id_limit());

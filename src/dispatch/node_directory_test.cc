@@ -1,0 +1,72 @@
+#include "dispatch/node_directory.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+
+#include "client/cluster_view.h"
+
+namespace stripeline {
+namespace {
+
+// Two equal racks with one node each.
+class NodeDirectoryTest : public testing::Test {
+ protected:
+  NodeDirectoryTest() {
+    for (const char* name : {"r0", "r1"}) AddRackWithNode(name);
+    PublishView();
+  }
+
+  void AddRackWithNode(const std::string& name) {
+    proto::NodeRecord& node = *view_.add_nodes();
+    node.set_node_id(view_.racks_size());
+    node.set_rack_id(view_.racks_size());
+    node.mutable_declaration()->set_name(name + "n0");
+    node.mutable_declaration()->set_link_bytes_per_second(1e8);
+    node.mutable_declaration()->set_placement_weight(1);
+    view_.add_statuses();
+    proto::RackRecord& rack = *view_.add_racks();
+    rack.set_name(name);
+    rack.set_uplink_bytes_per_second(1e8);
+    rack.set_link_share(0.25);
+  }
+
+  // Refreshes the directory as after a node's registration.
+  void PublishView() {
+    view_.mutable_cluster()->set_topology_version(view_.cluster().topology_version() + 1);
+    directory_.Refresh(view_, BuildTopology(view_).value(), TimePoint());
+  }
+
+  proto::ClusterView view_;
+  NodeDirectory directory_{std::make_shared<NodeLeases>(1)};
+};
+
+TEST_F(NodeDirectoryTest, ARestartWithTheSameDeclarationKeepsTheTopology) {
+  const uint64_t revision = directory_.topology_revision();
+  view_.mutable_nodes(1)->set_incarnation(2);
+  PublishView();
+  EXPECT_EQ(directory_.topology_revision(), revision);
+}
+
+TEST_F(NodeDirectoryTest, AdoptsANodesNewRack) {
+  view_.mutable_nodes(1)->set_rack_id(0);
+  PublishView();
+  EXPECT_EQ(directory_.topology().rack_of(1), 0U);
+}
+
+TEST_F(NodeDirectoryTest, AdoptsANodesNewPlacementWeight) {
+  view_.mutable_nodes(1)->mutable_declaration()->set_placement_weight(0);
+  PublishView();
+  EXPECT_EQ(directory_.topology().node(1).placement_weight, 0);
+}
+
+TEST_F(NodeDirectoryTest, AdoptsANewRateThatLeavesTheCapUnchanged) {
+  view_.mutable_racks(1)->set_uplink_bytes_per_second(5e7);
+  view_.mutable_racks(1)->set_link_share(0.5);
+  view_.mutable_nodes(1)->mutable_declaration()->set_link_bytes_per_second(5e7);
+  PublishView();
+  EXPECT_EQ(directory_.topology().link_rate(GetUplinkOut(1)), 5e7);
+}
+
+}  // namespace
+}  // namespace stripeline
