@@ -62,6 +62,29 @@ machines went from 76 s with faults to 96 s without, with 3,446 stripes in fligh
 waiting for their reports. The reserve now grows with the rack. The model has no control messages
 and showed a gain.
 
+It was also wrong for blocks under 512 KiB. Counting the pacer's charges gave about 10 KB of control
+messages into the racks for each stripe (tasks 53%, rate changes 18%, reports 13%, deletes 10%, scrub
+7%). So the need follows the cap divided by the block length, and the reserve is now at least 6 KB/s
+plus 4,700 bytes for each mean block length in the cap. That equals the old value at 512 KiB.
+Measured on 20 racks of five nodes, seed 11, one run each:
+
+| Blocks, uplinks, cores | Reserve | Time / bound | Stripes in flight |
+|---|---|---|---|
+| 256 KiB, 30 Mbit/s, 16 cores | 16 KB/s (old) | 1.64 | 818 |
+| | **26 KB/s** | **1.24** | 76 |
+| The same on 8 cores, which limit it | 16, 26, 40 KB/s | 1.67, 1.62, 1.38 | 679, 80, 74 |
+| 64 KiB, 8 Mbit/s, 8 cores | 9 KB/s (old) | 3.30 | 765 |
+| | **28 KB/s** | **1.56** | 65 |
+
+The 8-core row first suggested that 26 KB/s was too little; the count of stripes in flight showed that
+it was not. Racks of 17 nodes were charged 1.6 times as much for each stripe, in a run short of CPU, so
+this term grows by at most 1.5 with the rack.
+
+The reserve can change only while no flow is in any 1 s window, since flows and messages would
+otherwise each count on the same part of the cap. A segment therefore waits 1 s for the one before it.
+Adapting the reserve to the measured queue was rejected for that reason: each change would need a
+round of rate decreases, sent through the very reserve that is short.
+
 ## Slow links that also carry reads
 
 On a 5 Mbit/s uplink one 64 KiB read takes 105 ms. A flow stops meanwhile and can make up only its

@@ -66,13 +66,14 @@ BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
 
 Task<void> BatchRun::Run() {
   services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
+  co_await SleepUntil(services_.links_idle_at);
+  co_await services_.channel.ResizeReserves(engine_->ledger().options().mean_block_bytes);
   while (true) {
     if (Clock::now() >= next_limit_update_) co_await UpdateAdmissionLimit();
     has_events_.Reset();
     SynchronizeEngine();
     const TimePoint now = Clock::now();
-    engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
-                       now < services_.links_idle_at);
+    engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled());
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (RateChange& change : decisions.rate_changes) {
@@ -89,6 +90,7 @@ Task<void> BatchRun::Run() {
     co_await Sleep(poll_delay);
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
+  services_.links_idle_at = Clock::now() + kCapWindow;
   services_.reclaimer.SetObserver(nullptr);
 }
 

@@ -20,7 +20,7 @@ struct LeaderServices {
   AttemptStore& attempts;
   Reclaimer& reclaimer;
   BlockingPool& planning_pool;
-  // Until then the links may still carry flows that the previous leader granted.
+  // Until then the links may still carry flows of the previous leader or the previous segment.
   TimePoint links_idle_at;
 };
 

@@ -121,6 +121,12 @@ bool ControlChannel::TryCharge(const WaitingRequest& waiting, TimePoint now) {
   return true;
 }
 
+Task<void> ControlChannel::ResizeReserves(double mean_block_bytes) {
+  ledger_.SetMeanBlockBytes(mean_block_bytes);
+  pacer_.RefreshReserves(Clock::now());
+  co_await SleepUntil(pacer_.reserves_settled_at());
+}
+
 void ControlChannel::Preconnect(NodeId node) {
   if (is_handshake_charged_[node]) return;
   const auto& empty_request = proto::SetRatesRequest::default_instance();

@@ -67,6 +67,10 @@ class ControlChannel {
   // same time share one request, in order. `on_result` gets OK once the node has applied them.
   void SetRates(NodeId node, proto::SetRatesRequest::TaskGrants grants, Callback on_result);
 
+  // Sizes the reserves for a batch, and returns when its flows may start. No link may have carried
+  // a flow during the last kCapWindow, since those left a different part of the cap free.
+  Task<void> ResizeReserves(double mean_block_bytes);
+
   // Connects in the background, so that the first task does not wait for a handshake.
   void Preconnect(NodeId node);
   // Fails the pending calls to `node`.

@@ -48,11 +48,18 @@ std::vector<double> GetGroupingRates(const Topology& topology, std::span<const B
   return rates;
 }
 
+double GetMeanLength(std::span<const Block> blocks) {
+  double total_bytes = 0;
+  for (const Block& block : blocks) total_bytes += block.length;
+  return total_bytes / static_cast<double>(blocks.size());
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topology,
                                                                  std::vector<Block> blocks,
-                                                                 const EngineOptions& options) {
+                                                                 EngineOptions options) {
+  if (!blocks.empty()) options.ledger.mean_block_bytes = GetMeanLength(blocks);
   const std::vector<double> rates = GetGroupingRates(topology, blocks, options.ledger);
   ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, rates, blocks, options.batch));
   return std::unique_ptr<BatchEngine>(

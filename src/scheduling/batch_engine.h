@@ -50,7 +50,7 @@ class BatchEngine {
   // PrepareBatch().
   static absl::StatusOr<std::unique_ptr<BatchEngine>> Create(Topology topology,
                                                              std::vector<Block> blocks,
-                                                             const EngineOptions& options);
+                                                             EngineOptions options);
   BatchEngine(const BatchEngine&) = delete;
   BatchEngine& operator=(const BatchEngine&) = delete;
 
@@ -107,7 +107,7 @@ class BatchEngine {
   // Node states are as the planner sees them. See NodeTracker.
   const Topology& topology() const { return topology_; }
   std::span<const Block> blocks() const { return queue_.blocks(); }
-  // For GetControlRate().
+  // For its control reserves.
   const LinkLedger& ledger() const { return ledger_; }
 
  private:

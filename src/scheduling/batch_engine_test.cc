@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/units.h"
@@ -53,6 +54,10 @@ class EngineDriver {
     engine->UpdateTopology(topology);
     samples_.clear();
     first_checked_time_ = now + 250ms;
+  }
+
+  void ApplyPendingDecreases() {
+    for (const RateChange& change : std::exchange(decreases_, {})) ApplyRateChange(change);
   }
 
   uint64_t CountSkipped(const std::string& reason) const {
@@ -134,7 +139,7 @@ class EngineDriver {
 
   // A decrease takes effect one step late.
   void ApplyDecisions(const Decisions& decisions) {
-    for (const RateChange& change : std::exchange(decreases_, {})) ApplyRateChange(change);
+    ApplyPendingDecreases();
     for (const Admission& admission : decisions.admissions) {
       running_[admission.attempt] = {.admission = admission};
       admissions.push_back(admission);
@@ -283,33 +288,41 @@ TEST(BatchEngineTest, StartsFeedsWhileTheirDeliveriesAreHeld) {
   EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
-TEST(BatchEngineTest, ReclaimsSurplusRatesOnNodeLinksThatBecomeScarce) {
-  EngineDriver driver(3000);
+// Runs a batch while customers fill every node link. Appends the unused part of the budget of each
+// full outgoing node link, at each step.
+void SampleSurplusFractions(size_t block_count, std::vector<double>& fractions) {
+  EngineDriver driver(block_count);
   for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
     for (const LinkId link : {GetNodeOutLink(node), GetNodeInLink(node)}) {
       driver.engine->SetCustomerLoad(link, driver.topology.link_rate(link));
     }
   }
-  double surplus_fraction_sum = 0;
-  double full_link_count = 0;
   while (!driver.engine->is_finished() && driver.now < TimePoint() + 1h) {
     driver.RunFor(kStep);
     for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
       const LinkId link = GetNodeOutLink(node);
       const LinkLedger& ledger = driver.engine->ledger();
       if (ledger.GetFreeRate(link) > 0.1 * ledger.GetBudget(link)) continue;
-      surplus_fraction_sum += driver.SumSurplusRates(node) / ledger.GetBudget(link);
-      ++full_link_count;
+      fractions.push_back(driver.SumSurplusRates(node) / ledger.GetBudget(link));
     }
   }
-  EXPECT_LT(surplus_fraction_sum / full_link_count, 0.05);
-  EXPECT_EQ(driver.archived_blocks.size(), 3000);
+  EXPECT_EQ(driver.archived_blocks.size(), block_count);
   EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+// The mean of a single batch varies tenfold with its size.
+TEST(BatchEngineTest, ReclaimsSurplusRatesOnNodeLinksThatBecomeScarce) {
+  std::vector<double> fractions;
+  for (size_t block_count = 1000; block_count <= 6000; block_count += 500)
+    SampleSurplusFractions(block_count, fractions);
+  EXPECT_LT(std::reduce(fractions.begin(), fractions.end()) / static_cast<double>(fractions.size()),
+            0.045);
 }
 
 TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
   EngineDriver driver(3000);
   driver.RunFor(3s);
+  driver.ApplyPendingDecreases();
   const LinkId link = GetUplinkOut(0);
   driver.SetShare(0.2);
   const Decisions first = driver.engine->Poll(driver.now);

@@ -3,19 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduling/control_reserve.h"
 #include "scheduling/read_notice_budget.h"
 
 namespace stripeline {
 namespace {
 
-// A rack's control traffic grows with its stripes per second. On slow links, where blocks are
-// small, that follows the cap; on fast ones it is a far smaller part. See journal/grants.md.
-constexpr double kControlBaseRate = 6'000;
-constexpr double kControlCapFraction = 0.009;
-constexpr double kControlRackNodeCount = 5;
-constexpr double kFastControlBaseRate = 40'000;
-constexpr double kFastControlCapFraction = 0.001;
-constexpr double kMaxControlCapFraction = 0.15;
 // Keep-alive probes of held flows and single control messages do not shrink with the cap, so flows
 // leave this much of a very small one unused.
 constexpr double kMinArchivalReserveRate = 4000;
@@ -45,6 +38,11 @@ void LinkLedger::RefreshBudgets() {
   changed_links_.Resize(limit);
   links_with_old_peak_.Resize(limit);
   for (const LinkId link : topology_->links()) RefreshBudget(link);
+}
+
+void LinkLedger::SetMeanBlockBytes(double bytes) {
+  options_.mean_block_bytes = bytes;
+  RefreshBudgets();
 }
 
 void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
@@ -205,15 +203,7 @@ double LinkLedger::GetCap(LinkId link) const {
 }
 
 double LinkLedger::GetControlRate(LinkId link) const {
-  if (GetLinkKind(link) == LinkKind::kDisk) return 0;
-  const double cap = GetCap(link);
-  // In a larger rack a stripe involves more nodes, and messages to one node are batched less.
-  const size_t node_count =
-      IsUplink(link) ? topology_->nodes_in_rack(GetLinkOwner(link)).size() : 1;
-  const double scale = std::max(1.0, static_cast<double>(node_count) / kControlRackNodeCount);
-  return std::min({kMaxControlCapFraction * cap,
-                   scale * (kControlBaseRate + (kControlCapFraction * cap)),
-                   kFastControlBaseRate + (kFastControlCapFraction * cap)});
+  return GetControlReserve(*topology_, link, GetCap(link), options_.mean_block_bytes);
 }
 
 bool LinkLedger::IsOverloaded(LinkId link) const {
@@ -265,7 +255,7 @@ void LinkLedger::AddDemand(LinkId link, double wire_bytes, double paced_bytes,
   uint32_t& index = links_[link].demand_index;
   if (index >= demand_.size() || demand_[index].link != link) {
     index = static_cast<uint32_t>(demand_.size());
-    demand_.push_back({.link = link});
+    demand_.emplace_back().link = link;
   }
   demand_[index].wire_bytes += static_cast<float>(wire_bytes);
   demand_[index].paced_bytes += static_cast<float>(paced_bytes);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -48,6 +49,8 @@ struct LedgerOptions {
   double share_override = 0;
   // Customers and archival together stay below this fraction of a link's rate.
   double headroom_fraction = 0.8;
+  // Smaller blocks need more control messages for each byte, and so a larger control reserve.
+  double mean_block_bytes = std::numeric_limits<double>::infinity();
 };
 
 // Accounts for the rates granted on every link of one traffic class. On each direction of each
@@ -67,6 +70,8 @@ class LinkLedger {
 
   // Recomputes the budgets. Call after links were added or shares changed.
   void RefreshBudgets();
+  // Replaces LedgerOptions::mean_block_bytes, and recomputes the budgets.
+  void SetMeanBlockBytes(double bytes);
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
   // Multiplies every budget by `throttle`, in (0, 1]. Returns whether that changes anything.
@@ -105,6 +110,7 @@ class LinkLedger {
   // Frees the difference between each flow's charged rate and its lowered rate.
   void ConfirmDecrease(Grant& grant);
 
+  const LedgerOptions& options() const { return options_; }
   size_t link_id_limit() const { return links_.size(); }
   double GetCap(LinkId link) const;
   double GetBudget(LinkId link) const { return links_[link].budget; }

@@ -39,6 +39,21 @@ TEST_F(LinkLedgerTest, LeavesAFixedReserveUnderAVerySmallCap) {
   }
 }
 
+TEST_F(LinkLedgerTest, SmallBlocksMoveBudgetToTheControlReserve) {
+  const double default_reserve = ledger_.GetControlRate(uplink_);
+  const double default_budget = ledger_.GetBudget(uplink_);
+  ledger_.SetMeanBlockBytes(64 * kMiB);
+  EXPECT_EQ(ledger_.GetControlRate(uplink_), default_reserve);
+
+  ledger_.SetMeanBlockBytes(64 * kKiB);
+  const double added_reserve = ledger_.GetControlRate(uplink_) - default_reserve;
+  EXPECT_GT(added_reserve, 4 * default_reserve);
+  EXPECT_NEAR(default_budget - ledger_.GetBudget(uplink_), added_reserve, 10);
+
+  ledger_.SetMeanBlockBytes(0);
+  EXPECT_GT(ledger_.GetBudget(uplink_), default_budget / 2);
+}
+
 TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
   const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
   const FlowGrant& flow = grant.flows.at(0);

@@ -18,6 +18,7 @@ void ControlPacer::RefreshReserves(TimePoint now) {
     if (reserve < window.reserve) {
       window.previous_reserve = window.reserve;
       window.previous_reserve_end = now + kPreviousReserveTime;
+      reserves_settled_at_ = window.previous_reserve_end + kCapWindow;
     }
     window.reserve = reserve;
   }

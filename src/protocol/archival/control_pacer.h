@@ -41,8 +41,10 @@ class ControlPacer {
     RefreshReserves({});
   }
 
-  // Call after a change of the links or their caps.
+  // Call after a change of the links or their reserves.
   void RefreshReserves(TimePoint now);
+  // From then on no 1 s window holds a message that was charged to an earlier, larger reserve.
+  TimePoint reserves_settled_at() const { return reserves_settled_at_; }
 
   // Charges `bytes` and returns true if they fit on the node's link and on its rack's uplink.
   bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now);
@@ -73,6 +75,7 @@ class ControlPacer {
   const Topology& topology_;
   const LinkLedger& ledger_;
   std::vector<Window> windows_;  // By LinkId.
+  TimePoint reserves_settled_at_;
 };
 
 }  // namespace stripeline

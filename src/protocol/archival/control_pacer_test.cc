@@ -58,6 +58,16 @@ TEST_F(ControlPacerTest, UrgentMessagesKeepThePreviousReserveBrieflyAfterACapFal
                                 kStart + ControlPacer::kPreviousReserveTime));
 }
 
+TEST_F(ControlPacerTest, OnlyASmallerReserveNeedsTimeToSettle) {
+  ledger_.SetMeanBlockBytes(10'000);
+  pacer_.RefreshReserves(kStart);
+  EXPECT_LE(pacer_.reserves_settled_at(), kStart);
+
+  ledger_.SetMeanBlockBytes(10'000'000);
+  pacer_.RefreshReserves(kStart);
+  EXPECT_EQ(pacer_.reserves_settled_at(), kStart + ControlPacer::kPreviousReserveTime + kCapWindow);
+}
+
 TEST_F(ControlPacerTest, LateResponsesDelayRequestsAndAnOversizedRequestWaitsForAnEmptyWindow) {
   pacer_.Charge(0, {.from_node = ledger_.GetControlRate(GetUplinkOut(0))}, kStart);
   const ControlBytes oversized{.to_node = 2 * reserve_, .from_node = 1};

@@ -1,0 +1,36 @@
+#include "scheduling/control_reserve.h"
+
+#include <algorithm>
+
+namespace stripeline {
+namespace {
+
+constexpr double kBaseRate = 6'000;
+constexpr double kMaxCapFraction = 0.15;
+// In a larger rack a stripe involves more nodes, and messages to one node are batched less.
+constexpr double kBaseRackNodeCount = 5;
+
+// For each block length of payload that fits in the cap.
+constexpr double kBytesPerBlock = 4'700;
+constexpr double kMaxBatchRackFactor = 1.5;
+
+// Whatever the batch, there is room to repair, scrub and delete.
+constexpr double kSlowCapFraction = 0.009;
+constexpr double kFastBaseRate = 40'000;
+constexpr double kFastCapFraction = 0.001;
+
+}  // namespace
+
+double GetControlReserve(const Topology& topology, LinkId link, double cap,
+                         double mean_block_bytes) {
+  if (GetLinkKind(link) == LinkKind::kDisk) return 0;
+  const size_t node_count = IsUplink(link) ? topology.nodes_in_rack(GetLinkOwner(link)).size() : 1;
+  const double rack_factor = std::max(1.0, static_cast<double>(node_count) / kBaseRackNodeCount);
+  const double min_rate = std::min(rack_factor * (kBaseRate + (kSlowCapFraction * cap)),
+                                   kFastBaseRate + (kFastCapFraction * cap));
+  const double batch_rate = std::min(rack_factor, kMaxBatchRackFactor) *
+                            (kBaseRate + (kBytesPerBlock * cap / mean_block_bytes));
+  return std::min(kMaxCapFraction * cap, std::max(min_rate, batch_rate));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "topology/topology.h"
+
+namespace stripeline {
+
+// Returns the wire bytes that control messages may put on `link` in any 1 s window. `cap` is that
+// of the traffic class, and `mean_block_bytes` may be infinite. See journal/grants.md.
+double GetControlReserve(const Topology& topology, LinkId link, double cap,
+                         double mean_block_bytes);
+
+}  // namespace stripeline
