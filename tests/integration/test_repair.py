@@ -5,6 +5,7 @@ import re
 import shutil
 from pathlib import Path
 
+from support.archival import wait_for_stripes_in_flight
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.storage import (
@@ -186,6 +187,7 @@ def test_repair_proceeds_while_archival_saturates_its_share(create_cluster) -> N
     s3.create_bucket(Bucket=BUCKET)
     objects = upload_objects(s3, BUCKET, [256 * KIB] * 300)
     cluster.run("archive", "run", "--older-than", "0s", "--detach")
+    wait_for_stripes_in_flight(cluster)
     cluster.stop("r2n2")
     wait_until_evacuated(cluster, {"r2n2"})
     verify_objects(s3, BUCKET, objects)

@@ -70,7 +70,7 @@ TEST(StripeAttemptTest, SuccessfulRunIsNotCommittedAfterAFailedOpen) {
   EXPECT_EQ(attempt.step(), Step::kAbort);
 }
 
-TEST(StripeAttemptTest, CommitHasThePiecesInOrderAndTheCurrentVersions) {
+TEST(StripeAttemptTest, CommitHasThePiecesInOrder) {
   StripeAttempt attempt = MakeAttempt();
   attempt.OnOpenResult(MakeResult(proto::OPERATION_OPEN));
   PlanResult result;
