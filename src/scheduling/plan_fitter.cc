@@ -67,11 +67,11 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
       if (IsReroutable(candidate, index) != are_reroutable) continue;
       const FlowGrant& flow = candidate.grant.flows[index];
       const double rate = candidate.target_speed * flow.paced_bytes;
-      Path path = {.source = flow.source,
-                   .destination = flow.destination,
-                   .extra_cost = GetSurcharge(flow.source, flow.destination, rate)};
+      Path path = {.source = flow.source, .destination = flow.destination};
+      VisitForwardLinks(*context_.topology, flow.source, flow.destination,
+                        [&](LinkId link) { path.extra_cost += GetSurcharge(link, rate); });
       if (are_reroutable && path.extra_cost > 0)
-        path = FindCheaperPath(candidate, index, fit, path);
+        path = FindCheaperPath(candidate, candidate.flows[index], rate, fit, path);
       fit.extra_cost += path.extra_cost / idle_cost;
       if (fit.extra_cost > limits.max_extra_cost) return std::nullopt;
       AddPath(path, rate);
@@ -101,25 +101,20 @@ bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) con
          served_link != GetUplinkIn(topology.rack_of(flow.destination));
 }
 
-double PlanFitter::GetPathPrice(NodeId source, NodeId destination) const {
-  double price = 0;
-  context_.topology->VisitPath(source, destination, [&](LinkId link) { price += prices_[link]; });
-  return price;
-}
-
 // The part of `rate` that exceeds a link's unreserved rate pays the link's price a second time. It
 // also pays the mean price, since a link with slack slows the plan just as much when it is full.
-double PlanFitter::GetSurcharge(NodeId source, NodeId destination, double rate) const {
-  double surcharge = 0;
-  VisitForwardLinks(*context_.topology, source, destination, [&](LinkId link) {
-    const double excess =
-        rate + added_rates_[link] - context_.reservations->GetUnreservedRate(link);
-    if (excess <= 0) return;
-    surcharge += excess > limits_.max_oversubscription * context_.ledger->GetBudget(link)
-                     ? kUnlimitedRate
-                     : std::min(excess, rate) * (prices_[link] + context_.pricer->mean_price());
-  });
-  return surcharge;
+double PlanFitter::GetSurcharge(LinkId link, double rate) const {
+  const double excess = rate + added_rates_[link] - context_.reservations->GetUnreservedRate(link);
+  if (excess <= 0) return 0;
+  return excess > limits_.max_oversubscription * context_.ledger->GetBudget(link)
+             ? kUnlimitedRate
+             : std::min(excess, rate) * (prices_[link] + context_.pricer->mean_price());
+}
+
+PlanFitter::PathCost PlanFitter::ExtendPath(PathCost cost, LinkId link) const {
+  cost.price += prices_[link];
+  cost.surcharge += GetSurcharge(link, cost.rate);
+  return cost;
 }
 
 void PlanFitter::AddPath(const Path& path, double rate) {
@@ -129,50 +124,70 @@ void PlanFitter::AddPath(const Path& path, double rate) {
   });
 }
 
-PlanFitter::Path PlanFitter::FindCheaperPath(const Candidate& candidate, size_t flow_index,
-                                             const PlanFit& fit, Path best) {
-  const Flow& flow = candidate.flows[flow_index];
-  const double rate = candidate.target_speed * candidate.grant.flows[flow_index].paced_bytes;
-  const double planned_price = GetPathPrice(flow.source, flow.destination);
-  const auto keep_if_cheaper = [&](NodeId source, NodeId destination) {
-    if (source == destination) return;
-    const double extra_cost = (rate * (GetPathPrice(source, destination) - planned_price)) +
-                              GetSurcharge(source, destination, rate);
-    if (extra_cost < best.extra_cost)
-      best = {.source = source, .destination = destination, .extra_cost = extra_cost};
-  };
-  if (flow.kind == FlowKind::kFeed) {
-    for (const NodeId holder : candidate.plan.inputs[flow.index].holders) {
-      if (IsLiveHolder(*context_.topology, holder)) keep_if_cheaper(holder, flow.destination);
+PlanFitter::Path PlanFitter::FindCheaperPath(const Candidate& candidate, const Flow& flow,
+                                             double rate, const PlanFit& fit, Path planned) {
+  PathCost empty = {.rate = rate};
+  context_.topology->VisitPath(flow.source, flow.destination,
+                               [&](LinkId link) { empty.planned_price += prices_[link]; });
+  return flow.kind == FlowKind::kFeed
+             ? FindCheaperSource(candidate.plan.inputs[flow.index], empty, planned)
+             : FindCheaperDestination(candidate, flow, fit, empty, planned);
+}
+
+PlanFitter::Path PlanFitter::FindCheaperSource(const PlanInput& input, const PathCost& empty,
+                                               Path best) const {
+  const Topology& topology = *context_.topology;
+  const NodeId planned_source = best.source;
+  for (const NodeId holder : input.holders) {
+    if (holder == kNoNode || holder == planned_source || holder == best.destination) continue;
+    PathCost cost = empty;
+    topology.VisitPath(holder, best.destination,
+                       [&](LinkId link) { cost = ExtendPath(cost, link); });
+    if (cost.GetExtraCost() < best.extra_cost && IsLiveHolder(topology, holder)) {
+      best.source = holder;
+      best.extra_cost = cost.GetExtraCost();
     }
-  } else {
-    for (const NodeId node : SampleDestinations(candidate, flow, fit))
-      keep_if_cheaper(flow.source, node);
   }
   return best;
 }
 
-// Returns nodes in open racks on which the parity that `flow` delivers keeps the placement valid.
-std::vector<NodeId> PlanFitter::SampleDestinations(const Candidate& candidate, const Flow& flow,
-                                                   const PlanFit& fit) {
+// Samples nodes in open racks on which the parity that `flow` delivers keeps the placement valid.
+// A further link never lowers a path's cost, so most samples are rejected at their rack's uplink.
+PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, const Flow& flow,
+                                                    const PlanFit& fit, const PathCost& empty,
+                                                    Path best) {
   const Topology& topology = *context_.topology;
-  const PieceOccupancy occupancy = GetOtherPieces(topology, candidate, flow, fit);
   const auto offset = static_cast<uint32_t>(random_.DrawBits());
-  std::vector<NodeId> sample;
-  sample.reserve(kMaxRackSampleCount * kNodeSampleCount);
+  const auto is_cheaper = [&](const PathCost& cost) {
+    return cost.GetExtraCost() < best.extra_cost;
+  };
+  const RackId source_rack = topology.rack_of(flow.source);
+  const PathCost to_switch = ExtendPath(empty, GetNodeOutLink(flow.source));
+  const PathCost to_core = ExtendPath(to_switch, GetUplinkOut(source_rack));
+  if (!is_cheaper(to_switch)) return best;
+  std::optional<PieceOccupancy> occupancy;
   for (size_t count = 0; count < std::min(open_racks_.size(), kMaxRackSampleCount); ++count) {
     const RackId rack = open_racks_[(offset + count) % open_racks_.size()];
-    if (occupancy.HasParity(rack) ||
-        occupancy.CountPieces(rack) >= context_.options->striping.max_pieces_per_rack) {
+    const PathCost to_rack =
+        rack == source_rack ? to_switch : ExtendPath(to_core, GetUplinkIn(rack));
+    if (!is_cheaper(to_rack)) continue;
+    if (!occupancy) occupancy = GetOtherPieces(topology, candidate, flow, fit);
+    if (occupancy->HasParity(rack) ||
+        occupancy->CountPieces(rack) >= context_.options->striping.max_pieces_per_rack) {
       continue;
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
     for (size_t step = 0; step < std::min(nodes.size(), kNodeSampleCount); ++step) {
       const NodeId node = nodes[(offset + step) % nodes.size()];
-      if (topology.CanStore(node, flow.bytes) && !occupancy.HasPiece(node)) sample.push_back(node);
+      const PathCost to_node = ExtendPath(to_rack, GetNodeInLink(node));
+      if (is_cheaper(to_node) && node != flow.source && topology.CanStore(node, flow.bytes) &&
+          !occupancy->HasPiece(node)) {
+        best.destination = node;
+        best.extra_cost = to_node.GetExtraCost();
+      }
     }
   }
-  return sample;
+  return best;
 }
 
 Plan ApplyReroutes(const Candidate& candidate, const PlanFit& fit) {

@@ -50,14 +50,25 @@ class PlanFitter {
     double extra_cost = 0;  // Infinite if a link would be oversubscribed too far.
   };
 
+  // The sums over the first links of a path that could replace a flow's planned one.
+  struct PathCost {
+    double rate = 0;
+    double planned_price = 0;  // Of the whole planned path.
+    double price = 0;
+    double surcharge = 0;
+
+    double GetExtraCost() const { return (rate * (price - planned_price)) + surcharge; }
+  };
+
   bool IsReroutable(const Candidate& candidate, size_t flow_index) const;
-  double GetPathPrice(NodeId source, NodeId destination) const;
-  double GetSurcharge(NodeId source, NodeId destination, double rate) const;
+  double GetSurcharge(LinkId link, double rate) const;
+  PathCost ExtendPath(PathCost cost, LinkId link) const;
   void AddPath(const Path& path, double rate);
-  Path FindCheaperPath(const Candidate& candidate, size_t flow_index, const PlanFit& fit,
-                       Path best);
-  std::vector<NodeId> SampleDestinations(const Candidate& candidate, const Flow& flow,
-                                         const PlanFit& fit);
+  Path FindCheaperPath(const Candidate& candidate, const Flow& flow, double rate,
+                       const PlanFit& fit, Path planned);
+  Path FindCheaperSource(const PlanInput& input, const PathCost& empty, Path best) const;
+  Path FindCheaperDestination(const Candidate& candidate, const Flow& flow, const PlanFit& fit,
+                              const PathCost& empty, Path best);
 
   BatchContext context_;
   std::vector<RackId> open_racks_;  // Their incoming uplinks have unreserved capacity.
