@@ -162,7 +162,7 @@ void BatchEngine::UpdateTopology(const Topology& topology) {
   topology_ = topology;
   nodes_.ReadReportedStates();
   ledger_.RefreshBudgets();
-  reservations_.AddNewLinks();
+  reservations_.RefreshBudgets();
   completed_bytes_.resize(topology_.link_id_limit());
   if (has_new_links) SolveRemainingBatch();
   have_budgets_changed_ = true;
@@ -232,6 +232,7 @@ BatchContext BatchEngine::GetContext() {
 
 void BatchEngine::RefreshPrices(TimePoint now) {
   if (std::exchange(have_budgets_changed_, false)) {
+    reservations_.RefreshBudgets();
     pool_.RefreshTargetSpeeds();
     SolveIfBudgetsDrifted(now);
     next_refresh_time_ = now;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "scheduling/prefetch.h"
 
 namespace stripeline {
 namespace {
@@ -33,6 +34,15 @@ constexpr Duration kPlannerCallBurstTime = 50ms;
 // While most stripes are still queued, those that enter the pool do the balancing.
 constexpr double kRebalancingFraction = 0.4;
 constexpr double kLargeBatchRebalancingFraction = 0.05;
+
+// Starts loading what PlanFitter reads of each candidate.
+void PrefetchFlows(std::span<const std::unique_ptr<Candidate>> candidates) {
+  for (const auto& candidate : candidates) {
+    PrefetchRange(candidate->flows);
+    PrefetchRange(candidate->grant.flows);
+    PrefetchRange(candidate->plan.outputs);
+  }
+}
 
 }  // namespace
 
@@ -196,6 +206,7 @@ std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link, Time
   std::optional<PlanFit> best;
   size_t best_index = 0;
   const size_t count = std::min(list.candidates.size(), kMaxScanCount);
+  PrefetchFlows(std::span(list.candidates).first(count));
   for (size_t index = 0; index < count && limits.max_extra_cost > 0; ++index) {
     const Candidate& candidate = *list.candidates[index];
     if (candidate.target_speed <= 0) continue;

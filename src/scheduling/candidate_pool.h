@@ -5,7 +5,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,7 +45,7 @@ class CandidatePool {
 
  private:
   struct WaitList {
-    std::deque<std::unique_ptr<Candidate>> candidates;
+    std::vector<std::unique_ptr<Candidate>> candidates;
     double min_rate = 0;  // What the latest candidate needs on the link.
     // After a search that found nothing, the list is skipped until its link has more unreserved
     // capacity or the poll count has reached `resume_poll`.

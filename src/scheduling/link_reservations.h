@@ -14,24 +14,35 @@ namespace stripeline {
 class LinkReservations {
  public:
   // `ledger` must outlive the object.
-  explicit LinkReservations(const LinkLedger& ledger) : ledger_(&ledger) { AddNewLinks(); }
+  explicit LinkReservations(const LinkLedger& ledger) : ledger_(&ledger) { RefreshBudgets(); }
 
-  // Call after the ledger has got new links.
-  void AddNewLinks() { rates_.resize(ledger_->link_id_limit()); }
+  // Call after the ledger's links or budgets have changed.
+  void RefreshBudgets() {
+    rates_.resize(ledger_->link_id_limit());
+    unreserved_rates_.resize(rates_.size());
+    for (LinkId link = 0; link < rates_.size(); ++link) UpdateUnreservedRate(link);
+  }
 
   // Adds the charges of `flow` at `speed`; a `weight` of -1 removes them.
   void AddFlow(const FlowGrant& flow, double speed, double weight) {
     ledger_->VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
       rates_[link] += weight * ((ratio * speed * flow.paced_bytes) + allowance);
+      UpdateUnreservedRate(link);
     });
   }
 
   // Negative if `link` is oversubscribed.
-  double GetUnreservedRate(LinkId link) const { return ledger_->GetBudget(link) - rates_[link]; }
+  double GetUnreservedRate(LinkId link) const { return unreserved_rates_[link]; }
 
  private:
+  void UpdateUnreservedRate(LinkId link) {
+    unreserved_rates_[link] = ledger_->GetBudget(link) - rates_[link];
+  }
+
   const LinkLedger* ledger_;
-  std::vector<double> rates_;  // By LinkId.
+  // By LinkId. Admission reads the unreserved rates far more often than they change.
+  std::vector<double> rates_;
+  std::vector<double> unreserved_rates_;
 };
 
 }  // namespace stripeline
