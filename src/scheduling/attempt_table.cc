@@ -26,7 +26,7 @@ Attempt& AttemptTable::Add(std::unique_ptr<Candidate> candidate, TimePoint now) 
   context_.nodes->ReserveSpace(candidate->plan);
   typical_duration_s_ += kDurationSmoothing * ((1 / candidate->target_speed) - typical_duration_s_);
   const AttemptId id = next_id_++;
-  Attempt& attempt = attempts_[id];
+  Attempt& attempt = *(attempts_[id] = std::make_unique<Attempt>());
   attempt.id = id;
   attempt.unreleased_count = candidate->grant.flows.size();
   attempt.candidate = std::move(candidate);
@@ -64,8 +64,8 @@ std::unique_ptr<Candidate> AttemptTable::Finish(AttemptId id) {
   ReleaseFlows(id);
   auto entry = attempts_.extract(id);
   if (entry.empty()) return nullptr;
-  context_.nodes->ReleaseSpace(entry.mapped().candidate->plan);
-  return std::move(entry.mapped().candidate);
+  context_.nodes->ReleaseSpace(entry.mapped()->candidate->plan);
+  return std::move(entry.mapped()->candidate);
 }
 
 void AttemptTable::AdvancePhases(TimePoint now) {
@@ -107,7 +107,7 @@ void AttemptTable::MarkChanged(Attempt& attempt) {
 Decisions AttemptTable::TakeDecisions() {
   Decisions decisions;
   for (const AttemptId id : changed_attempts_) {
-    Attempt& attempt = attempts_.at(id);
+    Attempt& attempt = *attempts_.at(id);
     attempt.is_changed = false;
     if (attempt.phase == Attempt::Phase::kRunning) ScheduleHandover(attempt);
     if (!std::exchange(attempt.is_announced, true)) {
@@ -134,7 +134,7 @@ Decisions AttemptTable::TakeDecisions() {
 
 Attempt* AttemptTable::Find(AttemptId id) {
   const auto entry = attempts_.find(id);
-  return entry == attempts_.end() ? nullptr : &entry->second;
+  return entry == attempts_.end() ? nullptr : entry->second.get();
 }
 
 std::span<const LinkDemand> AttemptTable::GetContendedDemand(Attempt& attempt) const {

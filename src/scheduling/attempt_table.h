@@ -23,7 +23,7 @@ class AttemptTable {
  public:
   explicit AttemptTable(const BatchContext& context) : context_(context) {}
 
-  // Adds an attempt without rates. References to attempts are valid until Add() or Finish().
+  // Adds an attempt without rates. The reference is valid until its Finish().
   Attempt& Add(std::unique_ptr<Candidate> candidate, TimePoint now);
   void ReleaseFlow(AttemptId id, size_t flow_index);
   void ReleaseFlows(AttemptId id);
@@ -48,7 +48,9 @@ class AttemptTable {
   std::span<const LinkDemand> GetContendedDemand(Attempt& attempt) const;
 
   // In the order of admission.
-  auto attempts() { return std::views::values(attempts_); }
+  auto attempts() {
+    return std::views::transform(attempts_, [](auto& entry) -> Attempt& { return *entry.second; });
+  }
   size_t size() const { return attempts_.size(); }
   size_t transferring_count() const { return transferring_count_; }
   // Increases whenever reservations are added or released.
@@ -67,7 +69,8 @@ class AttemptTable {
   Admission MakeAdmission(Attempt& attempt) const;
 
   BatchContext context_;
-  absl::btree_map<AttemptId, Attempt> attempts_;
+  absl::btree_map<AttemptId, std::unique_ptr<Attempt>>
+      attempts_;  // Pointers keep the tree shallow.
   std::vector<AttemptId> changed_attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;

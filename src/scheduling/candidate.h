@@ -27,7 +27,7 @@ struct Candidate {
   size_t live_holder_count = 0;  // When it was planned.
   double cost = 0;               // At the balanced prices when it was planned.
   double target_speed = 0;       // The speed at which it takes a fair part of its busiest link.
-  Plan plan;  // Last, so that the fields above share few cache lines.
+  Plan plan;                     // Last, so that the fields above share few cache lines.
 
   std::span<const LinkDemand> GetContendedDemand() const {
     return std::span(demand).first(contended_count);

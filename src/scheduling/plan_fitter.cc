@@ -40,7 +40,7 @@ PieceOccupancy GetOtherPieces(const Topology& topology, const Candidate& candida
 
 void PlanFitter::RefreshOpenRacks() {
   const Topology& topology = *context_.topology;
-  added_rates_.resize(topology.link_id_limit());
+  added_rate_indexes_.resize(topology.link_id_limit());
   open_racks_.clear();
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     const LinkId link = GetUplinkIn(rack);
@@ -56,8 +56,8 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
                                                 const FitLimits& limits) {
   limits_ = limits;
   prices_ = context_.pricer->GetBalancedPrices();
-  for (const LinkId link : added_links_) added_rates_[link] = 0;
-  added_links_.clear();
+  for (const LinkRate& added : added_rates_) added_rate_indexes_[added.link] = 0;
+  added_rates_.resize(1);
 
   const double idle_cost = candidate.cost * candidate.target_speed;
   PlanFit fit;
@@ -104,7 +104,8 @@ bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) con
 // The part of `rate` that exceeds a link's unreserved rate pays the link's price a second time. It
 // also pays the mean price, since a link with slack slows the plan just as much when it is full.
 double PlanFitter::GetSurcharge(LinkId link, double rate) const {
-  const double excess = rate + added_rates_[link] - context_.reservations->GetUnreservedRate(link);
+  const double added_rate = added_rates_[added_rate_indexes_[link]].rate;
+  const double excess = rate + added_rate - context_.reservations->GetUnreservedRate(link);
   if (excess <= 0) return 0;
   return excess > limits_.max_oversubscription * context_.ledger->GetBudget(link)
              ? kUnlimitedRate
@@ -119,8 +120,12 @@ PlanFitter::PathCost PlanFitter::ExtendPath(PathCost cost, LinkId link) const {
 
 void PlanFitter::AddPath(const Path& path, double rate) {
   VisitForwardLinks(*context_.topology, path.source, path.destination, [&](LinkId link) {
-    added_rates_[link] += rate;
-    added_links_.push_back(link);
+    uint16_t& index = added_rate_indexes_[link];
+    if (index == 0) {
+      index = static_cast<uint16_t>(added_rates_.size());
+      added_rates_.emplace_back().link = link;
+    }
+    added_rates_[index].rate += rate;
   });
 }
 

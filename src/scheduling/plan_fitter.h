@@ -50,6 +50,11 @@ class PlanFitter {
     double extra_cost = 0;  // Infinite if a link would be oversubscribed too far.
   };
 
+  struct LinkRate {
+    LinkId link = 0;
+    double rate = 0;
+  };
+
   // The sums over the first links of a path that could replace a flow's planned one.
   struct PathCost {
     double rate = 0;
@@ -76,8 +81,9 @@ class PlanFitter {
   // Of the current FitCandidate() call.
   FitLimits limits_;
   std::span<const double> prices_;
-  std::vector<double> added_rates_;  // By LinkId.
-  std::vector<LinkId> added_links_;
+  // The rates of the flows routed so far. Entry 0 is zero and stands for every other link.
+  std::vector<LinkRate> added_rates_ = {{}};
+  std::vector<uint16_t> added_rate_indexes_;  // By LinkId; narrow, so that it stays in the cache.
 };
 
 // Returns the plan of `candidate` with the reroutes of `fit`.

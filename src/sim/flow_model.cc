@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "planning/plan_validator.h"
+#include "scheduling/prefetch.h"
 
 namespace stripeline {
 namespace {
@@ -193,6 +194,7 @@ void FlowModel::StartAttempt(Admission admission) {
 void FlowModel::ChangeRates(const RateChange& change) {
   Attempt& attempt = *attempts_.at(change.attempt);
   if (attempt.phase != Phase::kTransferring) return;
+  PrefetchRange(attempt.flows);
   const Duration earlier_fill_time = GetChainFillTime(attempt.flows);
   for (const auto& [index, rate] : change.rates) {
     ModelFlow& flow = attempt.flows[index];
@@ -250,7 +252,7 @@ void FlowModel::UpdateSpeed(Attempt& attempt) {
 void FlowModel::SetPhase(Attempt& attempt, Phase phase, Duration end) {
   attempt.phase = phase;
   attempt.phase_end = end;
-  phase_ends_.emplace(end, attempt.admission.attempt);
+  if (end != kNever) phase_ends_.emplace(end, attempt.admission.attempt);
 }
 
 void FlowModel::EndPhase(Attempt& attempt) {

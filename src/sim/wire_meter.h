@@ -14,7 +14,9 @@ class WireMeter {
  public:
   // `topology` must outlive the meter.
   explicit WireMeter(const Topology& topology)
-      : topology_(&topology), links_(topology.link_id_limit()) {}
+      : topology_(&topology), links_(topology.link_id_limit()) {
+    for (const LinkId link : topology.links()) links_[link].cap = topology.link_cap(link);
+  }
 
   void ChangeRate(const Flow& flow, const FlowCost& cost, double old_rate, double new_rate) {
     const auto get_allowance = [&](auto get, double rate) {
@@ -27,8 +29,7 @@ class WireMeter {
         LinkLoad& load = links_[link];
         load.rate += rate_change;
         load.allowance += allowance_change;
-        peak_ratio_ =
-            std::max(peak_ratio_, (load.rate + load.allowance) / topology_->link_cap(link));
+        peak_ratio_ = std::max(peak_ratio_, (load.rate + load.allowance) / load.cap);
       });
     };
     add(flow.source, flow.destination, 1, GetForwardAllowance);
@@ -43,6 +44,7 @@ class WireMeter {
   struct LinkLoad {
     double rate = 0;
     double allowance = 0;
+    double cap = 0;
   };
 
   const Topology* topology_;
