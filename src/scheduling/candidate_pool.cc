@@ -1,6 +1,7 @@
 #include "scheduling/candidate_pool.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/units.h"
@@ -37,6 +38,7 @@ constexpr double kLargeBatchRebalancingFraction = 0.05;
 
 // Starts loading what PlanFitter reads of each candidate.
 void PrefetchFlows(std::span<const std::unique_ptr<Candidate>> candidates) {
+  for (const auto& candidate : candidates) __builtin_prefetch(candidate.get());
   for (const auto& candidate : candidates) {
     PrefetchRange(candidate->flows);
     PrefetchRange(candidate->grant.flows);
@@ -91,12 +93,12 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
 void CandidatePool::AdmitCandidates(TimePoint now, AdmitFunction admit) {
   ++poll_count_;
   EarnPlannerCalls(now);
-  std::vector<LinkId> links = ListLinksToServe();
-  if (!links.empty()) fitter_.RefreshOpenRacks();
+  std::vector<WaitList*> lists = SelectListsToServe();
+  if (!lists.empty()) fitter_.RefreshOpenRacks();
   bool is_open = true;
-  while (is_open && !links.empty()) {
-    std::erase_if(links, [&](LinkId link) {
-      std::unique_ptr<Candidate> candidate = is_open ? TakeFittingCandidate(link, now) : nullptr;
+  while (is_open && !lists.empty()) {
+    std::erase_if(lists, [&](WaitList* list) {
+      std::unique_ptr<Candidate> candidate = is_open ? TakeFittingCandidate(*list, now) : nullptr;
       if (candidate == nullptr) return true;
       is_open = admit(std::move(candidate));
       return false;
@@ -108,7 +110,7 @@ void CandidatePool::AdmitCandidates(TimePoint now, AdmitFunction admit) {
 void CandidatePool::DropStripe(StripeIndex stripe) {
   const auto entry = dominant_links_.find(stripe);
   if (entry == dominant_links_.end()) return;
-  WaitList& list = *wait_lists_.at(entry->second);
+  WaitList& list = FindOrAddList(entry->second);
   const auto position = std::ranges::find(list.candidates, stripe, &Candidate::stripe);
   Extract(list, static_cast<size_t>(position - list.candidates.begin()));
   context_.queue->Requeue(stripe);
@@ -116,19 +118,19 @@ void CandidatePool::DropStripe(StripeIndex stripe) {
 
 void CandidatePool::RefreshTargetSpeeds() {
   planner_.RefreshDisks();
-  for (const auto& [link, list] : list_order_) {
-    list->min_rate =
-        std::min(list->min_rate, kMinUnreservedFraction * context_.ledger->GetBudget(link));
-    for (const auto& candidate : list->candidates) {
+  for (WaitList& list : wait_lists_) {
+    list.min_rate =
+        std::min(list.min_rate, kMinUnreservedFraction * context_.ledger->GetBudget(list.link));
+    for (const auto& candidate : list.candidates) {
       candidate->target_speed = planner_.ComputeTargetSpeed(*candidate);
     }
   }
 }
 
 std::string CandidatePool::DescribeInsufficientBudget() const {
-  for (const auto& [link, list] : list_order_) {
-    if (list->candidates.empty()) continue;
-    for (const LinkDemand& entry : list->candidates.front()->demand) {
+  for (const WaitList& list : wait_lists_) {
+    if (list.candidates.empty()) continue;
+    for (const LinkDemand& entry : list.candidates.front()->demand) {
       const double budget = context_.ledger->GetBudget(entry.link);
       if (budget > entry.allowance_bytes) continue;
       return absl::StrCat("the budget of ", context_.topology->GetLinkName(entry.link), " is ",
@@ -151,58 +153,56 @@ void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
     highest_weight = weight;
     dominant = entry;
   }
-  std::unique_ptr<WaitList>& list = wait_lists_[dominant.link];
-  if (list == nullptr) {
-    list = std::make_unique<WaitList>();
-    list_order_.emplace_back(dominant.link, list.get());
-  }
-  list->min_rate = kMinUnreservedFraction * candidate->target_speed * dominant.paced_bytes;
+  WaitList& list = FindOrAddList(dominant.link);
+  list.min_rate = kMinUnreservedFraction * candidate->target_speed * dominant.paced_bytes;
   dominant_links_[candidate->stripe] = dominant.link;
   ++rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
-  list->candidates.push_back(std::move(candidate));
+  list.candidates.push_back(std::move(candidate));
 }
 
 std::unique_ptr<Candidate> CandidatePool::Extract(WaitList& list, size_t index) {
   std::unique_ptr<Candidate> candidate = std::move(list.candidates[index]);
   list.candidates.erase(list.candidates.begin() + static_cast<ptrdiff_t>(index));
+  may_have_empty_list_ |= list.candidates.empty();
   context_.pricer->AddBacklog(candidate->demand, -1);
   dominant_links_.erase(candidate->stripe);
   --rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
   return candidate;
 }
 
-std::vector<LinkId> CandidatePool::ListLinksToServe() {
-  std::vector<std::pair<double, LinkId>> backlogs;
-  std::erase_if(list_order_, [&](const auto& entry) {
-    const auto& [link, list] = entry;
-    if (list->candidates.empty()) {
-      wait_lists_.erase(link);
-      return true;
-    }
-    const double unreserved_rate = context_.reservations->GetUnreservedRate(link);
-    if (unreserved_rate >= list->min_rate &&
-        (unreserved_rate > list->unreserved_rate_at_failure || poll_count_ >= list->resume_poll)) {
-      backlogs.emplace_back(context_.pricer->GetBacklogSeconds(link), link);
-    }
-    return false;
-  });
-  std::ranges::sort(backlogs, std::greater());
-  std::vector<LinkId> links;
-  links.reserve(backlogs.size());
-  for (const auto& [backlog_s, link] : backlogs) links.push_back(link);
-  return links;
+CandidatePool::WaitList& CandidatePool::FindOrAddList(LinkId link) {
+  const auto list = std::ranges::find(wait_lists_, link, &WaitList::link);
+  return list != wait_lists_.end() ? *list : wait_lists_.emplace_back(WaitList{.link = link});
 }
 
-std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link, TimePoint now) {
-  WaitList& list = *wait_lists_.at(link);
-  const double unreserved_rate = context_.reservations->GetUnreservedRate(link);
+std::vector<CandidatePool::WaitList*> CandidatePool::SelectListsToServe() {
+  if (std::exchange(may_have_empty_list_, false)) {
+    std::erase_if(wait_lists_, [](const WaitList& list) { return list.candidates.empty(); });
+  }
+  std::vector<std::tuple<double, LinkId, WaitList*>> backlogs;
+  for (WaitList& list : wait_lists_) {
+    const double unreserved_rate = context_.reservations->GetUnreservedRate(list.link);
+    if ((unreserved_rate > list.unreserved_rate_at_failure || poll_count_ >= list.resume_poll) &&
+        unreserved_rate >= list.min_rate) {
+      backlogs.emplace_back(context_.pricer->GetBacklogSeconds(list.link), list.link, &list);
+    }
+  }
+  std::ranges::sort(backlogs, std::greater());
+  std::vector<WaitList*> lists;
+  lists.reserve(backlogs.size());
+  for (const auto& [backlog_s, link, list] : backlogs) lists.push_back(list);
+  return lists;
+}
+
+std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(WaitList& list, TimePoint now) {
+  const double unreserved_rate = context_.reservations->GetUnreservedRate(list.link);
   if (unreserved_rate < list.min_rate) return nullptr;
   const double age =
       kAgingGain * ToSeconds(now - list.first_failure_time.value_or(now)) /
       std::max(context_.pricer->longest_backlog_s(), context_.pricer->reference_backlog_s());
   FitLimits limits = {.max_extra_cost = kMaxExtraCost + age,
                       .max_oversubscription = kMaxOversubscription + age,
-                      .served_link = link};
+                      .served_link = list.link};
   std::optional<PlanFit> best;
   size_t best_index = 0;
   const size_t count = std::min(list.candidates.size(), kMaxScanCount);
@@ -261,12 +261,12 @@ void CandidatePool::EarnPlannerCalls(TimePoint now) {
 // Takes the list with the longer backlog of two, so that the lists that are behind get most calls.
 CandidatePool::WaitList& CandidatePool::DrawListToRebalance() {
   const auto get_priority = [this](size_t index) {
-    const auto& [link, list] = list_order_[index];
-    return list->candidates.empty() ? -1 : context_.pricer->GetBacklogSeconds(link);
+    const WaitList& list = wait_lists_[index];
+    return list.candidates.empty() ? -1 : context_.pricer->GetBacklogSeconds(list.link);
   };
-  const size_t first = random_.DrawIndex(list_order_.size());
-  const size_t second = random_.DrawIndex(list_order_.size());
-  return *list_order_[get_priority(first) > get_priority(second) ? first : second].second;
+  const size_t first = random_.DrawIndex(wait_lists_.size());
+  const size_t second = random_.DrawIndex(wait_lists_.size());
+  return wait_lists_[get_priority(first) > get_priority(second) ? first : second];
 }
 
 void CandidatePool::RebalanceCandidates() {

@@ -26,7 +26,7 @@ namespace stripeline {
 class CandidatePool {
  public:
   // Receives a candidate to start; its demand stays in the pricer's backlog.
-  // Returns whether to go on.
+  // Returns whether to go on. Must not call the pool.
   using AdmitFunction = absl::FunctionRef<bool(std::unique_ptr<Candidate>)>;
 
   explicit CandidatePool(const BatchContext& context);
@@ -45,6 +45,7 @@ class CandidatePool {
 
  private:
   struct WaitList {
+    LinkId link = kNoLink;
     std::vector<std::unique_ptr<Candidate>> candidates;
     double min_rate = 0;  // What the latest candidate needs on the link.
     // After a search that found nothing, the list is skipped until its link has more unreserved
@@ -57,8 +58,10 @@ class CandidatePool {
 
   void Insert(std::unique_ptr<Candidate> candidate);
   std::unique_ptr<Candidate> Extract(WaitList& list, size_t index);
-  std::vector<LinkId> ListLinksToServe();
-  std::unique_ptr<Candidate> TakeFittingCandidate(LinkId link, TimePoint now);
+  WaitList& FindOrAddList(LinkId link);
+  // The pointers are valid until the next Insert().
+  std::vector<WaitList*> SelectListsToServe();
+  std::unique_ptr<Candidate> TakeFittingCandidate(WaitList& list, TimePoint now);
   std::unique_ptr<Candidate> TakeCandidate(WaitList& list, size_t index, const PlanFit& fit);
   void EarnPlannerCalls(TimePoint now);
   WaitList& DrawListToRebalance();
@@ -67,8 +70,8 @@ class CandidatePool {
   BatchContext context_;
   CandidatePlanner planner_;
   PlanFitter fitter_;
-  absl::flat_hash_map<LinkId, std::unique_ptr<WaitList>> wait_lists_;
-  std::vector<std::pair<LinkId, WaitList*>> list_order_;
+  std::vector<WaitList> wait_lists_;  // Contiguous, because every poll scans them all.
+  bool may_have_empty_list_ = false;
   absl::flat_hash_map<StripeIndex, LinkId> dominant_links_;
   std::vector<size_t> rack_candidate_counts_;
   size_t refill_cursor_ = 0;

@@ -33,6 +33,7 @@ class LinkReservations {
 
   // Negative if `link` is oversubscribed.
   double GetUnreservedRate(LinkId link) const { return unreserved_rates_[link]; }
+  void PrefetchUnreservedRate(LinkId link) const { __builtin_prefetch(&unreserved_rates_[link]); }
 
  private:
   void UpdateUnreservedRate(LinkId link) {

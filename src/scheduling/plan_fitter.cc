@@ -54,6 +54,7 @@ void PlanFitter::RefreshOpenRacks() {
 
 std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
                                                 const FitLimits& limits) {
+  PrefetchNodeLinks(candidate);
   limits_ = limits;
   prices_ = context_.pricer->GetBalancedPrices();
   for (const LinkRate& added : added_rates_) added_rate_indexes_[added.link] = 0;
@@ -83,6 +84,16 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
     }
   }
   return fit;
+}
+
+// The uplinks are few enough to stay in the cache.
+void PlanFitter::PrefetchNodeLinks(const Candidate& candidate) const {
+  for (const Flow& flow : candidate.flows) {
+    for (const LinkId link : {GetNodeOutLink(flow.source), GetNodeInLink(flow.destination)}) {
+      context_.reservations->PrefetchUnreservedRate(link);
+      __builtin_prefetch(&added_rate_indexes_[link]);
+    }
+  }
 }
 
 bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) const {

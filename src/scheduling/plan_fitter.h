@@ -65,6 +65,7 @@ class PlanFitter {
     double GetExtraCost() const { return (rate * (price - planned_price)) + surcharge; }
   };
 
+  void PrefetchNodeLinks(const Candidate& candidate) const;
   bool IsReroutable(const Candidate& candidate, size_t flow_index) const;
   double GetSurcharge(LinkId link, double rate) const;
   PathCost ExtendPath(PathCost cost, LinkId link) const;
