@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "planning/planner.h"
 #include "scheduling/wire_cost.h"
@@ -72,21 +71,22 @@ LinkPricer::LinkPricer(const Topology& topology, LinkLedger& ledger, const Strip
 }
 
 void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
-  solution_ = std::move(solution);
-  if (first_makespan_s_ == 0) first_makespan_s_ = solution_.makespan_s;
+  solved_peak_weight_ = solution.peak_weight;
+  if (first_makespan_s_ == 0) first_makespan_s_ = solution.makespan_s;
   const size_t limit = topology_->link_id_limit();
-  solution_.prices.resize(limit);
-  solution_.link_bytes.resize(limit);
-  bytes_per_queued_stripe_.resize(limit);
-  planned_bytes_.resize(limit);
+  solution.prices.resize(limit);
+  solution.link_bytes.resize(limit);
+  links_.resize(limit);
   balanced_prices_.resize(limit);
   const auto queued_count = static_cast<double>(queue_->queued_count());
   inbound_bytes_per_stripe_ = 0;
   double uplink_budget = 0;
   double node_budget = 0;
   for (const LinkId link : topology_->links()) {
-    double& bytes = bytes_per_queued_stripe_[link];
-    bytes = solution_.link_bytes[link] * kWireBytesPerPayloadByte /
+    links_[link].solved_price = solution.prices[link];
+    links_[link].solved_bytes = solution.link_bytes[link];
+    double& bytes = links_[link].bytes_per_queued_stripe;
+    bytes = links_[link].solved_bytes * kWireBytesPerPayloadByte /
             static_cast<double>(std::max<size_t>(stripe_count, 1));
     if (GetLinkKind(link) == LinkKind::kUplinkOut) {
       const size_t rack_count = std::max<size_t>(queue_->queued_count(GetLinkOwner(link)), 1);
@@ -107,14 +107,14 @@ void LinkPricer::SetSolution(BatchSolution solution, size_t stripe_count) {
 void LinkPricer::RaisePricesForWindow() {
   for (const LinkId link : topology_->links()) {
     if (IsUplink(link) && GetBacklogSeconds(link) > kWindowBusyFraction * ToSeconds(*window_)) {
-      solution_.prices[link] = std::max(solution_.prices[link], mean_price_);
+      links_[link].solved_price = std::max(links_[link].solved_price, mean_price_);
     }
   }
 }
 
 void LinkPricer::AddBacklog(std::span<const LinkDemand> demand, double weight) {
   for (const LinkDemand& entry : demand) {
-    planned_bytes_[entry.link] += weight * entry.wire_bytes;
+    links_[entry.link].planned_bytes += weight * entry.wire_bytes;
     if (GetLinkKind(entry.link) == LinkKind::kUplinkIn)
       planned_inbound_bytes_ += weight * entry.wire_bytes;
     ledger_->changed_links().Insert(entry.link);
@@ -127,8 +127,8 @@ void LinkPricer::Refresh() {
   longest_backlog_s_ = 0;
   for (const LinkId link : topology_->links()) {
     if (std::isinf(ledger_->GetBudget(link))) continue;
-    weighted_bytes += solution_.prices[link] * GetBacklogBytes(link);
-    weighted_budget += solution_.prices[link] * ledger_->GetBudget(link);
+    weighted_bytes += links_[link].solved_price * GetBacklogBytes(link);
+    weighted_budget += links_[link].solved_price * ledger_->GetBudget(link);
     longest_backlog_s_ = std::max(longest_backlog_s_, GetBacklogSeconds(link));
   }
   reference_backlog_s_ =
@@ -167,11 +167,11 @@ size_t LinkPricer::MoveContendedFirst(std::span<LinkDemand> demand) const {
 }
 
 double LinkPricer::peak_weight() const {
-  return std::max(solution_.peak_weight, 1 / static_cast<double>(queue_->open_count() + 1));
+  return std::max(solved_peak_weight_, 1 / static_cast<double>(queue_->open_count() + 1));
 }
 
 double LinkPricer::GetBacklogBytes(LinkId link) const {
-  const double planned_bytes = std::max(0.0, planned_bytes_[link]);
+  const double planned_bytes = std::max(0.0, links_[link].planned_bytes);
   return planned_bytes + PredictQueuedBytes(link, planned_bytes);
 }
 
@@ -179,15 +179,15 @@ double LinkPricer::GetBacklogBytes(LinkId link) const {
 // predict their load. Otherwise no price would respond to plans that pile up on one link.
 double LinkPricer::PredictQueuedBytes(LinkId link, double planned_bytes) const {
   if (GetLinkKind(link) == LinkKind::kUplinkOut) return GetQueuedUplinkBytes(GetLinkOwner(link));
-  double bytes_per_stripe = bytes_per_queued_stripe_[link];
+  double bytes_per_stripe = links_[link].bytes_per_queued_stripe;
   if (!IsUplink(link)) {
     const RackId rack = topology_->rack_of(GetLinkOwner(link));
     if (const double uplink_bytes = GetQueuedUplinkBytes(rack); uplink_bytes > 0) {
       const LinkId uplink = GetUplinkOut(rack);
       const double weight = kSolutionWeightInBlocks * block_bytes_;
-      const double solved_ratio = solution_.link_bytes[link] / solution_.link_bytes[uplink];
+      const double solved_ratio = links_[link].solved_bytes / links_[uplink].solved_bytes;
       return uplink_bytes * (planned_bytes + (weight * solved_ratio)) /
-             (planned_bytes_[uplink] + weight);
+             (links_[uplink].planned_bytes + weight);
     }
   } else if (inbound_bytes_per_stripe_ > 0) {
     bytes_per_stripe =
@@ -199,7 +199,7 @@ double LinkPricer::PredictQueuedBytes(LinkId link, double planned_bytes) const {
 
 double LinkPricer::GetQueuedUplinkBytes(RackId rack) const {
   return static_cast<double>(queue_->queued_count(rack)) *
-         bytes_per_queued_stripe_[GetUplinkOut(rack)];
+         links_[GetUplinkOut(rack)].bytes_per_queued_stripe;
 }
 
 void LinkPricer::UpdateChangedPrices() {
@@ -211,14 +211,14 @@ void LinkPricer::UpdateChangedPrices() {
 // In a long batch its backlog is almost all prediction, so an uplink that is priced a little too
 // high would stay idle for hours, and the plans that wait for a cheap one would fill the pool.
 double LinkPricer::GetBasePrice(LinkId link) const {
-  const double price = solution_.prices[link];
+  const double price = links_[link].solved_price;
   if (GetLinkKind(link) != LinkKind::kUplinkOut || queue_->queued_count() < kLongQueueStripeCount ||
       planned_inbound_bytes_ <= 0) {
     return price;
   }
   const double budget = ledger_->GetBudget(link);
   const double mean_planned_s = planned_inbound_bytes_ / topology_->total_cap(LinkKind::kUplinkIn);
-  const double ratio = std::max(planned_bytes_[link], block_bytes_) / budget / mean_planned_s;
+  const double ratio = std::max(links_[link].planned_bytes, block_bytes_) / budget / mean_planned_s;
   if (ratio <= kMaxPlannedRatio) return price * std::min(ratio / kMinPlannedRatio, 1.0);
   const double factor = ratio / kMaxPlannedRatio;
   return std::min(std::max(price, mean_price_) * factor * factor, 1 / budget);

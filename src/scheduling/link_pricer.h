@@ -50,6 +50,15 @@ class LinkPricer {
   double first_makespan_s() const { return first_makespan_s_; }
 
  private:
+  struct LinkState {
+    // From the batch's solution.
+    double solved_price = 0;
+    double solved_bytes = 0;
+    // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
+    double bytes_per_queued_stripe = 0;
+    double planned_bytes = 0;
+  };
+
   double PredictQueuedBytes(LinkId link, double planned_bytes) const;
   double GetQueuedUplinkBytes(RackId rack) const;
   double GetBasePrice(LinkId link) const;
@@ -62,11 +71,9 @@ class LinkPricer {
   LinkLedger* ledger_;
   const StripeQueue* queue_;
   std::optional<Duration> window_;
-  BatchSolution solution_;
-  // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
-  std::vector<double> bytes_per_queued_stripe_;
-  std::vector<double> planned_bytes_;
-  // The sums of the two arrays above over the incoming uplinks.
+  double solved_peak_weight_ = 0;
+  std::vector<LinkState> links_;  // By LinkId.
+  // The sums of `bytes_per_queued_stripe` and `planned_bytes` over the incoming uplinks.
   double inbound_bytes_per_stripe_ = 0;
   double planned_inbound_bytes_ = 0;
   std::vector<double> balanced_prices_;
