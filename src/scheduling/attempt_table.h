@@ -69,8 +69,8 @@ class AttemptTable {
   Admission MakeAdmission(Attempt& attempt) const;
 
   BatchContext context_;
-  absl::btree_map<AttemptId, std::unique_ptr<Attempt>>
-      attempts_;  // Pointers keep the tree shallow.
+  // Pointers keep the tree shallow.
+  absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   std::vector<AttemptId> changed_attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
