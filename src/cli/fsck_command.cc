@@ -58,6 +58,10 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
     CO_ASSIGN_OR_RETURN(context.options.bytes_per_second, ParseRate(arguments.rate));
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  // The disks are compared with the metadata as it is now. If a recovery freezes deletes later in
+  // the run, the files that it orphaned are not in the report.
+  const bool can_unfreeze =
+      !arguments.is_read_only && connection.cluster.view().cluster().deletes_frozen();
   co_await CheckDisks(context);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   CO_RETURN_IF_ERROR(co_await CheckRecords(context));
@@ -65,7 +69,7 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   const FsckReport& report = context.report;
   bool deletes_frozen = connection.cluster.view().cluster().deletes_frozen();
   const bool has_passed = report.problems.empty() && !arguments.is_quick;
-  if (deletes_frozen && !arguments.is_read_only && (has_passed || arguments.force_unfreeze)) {
+  if (deletes_frozen && can_unfreeze && (has_passed || arguments.force_unfreeze)) {
     CO_RETURN_IF_ERROR((co_await connection.meta.Call(proto::SetDeleteFreezeRequest())).status());
     deletes_frozen = false;
   }

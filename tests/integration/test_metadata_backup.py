@@ -1,9 +1,12 @@
 """Backup and restore of the metadata of a real cluster."""
 
 import shutil
+import signal
+import subprocess
+import time
 from pathlib import Path
 
-from support.cluster import Cluster, wait_until
+from support.cluster import STRIPELINE, Cluster, wait_until
 from support.metalog_cluster import VOTERS
 from support.objects import upload_objects, verify_objects
 from support.storage import list_piece_files, run_fsck
@@ -12,6 +15,17 @@ from support.storage import list_piece_files, run_fsck
 def wait_for_reachable_voters(cluster: Cluster, voter_count: int) -> None:
     expected = f"reachable_voters={voter_count}"
     wait_until(lambda: expected in cluster.run("metadata", "status", check=False).stderr, expected)
+
+
+def restore_metadata(cluster: Cluster, backup: Path) -> None:
+    """Stops the cluster, and starts only the voters, from `backup`."""
+    cluster.stop()
+    for name in VOTERS:
+        shutil.rmtree(cluster.directory / name)
+    cluster.run("metadata", "restore", "--name", VOTERS[0], "--from", backup)
+    cluster.start(*VOTERS, wait=False)
+    wait_for_reachable_voters(cluster, 5)
+    cluster.run("metadata", "force-recover", "--accept-data-loss")
 
 
 def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Path) -> None:
@@ -73,13 +87,7 @@ def test_nodes_added_after_the_backup_rejoin_in_any_order(create_cluster, tmp_pa
     cluster.initialize(rack_count=5, nodes_per_rack=1)
     cluster.start("r3n0")
     cluster.start("r4n0")
-    cluster.stop()
-    for name in VOTERS:
-        shutil.rmtree(cluster.directory / name)
-    cluster.run("metadata", "restore", "--name", VOTERS[0], "--from", tmp_path / "backup")
-    cluster.start(*VOTERS, wait=False)
-    wait_for_reachable_voters(cluster, 5)
-    cluster.run("metadata", "force-recover", "--accept-data-loss")
+    restore_metadata(cluster, tmp_path / "backup")
 
     # The two nodes swap their IDs, and keep the new ones once deletes are unfrozen.
     cluster.start("r4n0")
@@ -88,3 +96,26 @@ def test_nodes_added_after_the_backup_rejoin_in_any_order(create_cluster, tmp_pa
     cluster.stop("r3n0", "r4n0")
     cluster.start()
     assert cluster.run_json("fsck")["node_count"] == 5
+
+
+def test_fsck_started_before_a_restore_keeps_deletes_frozen(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket="media")
+    upload_objects(s3, "media", [60 * 1024])
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    upload_objects(s3, "media", [1024], prefix="after-backup-")
+
+    # fsck lists and verifies the files at once, and then sleeps for 6 s to meet its rate.
+    command = [str(STRIPELINE), "fsck", "--rate", "10KiB/s"]
+    with subprocess.Popen(command, env=cluster.get_environment()) as fsck:
+        time.sleep(2)
+        fsck.send_signal(signal.SIGSTOP)
+        try:
+            restore_metadata(cluster, tmp_path / "backup")
+            cluster.start()
+        finally:
+            fsck.send_signal(signal.SIGCONT)
+
+    report = run_fsck(cluster)
+    assert report["deletes_frozen"] and report["problem_counts"] == {"orphan_file": 3}
