@@ -16,6 +16,7 @@
 #include "archiver/leader.h"
 #include "archiver/status_html.h"
 #include "archiver/status_page.h"
+#include "base/argument_vector.h"
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "config/files.h"
@@ -46,10 +47,7 @@ absl::Status RestartProcess(const ProcessConfig& process) {
   ASSIGN_OR_RETURN(const std::string command_line, ReadWholeFile("/proc/self/cmdline", kMiB));
   std::vector<std::string> arguments = absl::StrSplit(command_line, absl::ByChar('\0'));
   arguments.pop_back();  // The text after the last terminator.
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
+  const std::vector<char*> pointers = MakeArgumentVector(arguments);
   if (close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), CLOSE_RANGE_CLOEXEC) != 0) {
     return MakeErrnoStatus("close_range");
   }

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/argument_vector.h"
 #include "cli/cluster_files.h"
 #include "config/files.h"
 #include "net/async.h"
@@ -74,8 +75,7 @@ class Launcher {
                                           config_.directory / kConfigFileName,
                                           "--name",
                                           process.name};
-    std::vector<char*> pointers(arguments.size() + 1);
-    std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
+    const std::vector<char*> pointers = MakeArgumentVector(arguments);
 
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);

@@ -10,6 +10,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <csignal>
 
+#include "base/argument_vector.h"
 #include "net/privileges.h"
 #include "net/time_slice.h"
 
@@ -128,10 +129,7 @@ Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const Process
 
 absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
                                  const std::filesystem::path& log_path) {
-  std::vector<const char*> argument_pointers;
-  argument_pointers.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) argument_pointers.push_back(argument.c_str());
-  argument_pointers.push_back(nullptr);
+  const std::vector<char*> pointers = MakeArgumentVector(arguments);
   // An own environment keeps ETCD_* and proxy variables out. One request is in flight at a time, so
   // more scheduler threads only add wake-ups.
   const std::array<const char*, 2> environment = {"GOMAXPROCS=2", nullptr};
@@ -147,8 +145,7 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
       dup2(log, STDERR_FILENO);
       SetTimeSlice(kDefaultTimeSlice);
       closefrom(STDERR_FILENO + 1);
-      execve(kEtcdProgram, const_cast<char* const*>(argument_pointers.data()),
-             const_cast<char* const*>(environment.data()));
+      execve(kEtcdProgram, pointers.data(), const_cast<char* const*>(environment.data()));
     }
     _exit(kExecFailureStatus);
   }
