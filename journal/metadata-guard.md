@@ -95,6 +95,17 @@ Not built: counting a voter as verified as soon as it has caught up. Its disk ma
 gives the second schedule that Spin found below. Wrong guesses: an expiring fence, and etcd's 6 s retry of a
 member's first proposal; neither appeared in the logs that were read.
 
+**Replay.** That benchmark has an almost empty database. In lab-faults two killed voters needed 4.8 and 6.5 s to open
+theirs, because RocksDB replays a memtable of up to 64 MiB on one thread. The next fault then took a third voter, and
+reads waited for 7 s. A smaller memtable more than doubles the background work at high write rates
+([archiver-scale.md](archiver-scale.md)). So a replica now flushes at 8 MiB, but at most every 10 s, which changes
+little above 6 MB/s. Seed 41 at full size on eight cores, one run each:
+
+| | Time to open | Read p99 during the job | Job |
+|---|---|---|---|
+| Before | 4.8 and 6.5 s | 5,601 ms | 141 s |
+| After | 0.8 and 1.3 s | 81 ms | 128 s |
+
 ## What Spin found
 
 The implementation had passed all 22 fault tests before the model ran. The model found two real losses, both

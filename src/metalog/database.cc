@@ -26,6 +26,9 @@ constexpr size_t kDeletionWindowKeys = 100000;
 constexpr size_t kDeletionsPerWindow = 20000;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
+// Smaller or more frequent flushes would multiply the compactions. See journal/metadata-guard.md.
+constexpr uint64_t kMinFlushBytes = 8 * kMiB;
+constexpr Duration kMinFlushInterval = 10s;
 constexpr uint64_t kReadaheadBytes = 2 * kMiB;
 // One thread inserts about 200,000 mutations/s, so a large entry is split among several.
 constexpr size_t kMinMutationsPerThread = 500;
@@ -285,6 +288,19 @@ absl::Status Database::WriteEntry(const pb::LogEntry& entry, const std::string& 
   rocksdb::WriteOptions options;
   options.sync = must_sync;
   return ToStatus(rocksdb_->Write(options, &batch), "write");
+}
+
+absl::Status Database::FlushIfDue(TimePoint now) {
+  if (now < next_flush_time_) return absl::OkStatus();
+  uint64_t memtable_bytes = 0;
+  rocksdb_->GetIntProperty(state_family_.get(), rocksdb::DB::Properties::kCurSizeActiveMemTable,
+                           &memtable_bytes);
+  if (memtable_bytes < kMinFlushBytes) return absl::OkStatus();
+  next_flush_time_ = now + kMinFlushInterval;
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;  // Otherwise the call waits for compactions.
+  return ToStatus(rocksdb_->Flush(options, {state_family_.get(), log_family_.get()}), "flush");
 }
 
 std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_bytes) const {

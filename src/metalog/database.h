@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "metalog/log_entry.h"
 #include "metalog/options.h"
@@ -28,9 +29,9 @@ struct PositionedSnapshot {
 // A RocksDB database with the key-value state and the tail of the log that produced it. Snapshots
 // and a reopened database hold either all of an entry, its mutations and its position, or none.
 //
-// Every method blocks. Apply and TrimLog must be serialized by the caller; the rest is thread-safe.
-// As a KeyValueReader it reads the latest state, which may be unsynced or, during Apply, hold
-// part of an entry. Snapshots keep it open.
+// Every method blocks. Apply, FlushIfDue and TrimLog must be serialized by the caller; the rest is
+// thread-safe. As a KeyValueReader it reads the latest state, which may be unsynced or, during
+// Apply, hold part of an entry. Snapshots keep it open.
 class Database final : public KeyValueReader, public std::enable_shared_from_this<Database> {
  public:
   enum class OpenMode : uint8_t { kCreateIfMissing, kExisting };
@@ -49,6 +50,10 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   // Applies and syncs consecutive serialized entries, and returns a snapshot after each. Writes
   // nothing and returns CheckChain's error if they do not continue the log.
   absl::StatusOr<std::vector<PositionedSnapshot>> Apply(const std::vector<std::string>& entries);
+
+  // Starts a background flush if Open would have to replay many writes and the last one started
+  // here is not recent. RocksDB alone flushes only a full memtable, whose replay takes seconds.
+  absl::Status FlushIfDue(TimePoint now);
 
   // Returns entries from `first_index` on, stopping once they exceed `max_bytes`. The result is
   // empty if that entry is trimmed or does not exist.
@@ -83,6 +88,7 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   std::unique_ptr<rocksdb::ColumnFamilyHandle> log_family_;
   pb::Position position_;
   uint64_t trimmed_index_ = 0;  // No entry below it remains.
+  TimePoint next_flush_time_;
   std::atomic<bool> is_obsolete_ = false;
 };
 

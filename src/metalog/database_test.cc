@@ -60,6 +60,25 @@ TEST_F(DatabaseTest, ALargeEntryIsAtomicWhereverTheWriteAheadLogEnds) {
   EXPECT_LT(complete_count, kCutCount);
 }
 
+TEST_F(DatabaseTest, FlushesOnlyManyWritesAndOnlyOnceInAnInterval) {
+  std::shared_ptr<Database> database = OpenDatabase("database");
+  // A flush begins by switching to a new write-ahead log.
+  const auto write_and_flush = [&](const std::string& key, size_t value_bytes, Duration time) {
+    const WriteSet writes = {{key, std::string(value_bytes, 'x')}};
+    EXPECT_TRUE(database->Apply({EncodeEntry(database->GetSnapshot().position, 1, writes)}).ok());
+    const fs::path previous_log = std::ranges::max(ListWriteAheadLogs("database"));
+    EXPECT_TRUE(database->FlushIfDue(TimePoint() + time).ok());
+    return std::ranges::max(ListWriteAheadLogs("database")) != previous_log;
+  };
+  EXPECT_FALSE(write_and_flush("a", kMiB, 1min));
+  EXPECT_TRUE(write_and_flush("b", 10 * kMiB, 1min));
+  EXPECT_FALSE(write_and_flush("c", 10 * kMiB, 1min + 1s));
+  EXPECT_TRUE(write_and_flush("d", 1, 2min));
+
+  database.reset();
+  EXPECT_EQ(CountKeys(*OpenDatabase("database")), 4);
+}
+
 TEST_F(DatabaseTest, LosingAWriteAheadLogLeavesNoGapInTheState) {
   // An unknown field makes the entries fill a memtable of the log while the state's stays small.
   constexpr int kEntryCount = 100;

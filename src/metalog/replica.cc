@@ -53,8 +53,11 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
 Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> entries) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   CO_RETURN_IF_ERROR(CheckFence(generation));
-  CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots,
-                      co_await pool_.Run([&] { return database_->Apply(entries); }));
+  const auto apply_entries = [&]() -> absl::StatusOr<std::vector<PositionedSnapshot>> {
+    RETURN_IF_ERROR(database_->FlushIfDue(Clock::now()));
+    return database_->Apply(entries);
+  };
+  CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots, co_await pool_.Run(apply_entries));
   CO_RETURN_IF_ERROR(co_await Publish(std::move(snapshots)));
   co_return co_await TrimLogIfDue();
 }
