@@ -81,12 +81,6 @@ void CandidatePlanner::SetPlan(Candidate& candidate, Plan plan) const {
     candidate.grant.flows[index].paced_bytes /=
         GetFlowTimeFraction(candidate.plan, candidate.flows[index]);
   }
-  candidate.paced_flows.clear();
-  candidate.paced_flows.reserve(candidate.grant.flows.size());
-  for (const FlowGrant& flow : candidate.grant.flows) {
-    candidate.paced_flows.push_back(
-        {.source = flow.source, .destination = flow.destination, .paced_bytes = flow.paced_bytes});
-  }
   candidate.demand = context_.ledger->ComputeDemand(candidate.grant);
   candidate.contended_count = context_.pricer->MoveContendedFirst(candidate.demand);
 }

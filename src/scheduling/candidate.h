@@ -17,26 +17,17 @@
 
 namespace stripeline {
 
-// The fields of a FlowGrant that admission reads, in a quarter of the space.
-struct PacedFlow {
-  NodeId source = kNoNode;
-  NodeId destination = kNoNode;
-  double paced_bytes = 0;
-};
-
-// A stripe with a plan and what the plan needs on each link. The fields that PlanFitter reads of
-// every waiting candidate come first, so that they share few cache lines.
+// A stripe with a plan and what the plan needs on each link.
 struct Candidate {
-  std::vector<Flow> flows;
-  std::vector<PacedFlow> paced_flows;  // In the order of `grant.flows`.
-  double cost = 0;                     // At the balanced prices when it was planned.
-  double target_speed = 0;  // The speed at which it takes a fair part of its busiest link.
-  Plan plan;
   StripeIndex stripe = kNoStripe;
+  std::vector<Flow> flows;
   Grant grant;
   std::vector<LinkDemand> demand;  // The contended links first.
   size_t contended_count = 0;
   size_t live_holder_count = 0;  // When it was planned.
+  double cost = 0;               // At the balanced prices when it was planned.
+  double target_speed = 0;       // The speed at which it takes a fair part of its busiest link.
+  Plan plan;                     // Last, so that the fields above share few cache lines.
 
   std::span<const LinkDemand> GetContendedDemand() const {
     return std::span(demand).first(contended_count);

@@ -41,7 +41,7 @@ void PrefetchFlows(std::span<const std::unique_ptr<Candidate>> candidates) {
   for (const auto& candidate : candidates) __builtin_prefetch(candidate.get());
   for (const auto& candidate : candidates) {
     PrefetchRange(candidate->flows);
-    PrefetchRange(candidate->paced_flows);
+    PrefetchRange(candidate->grant.flows);
     PrefetchRange(candidate->plan.outputs);
   }
 }

@@ -64,9 +64,9 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
   PlanFit fit;
   // The fixed flows come first, so that the others are routed around them.
   for (const bool are_reroutable : {false, true}) {
-    for (uint32_t index = 0; index < candidate.paced_flows.size(); ++index) {
+    for (uint32_t index = 0; index < candidate.grant.flows.size(); ++index) {
       if (IsReroutable(candidate, index) != are_reroutable) continue;
-      const PacedFlow& flow = candidate.paced_flows[index];
+      const FlowGrant& flow = candidate.grant.flows[index];
       const double rate = candidate.target_speed * flow.paced_bytes;
       Path path = {.source = flow.source, .destination = flow.destination};
       VisitForwardLinks(*context_.topology, flow.source, flow.destination,
