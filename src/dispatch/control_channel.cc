@@ -115,9 +115,10 @@ bool ControlChannel::TryCharge(const WaitingRequest& waiting, TimePoint now) {
     bytes.to_node += kForwardHandshakeBytes;
     bytes.from_node += kReverseHandshakeBytes;
   }
-  if (!pacer_.TryCharge(waiting.node, bytes, options.priority, now)) return false;
+  const Duration wait_time = now - waiting.start_time;
+  if (!pacer_.TryCharge(waiting.node, bytes, options.priority, now, wait_time)) return false;
   is_handshake_charged_[waiting.node] = true;
-  if (options.priority == ControlPriority::kUrgent) urgent_wait_time_ += now - waiting.start_time;
+  if (options.priority == ControlPriority::kUrgent) urgent_wait_time_ += wait_time;
   return true;
 }
 

@@ -25,14 +25,14 @@ void ControlPacer::RefreshReserves(TimePoint now) {
 }
 
 bool ControlPacer::TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority,
-                             TimePoint now) {
+                             TimePoint now, Duration wait_time) {
   for (const LinkCharge& charge : ListCharges(node, bytes)) {
     const Window& window = AdvanceWindow(charge.link, now);
     const double used = std::accumulate(window.slot_bytes.begin(), window.slot_bytes.end(), 0.0);
     double limit = window.reserve;
     if (priority == ControlPriority::kBackground) {
       limit *= kBackgroundReserveFraction;
-    } else if (now < window.previous_reserve_end) {
+    } else if (now - wait_time < window.previous_reserve_end) {
       limit = std::max(limit, window.previous_reserve);
     }
     if (used > 0 && used + charge.bytes > limit) return false;

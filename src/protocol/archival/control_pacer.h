@@ -31,8 +31,9 @@ class ControlPacer {
   // The interval at which capacity can become available.
   static constexpr Duration kSlotDuration = 50ms;
 
-  // A lower cap applies 2 s after it is set. Until this long after, urgent messages may use the
-  // previous reserve: they carry the rate decreases, which the new one could delay for seconds.
+  // A lower cap applies 2 s after it is set. Urgent messages that are queued until this long after
+  // may use the previous reserve, however late they are sent: they carry the rate decreases, which
+  // the new one could delay for seconds.
   static constexpr Duration kPreviousReserveTime = 800ms;
 
   // `topology` and `ledger` must outlive the pacer.
@@ -43,11 +44,14 @@ class ControlPacer {
 
   // Call after a change of the links or their reserves.
   void RefreshReserves(TimePoint now);
-  // From then on no 1 s window holds a message that was charged to an earlier, larger reserve.
+  // From then on no 1 s window holds a message that was charged to an earlier, larger reserve,
+  // unless urgent ones were delayed.
   TimePoint reserves_settled_at() const { return reserves_settled_at_; }
 
   // Charges `bytes` and returns true if they fit on the node's link and on its rack's uplink.
-  bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now);
+  // The message has been queued for `wait_time`.
+  bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now,
+                 Duration wait_time = {});
 
   // Charges bytes that are already on the wire.
   void Charge(NodeId node, ControlBytes bytes, TimePoint now);

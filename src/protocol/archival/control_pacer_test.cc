@@ -58,6 +58,16 @@ TEST_F(ControlPacerTest, UrgentMessagesKeepThePreviousReserveBrieflyAfterACapFal
                                 kStart + ControlPacer::kPreviousReserveTime));
 }
 
+TEST_F(ControlPacerTest, UrgentMessagesQueuedAsACapFellKeepThePreviousReserveAfterAStall) {
+  ASSERT_TRUE(topology_.SetRackShare(0, 0.003).ok());
+  pacer_.RefreshReserves(kStart);
+  const ControlBytes message{.to_node = reserve_ / 10};
+  for (NodeId node = 0; node < 5; ++node) {
+    EXPECT_TRUE(pacer_.TryCharge(node, message, ControlPriority::kUrgent, kStart + 1500ms, 1400ms));
+  }
+  EXPECT_FALSE(pacer_.TryCharge(0, message, ControlPriority::kUrgent, kStart + 1500ms, 100ms));
+}
+
 TEST_F(ControlPacerTest, OnlyASmallerReserveNeedsTimeToSettle) {
   ledger_.SetMeanBlockBytes(10'000);
   pacer_.RefreshReserves(kStart);
