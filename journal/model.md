@@ -43,6 +43,39 @@ the sums in the topology took a tenth of model-headroom from 133 to 115 CPU seco
 machine, and did not lengthen the night. Transparent huge pages gave 10% and are not used, since the allocator
 is shared with the nodes.
 
+### Admission at 10,000 nodes
+
+In the steady state of model-headroom, `PlanFitter` and the scan of the wait lists took 58% of the time. A
+profile of a night of 250 TB showed only 35%, because filling and draining the pool make up much of it.
+Admission fits 21 plans for each one that starts, and 92% of the fits fail at a rerouted flow, nearly always
+a delivery, after all other flows have been evaluated. Almost all samples were on loads of a plan or a link.
+
+No change below alters a result. The JSON is byte-identical for the full night, and for the seven lab
+scenarios under auto, ear and chain-naive. Each row compares CPU seconds of runs side by side, one run each, on a
+loaded machine, where differences under about 5% are noise. The night is model-headroom with less cold data.
+
+| Change | Night | Before | After |
+|---|---|---|---|
+| Price the shared links of other destinations once, and reject at the rack's uplink | 500 TB | 105 | 99 |
+| Store each link's unreserved rate; prefetch the flows of waiting plans | 500 TB | 99 | 86 |
+| A 16-bit index for the fitter's added rates, pointers in the attempt tree, no infinite ends in the heap | 500 TB | 86 | 89 |
+| Contiguous wait lists | 1 PB | 133 | 125 |
+| Prefetch the node links of a fit | 1 PB | 125 | 109 |
+| All changes | 1 PB | 169 | 99 |
+
+The full night took 891 CPU seconds before and 472 after, in 0.7 GiB. Those two runs were not side by side,
+and the machine's load was higher during the first. The 500 TB runs shared three cores unevenly.
+
+- The third row shows no gain. Neither does one struct for the pricer's four arrays, although the price
+  updates fell from 5.2% to 1.8% of the profile. Both stay, since they add little or no code.
+- **Removed:** a compact copy of each flow's ends and bytes for the fitter (99 to 98 s, and 102 to 112 s in another
+  pair of runs), and prefetching prices and kept replicas too (112 to 110 s).
+- `MALLOC_CONF=thp:always` in the environment gains another 14% (112 to 95 s). It is not the default; see
+  [the allocator](allocator.md).
+- **Not tried:** threads. Each plan and each fit depends on the prices and reservations that the one before
+  left, and generating and grouping the blocks is only about 5% of the run. Skipping a fit that will fail
+  would shift the fitter's random sequence and so change results.
+
 ## Customer load
 
 The load of each link was estimated from 500,000 cold blocks. On model-four-uplinks-two-rack, where reads
