@@ -58,7 +58,7 @@ class SourceEstimator {
     }
     if (stripe.source_rack != kNoRack) return 3 * max_length / GetRate(stripe.source_rack);
 
-    stripe.source_rack = FindRichestRack(members);
+    stripe.source_rack = ChooseSourceRack(members);
     double duration_s = 3 * max_length / GetRate(stripe.source_rack);
     for (const Block& block : members) {
       const RackId rack = FindFastestRack(block);
@@ -84,7 +84,7 @@ class SourceEstimator {
   }
 
   // Returns the rack with the largest product of replica count and uplink rate.
-  RackId FindRichestRack(const StripeBlocks& members) const {
+  RackId ChooseSourceRack(const StripeBlocks& members) const {
     absl::InlinedVector<RackId, kStripeBlockCount * kReplicaCount> racks;
     RackId richest = 0;
     double max_score = 0;

@@ -145,7 +145,7 @@ NodeId DestinationChooser::Choose(uint64_t length, bool is_parity,
   return Choose(length, is_parity, occupancy, [](NodeId) { return true; });
 }
 
-absl::Status DestinationChooser::MakeNoRoomError(uint64_t length) const {
+absl::Status DestinationChooser::MakeNoDestinationError(uint64_t length) const {
   const Topology& topology = costs_->topology();
   size_t live_count = 0;
   size_t node_count = 0;

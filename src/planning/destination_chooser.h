@@ -69,7 +69,7 @@ class DestinationChooser {
   NodeId Choose(uint64_t length, bool is_parity, const PieceOccupancy& occupancy);
 
   // Returns the error for a piece of `length` bytes for which Choose() found no node.
-  absl::Status MakeNoRoomError(uint64_t length) const;
+  absl::Status MakeNoDestinationError(uint64_t length) const;
 
  private:
   double GetNodePrice(NodeId node, uint64_t length) const;

@@ -29,8 +29,8 @@ std::vector<const Holder*> DrawHolderOrder(StripeProblem& problem) {
 }
 
 // Makes `holder` a hop of the chain that lacks most of its inputs, if any does.
-void JoinNeediestChain(StripeProblem& problem, const Holder& holder,
-                       std::span<ChainRequest> requests) {
+void JoinLeastCoveredChain(StripeProblem& problem, const Holder& holder,
+                           std::span<ChainRequest> requests) {
   const size_t rotation = problem.random().DrawIndex(requests.size());
   const auto count_new_inputs = [&](const ChainRequest& request) {
     return std::popcount(static_cast<InputMask>(holder.inputs & ~request.hop_inputs));
@@ -164,7 +164,7 @@ std::vector<Chain> BuildRangeChains(StripeProblem& problem, size_t chain_count) 
   } while (begin < length);
 
   for (const Holder* holder : DrawHolderOrder(problem))
-    JoinNeediestChain(problem, *holder, requests);
+    JoinLeastCoveredChain(problem, *holder, requests);
   std::vector<Chain> chains;
   for (ChainRequest& request : requests) {
     // An input whose holders are all hops of other chains arrives as a feed.

@@ -229,7 +229,7 @@ absl::StatusOr<Plan> PlacePieces(StripeProblem& problem, std::vector<Chain> chai
   PiecePlacer placer(problem, plan);
   placer.ReserveParityRacks();
   if (placer.PlaceAll()) return plan;
-  return problem.destinations().MakeNoRoomError(problem.max_length());
+  return problem.destinations().MakeNoDestinationError(problem.max_length());
 }
 
 }  // namespace stripeline

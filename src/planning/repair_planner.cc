@@ -103,7 +103,7 @@ absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece
   NodeId node = destinations.Choose(length, IsParity(piece_index), occupancy);
   // Two parities in one rack are as safe as any two pieces there, and safer than a missing one.
   if (node == kNoNode) node = destinations.Choose(length, /*is_parity=*/false, occupancy);
-  if (node == kNoNode) return destinations.MakeNoRoomError(length);
+  if (node == kNoNode) return destinations.MakeNoDestinationError(length);
   return node;
 }
 

@@ -98,9 +98,8 @@ bool NodeTracker::CanRunPlan(const Plan& plan) const {
 size_t NodeTracker::CountLiveHolders(const Plan& plan) const {
   size_t count = 0;
   for (const PlanInput& input : plan.inputs) {
-    count += std::ranges::count_if(input.holders, [this](NodeId node) {
-      return node != kNoNode && topology_->node_state(node).alive;
-    });
+    count += std::ranges::count_if(input.holders,
+                                   [this](NodeId node) { return IsLiveHolder(*topology_, node); });
   }
   return count;
 }

@@ -82,7 +82,7 @@ void StripeQueue::RetryLater(StripeIndex stripe, const std::string& cause, bool 
   if (record.has_removed_block) {
     DissolveStripe(stripe);
   } else if (counts && ++record.failure_count >= kMaxFailureCount) {
-    GiveUpStripe(stripe, cause);
+    SkipFailedStripe(stripe, cause);
   } else {
     Postpone(stripe, now + std::min(kMinBackoff * (1 << record.failure_count), kMaxBackoff));
   }
@@ -226,7 +226,7 @@ void StripeQueue::DissolveStripe(StripeIndex stripe) {
   }
 }
 
-void StripeQueue::GiveUpStripe(StripeIndex stripe, const std::string& cause) {
+void StripeQueue::SkipFailedStripe(StripeIndex stripe, const std::string& cause) {
   const auto& members = groups_[stripe].blocks;
   const bool is_readable =
       std::ranges::all_of(members, [this](BlockIndex index) { return HasLiveHolder(index); });

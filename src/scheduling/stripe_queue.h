@@ -78,7 +78,7 @@ class StripeQueue {
   void AddSkippedBlock(const SkippedBlock& skipped);
   void FinishStripe(StripeIndex stripe);
   void DissolveStripe(StripeIndex stripe);
-  void GiveUpStripe(StripeIndex stripe, const std::string& cause);
+  void SkipFailedStripe(StripeIndex stripe, const std::string& cause);
   void SkipBlock(BlockIndex index, const std::string& reason, const std::string& detail);
   bool HasLiveHolder(BlockIndex index) const;
 

@@ -49,7 +49,6 @@ FlowModel::FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine)
     : topology_(std::move(topology)),
       engine_(std::move(engine)),
       meter_(topology_),
-      is_block_deleted_(block_count()),
       planning_time_(kJobStartLatency +
                      (kPlanningTimePerBlock * static_cast<int64_t>(block_count()))),
       archiver_ready_time_(planning_time_) {
@@ -141,10 +140,7 @@ void FlowModel::FailOverArchiver() {
 
 void FlowModel::FailOverMeta() { meta_ready_time_ = now_ + kMetaFailoverTime; }
 
-void FlowModel::DeleteBlock(BlockIndex index) {
-  is_block_deleted_[index] = true;
-  engine_->RemoveBlock(index);
-}
+void FlowModel::DeleteBlock(BlockIndex index) { engine_->RemoveBlock(index); }
 
 std::vector<NodeId> FlowModel::ListNodesByLoad() const {
   std::vector<NodeId> nodes(topology_.node_count());
@@ -326,11 +322,6 @@ void FlowModel::FailAfter(Attempt& attempt, Duration delay, AttemptFailure failu
 
 void FlowModel::Commit(Attempt& attempt) {
   const Admission& admission = attempt.admission;
-  if (std::ranges::any_of(admission.stripe.blocks,
-                          [this](BlockIndex index) { return is_block_deleted_[index]; })) {
-    engine_->FailAttempt(admission.attempt, {.cause = "block deleted"}, TimePoint(now_));
-    return;
-  }
   const Plan& plan = admission.plan;
   absl::InlinedVector<NodeId, kStripeBlockCount + kStripeParityCount> piece_nodes;
   uint64_t archived_bytes = 0;

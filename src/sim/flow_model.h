@@ -121,7 +121,6 @@ class FlowModel {
   std::vector<double> customer_rates_;
   std::vector<float> pacing_efficiencies_;
   absl::flat_hash_map<LinkId, double> link_slowdowns_;
-  std::vector<bool> is_block_deleted_;
   absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;

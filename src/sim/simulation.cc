@@ -27,7 +27,7 @@ absl::StatusOr<json> ComputeBounds(const Workload& workload, const StripingOptio
        ComputeNodeLinkBound(topology, workload.cold_blocks, dictated.stripes)}};
 }
 
-void AddRunFigures(const ModelResult& result, json& report) {
+void AddRunFields(const ModelResult& result, json& report) {
   const BatchProgress& progress = result.progress;
   const auto get_ratio = [&](uint64_t bytes) {
     return static_cast<double>(bytes) /
@@ -69,7 +69,7 @@ void AddUplinkUse(const ModelResult& result, const Topology& topology, json& rep
   }
 }
 
-void AddWindowFigures(const Forecast& forecast, json& report) {
+void AddWindowFields(const Forecast& forecast, json& report) {
   report["window_met"] = forecast.is_window_met;
   report["archived_bytes_at_window_end"] =
       forecast.archived_bytes - forecast.bytes_left_at_window_end;
@@ -118,9 +118,9 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   report["strategy"] = GetStrategyName(strategy);
   report["bottleneck_links"] = forecast.bottleneck_links;
   report["faults_fired"] = FormatFaults(fired_faults);
-  AddRunFigures(result, report);
+  AddRunFields(result, report);
   AddUplinkUse(result, model->topology(), report);
-  if (scenario.archive.window) AddWindowFigures(forecast, report);
+  if (scenario.archive.window) AddWindowFields(forecast, report);
   return report;
 }
 

@@ -141,8 +141,7 @@ void AssignReadRates(const ScenarioReads& reads, std::vector<Block>& blocks) {
 void AddReadLoad(const Topology& topology, const Block& block, double rate,
                  std::vector<double>& link_rates) {
   const auto get_weight = [&](NodeId node) {
-    const double path_rate = std::min(topology.link_rate(GetNodeOutLink(node)),
-                                      topology.link_rate(GetUplinkOut(topology.rack_of(node))));
+    const double path_rate = topology.GetReadRate(node);
     return path_rate * path_rate;
   };
   double total_weight = 0;

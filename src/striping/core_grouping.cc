@@ -98,13 +98,13 @@ class PartnerAssignment {
     std::vector<BlockIndex> half_share;
     for (const auto& [index, other_partner] : partner_blocks_[cores.partner]) {
       if (is_grouped_[index]) continue;
-      const bool has_later_chance = !is_finished_[other_partner];
-      if (has_later_chance && IsSlowerForReads(input_, cores.partner, other_partner)) {
+      const bool is_groupable_later = !is_finished_[other_partner];
+      if (is_groupable_later && IsSlowerForReads(input_, cores.partner, other_partner)) {
         supply.fillers.push_back(index);
-      } else if (has_later_chance && half_share.size() > supply.optional.size()) {
+      } else if (is_groupable_later && half_share.size() > supply.optional.size()) {
         supply.optional.push_back(index);
       } else {
-        (has_later_chance ? half_share : supply.required).push_back(index);
+        (is_groupable_later ? half_share : supply.required).push_back(index);
         if (IsCoreBound(input_, cores, other_partner)) ++supply.core_bound_count;
       }
     }
