@@ -11,6 +11,7 @@ import pytest
 from support import archival
 from support.cluster import Cluster, wait_until
 from support.objects import verify_objects
+from support.storage import wait_until_settled
 
 # From the first fold to the last delete, in order. See src/archiver/stop_point.h.
 STEPS = ["attempt-opened", "flow-ended", "pieces-verified", "commit-answered", "copies-deleted"]
@@ -41,4 +42,6 @@ def crash_at_each_step(
         status = archival.wait_for_job(cluster)
         assert (status["selected_blocks"], status["archived_blocks"]) == (30, 30), (step, status)
         verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
+        # A late delete of an aborted attempt's parity would reach the next step's stop point.
+        wait_until_settled(cluster)
     archival.verify_archived_cluster(cluster, objects)
