@@ -45,6 +45,8 @@ double GetReceivedWireBytes(const TransportSample& sample) {
 
 void FlowPacer::SetRate(double wire_bytes_per_s, TimePoint now) {
   Refill(now);
+  // A held flow has returned its allowance, so it must resume like a new one, with no burst.
+  if (wire_bytes_per_s == 0) forward_balance_ = std::min(forward_balance_, 0.0);
   // The floors assume that the rate does not fall, and `forfeited_` bounds all earlier ones.
   if (wire_bytes_per_s < rate_ || rate_ == 0) window_floors_ = {{.time = now, .bytes = forfeited_}};
   rate_ = wire_bytes_per_s;

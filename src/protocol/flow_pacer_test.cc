@@ -229,6 +229,19 @@ TEST(FlowPacerTest, SlowsDownWhenAcknowledgementsExceedTheirReserve) {
                 GetReverseAllowance(path.cost(), 1e5) + 4 * kPacketHeaderBytes);
 }
 
+TEST(FlowPacerTest, ResumesAHeldFlowWithoutItsEarlierBalance) {
+  const TransportSample sample = {.peer_window_bytes = uint64_t{1} << 20,
+                                  .segment_bytes = kSegmentBytes,
+                                  .header_bytes = kHeaderBytes};
+  const TimePoint start;
+  FlowPacer pacer(GetFlowCost(8192, 2), start);
+  pacer.SetRate(100'000, start);
+  pacer.SetRate(0, start + 1s);
+  pacer.SetRate(1000, start + 5s);
+  EXPECT_EQ(pacer.Decide(sample, 8192, start + 5s).write_bytes, 0);
+  EXPECT_GT(pacer.Decide(sample, 8192, start + 9s).write_bytes, 0);
+}
+
 TEST(FlowPacerTest, SendsNothingWithoutARateOrIntoAClosedWindow) {
   PathModel held(0, 50us);
   EXPECT_EQ(held.pacer().GetConnectTime(TimePoint()), TimePoint::max());
