@@ -1,12 +1,116 @@
 # Audit of the promises
 
+## Third audit
+
+After 7784fd8 came a control reserve that follows the block length, early memtable flushes in the metadata, a faster
+admission and many refactorings. A model that wrote none of the product listed the promises again, read the changes to the
+cap's accounting and to the metadata log, and ran the earlier schedules and eight new ones. It found two ways to exceed the
+cap (findings 14 and 15), and no loss and no wrong answer. **The last commit audited is 0f76882, where no run had a violation.**
+
+### New schedules
+
+| Name | Aims at | Faults |
+|---|---|---|
+| held-flows | Many held flows under a small cap | Dictated stripes at a share of 0.6, which drops to 0.004-0.024 for 12 s; racks and the leader fail |
+| drops, drops-aborts, drops-pause | The 2 s of `set-share` | Such a drop every 9 s: alone, just after the busiest nodes are killed, or followed by a 1 s pause of the leader |
+| small-blocks | The largest control reserve | Blocks of 16 to 128 KiB; the share drops while leaders and racks fail |
+| small-drops | Short flows, queued control messages | Blocks of 8 or 12 KiB; the uplink cap drops from 500 KB/s to 20 or 50 KB/s |
+| jobs | A reserve that changes between jobs | Twelve jobs in a row alternate between blocks of 16-32 KiB and of 512 KiB; some are cancelled in flight, and the leader is killed |
+| outages | Restarts of everything | Two or all of these are killed within 0.4 s: all racks, all voters, both archivers. Five disks are full and one is corrupt |
+
+Two more runs are new or changed:
+
+- **Nightly window and restore.** Eight clients write throughout. The leader and a voter are killed inside a window of 25 s,
+  a backup is taken, and then every voter's disk is deleted and the backup restored.
+- **Separate machines.** Six machines with four nodes each, five with a voter and two with a gateway and an archiver, each with
+  one core, and one for the clients. They run two clusters, as before. In 300 s the power of every server is cut twice, once
+  just after the share was lowered; that of all racks once; that of all voters twice; and that of two racks that were cut off
+  first. One node returns empty. Once the voters return with one empty and one rolled-back disk, and once only four return
+  for 34 s. There are two more partitions, two pauses and a share of 0.006. The packet record now survives a power loss.
+
+### Runs
+
+| Commit | Runs | Recorded | Result |
+|---|---|---|---|
+| a58f1df to 3ff9d42 | Eleven lab runs while the code still changed: seeds 9181, 9182, 9184-9189, 9192 and 9193, and 9181 again on idle cores | | Finding 14 |
+| d6a7f10 | 22 lab runs, seeds 9201-9219, 9226, 9227 and 9181 | 287,665 requests, 157 faults; no failed read, 210 failed writes | Finding 15 in `small-drops`; the others peaked at 0.956 of the cap |
+| d6a7f10 | `test_audit.py` seeds 9220-9223 with 6 rounds; metadata 9230; upgrades 9231 and from a stopped cluster; flushes 9240; restore 9241 | 58,490 operations in the first three; ten half-applied entries recovered | No violation |
+| 0f76882 | 22 lab runs, seeds 9401-9419, 9424, 9181 and 9226: every schedule, and one from `generate` | 201,406 requests, 131 faults; no failed read, 3 failed writes | No violation; every job finished; peak 0.954 of the cap |
+| 0f76882 | `test_audit.py` seeds 9420-9422 with 6 rounds | 23,244 operations, 29 with an unknown outcome | No violation |
+| 0f76882 | Metadata, seed 9430 | 5,029 operations, 24 generations, 19 checkpoints | No violation; equal databases |
+| 0f76882 | All voters fail just after a memtable flush starts, seed 9440 | 108 acknowledged overwrites, 4 power losses, 3 kills | Nothing lost; equal databases |
+| 0f76882 | Upgrade from 0f84196 under load, seed 9431, and from a stopped cluster | 28,268 operations | No violation |
+| 0f76882 | Nightly window and restore, seed 9441 | 2,748 writes acknowledged before the backup | One job, ended by its window; all those writes readable; no file deleted while deletes were frozen |
+| 0f76882 | Separate machines, seed 9301: 7 power losses, 3 partitions, 2 pauses | Lab: 16,147 requests, 257 stripes; 790 reads and 32 writes failed. Audit: 19,187 operations, 467 stripes, 45 reports of `fsck` | No violation, no leaked file, a clean `fsck`; the job finished in its fourth epoch |
+
+The zone test of Gibbons and Korach also accepts all 44 lab histories of the last two commits. The lab runs shared their
+cores with each other, four or five at a time.
+
+On separate machines the job had stripes in flight before each power loss, and every rack held both parities and kept replicas.
+Each server appended to a file without `fsync` once a second and lost 52% to 80% of those lines, so unsynced writes were
+really dropped. The highest 1 s windows of the twelve uplink directions were:
+
+| Share | 0.006 | 0.04 | 0.15 | 0.8, after the faults |
+|---|---|---|---|---|
+| Peak / cap | 0.07 | 0.814 | 0.947 | 0.956 |
+
+Those links were not shaped and had an MTU of 60,000. Node links were not measured there, since a rack's nodes shared a machine.
+
+### Verdicts on 0f76882
+
+| Promise | Source | Verdict |
+|---|---|---|
+| 1. Replicas are deleted only after a commit with four parities on distinct racks | design, guarantees | Held; the order of deletes is checked on one machine only |
+| 2. A stripe is whole or invisible; reads return the exact bytes | design, guarantees | Held |
+| 3. Any two nodes may be lost, voters included; an acknowledged write is synced | design, guarantees, s3 | Held, also under real power losses |
+| 4. The cap, for any block length and between jobs | design, README, guarantees, scheduling | Held since finding 15 was fixed |
+| 5. 14 pieces on 14 nodes, at most four in a rack | design, guarantees | Held |
+| A lower share holds within 2 s plus any stall of the archiver, and outlives a restart | guarantees, archival | Held; finding 14 added the stall |
+| Keys and listings are linearizable; a failed write takes effect at most once; conditions are atomic; a GET never mixes versions | guarantees, s3 | Held |
+| Archival keeps the ETag; a server failure is a 503 | s3 | Held |
+| A job outlives any failover and a restart of everything; a cancelled job keeps its stripes | archival | Held |
+| One nightly job runs in a window and stops at its end, also after a failover | archival | Held; daylight saving was not tested |
+| Two voters may be absent, empty or rolled back; four with data resume; replicas agree after a crash in a large entry or a flush | metadata | Held |
+| A backup has every write acknowledged before it; deletes stay frozen after a restore | metadata, repair | Held |
+| A full or corrupt disk costs only time; repair, compaction and drain keep the protection; `fsck` is safe under load | repair, scheduling | Held |
+| Nothing leaks | guarantees | Held. `test_audit.py` lists only `pieces/`; the lab and the run on separate machines list `incoming/` too |
+| The upgrade steps work, and data of 0.1.0 stays readable; only idle uploads expire | changelog, s3 | Held |
+| HTTPS, certificate roles and renewal, unsupported requests, size limits, forecasts, `repair_share`, memory bounds, wall-clock jumps | s3, operations, archival, pacing | Not audited this time |
+| Read p99 and the other speed goals | design, README | Not audited; see docs/performance.md |
+
+### Findings
+
+14. **A lower share took 2.5 s on a machine short of CPU** (`held-flows`, seed 9181, a58f1df). A node sent three frames of 35 KB at
+    its old rate, 2.13 times its link's new cap. The load average was 130, and leases expired without a fault. On idle cores the
+    same run followed each drop within 0.1 s, and 32 other drops took at most 0.5 s. The probable cause, from the code and the
+    byte counts: a decrease that was not sent within 0.8 s then waited for the new, small control reserve. Since 3ff9d42 a
+    queued message keeps the previous reserve. Nothing enforces the 2 s while the archiver stalls, which `docs/guarantees.md` now
+    says. The starved run was not reproduced, so only a unit test shows that this change works.
+15. **Resumed flows exceeded the cap by 47%** (`small-drops`, seed 9226, d6a7f10, no faults), 3 to 4 s after the cap fell to
+    20 KB/s. The first guess was a late decrease again, but all flows had stopped within 0.2 s. A held flow kept its pacer's balance,
+    so it wrote a whole frame at the instant it was resumed. The ledger holds the peak of the allowances, not their sum, which is
+    right only if a flow starts without a burst; short flows that resumed and ended in turn added up. Fixed in 0f76882. Three
+    runs of each version, side by side, peaked at 1.098, 1.125 and 1.052 without the fix, and 0.717, 0.738 and 0.718 with it.
+    The two whole frames of finding 13 fit this cause too.
+
+### The changed tests
+
+Each was checked by removing the code that it protects, except the last, which was read beside the logs of its failure.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StopsEarlyFeedsIfTheirDeliveriesStayHeld` | Three shares instead of one | As strict: it fails without `StopExpiredInputs`. When reviewed it rested on a single stopped attempt, and neither version reproduces the deadlock itself |
+| `ReclaimsSurplusRatesOnNodeLinksThatBecomeScarce` | The mean of eleven batches under 0.045, instead of one under 0.05 | As strict: 0.0365, and 0.0588 without `ReclaimSurplusRates`. The old batch alone went from 0.035 to 0.090 with the new reserve, but the mean only from 0.0343 |
+| `LowersRatesAgainBeforeADecreaseIsConfirmed` | Confirms the driver's earlier decreases first | As strict: it fails if attempts with a pending decrease are skipped |
+| `crash_at_each_step` | Waits for one job's deletes before the next step | As strict: no assertion changed, and the last crash now hits its own job |
+
 ## Second audit
 
 The first audit ended at 0f84196. After it came pins on the inputs of an attempt, the pipelined metadata writer
 with parallel apply and prefetch, reads during a generation change, a new cold-start rule, reservations and early
 dispatch, read notices, trimmed and split reads, per-role certificates and upload expiry. A model that wrote none of
 the product read those changes and ran new schedules against them in two passes: on 6043890 to bad29cd while the
-code still changed, and on df82029, the final code.
+code still changed, and on df82029.
 
 ### Schedules
 
