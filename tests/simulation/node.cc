@@ -67,20 +67,23 @@ Coroutine<> Node::SendHeartbeats() {
 Coroutine<> Node::RenewLeases() {
   for (;; co_await Sleep(500ms)) {
     if (!leader_index_) continue;
-    const TimePoint asked_at = now();
+    const TimePoint requested_at = now();
     proto::RenewLeaseRequest request;
     request.set_node_id(id_);
     request.set_incarnation(incarnation_);
-    request.set_epoch(grants_.GetLease(asked_at).epoch);
-    request.set_session(grants_.GetLease(asked_at).session);
+    request.set_epoch(grants_.GetLease(requested_at).epoch);
+    request.set_session(grants_.GetLease(requested_at).session);
     Archiver& leader = *world_.archivers[*leader_index_];
     const auto response = co_await world_.network.Call(
         *this, leader, 500ms, [&leader, request] { return leader.RenewLease(request); });
     if (!response.ok()) continue;
     // Tasks end with their lease, even if a late reply renews the same session.
     for (const uint64_t task_id : std::set(running_task_ids_)) CanContinue(GetTask(task_id));
-    grants_.ApplyRenewal({.epoch = response->epoch(), .session = response->session()}, asked_at,
+    grants_.ApplyRenewal({.epoch = response->epoch(), .session = response->session()}, requested_at,
                          std::chrono::milliseconds(response->duration_ms()));
+    for (const uint64_t task_id : running_task_ids_) {
+      if (Task& task = GetTask(task_id); HoldsLease(task)) task.lease_expiry = grants_.expiry();
+    }
   }
 }
 

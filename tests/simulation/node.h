@@ -55,6 +55,7 @@ class Node final : public Process {
 
     proto::RunTaskRequest request;
     TrafficClass traffic_class = TrafficClass::kArchival;
+    TimePoint lease_expiry;  // Of its own session, after which it cannot have written.
     bool is_cancelled = false;
     uint64_t rate_sequence = 0;
     std::map<uint32_t, double> rates;         // By flow index.

@@ -44,9 +44,9 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   std::vector<ActiveFlow> flows;
   // The kernel of a paused process retransmits until the user timeout.
   const bool is_paused = timeline().now() < paused_until();
-  const bool may_retransmit = is_paused && now() < grants_.expiry() + kMaxRetransmissionTime;
   for (const uint64_t task_id : running_task_ids_) {
     const Task& task = tasks_.at(task_id);
+    const bool may_retransmit = is_paused && now() < task.lease_expiry + kMaxRetransmissionTime;
     if (!HoldsLease(task) && !may_retransmit) continue;
     for (const auto& [index, destination] : task.active_flows) {
       flows.push_back({task.traffic_class, destination, task.rates.at(index)});
@@ -112,6 +112,7 @@ Coroutine<> Node::ExecuteTask(Task& task) {
   if (!CanContinue(task)) co_return;
   const proto::NodeTask& work = task.request.task();
   running_task_ids_.insert(task.request.task_id());
+  task.lease_expiry = grants_.expiry();
   for (const proto::FlowGrant& grant : task.request.grants()) {
     task.rates.try_emplace(grant.flow_index(), grant.wire_bytes_per_s());
   }
