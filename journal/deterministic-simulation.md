@@ -119,3 +119,14 @@ Counting events showed that the first version barely reached two of the cases th
 In 300 schedules, 7 commits went unanswered and 5 spares were adopted. Giving one commit in ten a
 timeout of under 3 ms raised the first to 140. Holding reclaim back in 30% of the schedules raised the
 second to about 28. The test now fails if its sample reaches none of a list of such events.
+
+## A false cap violation
+
+One of 100,000 new schedules (seed 721082) exceeded a cap. The leader had abandoned a node's session, the node got a new
+one, and it was paused before its old task noticed. The check let that task retransmit until 3 s after the *new* lease, but
+a task writes only under its own session, and the product resets its sockets when the session changes. The check now uses
+the task's own lease. A model that did not write the change confirmed the cause, and equal traces on 6,000 schedules.
+
+It also found that this check, old or new, misses a leader that reuses capacity 1 or 3 s early in thousands of
+schedules, since that needs a paused sender and a full link at once. Seed 721082 catches both. Asserting the bound at the
+moment of release caught them in half of all schedules in a prototype, which is not merged.

@@ -102,6 +102,11 @@ piece, so the margin was too high, for `fsck` and for the order of repairs. Only
   it. Doing so at every size let other programs starve small labs: a 22 s test took 83 s on a busy machine.
 - On machines joined by tun links, `stripeline-lab cap` looked for an Ethernet header, counted nothing and
   passed. It now parses from the IP header, and a run with no archival packet fails.
+- A repair's unfinished file is reported as an orphan. Two of three runs that killed a node for good, at `--scale 0.3`, ended
+  so under a `--settle-timeout` of 120 s instead of the default 300 s. The reported files changed every 20 s, the time of one
+  copy into a slow rack, and each was deleted when its step ended. With a longer limit the same seeds were quiet after 76 and
+  96 s. Those steps were wasted: they had waited minutes for their links, and their blocks had been archived meanwhile. Of
+  234 steps in one run, 101 ended so. Checking the block again just before the transfer would save that, and is not built.
 
 ## 1,000 nodes on one machine
 

@@ -91,3 +91,9 @@ times its bound, even without allowances or idle time.
 
 The 98% of model-one-uplink-two-rack at six hours is limited by the fast uplinks and not by the slow ones:
 their blocks need 5.35 h of payload and 5.83 h on the wire.
+
+## On 0f76882
+
+model-headroom took 381 and 402 s on a machine whose other cores ran labs, against 11 minutes before. Of twenty new generated
+scenarios (161 to 180), `auto` is 23% slower than `central-priced` on 167, with or without the new control reserve, and 6%
+slower on 170. On 177, `chain-naive` with seed 3 had not ended after 8 minutes of CPU time. Neither was examined.
