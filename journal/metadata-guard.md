@@ -65,6 +65,22 @@ etcd's quorum rule found it, and `replace_three_member_generation` reproduced it
 Every batch is now a log entry, even an empty one, so no answer depends on etcd's quorum. Members of a
 three-member generation also probe the voters once a second.
 
+## An `fsck` that outlives a recovery
+
+`fsck` unfroze deletes if they were frozen both when it began and when it ended. A second recovery in between
+passed that test, and the files that it orphaned were deleted without ever being reported.
+
+| Option | Result |
+|---|---|
+| Compare the state before and after, in `fsck` | A recovery can still precede the request, or one of its retries |
+| Identify a freeze by its generation number or log index | Both can repeat after a restore |
+| **A random ID as the freeze key's value, compared in the unfreeze transaction** | Also replaces a freeze that the backup holds. An empty value from format 1 is an ID like any other |
+
+The request has a new name, so a meta or an `fsck` of an earlier release fails instead of unfreezing without the
+comparison. The other two writes of a stale `fsck` need no ID. The transaction for an orphan looks the file up
+again and does nothing during a freeze. A bad-copy report only marks a copy as damaged, and that copy stays until
+a verified one replaces it.
+
 ## Slow rejoins, and reads during them
 
 In the lab, restarted voters sometimes took over 4.5 s to rejoin. Five voters on two cores with twelve busy loops

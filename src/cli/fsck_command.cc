@@ -5,6 +5,9 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <utility>
 
 #include "cli/meta_connection.h"
 #include "maintenance/fsck.h"
@@ -45,6 +48,13 @@ void PrintReport(const FsckReport& report, bool deletes_frozen) {
   if (deletes_frozen) absl::PrintF("Deletes stay frozen\n");
 }
 
+// Returns nullopt unless deletes are frozen.
+std::optional<std::string> GetFreezeId(const ClusterViewWatcher& watcher) {
+  const proto::ClusterRecord& cluster = watcher.view().cluster();
+  if (!cluster.deletes_frozen()) return std::nullopt;
+  return cluster.delete_freeze_id();
+}
+
 Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   MetaConnection connection(client);
   RpcClient rpc(client.executor, client.tls, /*is_low_priority=*/true);
@@ -58,22 +68,25 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
     CO_ASSIGN_OR_RETURN(context.options.bytes_per_second, ParseRate(arguments.rate));
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
-  // The disks are compared with the metadata as it is now. If a recovery freezes deletes later in
-  // the run, the files that it orphaned are not in the report.
-  const bool can_unfreeze =
-      !arguments.is_read_only && connection.cluster.view().cluster().deletes_frozen();
+  const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
   co_await CheckDisks(context);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   CO_RETURN_IF_ERROR(co_await CheckRecords(context));
 
-  const FsckReport& report = context.report;
-  bool deletes_frozen = connection.cluster.view().cluster().deletes_frozen();
+  FsckReport& report = context.report;
   const bool has_passed = report.problems.empty() && !arguments.is_quick;
-  if (deletes_frozen && can_unfreeze && (has_passed || arguments.force_unfreeze)) {
-    CO_RETURN_IF_ERROR((co_await connection.meta.Call(proto::SetDeleteFreezeRequest())).status());
-    deletes_frozen = false;
+  if (initial_freeze_id && !arguments.is_read_only && (has_passed || arguments.force_unfreeze)) {
+    proto::UnfreezeDeletesRequest request;
+    request.set_freeze_id(*initial_freeze_id);
+    CO_RETURN_IF_ERROR((co_await connection.meta.Call(std::move(request))).status());
   }
-  (client.is_json ? PrintJsonReport : PrintReport)(report, deletes_frozen);
+  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  const std::optional<std::string> freeze_id = GetFreezeId(connection.cluster);
+  if (freeze_id && freeze_id != initial_freeze_id) {
+    // The files that this recovery orphaned may be missing from the report.
+    report.AddProblem("stale_check", "the metadata was recovered during the check; run fsck again");
+  }
+  (client.is_json ? PrintJsonReport : PrintReport)(report, freeze_id.has_value());
   if (report.problems.empty()) co_return absl::OkStatus();
   co_return absl::DataLossError("fsck found problems: " + absl::StrJoin(report.problem_counts, " ",
                                                                         absl::PairFormatter("=")));

@@ -6,6 +6,8 @@
 #include <functional>
 #include <utility>
 
+#include "base/ids.h"
+
 namespace stripeline::metalog {
 namespace {
 
@@ -65,7 +67,8 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
   writer.set_generation(generation.number());
   writer.set_first_index(head_.position().index() + 1);
   if (generation.is_forced() && tail.revision == 0) {
-    appending_writes_.Put(std::string(kDeletesFrozenKey), "");
+    // The ID is random because generation numbers and log indexes repeat after a restore.
+    appending_writes_.Put(std::string(kDeletesFrozenKey), RawId::Generate().ToBytes());
   }
 }
 

@@ -13,9 +13,10 @@
 
 namespace stripeline {
 
-// Present (with an empty value) after `stripeline metadata force-recover` or `restore`, when
-// acknowledged writes may be missing. While it is present the state machine must not tombstone or
-// delete any copy; a passing fsck deletes the key. Other keys must not start with '\0'.
+// Present after `stripeline metadata force-recover` or `restore`, when acknowledged writes may be
+// missing. While it is present the state machine must not tombstone or delete any copy; a passing
+// fsck deletes the key. The value is the freeze's ID, which is empty if an earlier release stored
+// it. Other keys must not start with '\0'.
 inline constexpr std::string_view kDeletesFrozenKey{"\0deletes_frozen", 15};
 
 // Receives one entry of a scan and returns false to stop the scan. The views are valid only

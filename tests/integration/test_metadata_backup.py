@@ -1,10 +1,12 @@
 """Backup and restore of the metadata of a real cluster."""
 
+import json
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
+
+import pytest
 
 from support.cluster import STRIPELINE, Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -98,24 +100,53 @@ def test_nodes_added_after_the_backup_rejoin_in_any_order(create_cluster, tmp_pa
     assert cluster.run_json("fsck")["node_count"] == 5
 
 
-def test_fsck_started_before_a_restore_keeps_deletes_frozen(create_cluster, tmp_path: Path) -> None:
+def get_read_bytes(pid: int) -> int:
+    """Returns the bytes that the process has read from files, the page cache included."""
+    counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    return int(counters["rchar"])
+
+
+@pytest.mark.parametrize(
+    "starts_frozen, options",
+    [(False, []), (True, []), (True, ["--force-unfreeze"])],
+    ids=["unfrozen", "frozen", "frozen-forced"],
+)
+def test_fsck_started_before_a_restore_keeps_deletes_frozen(
+    create_cluster, tmp_path: Path, starts_frozen: bool, options: list[str]
+) -> None:
+    object_bytes = 60 * 1024
     cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    if starts_frozen:
+        cluster.run("metadata", "backup", "--output", tmp_path / "first-backup")
+        restore_metadata(cluster, tmp_path / "first-backup")
+        cluster.start()
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket="media")
-    upload_objects(s3, "media", [60 * 1024])
+    upload_objects(s3, "media", [object_bytes])
     cluster.run("metadata", "backup", "--output", tmp_path / "backup")
     upload_objects(s3, "media", [1024], prefix="after-backup-")
+    assert cluster.run_json("status")["deletes_frozen"] == starts_frozen
 
+    # Without the archivers' scrubber, only fsck makes the nodes read their files.
+    cluster.stop(*(archiver["name"] for archiver in cluster.list_processes("archiver")))
+    pids = [node["pid"] for node in cluster.list_processes("node")]
+    expected_read_bytes = {pid: get_read_bytes(pid) + object_bytes for pid in pids}
     # fsck lists and verifies the files at once, and then sleeps for 6 s to meet its rate.
-    command = [str(STRIPELINE), "fsck", "--rate", "10KiB/s"]
-    with subprocess.Popen(command, env=cluster.get_environment()) as fsck:
-        time.sleep(2)
+    command = [str(STRIPELINE), "fsck", "--json", "--rate", "10KiB/s", *options]
+    with subprocess.Popen(command, env=cluster.get_environment(), stdout=subprocess.PIPE) as fsck:
+        wait_until(
+            lambda: all(get_read_bytes(pid) >= expected_read_bytes[pid] for pid in pids),
+            "fsck to verify the files of every node",
+        )
         fsck.send_signal(signal.SIGSTOP)
         try:
             restore_metadata(cluster, tmp_path / "backup")
             cluster.start()
         finally:
             fsck.send_signal(signal.SIGCONT)
+        stale_report = json.loads(fsck.communicate()[0])
 
     report = run_fsck(cluster)
     assert report["deletes_frozen"] and report["problem_counts"] == {"orphan_file": 3}
+    assert stale_report["deletes_frozen"] and "stale_check" in stale_report["problem_counts"]
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]

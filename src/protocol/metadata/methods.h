@@ -67,7 +67,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReclaimSpares,     ReclaimSparesResponse,    kTransaction) \
   X(ListTombstones,    ListCopiesResponse,       kScan)        \
   X(PurgeCopies,       MetaAck,                  kTransaction) \
-  X(SetDeleteFreeze,   MetaAck,                  kRecorded)    \
+  X(UnfreezeDeletes,   MetaAck,                  kTransaction) \
   X(ListDamagedBlocks, ListBlocksResponse,       kScan)        \
   X(CommitRepair,      AttemptResult,            kTransaction) \
   X(ListSparseStripes, ListStripesResponse,      kScan)        \

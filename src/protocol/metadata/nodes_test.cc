@@ -3,6 +3,14 @@
 namespace stripeline::metadata {
 namespace {
 
+// Freezes deletes as a forced recovery does, and returns the request that fsck would then send.
+proto::UnfreezeDeletesRequest FreezeDeletes(KeyValueTransaction& store, std::string freeze_id) {
+  store.Put(std::string(kDeletesFrozenKey), std::move(freeze_id));
+  proto::UnfreezeDeletesRequest request;
+  request.set_freeze_id(ReadClusterView(store, 0).cluster().delete_freeze_id());
+  return request;
+}
+
 using NodesTest = MetadataTest;
 
 TEST_F(NodesTest, ARestartKeepsTheIdAndStartsAnUnreconciledIncarnation) {
@@ -79,9 +87,7 @@ TEST_F(NodesTest, AMissingCopyIsQueuedForRepairAndNotDeleted) {
 }
 
 TEST_F(NodesTest, WhileDeletesAreFrozenNoFileIsHandedOutForDeletion) {
-  proto::SetDeleteFreezeRequest freeze;
-  freeze.set_frozen(true);
-  Call(freeze);
+  const proto::UnfreezeDeletesRequest unfreeze = FreezeDeletes(store_, MakeId());
   CommitStripe(/*reclaim_spares=*/true);
   PutObject("key");
   DeleteObject("key");
@@ -90,8 +96,31 @@ TEST_F(NodesTest, WhileDeletesAreFrozenNoFileIsHandedOutForDeletion) {
   Call(reconcile);
   EXPECT_EQ(GetSpace().spare_copy_count(), 20);
   EXPECT_EQ(Call(proto::ListTombstonesRequest()).copies_size(), 0);
-  Call(proto::SetDeleteFreezeRequest());
+  Call(unfreeze);
   EXPECT_EQ(Call(proto::ListTombstonesRequest()).copies_size(), 3);
+}
+
+TEST_F(NodesTest, UnfreezeEndsOnlyTheFreezeThatItNames) {
+  const proto::UnfreezeDeletesRequest first = FreezeDeletes(store_, MakeId());
+  const proto::UnfreezeDeletesRequest second = FreezeDeletes(store_, MakeId());
+  Call(first);
+  Call(proto::UnfreezeDeletesRequest());
+  EXPECT_TRUE(state().AreDeletesFrozen());
+  Call(second);
+  Call(second);
+  EXPECT_FALSE(state().AreDeletesFrozen());
+
+  // A retry that arrives after the next recovery.
+  FreezeDeletes(store_, MakeId());
+  Call(second);
+  EXPECT_TRUE(state().AreDeletesFrozen());
+}
+
+TEST_F(NodesTest, AFreezeStoredWithoutAnIdCanBeEnded) {
+  const proto::UnfreezeDeletesRequest unfreeze = FreezeDeletes(store_, "");
+  EXPECT_TRUE(ReadClusterView(store_, 0).cluster().deletes_frozen());
+  Call(unfreeze);
+  EXPECT_FALSE(ReadClusterView(store_, 0).cluster().deletes_frozen());
 }
 
 TEST_F(NodesTest, TombstoneListingSkipsNodesAndLimitsEach) {

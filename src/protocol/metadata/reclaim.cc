@@ -127,11 +127,9 @@ absl::StatusOr<proto::MetaAck> PurgeCopies(Transaction& state,
   return proto::MetaAck();
 }
 
-absl::StatusOr<proto::MetaAck> SetDeleteFreeze(Transaction& state,
-                                               const proto::SetDeleteFreezeRequest& request) {
-  if (request.frozen()) {
-    state.PutBytes(std::string(kDeletesFrozenKey));
-  } else {
+absl::StatusOr<proto::MetaAck> UnfreezeDeletes(Transaction& state,
+                                               const proto::UnfreezeDeletesRequest& request) {
+  if (state.store().Get(kDeletesFrozenKey) == request.freeze_id()) {
     state.Delete(std::string(kDeletesFrozenKey));
   }
   return proto::MetaAck();

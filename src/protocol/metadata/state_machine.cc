@@ -110,7 +110,10 @@ proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_t
   const Reader state(store);
   proto::ClusterView view;
   *view.mutable_cluster() = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
-  view.mutable_cluster()->set_deletes_frozen(state.AreDeletesFrozen());
+  if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
+    view.mutable_cluster()->set_deletes_frozen(true);
+    view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
+  }
   *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
   *view.mutable_space() = state.GetOrDefault<proto::SpaceCounters>(kSpaceKey);
   if (view.cluster().topology_version() == known_topology_version) return view;
