@@ -5,7 +5,7 @@
 #include <string>
 
 #include "gateway/s3/chunked_decoder.h"
-#include "gateway/s3/xml.h"
+#include "gateway/s3/xml_parser.h"
 
 namespace stripeline::gateway {
 namespace {

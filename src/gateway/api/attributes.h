@@ -9,7 +9,7 @@
 #include "gateway/http/message.h"
 #include "gateway/s3/conditions.h"
 #include "gateway/s3/digest.h"
-#include "gateway/s3/xml.h"
+#include "gateway/s3/xml_writer.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline::gateway {

@@ -6,6 +6,7 @@
 #include "gateway/api/handlers.h"
 #include "gateway/api/request_body.h"
 #include "gateway/s3/error.h"
+#include "gateway/s3/xml_parser.h"
 
 namespace stripeline::gateway {
 

@@ -10,6 +10,7 @@
 #include "gateway/api/request_body.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
+#include "gateway/s3/xml_parser.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -7,7 +7,7 @@
 #include "gateway/api/router.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/payload.h"
-#include "gateway/s3/xml.h"
+#include "gateway/s3/xml_writer.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -1,6 +1,6 @@
-#include "gateway/s3/xml.h"
+#include "gateway/s3/xml_parser.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "gateway/s3/error_test_support.h"
 
@@ -24,20 +24,14 @@ std::string GetCompleteErrorCode(const std::string& parts) {
           .status());
 }
 
-TEST(XmlTest, EscapesText) {
-  XmlWriter xml("Root");
-  xml.Add("Key", "<a>&\r");
-  EXPECT_THAT(xml.Finish().body, testing::EndsWith("<Key>&lt;a&gt;&amp;&#13;</Key></Root>"));
-}
-
-TEST(XmlTest, NeverShortensAKeyToDelete) {
+TEST(XmlParserTest, NeverShortensAKeyToDelete) {
   EXPECT_EQ(*ParseDeleteKey(" "), " ");
   EXPECT_EQ(*ParseDeleteKey(" a\r\n&amp;&#x41; "), " a\r\n&A ");
   EXPECT_EQ(*ParseDeleteKey("a<![CDATA[<b>]]> <!-- comment -->c"), "a<b> c");
   EXPECT_EQ(GetErrorCode(ParseDeleteKey("a&#x00;b").status()), "MalformedXML");
 }
 
-TEST(XmlTest, ValidatesCompletedParts) {
+TEST(XmlParserTest, ValidatesCompletedParts) {
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(1) + FormatPart(10000)), "OK");
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(2) + FormatPart(1)), "InvalidPartOrder");
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(10001)), "InvalidPart");

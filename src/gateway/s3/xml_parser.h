@@ -1,6 +1,8 @@
 #pragma once
 
-#include <absl/strings/str_cat.h>
+// Parsers of the XML bodies of S3 requests.
+
+#include <absl/strings/string_view.h>
 
 #include <cstdint>
 #include <optional>
@@ -11,25 +13,6 @@
 #include "gateway/http/message.h"
 
 namespace stripeline::gateway {
-
-// Writes a response document in order. Element names must outlive the writer.
-class XmlWriter {
- public:
-  explicit XmlWriter(absl::string_view root_name);
-
-  void Open(absl::string_view name, absl::string_view attributes = "");
-  void Close();
-  // Adds an element with the escaped `text`.
-  void Add(absl::string_view name, const absl::AlphaNum& text);
-  void AddBool(absl::string_view name, bool value) { Add(name, value ? "true" : "false"); }
-
-  // Closes all open elements.
-  HttpResponse Finish(int status_code = 200);
-
- private:
-  std::string text_;
-  std::vector<absl::string_view> open_names_;
-};
 
 // Accepts an empty body, or one that only names a region: a cluster serves every region.
 absl::Status ValidateCreateBucketDocument(absl::string_view text);
