@@ -161,6 +161,9 @@ def test_disk_checks_find_planted_violations(create_cluster) -> None:
         "wrong parity",
         "unsafe placement",
     ]
+    partial_path = Path(cluster.get_process("r0n0")["data_directory"]) / "incoming" / ("ab" * 16)
+    partial_path.touch()
+    assert partial_path in list_leaked_files(cluster)
 
 
 @pytest.mark.parametrize(

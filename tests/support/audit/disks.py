@@ -6,8 +6,9 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from support.archival import list_copy_files
 from support.cluster import Cluster
-from support.storage import Record, list_piece_files, list_records, list_stripes
+from support.storage import Record, list_records, list_stripes
 
 DATA_PIECE_COUNT = 10
 MAX_PIECES_PER_RACK = 4
@@ -77,4 +78,4 @@ def check_protection(cluster: Cluster) -> list[str]:
 def list_leaked_files(cluster: Cluster) -> list[Path]:
     """Returns all files but those of open writes, which a killed gateway leaves to expire."""
     pending = {copy["id"] for copy in list_records(cluster, "copy") if copy["state"] == "pending"}
-    return [path for path in list_piece_files(cluster) if path.name not in pending]
+    return [path for path in list_copy_files(cluster) if path.name not in pending]
