@@ -36,8 +36,8 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
-// Keeps a certificate from `authority` that has the host and the privileges of `process`, which is
-// null for the admin.
+// Keeps an unexpired certificate from `authority` that has the host and the privileges of
+// `process`, which is null for the admin.
 absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
                               const ProcessConfig* process) {
   const std::string name = process != nullptr ? process->name : kAdminIdentity;
@@ -45,7 +45,8 @@ absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& author
   const std::vector<std::string> privileges = ListPrivileges(process);
   const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
   if (existing.ok() && IsCertificateSignedBy(*existing, authority.certificate) &&
-      IsCertificateValidFor(*existing, host) && ReadPrivileges(*existing) == privileges) {
+      !IsCertificateExpired(*existing) && IsCertificateValidFor(*existing, host) &&
+      ReadPrivileges(*existing) == privileges) {
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));
@@ -85,6 +86,12 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
 absl::Status WriteCertificates(const ClusterConfig& config) {
   RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));
   ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
+  // A new CA has to reach every host and S3 client, so replacing it is left to the operator.
+  if (IsCertificateExpired(authority.certificate)) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the cluster CA has expired: delete ", config.GetCaCertificatePath().string(),
+                     ", run `stripeline init` again and redeploy every host"));
+  }
   for (const ProcessConfig* process : config.ListProcesses()) {
     RETURN_IF_ERROR(WriteCertificate(config, authority, process));
   }

@@ -134,6 +134,11 @@ bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca
   return parsed && issuer && X509_verify(parsed.get(), X509_get0_pubkey(issuer.get())) == 1;
 }
 
+bool IsCertificateExpired(const std::string& certificate) {
+  const Certificate parsed = ParseCertificate(certificate);
+  return parsed && X509_cmp_current_time(X509_get0_notAfter(parsed.get())) < 0;
+}
+
 std::vector<std::string> ReadPrivileges(const std::string& certificate) {
   std::vector<std::string> privileges;
   for (const char* privilege : {kControlPrivilege, kEtcdPrivilege}) {

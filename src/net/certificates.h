@@ -35,6 +35,9 @@ bool IsCertificateValidFor(const std::string& certificate, const std::string& ho
 // Returns whether the PEM `certificate` has a valid signature by the PEM `ca_certificate`.
 bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca_certificate);
 
+// Returns whether the validity period of the PEM `certificate` has ended.
+bool IsCertificateExpired(const std::string& certificate);
+
 // Returns the privileges that the PEM `certificate` grants, in the order of ListPrivileges.
 std::vector<std::string> ReadPrivileges(const std::string& certificate);
 

@@ -36,6 +36,12 @@ def issue_certificate_without_privileges(certificates: Path, name: str, host: st
     )
 
 
+def expire_certificate(certificates: Path, name: str) -> None:
+    """Signs a certificate again with the CA's key and a validity period that ends now."""
+    command = ["openssl", "x509", "-in", f"{name}.crt", "-key", "ca.key", "-days", "0"]
+    (certificates / f"{name}.crt").write_bytes(subprocess.check_output(command, cwd=certificates))
+
+
 def test_etcd_accepts_only_metas(create_cluster) -> None:
     cluster = create_cluster(**SMALL_TOPOLOGY)
     for port_offset in ETCD_PORT_OFFSETS:
@@ -78,6 +84,24 @@ def test_init_replaces_the_certificates_of_an_earlier_ca(create_cluster) -> None
     subprocess.run(["openssl", "verify", "-CAfile", certificates / "ca.crt", *paths], check=True)
     cluster.start()
     cluster.create_s3_client().create_bucket(Bucket="reissued")
+
+
+def test_init_renews_expired_certificates_and_reports_an_expired_ca(create_cluster) -> None:
+    cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
+    certificates = cluster.directory / "certs"
+    init = ("init", "--topology", cluster.config_path, "--dir", cluster.directory)
+    valid_certificate = (certificates / "r1n0.crt").read_text()
+    expire_certificate(certificates, "r0n0")
+
+    run_stripeline(*init)
+
+    verify = ["openssl", "verify", "-CAfile", "ca.crt", "r0n0.crt"]
+    subprocess.run(verify, cwd=certificates, check=True)
+    assert (certificates / "r1n0.crt").read_text() == valid_certificate
+
+    expire_certificate(certificates, "ca")
+    result = run_stripeline(*init, check=False)
+    assert result.returncode == 1 and "the cluster CA has expired" in result.stderr
 
 
 def test_gateway_serves_https_with_its_cluster_certificate(create_cluster, monkeypatch) -> None:
