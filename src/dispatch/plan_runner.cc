@@ -2,18 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
-
-#include "dispatch/plan_execution.h"
 
 namespace stripeline {
 namespace {
 
-// A plan starts once it gets this fraction of its speed on idle links.
-constexpr double kMinSpeedFraction = 0.15;
+// A plan starts once it gets this fraction of an equal part of its slowest link.
+constexpr double kMinPartFraction = 0.65;
 // What all plans together take of a link. The rest is for the acknowledgements of plans in the
 // opposite direction, which could otherwise not start.
 constexpr double kTotalSpeedFraction = 0.92;
@@ -46,39 +42,49 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
   channel.directory().Subscribe({.on_topology_change = [this] { ledger_.RefreshBudgets(); }});
 }
 
-Task<PlanResult> PlanRunner::RunPlan(Plan plan, PlanBindings bindings) {
-  if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
+Task<std::optional<Grant>> PlanRunner::AcquireGrant(const Plan& plan, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
   const std::vector<Flow> flows = ListFlows(plan);
   const double plans_per_link = GetPlansPerLink(directory().topology(), ledger_, flows);
+  const double min_speed_fraction = kMinPartFraction * kTotalSpeedFraction / plans_per_link;
   ++plan_count_;
-  std::optional<Grant> grant;
-  while (true) {
+  if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
+  while (Clock::now() < deadline) {
     ledger_.AdvanceTime(Clock::now());
     const double sharing_count = std::min(static_cast<double>(plan_count_), plans_per_link);
-    grant = ledger_.Acquire(flows, kMinSpeedFraction, kTotalSpeedFraction / sharing_count);
-    if (grant) break;
+    std::optional<Grant> grant =
+        ledger_.Acquire(flows, min_speed_fraction, kTotalSpeedFraction / sharing_count);
+    if (grant) co_return grant;
     co_await capacity_released_.WaitFor(kRetryInterval);
   }
+  --plan_count_;
+  co_return std::nullopt;
+}
 
+void PlanRunner::ReleaseGrant(Grant& grant) {
+  ledger_.AdvanceTime(Clock::now());
+  ledger_.Release(grant);
+  --plan_count_;
+}
+
+std::shared_ptr<PlanExecution> PlanRunner::CreateExecution(const Plan& plan, PlanBindings bindings,
+                                                           Grant& grant) {
+  const std::vector<Flow> flows = ListFlows(plan);
   std::vector<GrantedFlow> granted_flows;
   granted_flows.reserve(flows.size());
   for (size_t index = 0; index < flows.size(); ++index) {
     granted_flows.push_back({.flow = flows[index],
-                             .rate = grant->flows[index].rate,
-                             .frame_segments = grant->flows[index].cost.frame_segments});
+                             .rate = grant.flows[index].rate,
+                             .frame_segments = grant.flows[index].cost.frame_segments});
   }
   bindings.get_address = [this](NodeId node) { return directory().GetAddress(node); };
   const auto release_flow = [this, &grant](size_t flow_index) {
     ledger_.AdvanceTime(Clock::now());
-    ledger_.ReleaseFlow(*grant, flow_index);
+    ledger_.ReleaseFlow(grant, flow_index);
     capacity_released_.NotifyAll();
   };
-  const auto execution = std::make_shared<PlanExecution>(channel_, CompilePlan(plan, bindings),
-                                                         std::move(granted_flows), release_flow);
-  PlanResult result = co_await execution->Run();
-  ledger_.Release(*grant);
-  --plan_count_;
-  co_return result;
+  return std::make_shared<PlanExecution>(channel_, CompilePlan(plan, bindings),
+                                         std::move(granted_flows), release_flow);
 }
 
 }  // namespace stripeline

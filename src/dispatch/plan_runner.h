@@ -1,12 +1,14 @@
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <span>
 
 #include "dispatch/control_channel.h"
 #include "dispatch/node_directory.h"
+#include "dispatch/plan_execution.h"
 #include "net/async.h"
 #include "planning/plan.h"
-#include "protocol/archival/plan_result.h"
 #include "protocol/plan_compiler.h"
 #include "scheduling/link_ledger.h"
 
@@ -25,13 +27,16 @@ class PlanRunner {
   // `ledger_options` are those of `channel`. Nothing is granted before `links_idle_at`.
   PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, TimePoint links_idle_at);
 
-  // Waits until the plan's links have capacity, runs its tasks and returns their reports or the
-  // failure. Waiting plans try in order of arrival, and a blocked one does not hold up later ones,
-  // so the caller bounds the number of concurrent calls.
-  //
-  // `plan` must be valid, and its new copies must be listed by OpenAttempts. Sets
-  // `bindings.get_address`. The caller then commits or aborts the attempt.
-  Task<PlanResult> RunPlan(Plan plan, PlanBindings bindings);
+  // Waits up to `timeout` for capacity on the plan's links. Waiting plans try in order of arrival,
+  // and a blocked one does not hold up later ones, so the caller bounds the number of concurrent
+  // calls. The caller ends the grant with ReleaseGrant().
+  Task<std::optional<Grant>> AcquireGrant(const Plan& plan, Duration timeout);
+  void ReleaseGrant(Grant& grant);
+
+  // `plan` must be valid, and its new copies must be listed by OpenAttempts. `grant` must be held
+  // until the execution's Run() returns. Sets `bindings.get_address`.
+  std::shared_ptr<PlanExecution> CreateExecution(const Plan& plan, PlanBindings bindings,
+                                                 Grant& grant);
 
   // For other requests to nodes on this traffic class, such as VerifyCopiesRequest.
   ControlChannel& channel() { return channel_; }

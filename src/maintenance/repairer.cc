@@ -22,6 +22,18 @@ constexpr size_t kMaxConcurrentRepairs = 2048;
 // Then the group goes back to the queue, with a backoff.
 constexpr int kMaxFailedSteps = 3;
 constexpr Duration kRetryInterval = 200ms;
+// Archival and deletes make steps obsolete. After this time, a step that still waits for its links
+// is chosen again, possibly with another destination, and a running one is checked.
+constexpr Duration kRecheckInterval = 2s;
+
+bool AreBlocksUnchanged(const proto::CommitRepairRequest& commit,
+                        const proto::LookupBlocksResponse& found) {
+  return std::ranges::all_of(commit.repairs(), [&](const proto::BlockRepair& repair) {
+    return std::ranges::any_of(found.blocks(), [&](const proto::BlockRecord& block) {
+      return block.block_id() == repair.block_id() && block.version() == repair.block_version();
+    });
+  });
+}
 
 }  // namespace
 
@@ -98,7 +110,9 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
 
     const char* name = GetStepName((*step)->kind);
     const int loss_margin = GetLossMargin(group, topology());
-    const absl::Status status = co_await RunStep(group, **step, excluded_nodes);
+    const std::optional<absl::Status> result = co_await RunStep(group, **step, excluded_nodes);
+    if (!result) continue;
+    const absl::Status& status = *result;
     metrics_.steps.Add({{"step", name}, {"result", status.ok() ? "done" : "failed"}}).Increment();
     spdlog::info("repair step={} {}_id={} loss_margin={}: {}", name,
                  entry.is_stripe ? "stripe" : "block", EncodeHex(entry.id), loss_margin,
@@ -134,17 +148,13 @@ void Repairer::CountPlan(const Plan& plan, int count) {
   }
 }
 
-Task<absl::Status> Repairer::RunStep(const ProtectionGroup& group, const RepairStep& step,
-                                     std::vector<NodeId>& excluded_nodes) {
+Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group,
+                                                    const RepairStep& step,
+                                                    std::vector<NodeId>& excluded_nodes) {
   switch (step.kind) {
     case RepairStep::Kind::kCopy:
-    case RepairStep::Kind::kDecode: {
-      CountPlan(step.plan, 1);
-      const absl::Status status = co_await RunPlan(step, excluded_nodes);
-      CountPlan(step.plan, -1);
-      if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
-      co_return status;
-    }
+    case RepairStep::Kind::kDecode:
+      co_return co_await RunTransfer(step, excluded_nodes);
     case RepairStep::Kind::kAdopt:
       co_return co_await AdoptCopy(step);
     case RepairStep::Kind::kDrop:
@@ -157,9 +167,48 @@ Task<absl::Status> Repairer::RunStep(const ProtectionGroup& group, const RepairS
   co_return (co_await services_.meta.Call(MakeRetireRequest(epoch(), group.id()))).status();
 }
 
-Task<absl::Status> Repairer::RunPlan(const RepairStep& step, std::vector<NodeId>& excluded_nodes) {
+Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step,
+                                                        std::vector<NodeId>& excluded_nodes) {
+  CountPlan(step.plan, 1);
+  std::optional<Grant> grant = co_await services_.runner.AcquireGrant(step.plan, kRecheckInterval);
+  if (!grant) {
+    CountPlan(step.plan, -1);
+    co_return std::nullopt;
+  }
+  absl::StatusOr<PlanResult> result = co_await RunPlan(step, *grant);
+  services_.runner.ReleaseGrant(*grant);
+  CountPlan(step.plan, -1);
+  absl::Status status = result.status();
+  if (result.ok()) status = co_await FinishPlan(step, *std::move(result), excluded_nodes);
+  if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
+  co_return status;
+}
+
+Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, Grant& grant) {
   CO_RETURN_IF_ERROR((co_await services_.meta.Call(step.MakeOpenRequest(epoch()))).status());
-  PlanResult result = co_await services_.runner.RunPlan(step.plan, step.bindings);
+  const auto execution = services_.runner.CreateExecution(step.plan, step.bindings, grant);
+  Spawn(services_.executor, CancelWhenStale(execution, step.commit));
+  co_return co_await execution->Run();
+}
+
+Task<void> Repairer::CancelWhenStale(std::weak_ptr<PlanExecution> execution,
+                                     proto::CommitRepairRequest commit) {
+  proto::LookupBlocksRequest request;
+  for (const proto::BlockRepair& repair : commit.repairs())
+    request.add_block_ids(repair.block_id());
+  while (true) {
+    co_await Sleep(kRecheckInterval);
+    if (execution.expired()) co_return;
+    const auto found = co_await services_.meta.Call(request);
+    if (found.ok() && !AreBlocksUnchanged(commit, *found)) break;
+  }
+  if (const auto running = execution.lock()) {
+    running->Cancel(absl::AbortedError("a block changed or was deleted during the transfer"));
+  }
+}
+
+Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult result,
+                                        std::vector<NodeId>& excluded_nodes) {
   if (result.failure) {
     const std::string cause(result.failure->status.message());
     for (const proto::CopyLocation& copy : result.bad_copies) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -37,10 +38,18 @@ class Repairer {
                                                        const std::vector<NodeId>& excluded_nodes);
   // Raises (count = 1) or lowers (count = -1) the prices of the links that `plan` uses.
   void CountPlan(const Plan& plan, int count);
-  // Adds a node that caused a failure to `excluded_nodes`.
-  Task<absl::Status> RunStep(const ProtectionGroup& group, const RepairStep& step,
-                             std::vector<NodeId>& excluded_nodes);
-  Task<absl::Status> RunPlan(const RepairStep& step, std::vector<NodeId>& excluded_nodes);
+  // Adds a node that caused a failure to `excluded_nodes`. Returns nothing if the step did not
+  // start because its links had no capacity.
+  Task<std::optional<absl::Status>> RunStep(const ProtectionGroup& group, const RepairStep& step,
+                                            std::vector<NodeId>& excluded_nodes);
+  Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step,
+                                                std::vector<NodeId>& excluded_nodes);
+  Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, Grant& grant);
+  // Cancels `execution` once a block has changed, so that `commit` would be refused.
+  Task<void> CancelWhenStale(std::weak_ptr<PlanExecution> execution,
+                             proto::CommitRepairRequest commit);
+  Task<absl::Status> FinishPlan(const RepairStep& step, PlanResult result,
+                                std::vector<NodeId>& excluded_nodes);
   Task<absl::Status> AdoptCopy(const RepairStep& step);
   Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
   Task<void> AbortAttempt(std::string attempt_id);

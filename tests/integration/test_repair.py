@@ -191,3 +191,41 @@ def test_repair_proceeds_while_archival_saturates_its_share(create_cluster) -> N
     cluster.stop("r2n2")
     wait_until_evacuated(cluster, {"r2n2"})
     verify_objects(s3, BUCKET, objects)
+
+
+def test_a_copy_is_cancelled_when_its_block_is_deleted(create_cluster) -> None:
+    # At the repair share of this uplink, the copy would outlast the test's timeout.
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1, uplink="500kbit/s")
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    (key,) = upload_objects(s3, BUCKET, [8192 * KIB])
+    list_piece_files(cluster)[0].unlink()
+    run_fsck(cluster, "--quick")
+
+    def list_unfinished_files() -> list[Path]:
+        return list(cluster.directory.glob("*/incoming/*"))
+
+    wait_until(list_unfinished_files, "the copy to start")
+    s3.delete_object(Bucket=BUCKET, Key=key)
+    wait_until(lambda: not list_unfinished_files(), "the copy to be cancelled")
+    wait_until_settled(cluster)
+    assert list_piece_files(cluster) == []
+
+
+def test_repairs_do_not_queue_for_a_slow_rack(create_cluster) -> None:
+    # One copy into r4 outlasts the test's timeout.
+    cluster = create_cluster(
+        rack_count=5, nodes_per_rack=1, uplink_overrides={"r4": "100kbit/s"}, settings=FAST_REPAIR
+    )
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [1024 * KIB] * 60)
+
+    def count_unrepaired_blocks() -> int:
+        copies = [copy for block in list_blocks(cluster) for copy in block["copies"]]
+        return sum(copy["node"] == "r0n0" for copy in copies)
+
+    assert count_unrepaired_blocks() > 10
+    cluster.stop("r0n0")
+    wait_until(lambda: count_unrepaired_blocks() <= 1, "all repairs but the one that runs into r4")
+    verify_objects(s3, BUCKET, objects)

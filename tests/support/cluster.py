@@ -6,7 +6,7 @@ import random
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -60,10 +60,12 @@ def create_topology(
     settings: str = "",
     node_settings: str = "",
     read_replica_count: int = 0,
+    uplink_overrides: Mapping[str, str] | None = None,
 ) -> str:
     """Returns a topology file.
 
     `settings` holds whole tables, such as [cluster]. `node_settings` is added to every node.
+    `uplink_overrides` replaces `uplink` for the racks that it names.
     """
     tables = [settings]
     ports = iter(range(7000, 32000, 4))
@@ -79,7 +81,8 @@ def create_topology(
     for index in range(5 + read_replica_count):
         add_process("meta", f"meta{index}", "voter = false" if index >= 5 else "")
     for rack in range(rack_count):
-        tables.append(f'[[racks]]\nname = "r{rack}"\nuplink = "{uplink}"')
+        rack_uplink = (uplink_overrides or {}).get(f"r{rack}", uplink)
+        tables.append(f'[[racks]]\nname = "r{rack}"\nuplink = "{rack_uplink}"')
         for index in range(nodes_per_rack):
             keys = f'rack = "r{rack}"\nlink = "{node_link}"\n{node_settings}'
             add_process("node", f"r{rack}n{index}", keys)
