@@ -160,6 +160,21 @@ arrived at the same time and alone gave 1.275 on another seed, so the lab gain o
 itself is not separated. Yielding to reads for the whole possible overdraft cost 11% of the rate in
 the pacer's test, and was dropped. Fast flows do not overdraw: their pauses fit in the slack.
 
+## A deadlock of held attempts
+
+Generated scenario 177 with `chain-naive` and seed 3 never ended. After 1,057 stripes two attempts were held on an uplink with
+a budget of 44.7 KB/s. The link's backlog was short beside the longest, so one attempt's flows on it had been started as
+uncontended, with 25 KB/s of allowances and 19 KB/s of rates. The other needed 9 KB/s of allowances there. Neither reached a
+speed above zero, and only running attempts and early feeds were ever lowered. The archiver runs the same engine, with any
+strategy.
+
+An attempt that is still held 10 s after its admission now returns all its rates, as early feeds do after 1 s. The run ends in
+1.4 s. Giving held attempts no rates at all was not tried, since those rates fill the chains during a handover. Over three
+seeds, `auto` has identical times on the seven lab scenarios and on 19 of generated scenarios 160 to 179 (177: +0.03%);
+`ear`, `central-priced` and `chain-naive` change by at most 0.5% on the lab scenarios.
+
+The model counted any attempt in flight as activity, so it looped instead of reporting the stall. It now ignores held ones.
+
 ## Left to try
 
 Acknowledging less often on links of several Gb/s and a shorter slack there would give up to 4%.

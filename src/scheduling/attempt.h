@@ -34,6 +34,7 @@ struct Attempt {
 
   AttemptId id = 0;
   std::unique_ptr<Candidate> candidate;
+  TimePoint admission_time;
   Phase phase = Phase::kRunning;
   TimePoint phase_end = TimePoint::max();
   size_t unreleased_count = 0;

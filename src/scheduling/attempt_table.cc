@@ -30,6 +30,7 @@ Attempt& AttemptTable::Add(std::unique_ptr<Candidate> candidate, TimePoint now) 
   attempt.id = id;
   attempt.unreleased_count = candidate->grant.flows.size();
   attempt.candidate = std::move(candidate);
+  attempt.admission_time = now;
   attempt.progress_time = now;
   if (attempt.is_transferring()) ++transferring_count_;
   AddReservations(attempt, 1);

@@ -47,6 +47,8 @@ constexpr double kUncontendedFreeFraction = 0.1;
 constexpr double kMinRecordFraction = 1.0 / 128;
 constexpr double kMinInputRateFraction = 0.85;
 constexpr Duration kEarlyInputTimeout = 1s;
+// An attempt that is still held this long after its admission returns its uncontended flows' rates.
+constexpr Duration kHoldTimeout = 10s;
 
 // A hop folds whole TLS records, so a delivery runs behind its inputs by this part of the plan.
 double GetRecordFraction(const Attempt& attempt) {
@@ -61,6 +63,14 @@ bool CanStartInputsEarly(const Attempt& attempt) {
 
 bool HasEarlyInputs(const Attempt& attempt) {
   return attempt.grant().speed == 0 && attempt.input_speed < kUnlimitedRate;
+}
+
+// Returns whether `attempt` is held and has had rates on some of its flows for too long.
+bool HasExpiredRates(const Attempt& attempt, TimePoint now) {
+  if (HasEarlyInputs(attempt)) return now >= attempt.input_start_time + kEarlyInputTimeout;
+  return attempt.grant().speed == 0 && now >= attempt.admission_time + kHoldTimeout &&
+         std::ranges::any_of(attempt.grant().flows,
+                             [](const FlowGrant& flow) { return flow.rate > 0; });
 }
 
 // Returns the speed above which an increase is worth its messages.
@@ -157,7 +167,7 @@ void RateController::IncreaseSpeeds(TimePoint now) {
 void RateController::Redistribute(TimePoint now) {
   last_redistribution_time_ = now;
   solved_revision_ = table_->reservation_revision();
-  StopExpiredInputs(now);
+  RevokeExpiredRates(now);
   SolveSpeeds(now);
   ListIncreases();
   DecreaseSpeeds();
@@ -339,11 +349,11 @@ void RateController::StartFreeInputs(Attempt& attempt, TimePoint now) {
   }
 }
 
-// Two held attempts would deadlock if the feeds of each held a link that the other's deliveries
-// need.
-void RateController::StopExpiredInputs(TimePoint now) {
+// Held attempts would deadlock if the early inputs or uncontended flows of each kept the capacity
+// that another one needs to start.
+void RateController::RevokeExpiredRates(TimePoint now) {
   for (Attempt& attempt : table_->attempts()) {
-    if (!HasEarlyInputs(attempt) || now < attempt.input_start_time + kEarlyInputTimeout) continue;
+    if (!HasExpiredRates(attempt, now)) continue;
     for (FlowGrant& flow : attempt.grant().flows) flow.rate = 0;
     attempt.input_speed = kUnlimitedRate;
     attempt.may_start_inputs_early = false;

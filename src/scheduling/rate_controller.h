@@ -52,7 +52,7 @@ class RateController {
   bool FindBlockingLink(Attempt& attempt, PendingIncrease& pending) const;
   void IncreaseSpeed(Attempt& attempt, TimePoint now);
   void StartFreeInputs(Attempt& attempt, TimePoint now);
-  void StopExpiredInputs(TimePoint now);
+  void RevokeExpiredRates(TimePoint now);
   void RaiseUncontendedFlows(Attempt& attempt) const;
 
   BatchContext context_;
