@@ -113,6 +113,26 @@ chain.
 The cluster's threshold was first four, like a rack's. A cluster at 4.1 still used a third of its second
 cores and lost 5% without them, so it is three.
 
+## Second cores that save no crossings
+
+`auto` was 23% and 6% slower than `central-priced` on generated scenarios 167 and 170. Modelled seconds, mean of 12 seeds:
+
+| Grouping | Plans | 167 | 170 |
+|---|---|---|---|
+| Two core racks | `auto` | 125.9 | 99.5 |
+| Two core racks | One encoder | 136.4 | 109.5 |
+| One core rack | `auto` | 98.7 | 94.4 |
+| One core rack | One encoder (`central-priced`) | 99.0 | 97.2 |
+
+So the grouping is the cause, not the plans. These stripes cost 3.7 and 3.2 crossings instead of two, no fewer than with one
+core rack, and load the bottleneck uplinks more. If the solved plans of a batch with second cores exceed 2.5 crossings, it is
+now also grouped with one core rack and solved again, up to a million blocks.
+
+Taking whichever has the shorter solved makespan failed: 252 became 25% slower and 247 10%. On scenarios 1 to 259, every run
+with a predicted gain of over 10% did gain (3 to 20%), so that is the margin. With it, over three seeds, 167 takes 101.7 s
+instead of 125.6 and 170 83.9 instead of 88.4; the lab scenarios are identical. Of 144 further `locality` scenarios (260 to
+499), one changed, by -2.6%. The model does not charge for the second solve.
+
 ## Sparse batches
 
 A source rack sees only a third of the blocks that it shares with a partner. In a small batch, or in

@@ -28,6 +28,13 @@ constexpr double kPeakWeightInFloorLinks = 8;
 // Stripes whose durations are within a factor of 2^(1 / this) are ordered at random.
 constexpr double kDurationClassesPerOctave = 2;
 
+// Two core racks cost two crossings per stripe and one costs three. Above this mean, a batch is
+// also grouped with one core rack, unless it is too large to be grouped twice.
+constexpr double kMaxTwoCoreCrossings = 2.5;
+constexpr size_t kMaxRegroupedBlockCount = 1'000'000;
+// Solved makespans that differ by less than this do not predict which grouping ends first.
+constexpr double kMaxOneCoreMakespanRatio = 0.9;
+
 StripingOptions ApplyStrategy(const BatchOptions& options) {
   StripingOptions striping = options.striping;
   if (striping.policy != StripePolicy::kLocality || options.strategy == Strategy::kAuto) {
@@ -125,17 +132,50 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
   stripes = std::move(ordered);
 }
 
-}  // namespace
-
-absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
-                                   std::span<const Block> blocks, const BatchOptions& options) {
-  RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
+absl::StatusOr<Batch> GroupAndSolve(const Topology& topology, std::span<const double> link_rates,
+                                    std::span<const Block> blocks, const BatchOptions& options) {
   ASSIGN_OR_RETURN(Striping striping,
                    BuildStripes(topology, link_rates, blocks, ApplyStrategy(options)));
   Batch batch{.stripes = std::move(striping.stripes), .skipped = std::move(striping.skipped)};
   OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed, batch.stripes);
   batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
   return batch;
+}
+
+// Returns whether `batch` has stripes with two core racks, but its plans mostly miss their saving.
+bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> blocks,
+                               const Batch& batch) {
+  const auto has_two_cores = [](const StripeGroup& stripe) {
+    return stripe.alternate_rack != kNoRack;
+  };
+  if (std::ranges::none_of(batch.stripes, has_two_cores)) return false;
+  double parity_length_sum = 0;
+  for (const StripeGroup& stripe : batch.stripes) {
+    parity_length_sum += std::ranges::max(GatherBlocks(stripe, blocks), {}, &Block::length).length;
+  }
+  double cross_rack_bytes = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    cross_rack_bytes += batch.solution.link_bytes[GetUplinkOut(rack)];
+  }
+  return cross_rack_bytes > kMaxTwoCoreCrossings * parity_length_sum;
+}
+
+}  // namespace
+
+absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
+                                   std::span<const Block> blocks, const BatchOptions& options) {
+  RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
+  ASSIGN_OR_RETURN(Batch batch, GroupAndSolve(topology, link_rates, blocks, options));
+  if (blocks.size() > kMaxRegroupedBlockCount ||
+      !HasIneffectiveSecondCores(topology, blocks, batch)) {
+    return batch;
+  }
+  BatchOptions one_core_options = options;
+  one_core_options.striping.max_core_racks = 1;
+  ASSIGN_OR_RETURN(Batch one_core, GroupAndSolve(topology, link_rates, blocks, one_core_options));
+  const bool is_shorter =
+      one_core.solution.makespan_s < kMaxOneCoreMakespanRatio * batch.solution.makespan_s;
+  return std::move(is_shorter ? one_core : batch);
 }
 
 BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_rates,
