@@ -162,7 +162,7 @@ void BatchEngine::UpdateTopology(const Topology& topology) {
   topology_ = topology;
   nodes_.ReadReportedStates();
   ledger_.RefreshBudgets();
-  reservations_.RefreshBudgets();
+  reservations_.ResizeLinks();
   completed_bytes_.resize(topology_.link_id_limit());
   if (has_new_links) SolveRemainingBatch();
   have_budgets_changed_ = true;

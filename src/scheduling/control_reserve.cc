@@ -19,6 +19,9 @@ constexpr double kSlowCapFraction = 0.009;
 constexpr double kFastBaseRate = 40'000;
 constexpr double kFastCapFraction = 0.001;
 
+constexpr double kMinArchivalReserveRate = 4000;
+constexpr double kMaxArchivalReserveFraction = 0.9;
+
 }  // namespace
 
 double GetControlReserve(const Topology& topology, LinkId link, double cap,
@@ -31,6 +34,10 @@ double GetControlReserve(const Topology& topology, LinkId link, double cap,
   const double batch_rate = std::min(rack_factor, kMaxBatchRackFactor) *
                             (kBaseRate + (kBytesPerBlock * cap / mean_block_bytes));
   return std::min(kMaxCapFraction * cap, std::max(min_rate, batch_rate));
+}
+
+double GetMinArchivalReserve(double cap) {
+  return std::min(kMinArchivalReserveRate, kMaxArchivalReserveFraction * cap);
 }
 
 }  // namespace stripeline

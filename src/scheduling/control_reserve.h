@@ -9,4 +9,8 @@ namespace stripeline {
 double GetControlReserve(const Topology& topology, LinkId link, double cap,
                          double mean_block_bytes);
 
+// Returns the rate that archival flows leave unused even where the control reserve is smaller.
+// Keep-alive probes of held flows and single control messages do not shrink with `cap`.
+double GetMinArchivalReserve(double cap);
+
 }  // namespace stripeline

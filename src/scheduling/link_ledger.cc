@@ -9,11 +9,6 @@
 namespace stripeline {
 namespace {
 
-// Keep-alive probes of held flows and single control messages do not shrink with the cap, so flows
-// leave this much of a very small one unused.
-constexpr double kMinArchivalReserveRate = 4000;
-constexpr double kMaxArchivalReserveFraction = 0.9;
-
 // Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
 // room for the acknowledgements of flows in the other direction.
 constexpr double kMinBudgetFraction = 0.2;
@@ -218,9 +213,9 @@ double LinkLedger::GetCapBudget(LinkId link) const {
   if (options_.share_override > 0 || GetLinkKind(link) == LinkKind::kDisk) {
     return cap - GetControlRate(link);
   }
-  const double min_reserve = std::min(kMinArchivalReserveRate, kMaxArchivalReserveFraction * cap);
+  const double reserve = std::max(GetControlRate(link), GetMinArchivalReserve(cap));
   // Notices use the archival port, also during a repair.
-  return cap - std::max(GetControlRate(link), min_reserve) - GetReadNoticeReserve(*topology_, link);
+  return cap - reserve - GetReadNoticeReserve(*topology_, link);
 }
 
 void LinkLedger::RefreshBudget(LinkId link) {

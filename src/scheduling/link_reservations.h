@@ -16,10 +16,15 @@ class LinkReservations {
   // `ledger` must outlive the object.
   explicit LinkReservations(const LinkLedger& ledger) : ledger_(&ledger) { RefreshBudgets(); }
 
-  // Call after the ledger's links or budgets have changed.
-  void RefreshBudgets() {
+  // Call as soon as the ledger has new links, since AddFlow() may visit them.
+  void ResizeLinks() {
     rates_.resize(ledger_->link_id_limit());
     unreserved_rates_.resize(rates_.size());
+  }
+
+  // Call after the ledger's links or budgets have changed, before GetUnreservedRate().
+  void RefreshBudgets() {
+    ResizeLinks();
     for (LinkId link = 0; link < rates_.size(); ++link) UpdateUnreservedRate(link);
   }
 
