@@ -70,7 +70,7 @@ No schedule lost data or exceeded a cap.
 
 ## Can it fail?
 
-Eight bugs are planted in the drivers, and the test requires each to be caught. These are the first
+Nine bugs are planted in the drivers, and the test requires each to be caught. These are the first
 seven, with the seeds of the first version:
 
 | Bug | First seed | Reported as |
@@ -128,5 +128,6 @@ a task writes only under its own session, and the product resets its sockets whe
 the task's own lease. A model that did not write the change confirmed the cause, and equal traces on 6,000 schedules.
 
 It also found that this check, old or new, misses a leader that reuses capacity 1 or 3 s early in thousands of
-schedules, since that needs a paused sender and a full link at once. Seed 721082 catches both. Asserting the bound at the
-moment of release caught them in half of all schedules in a prototype, which is not merged.
+schedules, since that needs a paused sender and a full link at once. Seed 721082 catches both. So `PlanRun` now also asserts, when it
+releases a silent node's capacity, that the task's lease and retransmission time have expired on the node's own clock.
+The ninth planted bug, which leaves out the retransmission time, tests that assertion.

@@ -34,6 +34,8 @@ class Node final : public Process {
   GrantLease GetLease() const { return grants_.GetLease(now()); }
   // The flows that may be on the wire right now.
   std::vector<ActiveFlow> ListActiveFlows() const;
+  // Returns whether the task has started and its lease plus kMaxRetransmissionTime has not expired.
+  bool IsWithinLeaseBound(uint64_t task_id) const;
 
   // The service of proto/node.proto. An integer result is the incarnation.
   Coroutine<absl::StatusOr<uint64_t>> WritePiece(std::string copy_id, std::string payload);
@@ -55,7 +57,8 @@ class Node final : public Process {
 
     proto::RunTaskRequest request;
     TrafficClass traffic_class = TrafficClass::kArchival;
-    TimePoint lease_expiry;  // Of its own session, after which it cannot have written.
+    // Of its own session, after which it cannot have written. The minimum until the task starts.
+    TimePoint lease_expiry = TimePoint::min();
     bool is_cancelled = false;
     uint64_t rate_sequence = 0;
     std::map<uint32_t, double> rates;         // By flow index.

@@ -46,13 +46,18 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   const bool is_paused = timeline().now() < paused_until();
   for (const uint64_t task_id : running_task_ids_) {
     const Task& task = tasks_.at(task_id);
-    const bool may_retransmit = is_paused && now() < task.lease_expiry + kMaxRetransmissionTime;
+    const bool may_retransmit = is_paused && IsWithinLeaseBound(task_id);
     if (!HoldsLease(task) && !may_retransmit) continue;
     for (const auto& [index, destination] : task.active_flows) {
       flows.push_back({task.traffic_class, destination, task.rates.at(index)});
     }
   }
   return flows;
+}
+
+bool Node::IsWithinLeaseBound(uint64_t task_id) const {
+  const auto task = tasks_.find(task_id);
+  return task != tasks_.end() && now() < task->second.lease_expiry + kMaxRetransmissionTime;
 }
 
 Node::Task& Node::GetTask(uint64_t task_id) {

@@ -1,5 +1,7 @@
 #include "tests/simulation/plan_run.h"
 
+#include "scheduling/wire_cost.h"
+
 namespace stripeline::simulation {
 namespace {
 
@@ -59,9 +61,7 @@ Coroutine<> PlanRun::RunTask(NodeId node, std::shared_ptr<PlanRun> /*self*/) {
         [&server, request, type = traffic_class] { return server.RunTask(request, type); });
     if (!response.ok()) {
       RecordFailure(MakeLostNodeFailure(node, response.status()));
-      const TimePoint idle_at = directory.AbandonSession(node, session->session);
-      world.Count("session_abandoned");
-      if (world.bug != PlantedBug::kReuseCapacityAtOnce) co_await process.SleepUntil(idle_at);
+      co_await AbandonSession(node, session->session);
     } else if (auto failure = CollectTaskResponse(node, tasks_[node], *response, result_)) {
       RecordFailure(*std::move(failure));
     }
@@ -71,6 +71,19 @@ Coroutine<> PlanRun::RunTask(NodeId node, std::shared_ptr<PlanRun> /*self*/) {
   }
   running_nodes_.erase(node);
   if (running_nodes_.empty()) task_ended_.NotifyAll();
+}
+
+Coroutine<> PlanRun::AbandonSession(NodeId node, uint64_t session) {
+  World& world = arguments_.world;
+  TimePoint idle_at = arguments_.directory.AbandonSession(node, session);
+  world.Count("session_abandoned");
+  // This bug skips the assertion below too, so that it tests Invariants::CheckLinkCaps().
+  if (world.bug == PlantedBug::kReuseCapacityAtOnce) co_return;
+  if (world.bug == PlantedBug::kIgnoreRetransmissions) idle_at -= kMaxRetransmissionTime;
+  co_await arguments_.process.SleepUntil(idle_at);
+  if (world.nodes[node]->IsWithinLeaseBound(task_id_)) {
+    world.Fail(absl::StrCat("capacity was released before the lease bound: node_id=", node));
+  }
 }
 
 void PlanRun::RecordFailure(PlanFailure failure) {

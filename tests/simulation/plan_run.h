@@ -37,6 +37,8 @@ class PlanRun : public std::enable_shared_from_this<PlanRun> {
  private:
   std::vector<proto::FlowGrant> ListGrants(NodeId node) const;
   Coroutine<> RunTask(NodeId node, std::shared_ptr<PlanRun> self);
+  // Returns once the task on `node` can no longer send, and asserts that on the node's own clock.
+  Coroutine<> AbandonSession(NodeId node, uint64_t session);
   void RecordFailure(PlanFailure failure);
 
   Arguments arguments_;

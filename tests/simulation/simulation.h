@@ -20,9 +20,10 @@ enum class PlantedBug : uint8_t {
   kDeleteParityAfterTimeout,  // Treats an unanswered commit as an abort.
   kDeleteSparesBeforeCommit,
   kAcknowledgeBeforeSync,
-  kSkipFingerprintCheck,  // Commits with the expected parity fingerprints, not the reported ones.
-  kReuseCapacityAtOnce,   // Does not wait for the lease of a silent node to expire.
-  kRetryAsNewRequest,     // Gives each retry of a metadata call a fresh request ID.
+  kSkipFingerprintCheck,   // Commits with the expected parity fingerprints, not the reported ones.
+  kReuseCapacityAtOnce,    // Does not wait for the lease of a silent node to expire.
+  kIgnoreRetransmissions,  // Waits for that lease, but not for the kernel's retransmissions.
+  kRetryAsNewRequest,      // Gives each retry of a metadata call a fresh request ID.
   kNeverAbortAttempts,
   kTakeOverUnexpiredLease,  // A standby waits only half of the leadership duration.
 };

@@ -99,6 +99,7 @@ INSTANTIATE_TEST_SUITE_P(
         BugCase{"AcknowledgeBeforeSync", PlantedBug::kAcknowledgeBeforeSync, "not durable"},
         BugCase{"SkipFingerprintCheck", PlantedBug::kSkipFingerprintCheck, "wrong bytes"},
         BugCase{"ReuseCapacityAtOnce", PlantedBug::kReuseCapacityAtOnce, "cap exceeded"},
+        BugCase{"IgnoreRetransmissions", PlantedBug::kIgnoreRetransmissions, "lease bound"},
         BugCase{"RetryAsNewRequest", PlantedBug::kRetryAsNewRequest, "was undone"},
         BugCase{"NeverAbortAttempts", PlantedBug::kNeverAbortAttempts, "no convergence"},
         BugCase{"TakeOverUnexpiredLease", PlantedBug::kTakeOverUnexpiredLease, "earlier epoch"}),
