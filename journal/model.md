@@ -17,7 +17,8 @@ minutes: 160 µs a stripe, planner included.
 
 The engine logged how late attempts ended against their grants. On a machine with spare CPU that was
 40 to 60 ms, which 30 ms of dispatch and one TLS record a hop reproduce. Jobs took 0.1 to 0.35 s from
-the command to the first admission. The commit, reclaim and per-block planning times are estimates.
+the command to the first admission. The commit and per-block planning times are estimates;
+the reclaim time is [measured](#the-forecast-of-a-single-stripe).
 No constant depends on the scenario.
 
 ## Wrong guesses
@@ -96,4 +97,22 @@ their blocks need 5.35 h of payload and 5.83 h on the wire.
 
 model-headroom took 381 and 402 s on a machine whose other cores ran labs, against 11 minutes before. Of twenty new generated
 scenarios (161 to 180), `auto` is 23% slower than `central-priced` on 167, with or without the new control reserve, and 6%
-slower on 170. On 177, `chain-naive` with seed 3 had not ended after 8 minutes of CPU time. Neither was examined.
+slower on 170. On 177, `chain-naive` with seed 3 had not ended after 8 minutes of CPU time. The causes and fixes are in
+[stripe building](stripe-building.md#second-cores-that-save-no-crossings) and [scheduling](scheduling.md#a-deadlock-of-held-attempts).
+
+## The forecast of a single stripe
+
+On lab-single-stripe the forecast was 24%, 26% and 0% above the lab's time. The first guess, that the job's seed gives
+another plan than the forecast's, was wrong: `simulate` gives 4.04 to 4.06 s on twenty seeds. There were two causes.
+
+- **Stale load.** The lab requests the forecast just after its upload, and the model applied the upload's last load sample
+  to the whole job. Repeated every 0.4 s, the forecast was 5.3 to 5.4 s for up to 1.6 s after the upload and then 4.04 to
+  4.10 s (seeds 40 to 42). `archive plan` now waits 3 s, the greatest age of the traffic in a sample. A burst that is
+  still running then is still applied to the whole job.
+- **The reclaim time was an estimate.** Without stale load the job itself took 3.54 to 3.68 s, so 4.05 s was 10 to 14% too
+  long. In 31 fault-free lab runs on tmpfs, of 10 to 16,384 blocks and five strategies, the last spare was deleted 12 to 141 ms
+  after the last parity was written (median 54). The model had 400 ms for commit and reclaim. The reclaim is now 30 ms, which
+  shortens every modelled time by 0.27 s and changes no decision. The start (0.3 s) is also too long for ten blocks (0.07 to
+  0.14 s) but too short for 16,384 (0.45 s against 0.35), and stays.
+
+With both changes the forecast was within -2.9 to +2.2% of the lab's 3.70 to 3.89 s (seeds 43 to 48, five cores a run).

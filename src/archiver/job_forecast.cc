@@ -11,6 +11,9 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kSettlePollInterval = 50ms;
+// The age of the oldest traffic in NodeDirectory's latest load sample: a heartbeat covers 1 s and
+// is up to 1 s old, and the cluster view and the directory's loads are each refreshed every 0.5 s.
+constexpr Duration kMaxLoadSampleAge = 3s;
 
 proto::PlanJobResponse MakeResponse(const Segment& segment, Forecast forecast,
                                     std::optional<Duration> window) {
@@ -43,12 +46,15 @@ proto::PlanJobResponse MakeResponse(const Segment& segment, Forecast forecast,
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
                                                          proto::ArchiveSelection selection,
                                                          std::optional<Duration> window) {
+  const TimePoint request_time = Clock::now();
   CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
   SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0);
   CO_ASSIGN_OR_RETURN(Segment segment,
                       co_await loader.LoadSegment(std::numeric_limits<BlockIndex>::max()));
   if (segment.blocks.empty()) co_return MakeResponse(segment, {}, window);
 
+  // The model applies the load to the whole job, so traffic that has already ended must not count.
+  co_await SleepUntil(request_time + kMaxLoadSampleAge);
   while (!services.directory.is_settled()) co_await Sleep(kSettlePollInterval);
   ForecastRequest request{.topology = services.directory.topology(),
                           .blocks = std::move(segment.blocks),

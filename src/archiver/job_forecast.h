@@ -8,7 +8,8 @@
 namespace stripeline {
 
 // Runs the blocks of `selection` through the model, on the live topology and customer load. Changes
-// nothing. Holds about 130 bytes per selected block until it returns.
+// nothing. Takes at least 3 s unless the selection is empty. Holds about 130 bytes per selected
+// block until it returns.
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
                                                          proto::ArchiveSelection selection,
                                                          std::optional<Duration> window);

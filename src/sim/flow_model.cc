@@ -18,7 +18,7 @@ constexpr Duration kConfirmationLatency = 5ms;
 // From the end of one flow to the first byte of a held one: a report, a rate and a handshake.
 constexpr Duration kResumeLatency = 10ms;
 constexpr Duration kCommitLatency = 100ms;
-constexpr Duration kReclaimLatency = 300ms;
+constexpr Duration kReclaimLatency = 30ms;
 constexpr Duration kHeartbeatTimeout = 3s;
 // The lease of an unreachable node, then the retransmissions of its kernel.
 constexpr Duration kLeaseExpiry = 2s + kMaxRetransmissionTime;
@@ -63,10 +63,14 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
   Duration last_activity_time{};
   while (!engine_->is_finished()) {
     now_ = std::max(now_ + kEventResolution, GetNextEventTime());
-    if (!attempts_.empty() || !actions_.empty()) last_activity_time = now_;
+    // A held attempt has no phase end, so it does not count as activity.
+    if (!phase_ends_.empty() || !actions_.empty()) last_activity_time = now_;
     if (now_ > std::max(last_activity_time, archiver_ready_time_) + kStallTimeout) {
-      return absl::FailedPreconditionError(
-          absl::StrCat("the batch cannot finish: ", engine_->GetProgress().stall_cause));
+      const std::string cause =
+          attempts_.empty()
+              ? engine_->GetProgress().stall_cause
+              : absl::StrCat("no attempt gets a rate: attempt_count=", attempts_.size());
+      return absl::FailedPreconditionError("the batch cannot finish: " + cause);
     }
     HandleDueEvents();
     if (now_ < archiver_ready_time_) continue;

@@ -105,6 +105,54 @@ TEST(SimulationTest, AccountsForEveryBlockUnderDeletes) {
   EXPECT_EQ(bytes, report["cold_bytes"]);
 }
 
+// On the slowest uplinks, the allowances of two plans exceed the budget.
+TEST(SimulationTest, HeldAttemptsDoNotDeadlock) {
+  const Scenario scenario = ParseScenario(R"(name = "deadlock"
+seed = 3
+racks = [
+  { count = 24, nodes_per_rack = 8, node_mbit_s = 2000, uplink_mbit_s = 100, link_share = 0.2 },
+  { count = 1, nodes_per_rack = 4, node_mbit_s = 1000, uplink_mbit_s = 50, link_share = 0.3 },
+  { count = 4, nodes_per_rack = 16, node_mbit_s = 200, uplink_mbit_s = 10, link_share = 0.2 }]
+[data]
+cold_size = "18237305KiB"
+hot_size = "2279663KiB"
+block_sizes = [["1MiB", 1.0]]
+placement = "two-rack"
+node_skew = 0.6
+rack_skew = 0.8
+rack_skew_order = "slow-first"
+[reads]
+mbit_s = 124
+sizes = [["16KiB", 0.8], ["64KiB", 0.2]]
+zipf = 0.8
+cold_fraction = 0.2
+)",
+                                          "deadlock.toml")
+                                .value();
+  const absl::StatusOr<json> report = SimulateScenario(scenario, Strategy::kChainNaive);
+  ASSERT_TRUE(report.ok()) << report.status();
+  EXPECT_EQ(report->at("failed_attempts"), 0);
+  EXPECT_TRUE(report->at("promise_violations").empty());
+}
+
+TEST(SimulationTest, AutoGroupsByOneCoreRackWhereSecondCoresSaveNoCrossings) {
+  const Scenario scenario = ParseScenario(R"(name = "few-fast-racks"
+racks = [
+  { count = 3, nodes_per_rack = 16, node_mbit_s = 125, uplink_mbit_s = 50, link_share = 0.5 },
+  { count = 2, nodes_per_rack = 4, node_mbit_s = 62, uplink_mbit_s = 25, link_share = 0.3 },
+  { count = 1, nodes_per_rack = 5, node_mbit_s = 25, uplink_mbit_s = 10, link_share = 0.2 },
+  { count = 6, nodes_per_rack = 4, node_mbit_s = 12, uplink_mbit_s = 5, link_share = 0.2 }]
+[data]
+cold_size = "1700MiB"
+block_sizes = [["1MiB", 1.0]]
+placement = "any-node"
+)",
+                                          "few-fast-racks.toml")
+                                .value();
+  const double central_priced_s = Simulate(scenario, Strategy::kCentralPriced)["elapsed_s"];
+  EXPECT_LT(Simulate(scenario)["elapsed_s"], 1.05 * central_priced_s);
+}
+
 TEST(ForecastTest, NamesTheSharesThatMeetAMissedWindow) {
   Scenario scenario = MakeScenario();
   scenario.data.placement = "two-rack";
