@@ -102,12 +102,9 @@ piece, so the margin was too high, for `fsck` and for the order of repairs. Only
   it. Doing so at every size let other programs starve small labs: a 22 s test took 83 s on a busy machine.
 - On machines joined by tun links, `stripeline-lab cap` looked for an Ethernet header, counted nothing and
   passed. It now parses from the IP header, and a run with no archival packet fails.
-- A repair's unfinished file is reported as an orphan. Two of three runs that killed a node for good, at `--scale 0.3`, ended
-  so under a `--settle-timeout` of 120 s instead of the default 300 s. Most reported files changed every 20 s, the time of one
-  copy into a slow rack, and were deleted when their steps ended. The last four were not seen to go, and one had stayed for
-  over 70 s, so a stall or a leak is not excluded. Repeats of both seeds with a longer limit were quiet after 76 and
-  96 s, which does not clear the first runs. Those steps were wasted: they had waited minutes for their links, and their blocks had been archived meanwhile. Of
-  234 steps in one run, 101 ended so. Checking the block again just before the transfer would save that, and is not built.
+- A repair's unfinished file is reported as an orphan. Two runs ended so, and the first guess was that their
+  `--settle-timeout` of 120 s was too short. The fault was [repair's](repair.md#steps-that-waited-for-slow-racks), which
+  copied blocks for minutes after they had been archived.
 
 ## 1,000 nodes on one machine
 

@@ -57,6 +57,27 @@ Decoding has not improved much. A chain through ten pieces holds both directions
 once, so few fit together. Giving repair the batch engine's admission, which raises the rates of running
 plans, is the next thing to try.
 
+## Steps that waited for slow racks
+
+A step was chosen, and then waited for its links for as long as it took. With a node lost during archival
+(lab-three-rack, `--scale 0.3`), a fifth of the copies drew a slow rack, which takes one every 19 s. They waited for
+minutes while the fast racks were idle, and then copied blocks that had been archived meanwhile: 101 of 234 steps failed.
+In two of three runs their files were still there 120 s after the job, and the checker reported orphans.
+
+| Option | Result |
+|---|---|
+| Look the block up again just before the transfer | Not built. It saves the wasted copies, but a needed one still waits for minutes. |
+| Weight destinations by link rate | Not built. It also starves slow racks when repair is light, and obsolete steps still run. |
+| **Choose a waiting step again every 2 s, and cancel a running one whose block changed** | 16 of 174 steps were obsolete, and repair ended a minute before the job. |
+
+The attempt is now opened after the grant, so choosing again costs one lookup and no transaction. Each half has a test
+that times out without it. On equal links the rates are unchanged (two alternating runs): replicas 20 and 21 MiB/s
+against 22 and 22, pieces 5.4 and 5.0 against 4.6 and 5.0.
+
+One file had stayed for 75 s, four times the time of a copy, while a second copy ran into the same rack. A plan could start
+at 15% of a link's rate even where it was meant to have the link alone, and a grant never grows. That explanation is
+inferred: a run that logged each grant had none that low into a slow rack. The minimum is now 65% of the plan's equal part.
+
 ## Scrub
 
 A fixed rate rereads a small cluster continuously, and a fixed interval overloads a large one. The scrub
