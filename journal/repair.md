@@ -78,6 +78,11 @@ One file had stayed for 75 s, four times the time of a copy, while a second copy
 at 15% of a link's rate even where it was meant to have the link alone, and a grant never grows. That explanation is
 inferred: a run that logged each grant had none that low into a slow rack. The minimum is now 65% of the plan's equal part.
 
+The audit then saw a block with two replicas wait for six minutes while compaction copies finished. Urgency ordered only the
+queue, and the groups that had left it competed equally for links. A waiting plan now claims its slowest links against plans
+with a higher loss margin. Claiming all its links was rejected: blocks whose only source is behind a slow uplink draw random
+destinations, and would keep every fast rack idle.
+
 ## Scrub
 
 A fixed rate rereads a small cluster continuously, and a fixed interval overloads a large one. The scrub

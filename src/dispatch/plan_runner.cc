@@ -38,27 +38,32 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
                        TimePoint links_idle_at)
     : channel_(channel),
       ledger_(channel.directory().topology(), ledger_options),
+      claims_(channel.directory().topology(), ledger_),
       links_idle_at_(links_idle_at) {
   channel.directory().Subscribe({.on_topology_change = [this] { ledger_.RefreshBudgets(); }});
 }
 
-Task<std::optional<Grant>> PlanRunner::AcquireGrant(const Plan& plan, Duration timeout) {
+Task<std::optional<Grant>> PlanRunner::AcquireGrant(const Plan& plan, int rank, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   const std::vector<Flow> flows = ListFlows(plan);
   const double plans_per_link = GetPlansPerLink(directory().topology(), ledger_, flows);
   const double min_speed_fraction = kMinPartFraction * kTotalSpeedFraction / plans_per_link;
   ++plan_count_;
+  const std::vector<LinkId> claimed_links = claims_.Add(flows, rank);
   if (Clock::now() < links_idle_at_) co_await SleepUntil(links_idle_at_);
+  std::optional<Grant> grant;
   while (Clock::now() < deadline) {
-    ledger_.AdvanceTime(Clock::now());
-    const double sharing_count = std::min(static_cast<double>(plan_count_), plans_per_link);
-    std::optional<Grant> grant =
-        ledger_.Acquire(flows, min_speed_fraction, kTotalSpeedFraction / sharing_count);
-    if (grant) co_return grant;
+    if (!claims_.IsBlocked(flows, rank)) {
+      ledger_.AdvanceTime(Clock::now());
+      const double sharing_count = std::min(static_cast<double>(plan_count_), plans_per_link);
+      grant = ledger_.Acquire(flows, min_speed_fraction, kTotalSpeedFraction / sharing_count);
+      if (grant) break;
+    }
     co_await capacity_released_.WaitFor(kRetryInterval);
   }
-  --plan_count_;
-  co_return std::nullopt;
+  claims_.Remove(claimed_links, rank);
+  if (!grant) --plan_count_;
+  co_return grant;
 }
 
 void PlanRunner::ReleaseGrant(Grant& grant) {

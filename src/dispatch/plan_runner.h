@@ -5,6 +5,7 @@
 #include <span>
 
 #include "dispatch/control_channel.h"
+#include "dispatch/link_claims.h"
 #include "dispatch/node_directory.h"
 #include "dispatch/plan_execution.h"
 #include "net/async.h"
@@ -27,10 +28,10 @@ class PlanRunner {
   // `ledger_options` are those of `channel`. Nothing is granted before `links_idle_at`.
   PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, TimePoint links_idle_at);
 
-  // Waits up to `timeout` for capacity on the plan's links. Waiting plans try in order of arrival,
-  // and a blocked one does not hold up later ones, so the caller bounds the number of concurrent
-  // calls. The caller ends the grant with ReleaseGrant().
-  Task<std::optional<Grant>> AcquireGrant(const Plan& plan, Duration timeout);
+  // Waits up to `timeout` for capacity on the plan's links. A waiting plan holds up only plans of a
+  // higher `rank` (see LinkClaims), so the caller bounds the number of concurrent calls. The caller
+  // ends the grant with ReleaseGrant().
+  Task<std::optional<Grant>> AcquireGrant(const Plan& plan, int rank, Duration timeout);
   void ReleaseGrant(Grant& grant);
 
   // `plan` must be valid, and its new copies must be listed by OpenAttempts. `grant` must be held
@@ -46,6 +47,7 @@ class PlanRunner {
  private:
   ControlChannel& channel_;
   LinkLedger ledger_;
+  LinkClaims claims_;
   TimePoint links_idle_at_;
   size_t plan_count_ = 0;  // Running or waiting.
   Condition capacity_released_;

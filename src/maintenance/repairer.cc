@@ -154,7 +154,7 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
   switch (step.kind) {
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode:
-      co_return co_await RunTransfer(step, excluded_nodes);
+      co_return co_await RunTransfer(step, GetLossMargin(group, topology()), excluded_nodes);
     case RepairStep::Kind::kAdopt:
       co_return co_await AdoptCopy(step);
     case RepairStep::Kind::kDrop:
@@ -167,10 +167,11 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
   co_return (co_await services_.meta.Call(MakeRetireRequest(epoch(), group.id()))).status();
 }
 
-Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step,
+Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, int loss_margin,
                                                         std::vector<NodeId>& excluded_nodes) {
   CountPlan(step.plan, 1);
-  std::optional<Grant> grant = co_await services_.runner.AcquireGrant(step.plan, kRecheckInterval);
+  std::optional<Grant> grant =
+      co_await services_.runner.AcquireGrant(step.plan, loss_margin, kRecheckInterval);
   if (!grant) {
     CountPlan(step.plan, -1);
     co_return std::nullopt;

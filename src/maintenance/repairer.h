@@ -42,7 +42,7 @@ class Repairer {
   // start because its links had no capacity.
   Task<std::optional<absl::Status>> RunStep(const ProtectionGroup& group, const RepairStep& step,
                                             std::vector<NodeId>& excluded_nodes);
-  Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step,
+  Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, int loss_margin,
                                                 std::vector<NodeId>& excluded_nodes);
   Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, Grant& grant);
   // Cancels `execution` once a block has changed, so that `commit` would be refused.
