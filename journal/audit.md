@@ -1,11 +1,68 @@
 # Audit of the promises
 
+## Fourth audit
+
+After 0f76882 came repair steps that are chosen again or cancelled, link claims by urgency, an ID for each delete freeze, and
+the revocation of a held attempt's rates. A model that wrote none of them read those changes and repeated the third audit with
+new seeds. **The last commit audited is 5379468. No run lost data or gave a wrong answer. Two lab runs failed: findings 16 and 17.**
+
+### New schedules and checks
+
+| Name | Faults |
+|---|---|
+| losses, rack-loss | Two nodes or a rack are lost permanently during archival, with 2 to 4 deletes and 2 overwrites a second, while leaders fail |
+| slow-repair, losses-slow | Two nodes are lost beside three slow racks, where transfers outlast the 2 s recheck. In losses-slow, customers saturate those uplinks |
+| flapping | Racks return while their copies are rebuilt, and one node is wiped |
+| Freeze race | Two `fsck` processes, one with `--force-unfreeze`, are stopped during a freeze. A backup that holds that freeze is restored, and they resume. On 0f76882 this deleted 60 orphans without a report |
+
+The lab's checker was made stricter for these runs: a file that is still in use on a lost node is a violation. Repair traffic
+was also compared with `repair_share` in every 1 s window.
+
+### Runs on 5379468
+
+| Runs | Recorded | Result |
+|---|---|---|
+| 26 lab runs: seeds 9801-9819, 9824-9829 and 9502 | 314,291 requests, 198 faults; no failed read, 385 failed writes; 2,552 repair and compaction transfers, and 104 cancelled ones | Findings 16 and 17. The other 24 had no violation and peaked at 0.946 of the cap. Repair peaked at 0.950 of its share and left no file unrepaired. The zone test accepts all 26 histories |
+| `test_audit.py`, seeds 9820-9823 with 6 rounds | 27,038 operations, 30 with an unknown outcome | No violation |
+| Metadata 9830; flushes 9840; upgrade from 0f84196 under load, 9831, and from a stopped cluster | 19,485 operations; 91 overwrites across 2 power losses and 4 kills | No violation; equal databases |
+| Nightly window and restore 9841; freeze race 9842 | 2,157 writes before the backup | All readable; both stale `fsck` runs report `stale_check`, and no file is deleted |
+| 14 separate machines, seed 9601: 6 power losses (two of every server), 3 partitions and 2 pauses in 245 s; a node and a voter wiped, a voter rolled back | Lab: 14,075 requests, 271 stripes; 628 reads and 32 writes failed. Audit: 10,600 operations, 280 stripes, 37 reports of `fsck` | No violation, no leaked file, a clean `fsck`. Uplinks peaked at 0.955 of the cap and 0.919 of the repair share. Each server lost 62% to 81% of its unsynced lines |
+
+An earlier pass on ae20918 was stopped when the link claims were added. Its 17 complete lab runs had no violation, but two jobs
+timed out: losses-slow, and low-share (seed 9710), where 116,894 reads failed at a load average of about 200. That was not examined
+further; low-share passed on 5379468 with seed 9810.
+
+The third audit's verdicts stand, and `repair_share` held too. Not audited: the order of repairs, certificate renewal, forecasts,
+and the rest of that audit's last two rows. The run on separate machines omitted the cold start with four voters.
+
+### Findings
+
+16. **Repair is very slow on an uplink that customers saturate** (losses-slow, seed 9502). Writes filled three 500 KB/s uplinks
+    to 98%. The job missed its 420 s timeout on all three builds, which is the limit that `docs/guarantees.md` states; archival
+    kept moving at a few KB/s. A block with two replicas waited for six minutes while compaction copies finished, which led to
+    the link claims. They did not end the wait: the last such block was repaired after 521 and 587 s without them and 456 s with
+    them, one run each, and always after the lab had removed its shapers. Repair mostly got under 10 KB/s on two of those uplinks. **Open.**
+17. **The lab reported up to 49.6 times a share of 0.004** (drops-pause, seed 9827). Lab runs of the earlier pass had been left
+    running by mistake, and the load average reached 400. Two `set-share` commands took 2.9 s until the archiver had stored the
+    share, one of them across a 1.2 s pause, and the lab counted its 2 s from the command's start. All eight drops held within 0.2 s of
+    being stored. The logs do not show how the 2.9 s divide between starting the command and the metadata write.
+
+### The changed test
+
+Since c61d819 the cap check allows 2 s from the start of `set-share`, or 1 s from its return if that is later. The recorded trace
+of seed 9827 has 46 violations under the old rule and none under the new one, with the archiver's log times as the returns.
+One new run of that seed, on idle cores, peaked at 0.894; its commands took 0.1 s, so both rules are equal there.
+
+The new check is **as strict only while the command returns within 1 s**. It no longer bounds the command itself, so it would
+hide a `set-share` that is slow inside the archiver or its metadata write. It is stricter than a promise of 2 s from the command's
+return. No check covers 2 s from the request's arrival, since the archiver applies a share only after it is stored.
+
 ## Third audit
 
 After 7784fd8 came a control reserve that follows the block length, early memtable flushes in the metadata, a faster
 admission and many refactorings. A model that wrote none of the product listed the promises again, read the changes to the
 cap's accounting and to the metadata log, and ran the earlier schedules and eight new ones. It found two ways to exceed the
-cap (findings 14 and 15), and no loss and no wrong answer. **The last commit audited is 0f76882, where no run had a violation.**
+cap (findings 14 and 15), and no loss and no wrong answer. It ended at 0f76882, where no run had a violation.
 
 ### New schedules
 
