@@ -49,13 +49,14 @@ and the rest of that audit's last two rows. The run on separate machines omitted
 
 ### The changed test
 
-Since c61d819 the cap check allows 2 s from the start of `set-share`, or 1 s from its return if that is later. The recorded trace
+c61d819 made the cap check allow 2 s from the start of `set-share`, or 1 s from its return if that is later. The recorded trace
 of seed 9827 has 46 violations under the old rule and none under the new one, with the archiver's log times as the returns.
 One new run of that seed, on idle cores, peaked at 0.894; its commands took 0.1 s, so both rules are equal there.
 
-The new check is **as strict only while the command returns within 1 s**. It no longer bounds the command itself, so it would
+That check is **as strict only while the command returns within 1 s**. It no longer bounds the command itself, so it would
 hide a `set-share` that is slow inside the archiver or its metadata write. It is stricter than a promise of 2 s from the command's
 return. No check covers 2 s from the request's arrival, since the archiver applies a share only after it is stored.
+The change was therefore reverted, and that run stands as failed. The documented 2 s now count from the command's return.
 
 ## Third audit
 

@@ -45,7 +45,11 @@ class JobRunner:
                 failure = f"the job did not finish within timeout_s={timeout_s:g}"
                 self._cancel_job()
             elif remaining_changes and elapsed_s >= remaining_changes[0][0]:
-                changes.append(self._set_share(remaining_changes.pop(0)[1]))
+                changes.append(ShareChange(time.time(), remaining_changes.pop(0)[1]))
+                _LOGGER.info("set-share %g", changes[-1].share)
+                run_command(
+                    self._admin.build_command("archive", "set-share", str(changes[-1].share))
+                )
             time.sleep(_POLL_INTERVAL_S)
         end_time = time.time()
         if self._process.returncode != 0 and not failure:
@@ -53,12 +57,6 @@ class JobRunner:
             failure = f"exit_status={self._process.returncode} {' '.join(last_lines)}"
         status = json.loads(self._status_path.read_text() or "{}")
         return Job(self.start_time, end_time, failure, status, changes)
-
-    def _set_share(self, share: float) -> ShareChange:
-        start_time = time.time()
-        _LOGGER.info("set-share %g", share)
-        run_command(self._admin.build_command("archive", "set-share", str(share)))
-        return ShareChange(start_time, share, time.time() - start_time)
 
     def _cancel_job(self) -> None:
         self._process.kill()

@@ -244,13 +244,9 @@ def test_rack_share_overrides_the_cluster_share() -> None:
     assert check_cap(create_traffic([300] * 50, 0.2), 0.3, [], 0).peak_ratio == pytest.approx(1.5)
 
 
-@pytest.mark.parametrize(
-    "command_duration_s, slowdown_interval, is_violation",
-    [(0.1, 50, False), (0.1, 52, True), (1.0, 52, True), (3.0, 70, False), (3.0, 72, True)],
-)
-def test_lowered_share_must_hold_after_its_grace_period(
-    command_duration_s: float, slowdown_interval: int, is_violation: bool
+@pytest.mark.parametrize("slowdown_interval, is_violation", [(50, False), (52, True)])
+def test_lowered_share_must_hold_after_two_seconds(
+    slowdown_interval: int, is_violation: bool
 ) -> None:
     traffic = create_traffic([300] * slowdown_interval + [100] * 30)
-    changes = [ShareChange(3.0, 0.1, command_duration_s)]
-    assert bool(check_cap(traffic, 0.3, changes, 0).violations) == is_violation
+    assert bool(check_cap(traffic, 0.3, [ShareChange(3.0, 0.1)], 0).violations) == is_violation

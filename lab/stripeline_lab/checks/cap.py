@@ -10,19 +10,11 @@ from ..traffic import ARCHIVAL, INTERVAL_S, INTERVALS_PER_S, Traffic
 from . import Violation
 
 SHARE_CHANGE_GRACE_S = 2.0
-# On an overloaded machine, the command can take all of that time to reach the archiver.
-MIN_GRACE_AFTER_RETURN_S = 1.0
 
 
 class ShareChange(NamedTuple):
-    time: float  # When `archive set-share` was started.
+    time: float
     share: float
-    command_duration_s: float = 0.0
-
-    def get_deadline(self) -> float:
-        """Returns the time from which the previous share no longer applies."""
-        after_return_s = self.command_duration_s + MIN_GRACE_AFTER_RETURN_S
-        return self.time + max(SHARE_CHANGE_GRACE_S, after_return_s)
 
 
 class CapResult(NamedTuple):
@@ -47,7 +39,9 @@ def check_cap(
     periods = [ShareChange(-np.inf, initial_share), *sorted(changes), ShareChange(np.inf, 0)]
     shares = np.zeros(len(window_times))
     for period, next_period in zip(periods, periods[1:]):
-        applies = (window_times + 1 > period.time) & (window_times < next_period.get_deadline())
+        applies = (window_times + 1 > period.time) & (
+            window_times < next_period.time + SHARE_CHANGE_GRACE_S
+        )
         shares = np.maximum(shares, applies * period.share)
 
     peaks = []
