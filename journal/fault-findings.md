@@ -89,6 +89,23 @@ piece, so the margin was too high, for `fsck` and for the order of repairs. Only
   too. The suspect is the machine's page migration (`kcompactd`), which must unmap a shared library's page
   from 1,000 processes; that is not confirmed.
 
+## A metadata outage under overload
+
+An audit run with no fault had no metadata writer for four minutes, and failed 116,894 reads. It began in the second in which
+other runs raised the load average to 400 on its cores. The suspicion was a retry storm that outlasts its cause: a gateway repeats
+each pending lookup every 150 ms, and a meta polls each waiting query every 10 ms. The same scenario (47 hosts, 500 reads/s) was
+then run with all five metas paused for 15 s:
+
+| Cores for the whole cluster | Result |
+|---|---|
+| 8, without the pause | No failed read; the job takes 55 s |
+| 4 | Only reads sent in the first 5 s of the pause fail; the job takes 60 s |
+| 2 | The same, but for 15 reads; 101 s |
+| 1 | Reads take 4 s before the pause and about 20 s after it, 5,506 fail, and nothing is archived in 200 s |
+
+So the cluster recovers when it has the CPU for its ordinary load. No run lost data or gave a wrong answer. Retries still
+add load when it is short of CPU; a retry budget for each gateway is the next thing to try.
+
 ## Findings in the lab itself
 
 - The linearizability search tried every subset of a key's failed writes, and did not end with 19 of them after
