@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/asio/this_coro.hpp>
 #include <csignal>
+#include <deque>
 #include <iostream>
 #include <memory>
 #include <ranges>
@@ -64,24 +65,36 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(proto::VerifyCopi
 class StubProcess {
  public:
   StubProcess(const Executor& executor, const TlsContext& tls, const ClusterConfig& config,
-              const StubOptions& options)
+              KeyPair authority, const StubOptions& options)
       : executor_(executor),
         options_(options),
         tls_(tls),
         config_(config),
         shared_meta_(std::make_shared<MetaClient>(executor, tls, config)),
         client_(executor, tls),
-        server_(executor, tls) {
-    server_.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
-    server_.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
-    server_.Register<proto::VerifyCopiesRequest>(VerifyCopies);
-    server_.Register<proto::SetRatesRequest>(
+        authority_(std::move(authority)) {}
+
+  // Each stub answers with a certificate of its own name.
+  absl::Status StartServer(const proto::NodeDeclaration& stub) {
+    ASSIGN_OR_RETURN(const KeyPair identity,
+                     IssueCertificate(authority_, stub.name(), stub.host(), {}));
+    ASSIGN_OR_RETURN(const TlsContext tls, CreateMutualTls(identity, authority_.certificate));
+    RpcServer& server = servers_.emplace_back(executor_, tls);
+    server.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
+    server.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
+    server.Register<proto::VerifyCopiesRequest>(VerifyCopies);
+    server.Register<proto::SetRatesRequest>(
         [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
           flows_.SetRates(request);
           co_return proto::SetRatesResponse();
         });
-    RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>();
-    RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>();
+    RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>(server);
+    RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>(server);
+    const Address address{.host = stub.host(), .port = kStubPort};
+    for (const int offset : {kArchivalPortOffset, kRepairPortOffset}) {
+      RETURN_IF_ERROR(server.Listen(address.WithPortOffset(offset)).status());
+    }
+    return absl::OkStatus();
   }
 
   Task<absl::Status> StartStub(NodeId node) {
@@ -91,10 +104,7 @@ class StubProcess {
         options_.is_restart ? std::make_shared<MetaClient>(executor_, tls_, config_) : shared_meta_;
     proto::RegisterNodeRequest registration;
     *registration.mutable_declaration() = DeclareStub(config_, node);
-    const Address address{.host = registration.declaration().host(), .port = kStubPort};
-    for (const int offset : {kArchivalPortOffset, kRepairPortOffset}) {
-      CO_RETURN_IF_ERROR(server_.Listen(address.WithPortOffset(offset)).status());
-    }
+    CO_RETURN_IF_ERROR(StartServer(registration.declaration()));
     CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
     if (registered.node().node_id() != node || registered.node().incarnation() != kIncarnation) {
       co_return absl::FailedPreconditionError("the benchmark needs freshly loaded metadata");
@@ -107,8 +117,8 @@ class StubProcess {
 
  private:
   template <typename Request, typename Response>
-  void RegisterAcknowledgement() {
-    server_.Register<Request>(
+  static void RegisterAcknowledgement(RpcServer& server) {
+    server.Register<Request>(
         [](Request) -> Task<absl::StatusOr<Response>> { co_return Response(); });
   }
 
@@ -138,7 +148,7 @@ class StubProcess {
     }
     if (!request.grants().empty()) co_await flows_.Send(request);
     if (task.outputs().empty()) co_return response;
-    // The stubs of a process share one server, so each gets the reports of all of them.
+    // The stubs of a process share one table, so each gets the reports of all of them.
     PendingReports& pending = pending_reports_[request.task_id()];
     pending.response.MergeFrom(response);
     ++pending.caller_count;
@@ -201,7 +211,8 @@ class StubProcess {
   std::shared_ptr<MetaClient> shared_meta_;
   StubFlows flows_;
   RpcClient client_;
-  RpcServer server_;
+  KeyPair authority_;
+  std::deque<RpcServer> servers_;
   Semaphore registration_slots_{kConcurrentRegistrations};
   int started_count_ = 0;
   Address leader_;
@@ -213,7 +224,10 @@ Task<absl::Status> RunStubProcess(const ClusterConfig& config, StubOptions optio
                                   int process_index) {
   // The certificate of a node speaks for that node only.
   CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
-  StubProcess process(co_await asio::this_coro::executor, tls, config, options);
+  CO_ASSIGN_OR_RETURN(KeyPair authority,
+                      LoadKeyPair(config.GetCaCertificatePath(), config.GetPrivateKeyPath("ca")));
+  StubProcess process(co_await asio::this_coro::executor, tls, config, std::move(authority),
+                      options);
   std::vector<Task<absl::Status>> starts;
   for (NodeId node = options.begin_node + process_index; node < options.end_node;
        node += kProcessCount) {

@@ -21,9 +21,11 @@ inline constexpr int kMetricsPortOffset = 3;     // every role
 struct Address {
   std::string host;
   uint16_t port = 0;
+  // The process that is expected there. A mutual TLS client sends nothing to any other.
+  std::string name;
 
   Address WithPortOffset(int offset) const {
-    return {.host = host, .port = static_cast<uint16_t>(port + offset)};
+    return {.host = host, .port = static_cast<uint16_t>(port + offset), .name = name};
   }
 
   std::string ToString() const {
@@ -35,7 +37,7 @@ struct Address {
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Address& address) {
-    return Hash::combine(std::move(hash), address.host, address.port);
+    return Hash::combine(std::move(hash), address.host, address.port, address.name);
   }
 };
 

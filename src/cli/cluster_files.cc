@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "cli/role_sections.h"
+#include "config/failure_domains.h"
 #include "config/files.h"
 #include "net/certificates.h"
 #include "net/privileges.h"
@@ -36,7 +37,7 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
-// Keeps an unexpired certificate from `authority` that has the host and the privileges of
+// Keeps an unexpired certificate from `authority` that has the name, host and privileges of
 // `process`, which is null for the admin.
 absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
                               const ProcessConfig* process) {
@@ -46,7 +47,7 @@ absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& author
   const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
   if (existing.ok() && IsCertificateSignedBy(*existing, authority.certificate) &&
       !IsCertificateExpired(*existing) && IsCertificateValidFor(*existing, host) &&
-      ReadPrivileges(*existing) == privileges) {
+      ReadCommonName(*existing) == name && ReadPrivileges(*existing) == privileges) {
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));
@@ -104,6 +105,7 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
   // Parse under the topology's own name first, so that errors point at the file the user wrote.
   ASSIGN_OR_RETURN(const ClusterConfig topology, ParseClusterConfig(topology_text, topology_path));
   RETURN_IF_ERROR(ValidateRoleSections(topology));
+  RETURN_IF_ERROR(CheckFailureDomains(topology));
 
   const fs::path config_path = directory / kConfigFileName;
   ASSIGN_OR_RETURN(ClusterConfig config, ParseClusterConfig(topology_text, config_path));

@@ -20,9 +20,6 @@ absl::Status RunInit(const InitOptions& options) {
   ASSIGN_OR_RETURN(const ClusterConfig config,
                    InitializeCluster(text, options.topology_path, options.directory));
   ASSIGN_OR_RETURN(const nlohmann::json summary, WriteClusterSummary(config));
-  for (const std::string& warning : ListSharedHostWarnings(config)) {
-    std::cerr << "Warning: " << warning << '\n';
-  }
   if (options.is_json) {
     PrintJson(summary);
   } else {

@@ -61,7 +61,8 @@ absl::StatusOr<Topology> BuildTopology(const proto::ClusterView& view) {
 
 Address GetNodeAddress(const proto::NodeRecord& node) {
   return {.host = node.declaration().host(),
-          .port = static_cast<uint16_t>(node.declaration().port())};
+          .port = static_cast<uint16_t>(node.declaration().port()),
+          .name = node.declaration().name()};
 }
 
 void ClusterViewWatcher::Start() { Spawn(executor_, PollForever()); }

@@ -9,8 +9,6 @@
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <limits>
-#include <map>
-#include <set>
 
 namespace stripeline {
 namespace {
@@ -48,6 +46,7 @@ void ReadClusterTable(const TomlTable& table, ClusterConfig& config) {
   if (auto value = table.Find("placement_seed")) {
     config.placement_seed = value->AsInteger(0, std::numeric_limits<int64_t>::max());
   }
+  if (auto value = table.Find("test_stand_in")) config.is_test_stand_in = value->AsBool();
   if (auto value = table.Find("max_block_size")) {
     config.max_block_size = value->AsByteSize();
     if (config.max_block_size < kMinBlockSizeLimit || config.max_block_size > kMaxBlockSizeLimit) {
@@ -105,6 +104,7 @@ class ProcessReader {
  private:
   ProcessConfig ReadCommonKeys(const TomlTable& table, Role role) const {
     ProcessConfig process{.role = role, .name = ReadName(table.Get("name"))};
+    process.address.name = process.name;
     const TomlValue host = table.Get("host");
     process.address.host = host.AsString();
     if (!IsIdentifier(process.address.host, kMaxHostLength, "-_.:")) {
@@ -230,28 +230,6 @@ absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const TomlTable root, TomlTable::Parse(text, path.string()));
   return ReadClusterConfig(root, path);
-}
-
-std::vector<std::string> ListSharedHostWarnings(const ClusterConfig& config) {
-  using NamesByHost = std::map<std::string, std::set<std::string>>;
-  NamesByHost racks;
-  NamesByHost voters;
-  for (const ProcessConfig& node : config.nodes) racks[node.address.host].insert(node.rack);
-  for (const ProcessConfig& meta : config.metas) {
-    if (meta.is_voter) voters[meta.address.host].insert(meta.name);
-  }
-  std::vector<std::string> warnings;
-  const auto add_warnings = [&](const NamesByHost& names_by_host, const char* description) {
-    for (const auto& [host, names] : names_by_host) {
-      if (names.size() == 1 || IsLoopbackHost(host)) continue;
-      warnings.push_back(absl::StrCat("host=", host, " runs ", description, " ",
-                                      absl::StrJoin(names, ", "),
-                                      ", so the loss of two machines can lose data"));
-    }
-  };
-  add_warnings(racks, "nodes of the racks");
-  add_warnings(voters, "the metadata voters");
-  return warnings;
 }
 
 absl::StatusOr<Credentials> LoadCredentials(const ClusterConfig& config) {

@@ -54,6 +54,7 @@ struct ClusterConfig {
   int copysets_per_node = 4;
   std::optional<uint64_t> placement_seed;
   uint64_t max_block_size = 64 * kMiB;
+  bool is_test_stand_in = false;  // See failure_domains.h.
 
   // [archive]
   double link_share = 0.3;
@@ -98,10 +99,6 @@ inline constexpr const char* kAdminIdentity = "admin";
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
 absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path);
-
-// Returns a line for each host whose loss would take several racks' copies or several metadata
-// voters with it. Loopback hosts are exempt, since such a cluster is known to be one machine.
-std::vector<std::string> ListSharedHostWarnings(const ClusterConfig& config);
 
 // Secrets that only gateways and archivers need, kept apart from the configuration.
 struct Credentials {

@@ -37,6 +37,7 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("transfer_timeout")) {
     limits.transfer_timeout = value->AsPositiveDuration();
   }
+  if (auto value = table.Find("min_transfer_rate")) limits.min_bytes_per_s = value->AsRate();
   if (auto value = table.Find("upload_expiry")) {
     options.upload_expiry = value->AsPositiveDuration();
   }

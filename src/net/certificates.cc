@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <boost/asio/ip/address.hpp>
 #include <memory>
 #include <utility>
@@ -137,6 +138,18 @@ bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca
 bool IsCertificateExpired(const std::string& certificate) {
   const Certificate parsed = ParseCertificate(certificate);
   return parsed && X509_cmp_current_time(X509_get0_notAfter(parsed.get())) < 0;
+}
+
+std::string ReadCommonName(const std::string& certificate) {
+  const Certificate parsed = ParseCertificate(certificate);
+  return parsed ? ReadCommonName(*parsed) : "";
+}
+
+std::string ReadCommonName(const X509& certificate) {
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(),
+                            name.size());
+  return name.data();
 }
 
 std::vector<std::string> ReadPrivileges(const std::string& certificate) {

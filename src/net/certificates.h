@@ -8,6 +8,8 @@
 #include "base/status.h"
 #include "base/units.h"
 
+struct x509_st;
+
 namespace stripeline {
 
 inline constexpr uint64_t kMaxPemFileBytes = kMiB;
@@ -37,6 +39,10 @@ bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca
 
 // Returns whether the validity period of the PEM `certificate` has ended.
 bool IsCertificateExpired(const std::string& certificate);
+
+// Return the common name of `certificate`, or an empty string.
+std::string ReadCommonName(const std::string& certificate);
+std::string ReadCommonName(const x509_st& certificate);
 
 // Returns the privileges that the PEM `certificate` grants, in the order of ListPrivileges.
 std::vector<std::string> ReadPrivileges(const std::string& certificate);

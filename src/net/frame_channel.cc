@@ -61,11 +61,12 @@ absl::Status CheckFrameSize(uint64_t message_size, uint64_t payload_size) {
 FrameChannel::FrameChannel(Executor executor, TlsContext tls)
     : executor_(std::move(executor)), tls_(std::move(tls)) {}
 
-Task<absl::Status> FrameChannel::Open(Socket socket, TlsSocket::Side side) {
+Task<absl::Status> FrameChannel::Open(Socket socket, TlsSocket::Side side, Address peer) {
   if (is_closed_) co_return absl::UnavailableError("the connection was closed");
   socket_.emplace(std::move(socket), tls_, side);
   const TimeoutGuard guard(executor_, kHandshakeTimeout, [this] { Close(); });
   CO_RETURN_IF_ERROR(co_await RunHandshake());
+  CO_RETURN_IF_ERROR(socket_->CheckPeerName(peer));
   socket_->EnableReadAhead();
   Spawn(executor_, [self = shared_from_this()]() -> Task<void> {
     // The reader reports the failure.

@@ -56,8 +56,9 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
  public:
   FrameChannel(Executor executor, TlsContext tls);
 
-  // Runs the TLS handshake on `socket`, then starts writing the frames queued so far.
-  Task<absl::Status> Open(Socket socket, TlsSocket::Side side);
+  // Runs the TLS handshake on `socket` and checks the name of `peer`, then starts writing the
+  // frames queued so far.
+  Task<absl::Status> Open(Socket socket, TlsSocket::Side side, Address peer = {});
 
   // Requires that Open has succeeded.
   PeerIdentity GetPeerIdentity() const { return socket_.value().GetPeerIdentity(); }

@@ -11,8 +11,10 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "config/failure_domains.h"
 #include "net/async.h"
 #include "net/http_server.h"
+#include "net/machine_lock.h"
 #include "net/process_lock.h"
 
 namespace stripeline {
@@ -68,7 +70,9 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   RETURN_IF_ERROR(RaiseOpenFileLimit());
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(TlsContext tls, LoadMutualTls(config, name));
+  RETURN_IF_ERROR(CheckFailureDomains(config));
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  ASSIGN_OR_RETURN(const FileDescriptor machine_lock, LockMachine(config, process));
 
   EventLoop loop;
   RoleContext context{.config = std::move(config),

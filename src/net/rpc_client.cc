@@ -37,7 +37,7 @@ Task<absl::Status> ReceiveResponses(Connection& connection, Address address,
                                     SocketOptions options) {
   CO_ASSIGN_OR_RETURN(Socket socket, co_await Connect(address, kConnectTimeout, options));
   CO_RETURN_IF_ERROR(
-      co_await connection.channel->Open(std::move(socket), TlsSocket::Side::kClient));
+      co_await connection.channel->Open(std::move(socket), TlsSocket::Side::kClient, address));
   while (true) {
     CO_ASSIGN_OR_RETURN(ReceivedFrame frame, co_await connection.channel->Receive());
     if (auto call = connection.calls.extract(frame.call_id)) {

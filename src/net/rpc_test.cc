@@ -91,6 +91,15 @@ TEST_F(RpcTest, ConcurrentCallsKeepTheirOwnMessagesAndPayloads) {
   }
 }
 
+TEST_F(RpcTest, CallReachesOnlyTheNamedPeer) {
+  address_.name = "r0n0";
+  const absl::Status status = loop_.Run(CallEcho("request")).status();
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_NE(status.message().find("expected=r0n0 actual=ephemeral"), std::string::npos) << status;
+  address_.name = kEphemeralIdentity;
+  EXPECT_TRUE(loop_.Run(CallEcho("request")).ok());
+}
+
 TEST_F(RpcTest, ErrorKeepsCodeMessageAndPayload) {
   const absl::Status status = loop_.Run(client_.Call<Empty>(address_, StringValue())).status();
   EXPECT_TRUE(absl::IsNotFound(status));

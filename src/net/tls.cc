@@ -22,8 +22,10 @@ absl::StatusOr<TlsContext> CreateContext(const KeyPair& identity) {
   return context;
 }
 
-absl::StatusOr<TlsContext> CreateMutualContext(const KeyPair& identity,
-                                               const std::string& ca_certificate) {
+}  // namespace
+
+absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
+                                           const std::string& ca_certificate) {
   ASSIGN_OR_RETURN(TlsContext context, CreateContext(identity));
   boost::system::error_code error;
   if (context->add_certificate_authority(boost::asio::buffer(ca_certificate), error)) {
@@ -41,19 +43,25 @@ absl::StatusOr<TlsContext> CreateMutualContext(const KeyPair& identity,
   return context;
 }
 
-}  // namespace
-
 absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std::string& identity) {
   ASSIGN_OR_RETURN(const std::string ca_certificate,
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
   ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(config.GetCertificatePath(identity),
                                                        config.GetPrivateKeyPath(identity)));
+  const auto refuse = [&](const std::string& cause) {
+    return absl::FailedPreconditionError(absl::StrCat(config.GetCertificatePath(identity).string(),
+                                                      cause, "; run `stripeline init` again"));
+  };
   if (ReadPrivileges(key_pair.certificate) != ListPrivileges(config.FindProcess(identity))) {
-    return absl::FailedPreconditionError(
-        absl::StrCat(config.GetCertificatePath(identity).string(),
-                     " does not have the privileges of its role; run `stripeline init` again"));
+    return refuse(" does not have the privileges of its role");
   }
-  absl::StatusOr<TlsContext> context = CreateMutualContext(key_pair, ca_certificate);
+  if (const std::string name = ReadCommonName(key_pair.certificate); name != identity) {
+    return refuse(" is the certificate of " + name);
+  }
+  if (!IsCertificateSignedBy(key_pair.certificate, ca_certificate)) {
+    return refuse(" is from another cluster's CA");
+  }
+  absl::StatusOr<TlsContext> context = CreateMutualTls(key_pair, ca_certificate);
   RETURN_IF_ERROR(AddContext(context.status(), config.GetCertificatePath(identity).string()));
   return context;
 }
@@ -69,8 +77,8 @@ absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificat
 TlsContext CreateEphemeralTls(const std::vector<std::string>& privileges) {
   const KeyPair authority = CreateCertificateAuthority().value();
   const KeyPair identity =
-      IssueCertificate(authority, "ephemeral", "127.0.0.1", privileges).value();
-  return CreateMutualContext(identity, authority.certificate).value();
+      IssueCertificate(authority, kEphemeralIdentity, "127.0.0.1", privileges).value();
+  return CreateMutualTls(identity, authority.certificate).value();
 }
 
 }  // namespace stripeline

@@ -6,13 +6,13 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <cstring>
 #include <utility>
 
+#include "net/certificates.h"
 #include "scheduling/wire_cost.h"
 
 namespace stripeline {
@@ -83,12 +83,16 @@ absl::StatusOr<bool> TlsSocket::AdvanceHandshake() {
 PeerIdentity TlsSocket::GetPeerIdentity() const {
   X509* certificate = SSL_get0_peer_certificate(ssl_.get());
   STRIPELINE_CHECK(certificate != nullptr);
-  std::array<char, ub_common_name + 1> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
-                            name.size());
-  return {.name = name.data(),
+  return {.name = ReadCommonName(*certificate),
           .has_control_privilege = X509_check_host(certificate, kControlPrivilege, 0,
                                                    X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1};
+}
+
+absl::Status TlsSocket::CheckPeerName(const Address& expected) const {
+  const std::string actual = GetPeerIdentity().name;
+  if (expected.name.empty() || actual == expected.name) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat("wrong peer at ", expected.ToString(),
+                                             ": expected=", expected.name, " actual=", actual));
 }
 
 absl::Status TlsSocket::Encrypt(std::string_view plaintext) {

@@ -39,8 +39,10 @@ class TlsSocket {
   // Returns whether the handshake is finished. If not, send the ciphertext and wait for input.
   absl::StatusOr<bool> AdvanceHandshake();
 
-  // Requires a finished handshake.
+  // These require a finished handshake.
   PeerIdentity GetPeerIdentity() const;
+  // Returns Unavailable if the peer is not the process that `expected` names.
+  absl::Status CheckPeerName(const Address& expected) const;
 
   // Appends one record of at most 16 KiB to the ciphertext.
   absl::Status Encrypt(std::string_view plaintext);

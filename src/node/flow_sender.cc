@@ -111,7 +111,7 @@ Task<absl::Status> FlowSender::OpenConnection() {
   AppendBytes(connection.ciphertext(), {&kFlowMarker, 1});
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_finished, connection.AdvanceHandshake());
-    if (is_finished) co_return absl::OkStatus();
+    if (is_finished) co_return connection.CheckPeerName(options_.destination);
     while (connection.ciphertext().size() > 0) {
       CO_ASSIGN_OR_RETURN(const TimePoint retry_at, SendFrame());
       if (retry_at != TimePoint::min()) co_await grant_changed_.WaitUntil(retry_at);

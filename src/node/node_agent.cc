@@ -160,7 +160,8 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   archiver_epoch_ = leader.epoch();
   // Ends a renewal that waits for the previous leader.
   if (archiver_address_) archiver_client_.Disconnect(*archiver_address_);
-  archiver_address_ = {.host = leader.host(), .port = static_cast<uint16_t>(leader.port())};
+  archiver_address_ = {
+      .host = leader.host(), .port = static_cast<uint16_t>(leader.port()), .name = leader.name()};
   renewal_possible_.NotifyAll();
   co_return absl::OkStatus();
 }

@@ -40,7 +40,8 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
 }
 
 void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
-  const Address peer{.host = flow.host(), .port = static_cast<uint16_t>(flow.port())};
+  const Address peer{
+      .host = flow.host(), .port = static_cast<uint16_t>(flow.port()), .name = flow.peer_name()};
   FlowSender::Options options{
       .tls = context_.tls,
       .connections = connections_.outgoing,

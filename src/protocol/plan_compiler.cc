@@ -216,6 +216,7 @@ class PlanCompiler {
     outgoing.set_peer_node_id(flow.destination);
     outgoing.set_host(address.host);
     outgoing.set_port(address.port);
+    outgoing.set_peer_name(address.name);
   }
 
   const Plan& plan_;

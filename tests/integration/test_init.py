@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import REPOSITORY_DIRECTORY, create_topology, run_stripeline
 
+STAND_IN = "[cluster]\ntest_stand_in = true\n"
 TOPOLOGY = create_topology("127.0.0.1", settings="[archive]\nlink_share = 0.3")
 EXAMPLE_PATH = REPOSITORY_DIRECTORY / "packaging/topology.example.toml"
 
@@ -97,15 +98,6 @@ def test_export_holds_only_the_secrets_of_its_host(tmp_path: Path) -> None:
     assert names == {"stripeline.toml", "ca.crt", "r1n0.crt", "r1n0.key"}
 
 
-def test_warns_of_a_host_that_is_several_failure_domains(tmp_path: Path) -> None:
-    assert run_init(tmp_path, TOPOLOGY.encode()).stderr == ""
-    assert run_init(tmp_path, EXAMPLE_PATH.read_bytes()).stderr == ""
-    result = run_init(tmp_path, create_topology("one.example.net", rack_count=3).encode())
-    assert result.returncode == 0
-    assert "host=one.example.net runs nodes of the racks r0, r1, r2" in result.stderr
-    assert "runs the metadata voters meta0, meta1" in result.stderr
-
-
 @pytest.mark.parametrize(
     ("host", "settings", "scheme"),
     [
@@ -119,13 +111,13 @@ def test_warns_of_a_host_that_is_several_failure_domains(tmp_path: Path) -> None
 def test_s3_is_https_except_on_loopback(
     tmp_path: Path, host: str, settings: str, scheme: str
 ) -> None:
-    run_init(tmp_path, create_topology(host, rack_count=1, settings=settings).encode())
+    run_init(tmp_path, create_topology(host, rack_count=1, settings=STAND_IN + settings).encode())
     assert f"AWS_ENDPOINT_URL='{scheme}://{host}:" in (tmp_path / "cluster/env").read_text()
 
 
 def test_export_sends_the_https_key_only_to_gateways(tmp_path: Path) -> None:
     settings = '[gateway]\ntls_certificate = "/etc/s3.crt"\ntls_private_key = "https/s3.key"'
-    topology = create_topology("other.example.net", settings=settings)
+    topology = create_topology("other.example.net", settings=STAND_IN + settings)
     run_init(tmp_path, topology.replace("other.example.net", "s3.example.net", 1).encode())
     (tmp_path / "cluster/https").mkdir()
     (tmp_path / "cluster/https/s3.key").write_text("key")

@@ -8,6 +8,7 @@ import random
 import re
 import socket
 import time
+import xml.etree.ElementTree
 import zlib
 from typing import Any
 
@@ -19,6 +20,7 @@ from support.s3 import (
     MIB,
     RawRequest,
     connect_to_gateway,
+    create_bucket,
     expect_error,
     get_gateway_metric,
     read_object,
@@ -30,6 +32,7 @@ threads = 2
 max_connections = {MAX_CONNECTIONS}
 idle_timeout = "10s"
 transfer_timeout = "3s"
+min_transfer_rate = "256KiB/s"
 """
 PAYLOAD = random.Random(1).randbytes(MIB + 100_001)
 
@@ -196,3 +199,54 @@ def test_client_that_stops_reading_is_disconnected(cluster: Cluster, s3: Any, bu
         assert get_gateway_metric(cluster, "read_bytes_total") < 32 * MIB
         with pytest.raises(http.client.IncompleteRead):
             receive_response(connection)
+
+
+def test_steady_slow_download_is_not_cut_off(cluster: Cluster, s3: Any, bucket: str) -> None:
+    """At 384 KiB/s, the socket buffers accept nothing for longer than transfer_timeout."""
+    body = random.Random(2).randbytes(9 * MIB)
+    s3.put_object(Bucket=bucket, Key="k", Body=body)
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(RawRequest(cluster, "GET", f"/{bucket}/k", {}).header)
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        received, start = b"", time.monotonic()
+        while len(received) < 3 * MIB:
+            time.sleep(max(0.0, start + len(received) / (384 * KIB) - time.monotonic()))
+            received += response.read(16 * KIB)
+        assert received + response.read() == body
+
+
+def test_reads_ignore_what_a_cdn_adds(cluster: Cluster, s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="k", Body=b"photo")
+    headers = {"X-Amz-Cf-Id": "request-1", "Via": "1.1 cdn"}
+    request = RawRequest(cluster, "GET", f"/{bucket}/k?width=200", headers)
+    assert send_request(cluster, request.header) == (200, "photo")
+    request = RawRequest(cluster, "GET", f"/{bucket}/k?retention=", {})
+    assert send_request(cluster, request.header)[0] == 501
+
+
+@pytest.mark.parametrize("is_bucket_deleted", [False, True])
+def test_slow_copy_keeps_its_connection_alive(
+    cluster: Cluster, s3: Any, bucket: str, is_bucket_deleted: bool
+) -> None:
+    s3.put_object(Bucket=bucket, Key="source", Body=b"photo")
+    destination = create_bucket(s3)
+    headers = {"x-amz-copy-source": f"{bucket}/source", "Content-Length": "0"}
+    nodes = [node["name"] for node in cluster.list_processes("node")]
+    with connect_to_gateway(cluster) as connection:
+        cluster.pause(*nodes)
+        try:
+            connection.sendall(RawRequest(cluster, "PUT", f"/{destination}/k", headers).header)
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            if is_bucket_deleted:
+                s3.delete_bucket(Bucket=destination)
+        finally:
+            cluster.resume(*nodes)
+        assert response.status == 200
+        document = xml.etree.ElementTree.fromstring(response.read())
+    if is_bucket_deleted:
+        assert document.findtext("Code") == "NoSuchBucket"
+    else:
+        assert document.tag.endswith("CopyObjectResult")
+        assert read_object(s3, destination, "k") == b"photo"

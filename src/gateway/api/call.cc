@@ -4,6 +4,7 @@
 
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
+#include "gateway/s3/xml_writer.h"
 
 namespace stripeline::gateway {
 
@@ -11,6 +12,17 @@ Task<absl::Status> Call::Send(HttpResponse response) {
   status_code = response.status_code;
   response.headers.Set("x-amz-request-id", request_id);
   return exchange.SendResponse(std::move(response));
+}
+
+HttpResponse Call::MakeErrorResponse(const S3Error& error) const {
+  XmlWriter xml("Error");
+  xml.Add("Code", error.code);
+  xml.Add("Message", error.message);
+  xml.Add("Resource", EncodeUriPath(target.path));
+  xml.Add("RequestId", request_id);
+  HttpResponse response = xml.Finish(error.status_code);
+  if (error.code == kNoSuchKey.code) response.headers.Set("x-amz-delete-marker", "false");
+  return response;
 }
 
 absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/http/exchange.h"
+#include "gateway/s3/error.h"
 #include "gateway/s3/signature.h"
 #include "gateway/s3/target.h"
 #include "gateway/storage/backend.h"
@@ -23,6 +24,8 @@ struct Call {
   int status_code = 0;  // Of the response, once it is sent.
 
   Task<absl::Status> Send(HttpResponse response);
+
+  HttpResponse MakeErrorResponse(const S3Error& error) const;
 
   // Returns the S3 error for any outcome but OBJECT_OK.
   absl::Status CheckOutcome(proto::ObjectOutcome outcome) const;

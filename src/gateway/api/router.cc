@@ -17,6 +17,11 @@ namespace {
 constexpr auto kCommonParameters = std::to_array<absl::string_view>(
     {"AWSAccessKeyId", "Expires", "Signature", "content-md5", "content-type", "x-id"});
 
+// Each names another S3 operation on an object, which must not be answered with the object's data.
+constexpr auto kObjectSubresources = std::to_array<absl::string_view>(
+    {"acl", "annotation", "attributes", "legal-hold", "restore", "retention", "select", "tagging",
+     "torrent", "uploadId", "uploads"});
+
 constexpr auto kConditionHeaders = std::to_array<absl::string_view>(
     {"if-match", "if-modified-since", "if-none-match", "if-unmodified-since"});
 // The writes that evaluate them.
@@ -107,9 +112,11 @@ Scope GetScope(const Target& target) {
 }
 
 bool IsSupportedHeader(const Route& route, absl::string_view name, absl::string_view value) {
+  // As in S3, a read ignores what it does not know, such as the headers that a CDN adds. A client
+  // that sends an encryption key must not take the response for decrypted data.
+  if (route.IsRead()) return !absl::StartsWith(name, "x-amz-server-side-encryption");
   if (absl::c_linear_search(kConditionHeaders, name)) {
-    return route.method == "GET" || route.method == "HEAD" ||
-           absl::c_linear_search(kConditionalWrites, route.operation);
+    return absl::c_linear_search(kConditionalWrites, route.operation);
   }
   // Ignoring it would replace a whole object with the fragment of a partial PUT.
   if (name == "content-range") return false;
@@ -120,12 +127,18 @@ bool IsSupportedHeader(const Route& route, absl::string_view name, absl::string_
   return absl::StartsWith(name, "meta-") || absl::c_linear_search(kSupportedHeaders, name);
 }
 
+// Players and CDNs add parameters of their own to an object's URL.
+bool IsIgnoredParameter(const Route& route, absl::string_view name) {
+  return route.handler == GetObject && !absl::c_linear_search(kObjectSubresources, name);
+}
+
 absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const FieldMap& headers) {
   for (const auto& [name, value] : query) {
     const bool is_known = (!name.empty() && name == route.required_parameter) ||
                           absl::c_linear_search(route.optional_parameters, name) ||
                           absl::c_linear_search(kVersion4Parameters, name) ||
-                          absl::c_linear_search(kCommonParameters, name);
+                          absl::c_linear_search(kCommonParameters, name) ||
+                          IsIgnoredParameter(route, name);
     if (!is_known || (name == "versionId" && value != "null")) {
       return MakeS3Error(kNotImplemented, absl::StrCat("the query parameter is not supported: ",
                                                        EncodeUriComponent(name)));

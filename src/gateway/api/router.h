@@ -19,10 +19,13 @@ struct Route {
   absl::string_view required_parameter;
   absl::string_view required_header;
   std::vector<absl::string_view> optional_parameters;
+
+  bool IsRead() const { return method == "GET" || method == "HEAD"; }
 };
 
 // Returns the operation that a request names. Returns NotImplemented if the request has a query
 // parameter or an x-amz-* header that is not supported, so that no request is only partly obeyed.
+// Reads ignore those that S3 ignores.
 absl::StatusOr<const Route*> FindRoute(absl::string_view method, const Target& target,
                                        const FieldMap& headers);
 

@@ -7,21 +7,9 @@
 #include "gateway/api/router.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/payload.h"
-#include "gateway/s3/xml_writer.h"
 
 namespace stripeline::gateway {
 namespace {
-
-HttpResponse MakeErrorResponse(const Call& call, const S3Error& error) {
-  XmlWriter xml("Error");
-  xml.Add("Code", error.code);
-  xml.Add("Message", error.message);
-  xml.Add("Resource", EncodeUriPath(call.target.path));
-  xml.Add("RequestId", call.request_id);
-  HttpResponse response = xml.Finish(error.status_code);
-  if (error.code == kNoSuchKey.code) response.headers.Set("x-amz-delete-marker", "false");
-  return response;
-}
 
 bool IsServerFailure(const S3Error& error) {
   return error.status_code >= kInternalError.status_code && error.code != kNotImplemented.code;
@@ -41,7 +29,7 @@ Task<void> S3Service::Handle(HttpExchange& exchange) {
                    EncodeUriPath(call.target.path), absl::CHexEscape(error.message));
     }
     if (!exchange.has_sent_response()) {
-      (co_await call.Send(MakeErrorResponse(call, error))).IgnoreError();
+      (co_await call.Send(call.MakeErrorResponse(error))).IgnoreError();
     }
     call.status_code = error.status_code;
   }

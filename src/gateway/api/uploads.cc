@@ -7,6 +7,7 @@
 #include "gateway/api/copy_source.h"
 #include "gateway/api/digest_pipeline.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/keep_alive.h"
 #include "gateway/api/request_body.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
@@ -124,13 +125,14 @@ Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
   co_return co_await call.Send(std::move(response));
 }
 
-Task<absl::Status> SendCopyResult(Call& call, absl::string_view root_name,
-                                  const UploadResult& result) {
+Task<absl::StatusOr<HttpResponse>> FormatCopyResult(absl::string_view root_name,
+                                                    Task<absl::StatusOr<UploadResult>> copy) {
+  CO_ASSIGN_OR_RETURN(const UploadResult result, co_await std::move(copy));
   XmlWriter xml(root_name);
   xml.Add("LastModified", FormatTimestamp(result.modified_at_unix_ms));
   xml.Add("ETag", QuoteEtag(result.etag));
   AddChecksumElements(result.checksums, xml);
-  return call.Send(xml.Finish());
+  co_return xml.Finish();
 }
 
 // Copies an object onto itself without rewriting its data, which may be archived.
@@ -187,17 +189,16 @@ Task<absl::Status> CopyObject(Call& call) {
   }
   CO_ASSIGN_OR_RETURN(Upload upload, DescribeObjectUpload(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
-  CO_ASSIGN_OR_RETURN(const UploadResult result,
-                      co_await StoreCopy(call, std::move(upload), *source));
-  co_return co_await SendCopyResult(call, "CopyObjectResult", result);
+  co_return co_await SendWithKeepAlive(
+      call, FormatCopyResult("CopyObjectResult", StoreCopy(call, std::move(upload), *source)));
 }
 
 Task<absl::Status> UploadPartCopy(Call& call) {
   CO_ASSIGN_OR_RETURN(Upload upload, co_await DescribePartUpload(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
-  CO_ASSIGN_OR_RETURN(const UploadResult result,
-                      co_await Store(call, std::move(upload), *source, {.size = source->size()}));
-  co_return co_await SendCopyResult(call, "CopyPartResult", result);
+  co_return co_await SendWithKeepAlive(
+      call, FormatCopyResult("CopyPartResult",
+                             Store(call, std::move(upload), *source, {.size = source->size()})));
 }
 
 }  // namespace stripeline::gateway

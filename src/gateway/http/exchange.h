@@ -25,7 +25,7 @@ class HttpExchange {
   // `response.content_length` bytes, the connection is closed, so the client sees the truncation.
   virtual Task<absl::Status> SendResponse(HttpResponse response) = 0;
 
-  // Sends the next part of the response body.
+  // Sends the next part of the response body. An empty part ends a chunked one.
   virtual Task<absl::Status> WriteBody(absl::string_view bytes) = 0;
 
   virtual bool has_sent_response() const = 0;

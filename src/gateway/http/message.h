@@ -64,6 +64,8 @@ struct HttpResponse {
   std::string body;
   // The size of `body` if absent.
   std::optional<uint64_t> content_length;
+  // The body's length is unknown. It starts with `body`, which must not be empty.
+  bool is_chunked = false;
 };
 
 }  // namespace stripeline::gateway

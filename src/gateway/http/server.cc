@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <array>
@@ -32,6 +33,11 @@ using Parser = http::request_parser<http::buffer_body>;
 constexpr size_t kReadBufferBytes = 64 * kKiB;
 // The client's progress is checked after each write of this size.
 constexpr size_t kMaxWriteBytes = 256 * kKiB;
+// A client's kernel accepts up to this much unread data, and reopens its window in large steps. So
+// a client that reads steadily can accept nothing for minutes.
+constexpr size_t kMaxClientBufferBytes = 6 * kMiB;
+// TCP_NOTSENT_LOWAT. Without it, megabytes in the gateway's own send buffer count as transferred.
+constexpr int kMaxUnsentBytes = 256 * kKiB;
 // Closing a socket with unread input resets it, which can discard the response at the client. So
 // input is discarded for this long first.
 constexpr Duration kLingerTimeout = 2s;
@@ -58,13 +64,19 @@ std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
     absl::StrAppend(&header, name, ": ", absl::StrReplaceAll(value, {{"\r", " "}, {"\n", " "}}),
                     "\r\n");
   }
-  if (status != http::status::no_content && status != http::status::not_modified) {
+  if (response.is_chunked) {
+    header += "Transfer-Encoding: chunked\r\n";
+  } else if (status != http::status::no_content && status != http::status::not_modified) {
     absl::StrAppend(&header,
                     "Content-Length: ", response.content_length.value_or(response.body.size()),
                     "\r\n");
   }
   absl::StrAppend(&header, "Connection: ", keep_alive ? "keep-alive" : "close", "\r\n\r\n");
   return header;
+}
+
+std::string FormatChunk(absl::string_view bytes) {
+  return absl::StrCat(absl::Hex(bytes.size()), "\r\n", bytes, "\r\n");
 }
 
 // One client connection. `Stream` is a plain or a TLS stream.
@@ -78,7 +90,7 @@ class Connection final : public HttpExchange {
       entry.MarkBusy();
       co_await handler(*this);
       entry.MarkIdle();
-      if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0) break;
+      if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0 || has_open_chunks_) break;
     }
     if (has_sent_response_ && !parser_->is_done()) co_await DiscardInput();
   }
@@ -98,7 +110,7 @@ class Connection final : public HttpExchange {
       ErrorCode error;
       co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
       if (error == http::error::need_buffer) error = {};
-      CO_RETURN_IF_ERROR(FinishTransfer(start, previous_size - body.size, error));
+      CO_RETURN_IF_ERROR(FinishTransfer(start, previous_size - body.size, 0, error));
     }
     co_return buffer.size() - body.size;
   }
@@ -110,11 +122,14 @@ class Connection final : public HttpExchange {
     keep_alive_ = keep_alive_ && parser_->is_done();
     const std::string header = FormatHeader(response, keep_alive_);
     if (request_.method == "HEAD") co_return co_await Write(header, {});
+    has_open_chunks_ = response.is_chunked;
+    if (has_open_chunks_) co_return co_await Write(header, FormatChunk(response.body));
     unsent_bytes_ = response.content_length.value_or(response.body.size()) - response.body.size();
     co_return co_await Write(header, response.body);
   }
 
   Task<absl::Status> WriteBody(absl::string_view bytes) override {
+    if (has_open_chunks_) return WriteChunk(bytes);
     STRIPELINE_CHECK(bytes.size() <= unsent_bytes_);
     unsent_bytes_ -= bytes.size();
     return Write({}, bytes);
@@ -165,6 +180,11 @@ class Connection final : public HttpExchange {
     (co_await SendResponse(std::move(response))).IgnoreError();
   }
 
+  Task<absl::Status> WriteChunk(absl::string_view bytes) {
+    has_open_chunks_ = !bytes.empty();
+    co_return co_await Write({}, FormatChunk(bytes));
+  }
+
   Task<absl::Status> SendContinue() {
     if (!std::exchange(expects_continue_, false)) co_return absl::OkStatus();
     co_return co_await Write("HTTP/1.1 100 Continue\r\n\r\n", {});
@@ -179,7 +199,7 @@ class Connection final : public HttpExchange {
       const TimePoint start = StartTransfer();
       ErrorCode error;
       const size_t byte_count = co_await stream_.async_write_some(buffers, CaptureError(error));
-      CO_RETURN_IF_ERROR(FinishTransfer(start, byte_count, error));
+      CO_RETURN_IF_ERROR(FinishTransfer(start, byte_count, kMaxClientBufferBytes, error));
       const size_t header_byte_count = std::min(byte_count, header.size());
       header.remove_prefix(header_byte_count);
       body.remove_prefix(byte_count - header_byte_count);
@@ -193,11 +213,17 @@ class Connection final : public HttpExchange {
     return now;
   }
 
-  // Waiting for the client uses the allowance up, and transferred bytes restore it.
-  absl::Status FinishTransfer(TimePoint start, size_t byte_count, const ErrorCode& error) {
-    const Duration earned = FromSeconds(static_cast<double>(byte_count) / limits_.min_bytes_per_s);
+  Duration GetTransferTime(size_t byte_count) const {
+    return FromSeconds(static_cast<double>(byte_count) / limits_.min_bytes_per_s);
+  }
+
+  // Waiting for the client uses the allowance up, and transferred bytes restore it. It also covers
+  // up to `max_buffered_bytes` that were transferred and that the client may still be reading.
+  absl::Status FinishTransfer(TimePoint start, size_t byte_count, size_t max_buffered_bytes,
+                              const ErrorCode& error) {
     transfer_allowance_ =
-        std::min(limits_.transfer_timeout, transfer_allowance_ - (Clock::now() - start) + earned);
+        std::min(limits_.transfer_timeout + GetTransferTime(max_buffered_bytes),
+                 transfer_allowance_ - (Clock::now() - start) + GetTransferTime(byte_count));
     if (!error) return absl::OkStatus();
     keep_alive_ = false;
     return absl::CancelledError(absl::StrCat("client connection failed: ", error.message()));
@@ -222,6 +248,7 @@ class Connection final : public HttpExchange {
   uint64_t unsent_bytes_ = 0;
   bool expects_continue_ = false;
   bool has_sent_response_ = false;
+  bool has_open_chunks_ = false;
   bool keep_alive_ = false;
 };
 
@@ -235,6 +262,10 @@ HttpServer::HttpServer(HttpLimits limits, TlsContext tls, HttpHandler handler)
 
 Task<void> HttpServer::Serve(Socket socket) {
   if (!connections_.EnsureCapacity()) co_return;
+  if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
+                 sizeof(kMaxUnsentBytes)) != 0) {
+    co_return;
+  }
   beast::tcp_stream stream(std::move(socket));
   ConnectionTable::Entry entry(connections_, [&stream] { stream.close(); });
   if (tls_ == nullptr) {

@@ -33,8 +33,7 @@ void AppendEscaped(absl::string_view text, std::string& output) {
 
 }  // namespace
 
-XmlWriter::XmlWriter(absl::string_view root_name)
-    : text_(R"(<?xml version="1.0" encoding="UTF-8"?>)") {
+XmlWriter::XmlWriter(absl::string_view root_name) : text_(kXmlDeclaration) {
   // Clients do not recognize an error document that has a namespace.
   Open(root_name, root_name == "Error" ? "" : R"(xmlns="http://s3.amazonaws.com/doc/2006-03-01/")");
 }

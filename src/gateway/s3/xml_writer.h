@@ -9,6 +9,8 @@
 
 namespace stripeline::gateway {
 
+inline constexpr absl::string_view kXmlDeclaration = R"(<?xml version="1.0" encoding="UTF-8"?>)";
+
 // Writes a response document in order. Element names must outlive the writer.
 class XmlWriter {
  public:

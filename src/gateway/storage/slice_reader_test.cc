@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -26,17 +27,11 @@ using testing::SizeIs;
 constexpr double kNodeRate = 10;
 constexpr double kUplinkRate = 1e9;
 
-// Piece i of one stripe is on node i. One server answers for `meta` and for all 14 nodes.
+// Piece i of one stripe is on node i. The fixture answers for `meta` and for all 14 nodes.
 class SliceReaderTest : public testing::Test {
  protected:
   SliceReaderTest() {
-    server_.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeView, this));
-    server_.Register<proto::ReadPieceRequest>(
-        [this](proto::ReadPieceRequest request, ServerCall& call) {
-          return ServePiece(std::move(request), call);
-        });
-    address_.port = server_.Listen(address_).value();
-    config_.metas.push_back({.name = "meta0", .address = address_});
+    config_.metas.push_back({.name = "meta0", .address = StartServer("meta0")});
     view_.mutable_cluster()->set_topology_version(1);
     proto::RackRecord& rack = *view_.add_racks();
     rack.set_name("r0");
@@ -74,14 +69,33 @@ class SliceReaderTest : public testing::Test {
     return EncodeWithIsal(blocks);
   }
 
+  TlsContext CreateTls(const std::string& name) const {
+    const KeyPair identity =
+        IssueCertificate(authority_, name, "127.0.0.1", {kControlPrivilege}).value();
+    return CreateMutualTls(identity, authority_.certificate).value();
+  }
+
+  Address StartServer(const std::string& name) {
+    RpcServer& server = servers_.emplace_back(loop_.executor(), CreateTls(name));
+    server.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeView, this));
+    server.Register<proto::ReadPieceRequest>(
+        [this](proto::ReadPieceRequest request, ServerCall& call) {
+          return ServePiece(std::move(request), call);
+        });
+    Address address{.host = "127.0.0.1", .name = name};
+    address.port = server.Listen(address).value();
+    return address;
+  }
+
   void AddNode(NodeId node_id) {
     proto::NodeRecord& node = *view_.add_nodes();
     node.set_node_id(node_id);
     node.set_reconciled(true);
     proto::NodeDeclaration& declaration = *node.mutable_declaration();
-    declaration.set_name(absl::StrCat("r0n", node_id));
-    declaration.set_host(address_.host);
-    declaration.set_port(address_.port);
+    const Address address = StartServer(absl::StrCat("r0n", node_id));
+    declaration.set_name(address.name);
+    declaration.set_host(address.host);
+    declaration.set_port(address.port);
     declaration.set_link_bytes_per_second(kNodeRate);
     declaration.set_placement_weight(1);
     view_.add_statuses()->set_alive(true);
@@ -119,16 +133,16 @@ class SliceReaderTest : public testing::Test {
   proto::StripeDetail stripe_;
   proto::ClusterView view_;
   std::vector<int> requested_indexes_;
-  Address address_{.host = "127.0.0.1"};
+  const KeyPair authority_ = CreateCertificateAuthority().value();
   ClusterConfig config_;
   prometheus::Registry registry_;
   SharedResources shared_{.config = config_,
-                          .cluster_tls = CreateEphemeralTls(),
+                          .cluster_tls = CreateTls("gateway0"),
                           .metrics = GatewayMetrics(registry_),
                           .slice_cache = SliceCache(0),
                           .digest_pool = BlockingPool(1)};
   EventLoop loop_;
-  RpcServer server_{loop_.executor(), shared_.cluster_tls};
+  std::deque<RpcServer> servers_;
   std::unique_ptr<Backend> backend_;
 };
 
