@@ -25,6 +25,7 @@ absl::StatusOr<Block> BlockTable::UpdateBlock(BlockIndex index, const proto::Blo
   for (const proto::BlockCopy& copy : record.copies()) {
     if (copy.state() != proto::COPY_LIVE || replica_count == entry.holders.size()) continue;
     ASSIGN_OR_RETURN(entry.copy_ids[replica_count], CopyId::FromBytes(copy.copy_id()));
+    entry.disk_indexes[replica_count] = copy.disk_index();
     entry.holders[replica_count++] = copy.node_id();
   }
   entries_[index] = entry;
@@ -59,7 +60,9 @@ std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe,
       const auto position = static_cast<size_t>(
           std::ranges::find(entry.holders, plan.inputs[input].holders[replica]) -
           entry.holders.begin());
-      if (position < entry.copy_ids.size()) binding.copy_ids[replica] = entry.copy_ids[position];
+      if (position == entry.copy_ids.size()) continue;
+      binding.copy_ids[replica] = entry.copy_ids[position];
+      binding.disk_indexes[replica] = entry.disk_indexes[position];
     }
     if (plan.kept[input].is_move()) binding.move_copy_id = CopyId::Generate();
     bindings.push_back(binding);

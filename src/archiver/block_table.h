@@ -18,7 +18,7 @@ namespace stripeline {
 // Removes the holders that registered after `topology` was taken.
 void ExcludeUnknownHolders(const Topology& topology, Block& block);
 
-// The IDs of a batch's blocks and their live replicas, by BlockIndex: 84 bytes a block.
+// The IDs of a batch's blocks and their live replicas, by BlockIndex: 88 bytes a block.
 class BlockTable {
  public:
   // Both return what the batch engine needs to know of the block.
@@ -42,6 +42,7 @@ class BlockTable {
     std::array<CopyId, std::tuple_size_v<ReplicaNodes>> copy_ids;
     ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
     uint32_t crc32c = 0;
+    std::array<uint8_t, std::tuple_size_v<ReplicaNodes>> disk_indexes{};
   };
 
   std::deque<Entry> entries_;  // Grows without copying gigabytes.

@@ -82,6 +82,7 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   proto::DeleteCopiesRequest request;
   request.set_cause(GetCauseName(batch.cause));
   request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
+  request.mutable_disk_indexes()->Assign(batch.disk_indexes.begin(), batch.disk_indexes.end());
   ControlChannel& channel =
       batch.cause == proto::TOMBSTONE_SPARE_REPLICA ? archival_channel_ : repair_channel_;
   const auto response = co_await channel.Call<proto::DeleteCopiesResponse>(

@@ -15,6 +15,11 @@ namespace stripeline {
 using NodeId = uint32_t;
 using RackId = uint32_t;
 
+// Identifies a disk among those that its node has or has had. It fits in one byte.
+using DiskIndex = uint32_t;
+inline constexpr DiskIndex kAnyDisk = 255;  // Above every index.
+inline constexpr size_t kMaxDisksPerNode = 100;
+
 inline constexpr size_t kIdSizeBytes = 16;
 
 // The representation shared by all 128-bit IDs. Byte order is big-endian, so IDs and their

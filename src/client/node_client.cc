@@ -12,6 +12,7 @@ Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node
   request.set_copy_id(range.copy_id.ToBytes());
   request.set_offset(range.offset);
   request.set_length(range.length);
+  request.set_disk_index(range.disk_index);
   request.set_trim_chunks(true);
   std::string bytes;
   options.response_payload = &bytes;

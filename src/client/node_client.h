@@ -22,6 +22,7 @@ struct PieceRange {
   BlockId block_id;
   uint64_t offset = 0;
   uint64_t length = 0;  // At most kMaxPieceReadBytes.
+  DiskIndex disk_index = 0;
 };
 
 // Returns exactly the requested bytes, verified against their write-time checksums. NotFound if the

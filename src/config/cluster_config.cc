@@ -9,6 +9,9 @@
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <limits>
+#include <set>
+
+#include "base/ids.h"
 
 namespace stripeline {
 namespace {
@@ -58,6 +61,7 @@ void ReadClusterTable(const TomlTable& table, ClusterConfig& config) {
 void ReadArchiveTable(const TomlTable& table, ClusterConfig& config) {
   if (auto value = table.Find("link_share")) config.link_share = value->AsShare();
   if (auto value = table.Find("repair_share")) config.repair_share = value->AsShare();
+  if (auto value = table.Find("disk_share")) config.disk_share = value->AsShare();
   if (auto value = table.Find("max_pieces_per_rack")) {
     config.max_pieces_per_rack = static_cast<int>(value->AsInteger(1, 4));
   }
@@ -129,6 +133,31 @@ class ProcessReader {
     if (auto value = table.Find("placement_weight")) {
       node.placement_weight = value->AsNumber(0, 1e9);
     }
+    ReadDiskKeys(table, node);
+  }
+
+  void ReadDiskKeys(const TomlTable& table, ProcessConfig& node) const {
+    if (table.Find("disk_access_ms") || table.Find("disk_mbyte_s")) {
+      node.disk_access_s = table.Get("disk_access_ms").AsNumber(0, 1000) / 1e3;
+      node.disk_bytes_per_s = table.Get("disk_mbyte_s").AsNumber(0.1, 1e6) * 1e6;
+    }
+    const std::optional<TomlValue> disks = table.Find("disks");
+    if (!disks) {
+      node.disks = {NormalizeDirectory(node.data_directory)};
+      return;
+    }
+    if (table.Find("data_directory")) disks->Fail("expected either disks or data_directory");
+    for (const TomlValue& value : disks->AsArray()) {
+      if (value.AsString().empty()) value.Fail("expected a directory");
+      const auto path = NormalizeDirectory(config_.directory / value.AsString());
+      if (std::ranges::find(node.disks, path) != node.disks.end()) {
+        value.Fail(absl::StrCat("duplicate disk \"", path.string(), "\""));
+      }
+      node.disks.push_back(path);
+    }
+    if (node.disks.empty() || node.disks.size() > kMaxDisksPerNode) {
+      disks->Fail(absl::StrCat("expected 1 to ", kMaxDisksPerNode, " disks"));
+    }
   }
 
   void ClaimResources(const TomlTable& table, const ProcessConfig& process) {
@@ -146,7 +175,11 @@ class ProcessReader {
     for (int offset = 0; offset < kPortsPerProcess; ++offset) {
       claim(process.address.WithPortOffset(offset).ToString());
     }
-    claim(absl::StrCat(process.address.host, ":", (process.data_directory / "").string()));
+    std::set<std::filesystem::path> directories(process.disks.begin(), process.disks.end());
+    directories.insert(NormalizeDirectory(process.data_directory));
+    for (const std::filesystem::path& directory : directories) {
+      claim(absl::StrCat(process.address.host, ":", (directory / "").string()));
+    }
   }
 
   const ClusterConfig& config_;
@@ -191,6 +224,10 @@ absl::StatusOr<ClusterConfig> ReadClusterConfig(const TomlTable& root,
 std::string GetRoleName(Role role) {
   static constexpr std::array kNames = {"node", "meta", "gateway", "archiver"};
   return kNames.at(static_cast<size_t>(role));
+}
+
+std::filesystem::path NormalizeDirectory(const std::filesystem::path& path) {
+  return (path / "").lexically_normal().parent_path();
 }
 
 bool IsLoopbackHost(const std::string& host) {

@@ -27,6 +27,9 @@ struct RackConfig {
   std::optional<double> link_share;  // Overrides ClusterConfig::link_share for this rack's links.
 };
 
+// Returns `path` without "." and ".." components and without a trailing slash.
+std::filesystem::path NormalizeDirectory(const std::filesystem::path& path);
+
 // Returns whether `host` is "localhost" or a loopback address.
 bool IsLoopbackHost(const std::string& host);
 
@@ -37,10 +40,13 @@ struct ProcessConfig {
   Address address;
   std::filesystem::path data_directory;  // Absolute.
 
-  std::string rack;                        // node
-  double link_bytes_per_s = 0;             // node
-  std::optional<uint64_t> capacity_bytes;  // node; the file system's size if absent
-  double placement_weight = 1;             // node
+  std::string rack;                          // node
+  std::vector<std::filesystem::path> disks;  // node; absolute; `data_directory` by default
+  std::optional<double> disk_access_s;       // node; nominal, measured if absent
+  std::optional<double> disk_bytes_per_s;    // node; set if `disk_access_s` is
+  double link_bytes_per_s = 0;               // node
+  std::optional<uint64_t> capacity_bytes;    // node; of each disk, or its file system's size
+  double placement_weight = 1;               // node
 
   bool is_voter = true;  // meta
 };
@@ -59,6 +65,7 @@ struct ClusterConfig {
   // [archive]
   double link_share = 0.3;
   double repair_share = 0.2;
+  double disk_share = 0.5;
   int max_pieces_per_rack = 4;
   std::string stripe_policy = "locality";
   int concurrency_factor = 1;

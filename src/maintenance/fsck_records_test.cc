@@ -155,7 +155,10 @@ TEST_F(FsckRecordsTest, AnObjectThatChangesDuringTheCheckIsNotBroken) {
 TEST_F(FsckRecordsTest, AStripeIsDegradedWhileAPieceHasOnlyASpare) {
   EditPiece(0, [&](proto::BlockRecord& piece) {
     piece.mutable_copies(0)->set_state(proto::COPY_DAMAGED);
-    SetBlockCopy(piece, /*node_id=*/1, MakeId(), proto::COPY_SPARE);
+    proto::BlockCopy spare;
+    spare.set_node_id(1);
+    spare.set_copy_id(MakeId());
+    SetBlockCopy(piece, spare, proto::COPY_SPARE);
   });
   ExpectProblem(RunFsck(), "degraded_stripe", "loss_margin=3");
 }

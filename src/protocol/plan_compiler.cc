@@ -78,6 +78,7 @@ class PlanCompiler {
       source.set_block_id(binding.block_id.ToBytes());
       source.set_length(plan_.inputs[input].length);
       source.set_crc32c(binding.crc32c);
+      source.set_disk_index(binding.disk_indexes[holder]);
     }
     return index;
   }

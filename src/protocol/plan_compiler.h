@@ -22,6 +22,7 @@ struct InputBinding {
   uint32_t crc32c = 0;
   // Parallel to PlanInput::holders.
   std::array<CopyId, std::tuple_size_v<ReplicaNodes>> copy_ids;
+  std::array<uint8_t, std::tuple_size_v<ReplicaNodes>> disk_indexes{};
   // The new copy, if the plan moves this input's kept replica.
   CopyId move_copy_id;
 };

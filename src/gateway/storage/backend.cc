@@ -66,7 +66,8 @@ Task<absl::StatusOr<std::string>> Backend::ReadCopy(ReadCostModel::Ticket ticket
   const PieceRange range{.copy_id = CopyId::FromBytes(copy.copy_id()).value(),
                          .block_id = BlockId::FromBytes(block_id).value(),
                          .offset = offset,
-                         .length = ticket.byte_count};
+                         .length = ticket.byte_count,
+                         .disk_index = copy.disk_index()};
   absl::StatusOr<std::string> bytes = co_await ReadPieceRange(
       read_client_, cluster_.GetAddress(ticket.node), range, {.timeout = timeout});
   const bool is_bad_copy = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());

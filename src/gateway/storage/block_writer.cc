@@ -73,6 +73,7 @@ void BlockWriter::StartSend(Replica& replica, proto::WritePieceRequest request, 
           replica.status.Update(response.status());
           if (response.ok() && response->durable()) {
             replica.synced_incarnation = response->incarnation();
+            replica.disk_index = response->disk_index();
           }
           --replica.pending_count;
           self->answered_.NotifyAll();
@@ -116,6 +117,7 @@ Task<absl::Status> BlockWriter::CopyFromSyncedReplicas(Replica& replica) {
     proto::BlockCopy& copy = *location->block.add_copies();
     copy.set_copy_id(synced.copy_id());
     copy.set_node_id(synced.node_id());
+    copy.set_disk_index(synced.disk_index());
   }
   for (uint64_t offset = 0; offset < length_ && replica.status.ok(); offset += kSliceBytes) {
     absl::StatusOr<std::string> bytes =
@@ -139,6 +141,7 @@ proto::WrittenBlock BlockWriter::DescribeBlock() const {
     proto::SyncedCopy& copy = *block.add_copies();
     copy.set_copy_id(replica.location.copy_id());
     copy.set_node_id(replica.location.node_id());
+    copy.set_disk_index(replica.disk_index);
     copy.set_incarnation(*replica.synced_incarnation);
   }
   return block;

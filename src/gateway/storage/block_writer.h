@@ -38,6 +38,7 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
     absl::Status status;
     int pending_count = 0;
     std::optional<uint64_t> synced_incarnation;
+    DiskIndex disk_index = 0;  // Once it is synced.
   };
 
   proto::WritePieceRequest MakeRequest(uint64_t offset, std::string_view bytes) const;

@@ -1,14 +1,15 @@
 #include "protocol/archival/reclaim_queue.h"
 
 #include <algorithm>
-#include <iterator>
+#include <span>
 
 namespace stripeline {
 
 void ReclaimQueue::AddTombstone(const proto::CopyRecord& record) {
   if (record.state() != proto::COPY_TOMBSTONED || copy_ids_.size() >= kMaxCopyCount) return;
   if (!copy_ids_.emplace(record.node_id(), record.copy_id()).second) return;
-  queues_[{record.node_id(), record.tombstone_cause()}].copy_ids.push_back(record.copy_id());
+  queues_[{record.node_id(), record.tombstone_cause()}].copies.emplace_back(
+      record.copy_id(), record.block_id().empty() ? kAnyDisk : record.disk_index());
 }
 
 std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
@@ -17,22 +18,23 @@ std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
       kBatchInterval, FromSeconds(static_cast<double>(queues_.size()) / kMaxBatchesPerSecond));
   std::vector<DeleteBatch> batches;
   for (auto& [key, queue] : queues_) {
-    if (queue.copy_ids.empty() || queue.is_in_flight) continue;
+    if (queue.copies.empty() || queue.is_in_flight) continue;
     const auto [node, cause] = key;
     if (!is_reachable(node)) {
-      for (const std::string& copy_id : queue.copy_ids) copy_ids_.erase({node, copy_id});
-      queue.copy_ids.clear();
+      for (const auto& [copy_id, disk_index] : queue.copies) copy_ids_.erase({node, copy_id});
+      queue.copies.clear();
       continue;
     }
-    const bool is_full = queue.copy_ids.size() >= kMaxBatchSize;
+    const bool is_full = queue.copies.size() >= kMaxBatchSize;
     if (!is_flushing && !is_full && now < queue.next_batch_at) continue;
 
-    const auto first = is_full ? queue.copy_ids.end() - kMaxBatchSize : queue.copy_ids.begin();
-    batches.push_back({.node = node,
-                       .cause = cause,
-                       .copy_ids = {std::make_move_iterator(first),
-                                    std::make_move_iterator(queue.copy_ids.end())}});
-    queue.copy_ids.erase(first, queue.copy_ids.end());
+    const auto first = is_full ? queue.copies.end() - kMaxBatchSize : queue.copies.begin();
+    DeleteBatch& batch = batches.emplace_back(DeleteBatch{.node = node, .cause = cause});
+    for (auto& [copy_id, disk_index] : std::span(first, queue.copies.end())) {
+      batch.copy_ids.push_back(std::move(copy_id));
+      batch.disk_indexes.push_back(disk_index);
+    }
+    queue.copies.erase(first, queue.copies.end());
     queue.is_in_flight = true;
     queue.next_batch_at = now + interval;
   }

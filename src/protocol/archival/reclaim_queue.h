@@ -20,6 +20,7 @@ struct DeleteBatch {
   NodeId node = 0;
   proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED;
   std::vector<std::string> copy_ids;
+  std::vector<DiskIndex> disk_indexes;  // Parallel to `copy_ids`; kAnyDisk if unknown.
 };
 
 // Decides which copies to delete and when. It is the only source of delete requests, and accepts
@@ -55,7 +56,7 @@ class ReclaimQueue {
 
  private:
   struct NodeQueue {
-    std::vector<std::string> copy_ids;
+    std::vector<std::pair<std::string, DiskIndex>> copies;
     bool is_in_flight = false;
     TimePoint next_batch_at;
   };

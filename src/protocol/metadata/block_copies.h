@@ -38,17 +38,17 @@ inline const proto::BlockCopy* FindBlockCopy(const proto::BlockRecord& block, No
   return copy == block.copies().end() ? nullptr : &*copy;
 }
 
-// Sets the state of a copy, adding the copy if `block` does not have it.
-inline void SetBlockCopy(proto::BlockRecord& block, NodeId node_id, const std::string& copy_id,
-                         proto::CopyState state) {
-  for (proto::BlockCopy& copy : *block.mutable_copies()) {
-    if (copy.node_id() != node_id || copy.copy_id() != copy_id) continue;
-    copy.set_state(state);
-    return;
-  }
-  proto::BlockCopy& copy = *block.add_copies();
-  copy.set_copy_id(copy_id);
-  copy.set_node_id(node_id);
+// Sets the state and disk of the copy at `location`, adding it if `block` does not have it.
+// `Location` is any message with a copy_id, a node_id and a disk_index.
+template <typename Location>
+void SetBlockCopy(proto::BlockRecord& block, const Location& location, proto::CopyState state) {
+  const auto known = std::ranges::find_if(*block.mutable_copies(), [&](const auto& candidate) {
+    return candidate.node_id() == location.node_id() && candidate.copy_id() == location.copy_id();
+  });
+  proto::BlockCopy& copy = known == block.mutable_copies()->end() ? *block.add_copies() : *known;
+  copy.set_copy_id(location.copy_id());
+  copy.set_node_id(location.node_id());
+  copy.set_disk_index(location.disk_index());
   copy.set_state(state);
 }
 

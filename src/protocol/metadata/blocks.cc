@@ -38,6 +38,7 @@ proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::B
   proto::CopyRecord record;
   record.set_copy_id(copy.copy_id());
   record.set_node_id(copy.node_id());
+  record.set_disk_index(copy.disk_index());
   record.set_state(copy.state());
   record.set_block_id(block.block_id());
   record.set_length(block.length());
@@ -56,7 +57,10 @@ void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
   }
   for (proto::BlockCopy& copy : *after.mutable_copies()) {
     const proto::BlockCopy* old_copy = FindBlockCopy(before, copy.node_id(), copy.copy_id());
-    if (old_copy != nullptr && old_copy->state() == copy.state()) continue;
+    if (old_copy != nullptr && old_copy->state() == copy.state() &&
+        old_copy->disk_index() == copy.disk_index()) {
+      continue;
+    }
     if (copy.state() != proto::COPY_SPARE && !copy.job_id().empty()) {
       proto::JobCounters& job = state.GetJobCounters(copy.job_id());
       job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
@@ -159,7 +163,7 @@ void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_i
   if (!copy || (copy->state() != proto::COPY_LIVE && copy->state() != proto::COPY_SPARE)) return;
   const proto::BlockRecord before = state.GetBlock(copy->block_id());
   proto::BlockRecord after = before;
-  SetBlockCopy(after, node_id, copy->copy_id(), proto::COPY_DAMAGED);
+  SetBlockCopy(after, *copy, proto::COPY_DAMAGED);
   UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
 }
 

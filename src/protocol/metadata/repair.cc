@@ -36,8 +36,7 @@ absl::Status AddCopies(Transaction& state, const std::string& attempt_id,
       return absl::FailedPreconditionError(
           absl::StrCat("copy_id=", EncodeHex(copy.copy_id()), " is already live"));
     }
-    SetBlockCopy(block, copy.node_id(), copy.copy_id(),
-                 repair.add_as_spares() ? proto::COPY_SPARE : proto::COPY_LIVE);
+    SetBlockCopy(block, copy, repair.add_as_spares() ? proto::COPY_SPARE : proto::COPY_LIVE);
   }
   return absl::OkStatus();
 }

@@ -71,7 +71,7 @@ absl::StatusOr<proto::BlockRecord> MakeDataPiece(const Reader& state,
     copy.set_state(proto::COPY_SPARE);
     copy.set_job_id(commit.job_id());
   }
-  SetBlockCopy(block, kept.node_id(), kept.copy_id(), proto::COPY_LIVE);
+  SetBlockCopy(block, kept, proto::COPY_LIVE);
   return block;
 }
 
@@ -93,7 +93,7 @@ absl::StatusOr<proto::BlockRecord> MakeParityPiece(const Reader& state,
   block.set_length(parity.length());
   block.set_crc32c(parity.crc32c());
   block.set_fingerprint(parity.fingerprint());
-  SetBlockCopy(block, parity.node_id(), parity.copy_id(), proto::COPY_LIVE);
+  SetBlockCopy(block, parity, proto::COPY_LIVE);
   return block;
 }
 

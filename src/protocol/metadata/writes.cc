@@ -85,7 +85,7 @@ absl::StatusOr<uint64_t> InsertWrittenBlocks(Transaction& state,
     block.set_bucket(request.bucket());
     block.set_key(request.key());
     for (const proto::SyncedCopy& copy : written.copies()) {
-      SetBlockCopy(block, copy.node_id(), copy.copy_id(), proto::COPY_LIVE);
+      SetBlockCopy(block, copy, proto::COPY_LIVE);
     }
     InsertBlock(state, block);
 

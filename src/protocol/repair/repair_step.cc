@@ -86,6 +86,9 @@ ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string
   source.set_block_id(block.block_id());
   source.set_length(block.length());
   source.set_crc32c(block.crc32c());
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.copy_id() == copy_id) source.set_disk_index(copy.disk_index());
+  }
   return {.source = source, .fingerprint = block.fingerprint()};
 }
 

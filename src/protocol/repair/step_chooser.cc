@@ -19,6 +19,7 @@ InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& hold
     for (const proto::BlockCopy& copy : block.copies()) {
       if (copy.node_id() != holders[index] || copy.state() == proto::COPY_DAMAGED) continue;
       binding.copy_ids[index] = *CopyId::FromBytes(copy.copy_id());
+      binding.disk_indexes[index] = copy.disk_index();
     }
   }
   return binding;
