@@ -1,5 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(Stripeline VERSION 0.1.0 LANGUAGES C CXX)
+file(STRINGS src/base/version.h version_line REGEX kVersion)
+string(REGEX MATCH "[0-9]+\\.[0-9]+\\.[0-9]+" version "${version_line}")
+project(Stripeline VERSION ${version} LANGUAGES C CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "Stripeline needs clang 19 or later (g++ 12 miscompiles coroutines); found "
@@ -19,7 +21,7 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 # A library may depend only on those before it.
 foreach(layer base coding topology placement pricing striping planning scheduling protocol config
-    net client store metalog meta node gateway dispatch maintenance sim archiver cli)
+    net client store metalog meta node gateway dispatch maintenance monitoring sim archiver cli)
   add_subdirectory(src/${layer})
 endforeach()
 

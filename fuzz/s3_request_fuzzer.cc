@@ -44,8 +44,8 @@ void CheckRequest(absl::string_view input) {
   absl::StatusOr<Target> target = ParseTarget(request.target);
   if (!target.ok()) return;
   STRIPELINE_CHECK(ParseTarget(EncodeUriPath(target->path))->key == target->key);
-  Authenticator authenticator({.access_key = "access", .secret_key = "secret"});
-  STRIPELINE_CHECK(!authenticator.Authenticate(request, *target, now).ok());
+  const auto find_secret = [](absl::string_view) { return absl::StatusOr<std::string>("secret"); };
+  STRIPELINE_CHECK(!Authenticator().Authenticate(request, *target, find_secret, now).ok());
   MoveQueryToHeaders(*target, request.headers);
   FindRoute(request.method, *target, request.headers).IgnoreError();
 }

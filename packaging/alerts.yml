@@ -15,6 +15,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} nodes are down. Follow their repair with `stripeline status`."
+      - alert: StripelineDataUnreadable
+        expr: >
+          stripeline_archiver_impaired_blocks{state="unreadable"}
+          + stripeline_archiver_impaired_stripes{state="unreadable"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} blocks or stripes are unreadable. Bring back the nodes that `stripeline status` names."
+      - alert: StripelineRepairBacklog
+        expr: stripeline_archiver_repair_backlog_bytes > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Data has lacked redundancy for six hours. See `stripeline status`.
       - alert: StripelineMetadataVoterMissing
         expr: max(stripeline_metadata_members) < 5 or sum(stripeline_metadata_ready) < 5
         for: 5m
@@ -61,6 +75,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The latest job failed. `stripeline archive status` gives the cause.
+      - alert: StripelineWindowMissed
+        expr: stripeline_archiver_job_missed_window == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The latest job missed its window. `stripeline archive list` shows the bytes left.
       - alert: StripelineJobStalled
         expr: >
           changes(stripeline_archiver_job_archived_bytes[30m]) == 0

@@ -1,1 +1,1 @@
-stripeline_library(archiver DEPS dispatch maintenance sim)
+stripeline_library(archiver DEPS dispatch maintenance monitoring sim)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "archiver/meta_retry.h"
+#include "base/units.h"
 #include "planning/plan_validator.h"
 
 namespace stripeline {
@@ -29,6 +30,9 @@ constexpr Duration kReclaimPollInterval = 20ms;
 constexpr Duration kReclaimIdleTimeout = 500ms;
 
 constexpr Duration kProgressInterval = 1s;
+// A job counts as stalled once its counters are this old, or have not grown for this long.
+constexpr Duration kMaxCounterAge = 4s;
+constexpr Duration kMaxCommitInterval = 30s;
 // Spaces out the writes of a record with a long stripe list.
 constexpr double kPersistBytesPerSecond = 100e3;
 constexpr size_t kMaxReservedAttempts = 2000;
@@ -230,13 +234,35 @@ Task<void> ArchiveJob::MonitorProgress() {
   while (!co_await has_ended_.WaitFor(kProgressInterval)) {
     if (record_.deadline_ms() != 0 && GetUnixMilliseconds() >= record_.deadline_ms()) Stop();
     co_await RefreshCounters();
-    meter_.AddSample(Clock::now(), counters_.archived_bytes());
+    UpdateMeter();
     if (Clock::now() < next_persist_at) continue;
     next_persist_at = Clock::now() + persist_interval;
     if (const absl::Status status = co_await Persist(); !status.ok()) {
       spdlog::error("Storing the job's progress failed: {}", status.ToString());
     }
   }
+}
+
+void ArchiveJob::UpdateMeter() {
+  // The rate before a pause or at other caps says nothing about the rest of the job.
+  const Topology& topology = services_.directory.topology();
+  const double total_cap =
+      topology.total_cap(LinkKind::kUplinkOut) + topology.total_cap(LinkKind::kNodeOut);
+  if (std::exchange(metered_total_cap_, total_cap) != total_cap ||
+      record_.state() != proto::JOB_STATE_RUNNING) {
+    meter_ = {};
+  }
+  meter_.AddSample(Clock::now(), counters_.archived_bytes());
+}
+
+std::string ArchiveJob::GetStallCause(const std::string& admission_cause) const {
+  const TimePoint now = Clock::now();
+  if (now - counters_time_ > kMaxCounterAge) {
+    return "the metadata service has not answered for " + FormatDuration(now - counters_time_);
+  }
+  const Duration idle_time = meter_.GetIdleTime();
+  if (!admission_cause.empty() || idle_time < kMaxCommitInterval) return admission_cause;
+  return "no stripe was committed for " + FormatDuration(idle_time);
 }
 
 Task<void> ArchiveJob::RefreshCounters() {
@@ -246,6 +272,7 @@ Task<void> ArchiveJob::RefreshCounters() {
   request.set_job_id(id_.ToBytes());
   const auto response = co_await CallUntilAnswered(services_.meta, std::move(request));
   if (response.ok() && response->jobs_size() == 1) counters_ = response->jobs(0).counters();
+  counters_time_ = Clock::now();
 }
 
 void ArchiveJob::SetPhase(proto::JobState phase) {
@@ -288,16 +315,19 @@ proto::JobRecord ArchiveJob::GetCurrentRecord() const {
 }
 
 void ArchiveJob::AddProgressFields(proto::JobStatus& status) const {
-  status.set_stall_cause(stall_cause_);
+  status.set_stall_cause(GetStallCause(stall_cause_));
   status.set_rate_bytes_s(meter_.GetRate());
   if (!run_) return;
   const BatchEngine& engine = run_->engine();
   const BatchProgress progress = engine.GetProgress();
   status.set_stripes_in_flight(progress.stripes_in_flight);
-  status.set_stall_cause(progress.stall_cause);
+  status.set_stall_cause(GetStallCause(progress.stall_cause));
   for (const LinkId link : engine.GetBottleneckLinks(kReportedBottleneckCount)) {
     status.add_bottleneck_links(engine.topology().GetLinkName(link));
+    const LinkUsage usage = engine.GetLinkUsage(link);
+    status.add_bottleneck_cap_uses(usage.granted_rate / usage.cap);
   }
+  if (record_.state() == proto::JOB_STATE_PAUSED || !status.stall_cause().empty()) return;
   if (progress.remaining_time && progress.remaining_bytes > 0) {
     // Later segments are assumed to go at the pace of this one.
     const uint64_t remaining_bytes =

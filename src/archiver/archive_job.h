@@ -8,8 +8,8 @@
 
 #include "archiver/batch_run.h"
 #include "archiver/leader_services.h"
-#include "archiver/progress_meter.h"
 #include "archiver/selection.h"
+#include "monitoring/progress_meter.h"
 #include "proto/archiver.pb.h"
 #include "protocol/archival/job_state.h"
 
@@ -60,6 +60,8 @@ class ArchiveJob {
   Task<void> ExecuteRun(std::unique_ptr<BatchRun> run);
   Task<void> WaitForReclaim();
   Task<void> MonitorProgress();
+  void UpdateMeter();
+  std::string GetStallCause(const std::string& admission_cause) const;
   Task<void> RefreshCounters();
   void SetPhase(proto::JobState phase);
   void Stop();
@@ -73,6 +75,7 @@ class ArchiveJob {
   proto::JobRecord record_;  // Without the stripe list and the progress of `run_`.
   proto::ArchiveSelection selection_;
   proto::JobCounters counters_;
+  TimePoint counters_time_ = Clock::now();
   proto::JobState phase_ = proto::JOB_STATE_SELECTING;  // The state unless paused or ended.
   std::unique_ptr<BatchRun> run_;
   // Of the current pass: what was archived before it plus what it has listed, and what its finished
@@ -82,6 +85,7 @@ class ArchiveJob {
   std::vector<SkipSummary> skipped_;
   std::string stall_cause_;
   ProgressMeter meter_;
+  double metered_total_cap_ = 0;
   Semaphore persist_lock_{1};
   Semaphore refresh_lock_{1};
   Event is_stopping_;

@@ -12,14 +12,14 @@
 #include <utility>
 #include <vector>
 
-#include "archiver/archiver_metrics.h"
 #include "archiver/leader.h"
-#include "archiver/status_html.h"
-#include "archiver/status_page.h"
 #include "base/argument_vector.h"
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "config/files.h"
+#include "monitoring/archiver_metrics.h"
+#include "monitoring/status_html.h"
+#include "monitoring/status_page.h"
 #include "net/rpc.h"
 
 namespace stripeline {
@@ -71,6 +71,7 @@ class Archiver {
     RegisterHandler(&Leader::ControlJob);
     RegisterHandler(&Leader::SetShare);
     RegisterHandler(&Leader::PlanJob);
+    RegisterHandler(&Leader::GetRedundancy);
     CO_RETURN_IF_ERROR(
         server_.Listen(context_.process.address.WithPortOffset(kJobControlPortOffset)).status());
     CO_RETURN_IF_ERROR(ServeStatusPage(context_, [this] { return RenderPage(); }));
@@ -107,9 +108,11 @@ class Archiver {
     return leader_->GetSnapshot();
   }
 
-  std::string RenderPage() const {
-    if (const auto snapshot = GetSnapshot()) return RenderLeaderPage(*snapshot);
-    return RenderStandbyPage(context_.process.name, leadership_.leader_name);
+  Task<std::string> RenderPage() {
+    const ClusterReport report = co_await CollectClusterReport(context_.config, meta_);
+    if (const auto snapshot = GetSnapshot()) co_return RenderLeaderPage(*snapshot, report);
+    co_return RenderStandbyPage(context_.process,
+                                context_.config.FindProcess(leadership_.leader_name), report);
   }
 
   void BecomeLeader() {

@@ -104,10 +104,7 @@ Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::FindJob(std::strin
 
 absl::StatusOr<std::shared_ptr<ArchiveJob>> JobManager::RestoreJob(const proto::StoredJob& stored) {
   ASSIGN_OR_RETURN(const JobId id, JobId::FromBytes(stored.job_id()));
-  proto::JobRecord record;
-  if (!record.ParseFromString(stored.description())) {
-    return absl::DataLossError("a job record is unreadable: job_id=" + id.ToHex());
-  }
+  ASSIGN_OR_RETURN(proto::JobRecord record, ParseJobRecord(stored));
   return std::make_shared<ArchiveJob>(services_, id, std::move(record), stored.counters());
 }
 

@@ -89,6 +89,7 @@ Task<absl::Status> Leader::Start() {
   RefreshDirectory();
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
+  Spawn(context_.executor, redundancy_.RunForever());
   reclaimer_.Start();
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
                       ParseMaintenanceOptions(context_.config));
@@ -150,11 +151,18 @@ Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobReque
   co_return co_await ForecastJob(services_, request.selection(), window);
 }
 
+Task<absl::StatusOr<proto::RedundancyReport>> Leader::GetRedundancy(
+    proto::GetRedundancyRequest /*request*/) {
+  co_await redundancy_.Refresh();
+  co_return redundancy_.GetReport();
+}
+
 StatusSnapshot Leader::GetSnapshot() const {
   const Topology& topology = directory_.topology();
   const ArchiveJob* job = jobs_.latest_job();
   const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
-  StatusSnapshot snapshot{.now_unix_ms = GetUnixMilliseconds(),
+  StatusSnapshot snapshot{.redundancy = redundancy_.GetReport(),
+                          .now_unix_ms = GetUnixMilliseconds(),
                           .uplinks = ListUplinkLoads(directory_, run),
                           .read_p99_s = read_latency_.GetP99Seconds(),
                           .queued_delete_count = reclaimer_.queued_copy_count(),
@@ -166,6 +174,11 @@ StatusSnapshot Leader::GetSnapshot() const {
   if (run != nullptr) snapshot.latest_plan = run->latest_plan();
   AddLeaderFields(snapshot.job);
   for (NodeId node = 0; node < topology.node_count(); ++node) {
+    // The directory may be one poll behind a view that was restored with fewer nodes.
+    if (node >= watcher_.topology().node_count() ||
+        watcher_.node(node).mode() == proto::NODE_DRAINED)
+      continue;
+    ++snapshot.node_count;
     if (topology.node_state(node).alive) ++snapshot.live_node_count;
   }
   return snapshot;

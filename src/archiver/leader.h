@@ -6,11 +6,12 @@
 #include "archiver/job_manager.h"
 #include "archiver/leader_services.h"
 #include "archiver/lease_service.h"
-#include "archiver/read_latency.h"
 #include "archiver/reclaimer.h"
-#include "archiver/status_snapshot.h"
 #include "client/cluster_view.h"
 #include "dispatch/plan_runner.h"
+#include "monitoring/read_latency.h"
+#include "monitoring/redundancy_monitor.h"
+#include "monitoring/status_snapshot.h"
 #include "net/role.h"
 
 namespace stripeline {
@@ -34,6 +35,7 @@ class Leader {
   Task<absl::StatusOr<proto::ControlJobResponse>> ControlJob(proto::ControlJobRequest request);
   Task<absl::StatusOr<proto::SetShareResponse>> SetShare(proto::SetShareRequest request);
   Task<absl::StatusOr<proto::PlanJobResponse>> PlanJob(proto::PlanJobRequest request);
+  Task<absl::StatusOr<proto::RedundancyReport>> GetRedundancy(proto::GetRedundancyRequest request);
 
   // For metrics and the status page.
   StatusSnapshot GetSnapshot() const;
@@ -60,6 +62,7 @@ class Leader {
   LeaderServices services_;
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
+  RedundancyMonitor redundancy_{meta_, watcher_};
   Semaphore share_lock_{1};
   Semaphore forecast_slot_{1};
   bool is_started_ = false;

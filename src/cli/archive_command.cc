@@ -8,6 +8,8 @@
 #include "cli/archive_selection.h"
 #include "cli/command.h"
 #include "client/archiver_client.h"
+#include "client/meta_client.h"
+#include "monitoring/job_summary.h"
 #include "protocol/archival/job_state.h"
 
 namespace stripeline {
@@ -129,6 +131,21 @@ Task<absl::Status> ShowStatus(ClientContext& context, const StatusFlags& flags) 
   co_return absl::OkStatus();
 }
 
+// Reads the metadata, so it needs no archiver.
+Task<absl::Status> ListJobs(ClientContext& context) {
+  MetaClient meta(context.executor, context.tls, context.config);
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.Call(proto::ListJobsRequest()));
+  CO_ASSIGN_OR_RETURN(const auto jobs, ParseJobHistory(stored, GetUnixMilliseconds()));
+  if (context.is_json) {
+    nlohmann::json entries = nlohmann::json::array();
+    for (const proto::JobStatus& job : jobs) entries.push_back(ConvertToJson(job));
+    PrintJson({{"jobs", entries}});
+  } else {
+    std::cout << FormatJobList(jobs);
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> ControlJob(ClientContext& context, proto::ControlJobRequest::Action action) {
   proto::ControlJobRequest request;
   request.set_action(action);
@@ -189,6 +206,8 @@ void DefineArchive(CLI::App& root) {
   auto [status, status_flags] = AddCommand(archive, "status", "Show a job", ShowStatus);
   status.add_option("--job", status_flags.job_id, "A job ID; the default is the latest job");
   status.add_flag("--follow", status_flags.is_following, "Show progress until the job ends");
+
+  SetClientAction(*archive.add_subcommand("list", "List recent jobs and their results"), ListJobs);
 
   AddControlCommand(archive, "pause", "Start no more stripes; those in flight finish",
                     proto::ControlJobRequest::ACTION_PAUSE);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "monitoring/job_summary.h"
 #include "protocol/archival/job_state.h"
 
 namespace stripeline {
@@ -56,7 +57,7 @@ std::string FormatProgressSummary(const proto::JobStatus& status) {
                       FormatByteSize(status.rate_bytes_s()), FormatByteSize(status.freed_bytes()));
   if (status.eta_s() > 0) text += ", ETA " + FormatSeconds(status.eta_s());
   if (!status.stall_cause().empty()) return text + ", waiting: " + status.stall_cause();
-  if (!status.bottleneck_links().empty()) text += ", bottleneck " + status.bottleneck_links(0);
+  if (!status.bottleneck_links().empty()) text += ", bottleneck " + DescribeBottleneck(status);
   return text;
 }
 
@@ -83,6 +84,10 @@ json ConvertToJson(const proto::JobStatus& status) {
   for (const auto& [scope, share] : status.share_overrides()) share_overrides[scope] = share;
   return {{"job_id", EncodeHex(record.job_id())},
           {"state", GetJobStateName(record.state())},
+          {"result", GetJobResult(status)},
+          {"started_unix_ms", record.started_ms()},
+          {"bytes_left", GetBytesLeft(status)},
+          {"bottleneck_cap_uses", status.bottleneck_cap_uses()},
           {"strategy", record.selection().strategy()},
           {"stripe_policy", record.selection().stripe_policy()},
           {"selected_blocks", record.selected_blocks()},
@@ -145,12 +150,15 @@ std::string FormatJobStatus(const proto::JobStatus& status) {
                         FormatByteSize(record.selected_bytes()), status.stripes_committed()));
     text += FormatRow("Freed", FormatByteSize(status.freed_bytes()));
   }
+  const int64_t now_unix_ms = GetUnixMilliseconds();
+  if (record.deadline_ms() != 0)
+    text += FormatRow("Window", GetWindowOutlook(status, now_unix_ms).text);
   if (status.eta_s() > 0) {
     text += FormatRow(
         "Progress",
         absl::StrFormat("%s/s, %d stripes in flight, ETA %s", FormatByteSize(status.rate_bytes_s()),
-                        status.stripes_in_flight(), FormatSeconds(status.eta_s())));
-    text += FormatRow("Bottleneck", absl::StrJoin(status.bottleneck_links(), ", "));
+                        status.stripes_in_flight(), DescribeEta(status, now_unix_ms)));
+    text += FormatRow("Bottleneck", DescribeBottleneck(status));
   }
   if (!status.stall_cause().empty()) text += FormatRow("Waiting", status.stall_cause());
   if (status.pending_deletes() > 0) {
@@ -164,6 +172,18 @@ std::string FormatJobStatus(const proto::JobStatus& status) {
     text += FormatRow("Share", absl::StrFormat("%g%% on %s", 100 * share, scope));
   }
   return text + FormatRow("Leader", status.leader());
+}
+
+std::string FormatJobList(const std::vector<proto::JobStatus>& jobs) {
+  std::string text;
+  const auto rows = FormatJobHistory(jobs);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::vector<std::string>& row = rows[index];
+    absl::StrAppendFormat(&text, "%-21s%-13s%-9s%-12s%-11s%-11s%s\n", row[0], row[1], row[2],
+                          row[3], row[4], row[5],
+                          index == 0 ? "Job" : EncodeHex(jobs[index - 1].record().job_id()));
+  }
+  return text;
 }
 
 std::string FormatForecast(const proto::PlanJobResponse& forecast) {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "proto/archiver.pb.h"
@@ -15,6 +16,7 @@ nlohmann::json ConvertToJson(const proto::PlanJobResponse& forecast);
 
 // Return several lines.
 std::string FormatJobStatus(const proto::JobStatus& status);
+std::string FormatJobList(const std::vector<proto::JobStatus>& jobs);
 std::string FormatForecast(const proto::PlanJobResponse& forecast);
 
 // Shows a job's progress on stderr: a bar that is redrawn on a terminal, and otherwise a plain line

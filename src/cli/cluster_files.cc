@@ -56,12 +56,12 @@ absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& author
 
 absl::Status WriteCredentials(const ClusterConfig& config) {
   if (fs::exists(config.GetCredentialsPath())) return absl::OkStatus();
-  const auto generate_secret = [] { return RawId::Generate().ToHex(); };
+  const Credentials credentials = GenerateCredentials();
   return WriteFileAtomically(
       config.GetCredentialsPath(),
       absl::StrFormat("access_key = \"%s\"\nsecret_key = \"%s\"\nstatus_page_password = \"%s\"\n",
-                      absl::AsciiStrToUpper(generate_secret().substr(0, kAccessKeyLength)),
-                      generate_secret(), generate_secret()),
+                      credentials.access_key, credentials.secret_key,
+                      credentials.status_page_password),
       FileAccess::kOwnerOnly);
 }
 
@@ -83,6 +83,13 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
 }
 
 }  // namespace
+
+Credentials GenerateCredentials() {
+  const auto generate_secret = [] { return RawId::Generate().ToHex(); };
+  return {.access_key = absl::AsciiStrToUpper(generate_secret().substr(0, kAccessKeyLength)),
+          .secret_key = generate_secret(),
+          .status_page_password = generate_secret()};
+}
 
 absl::Status WriteCertificates(const ClusterConfig& config) {
   RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));

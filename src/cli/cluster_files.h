@@ -31,4 +31,6 @@ absl::StatusOr<nlohmann::json> WriteClusterSummary(const ClusterConfig& config);
 absl::Status ExportHostFiles(const ClusterConfig& config, const std::string& host,
                              const std::filesystem::path& output_directory);
 
+Credentials GenerateCredentials();
+
 }  // namespace stripeline

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "base/version.h"
 #include "net/async.h"
 
 namespace stripeline {
@@ -28,7 +29,7 @@ CommandRegistration::CommandRegistration(void (*define)(CLI::App& root)) noexcep
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App root("Stripeline: a block store that archives cold replicas into RS(10,4) stripes",
                 "stripeline");
-  root.set_version_flag("--version", STRIPELINE_VERSION);
+  root.set_version_flag("--version", kVersion);
   root.require_subcommand(1);
   for (const auto define : GetCommandDefinitions()) define(root);
   try {

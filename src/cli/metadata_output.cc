@@ -38,14 +38,6 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
 
 }  // namespace
 
-std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) {
-  const proto::NodeRecord& node = cluster.node(node_id);
-  if (node.mode() == proto::NODE_DRAINED) return "drained";
-  if (!cluster.status(node_id).alive() || !cluster.status(node_id).reported()) return "down";
-  if (!node.reconciled()) return "reconciling";
-  return node.mode() == proto::NODE_DRAINING ? "draining" : "up";
-}
-
 json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, const std::string& copy_id,
                   proto::CopyState state) {
   // A node may have registered after the view was fetched.

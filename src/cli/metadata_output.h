@@ -6,11 +6,9 @@
 #include <string>
 
 #include "client/cluster_view.h"
+#include "monitoring/process_health.h"
 
 namespace stripeline {
-
-// Returns "up", "reconciling", "down", "draining" or "drained".
-std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id);
 
 // Returns {"id", "node", "rack", "state", "file"}.
 nlohmann::json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id,

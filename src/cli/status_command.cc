@@ -4,14 +4,13 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
-#include "net/rpc.h"
-#include "net/rpc_status.h"
+#include "client/archiver_client.h"
+#include "monitoring/redundancy_monitor.h"
 
 namespace stripeline {
 namespace {
@@ -19,48 +18,50 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kMetaTimeout = 5s;
-constexpr Duration kProbeTimeout = 1s;
 
-// Sends a metadata query. Any answer shows that the process runs, also an archiver's refusal of
-// the method; a member of `meta` without a quorum answers Unavailable.
-Task<json> ProbeProcess(RpcClient& rpc, const ProcessConfig& process, std::string leader_name) {
-  proto::MetaRequest probe;
-  probe.set_method(proto::GetLeaseRequest::descriptor()->name());
-  const absl::Status status =
-      (co_await rpc.Call<proto::MetaResponse>(process.address, probe, {.timeout = kProbeTimeout}))
-          .status();
-  const bool is_up = !IsRetryable(status);
-  co_return json{{"name", process.name},
-                 {"state", is_up ? "up" : "down"},
-                 {"leader", is_up && process.name == leader_name}};
-}
-
-Task<json> ProbeProcesses(RpcClient& rpc, const std::vector<ProcessConfig>& processes,
-                          std::string leader_name) {
-  std::vector<Task<json>> probes;
-  probes.reserve(processes.size());
-  for (const auto& process : processes) probes.push_back(ProbeProcess(rpc, process, leader_name));
-  co_return co_await WhenAll(std::move(probes));
-}
-
-json DescribeNodes(const ClusterConfig& config, const ClusterViewWatcher& cluster) {
-  json nodes = json::array();
-  for (const proto::NodeRecord& node : cluster.view().nodes()) {
-    const proto::NodeLoad& load = cluster.status(node.node_id()).load();
-    nodes.push_back({{"name", node.declaration().name()},
-                     {"id", node.node_id()},
-                     {"rack", node.declaration().rack_name()},
-                     {"state", GetNodeStateName(cluster, node.node_id())},
-                     {"incarnation", node.incarnation()},
-                     {"used_bytes", load.used_bytes()},
-                     {"free_bytes", load.free_bytes()},
-                     {"copy_count", load.copy_count()}});
+json DescribeProcesses(const std::vector<ProcessHealth>& processes) {
+  json entries = json::array();
+  for (const ProcessHealth& process : processes) {
+    entries.push_back({{"name", process.name},
+                       {"state", process.state},
+                       {"version", process.version},
+                       {"leader", process.is_leader}});
   }
-  for (const ProcessConfig& node : config.nodes) {
-    if (cluster.topology().FindNode(node.name)) continue;
-    nodes.push_back({{"name", node.name}, {"rack", node.rack}, {"state", "unregistered"}});
+  return entries;
+}
+
+json DescribeNodes(const std::vector<ProcessHealth>& health, const ClusterConfig& config,
+                   const ClusterViewWatcher& cluster) {
+  json nodes = DescribeProcesses(health);
+  for (json& entry : nodes) {
+    entry.erase("leader");
+    const std::string name = entry["name"];
+    const std::optional<NodeId> node_id = cluster.topology().FindNode(name);
+    if (!node_id) {
+      entry["rack"] = config.FindProcess(name)->rack;
+      continue;
+    }
+    const proto::NodeRecord& node = cluster.node(*node_id);
+    const proto::NodeLoad& load = cluster.status(*node_id).load();
+    entry.update({{"id", node.node_id()},
+                  {"rack", node.declaration().rack_name()},
+                  {"incarnation", node.incarnation()},
+                  {"used_bytes", load.used_bytes()},
+                  {"free_bytes", load.free_bytes()},
+                  {"copy_count", load.copy_count()}});
   }
   return nodes;
+}
+
+json DescribeRedundancyCounts(const proto::RedundancyReport& report) {
+  if (!report.is_counted()) return nullptr;
+  return {{"degraded_blocks", report.degraded().blocks()},
+          {"degraded_stripes", report.degraded().stripes()},
+          {"unreadable_blocks", report.unreadable().blocks()},
+          {"unreadable_stripes", report.unreadable().stripes()},
+          {"repair_backlog_bytes", report.degraded().missing_bytes()},
+          {"repair_eta_s", report.repair_eta_s() > 0 ? json(report.repair_eta_s()) : json()},
+          {"age_s", report.age_s()}};
 }
 
 json DescribeSpace(const proto::SpaceCounters& space) {
@@ -73,37 +74,19 @@ json DescribeSpace(const proto::SpaceCounters& space) {
   return counters;
 }
 
-bool IsReady(const json& status) {
-  const auto is_serving = [](const json& node) {
-    return node["state"] == "up" || node["state"] == "draining" || node["state"] == "drained";
-  };
-  const auto is_leader = [](const json& process) { return process["leader"].get<bool>(); };
-  return std::all_of(status["nodes"].begin(), status["nodes"].end(), is_serving) &&
-         std::any_of(status["archivers"].begin(), status["archivers"].end(), is_leader);
+bool HasLeader(const RoleHealth& role) {
+  return std::ranges::any_of(role.processes, &ProcessHealth::is_leader);
 }
 
-// Prints a line such as "Nodes  18 up; 2 down: r0n1, r3n0".
-void PrintProcesses(const char* title, const json& processes) {
-  constexpr size_t kMaxPrintedNames = 20;
-  std::map<std::string, std::vector<std::string>, std::greater<>> names_by_state;
-  std::string leader;
-  for (const json& process : processes) {
-    names_by_state[process["state"]].push_back(process["name"]);
-    if (process.value("leader", false)) leader = "; leader " + process.value("name", "");
-  }
-  std::vector<std::string> groups;
-  for (auto& [state, names] : names_by_state) {
-    groups.push_back(absl::StrCat(names.size(), " ", state));
-    if (names.size() > kMaxPrintedNames) {
-      names.resize(kMaxPrintedNames);
-      names.emplace_back("...");
-    }
-    if (state != "up") groups.back() += ": " + absl::StrJoin(names, ", ");
-  }
-  absl::PrintF("%-11s%s%s\n", title, absl::StrJoin(groups, "; "), leader);
+Task<proto::RedundancyReport> FetchRedundancy(ClientContext& context) {
+  ArchiverClient client(context.executor, context.tls, context.config);
+  const auto report = co_await client.Call<proto::RedundancyReport>(
+      proto::GetRedundancyRequest(), {.total_timeout = kMetaTimeout});
+  co_return report.value_or(proto::RedundancyReport());
 }
 
-void PrintStatus(const json& status) {
+void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
+                 const proto::RedundancyReport& redundancy) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
   const auto size = [&](const char* name) { return FormatByteSize(space[name]); };
@@ -116,9 +99,11 @@ void PrintStatus(const json& status) {
   absl::PrintF(
       "Cluster    %s%s\n", status["ready"].get<bool>() ? "ready" : "not ready",
       status["deletes_frozen"].get<bool>() ? "; deletes are frozen until fsck passes" : "");
-  PrintProcesses("Nodes", status["nodes"]);
-  PrintProcesses("Metadata", status["metas"]);
-  PrintProcesses("Archivers", status["archivers"]);
+  absl::PrintF("Redundancy %s\nRepair     %s\n", DescribeRedundancy(redundancy),
+               DescribeRepairBacklog(redundancy));
+  for (const RoleHealth& role : roles)
+    absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
+  absl::PrintF("Versions   %s\n", SummarizeVersions(roles));
   absl::PrintF("Disks      %s used, %s free\n", FormatByteSize(used_bytes),
                FormatByteSize(free_bytes));
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
@@ -135,23 +120,32 @@ void PrintStatus(const json& status) {
 
 Task<absl::Status> ShowStatus(ClientContext& context) {
   MetaConnection connection(context);
-  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh(kMetaTimeout));
+  const absl::Status view_status = co_await connection.cluster.Refresh(kMetaTimeout);
   const proto::ClusterView& view = connection.cluster.view();
-  RpcClient rpc(context.executor, context.tls);
-  json status = {{"cluster_id", EncodeHex(view.cluster().cluster_id())},
-                 {"deletes_frozen", view.cluster().deletes_frozen()},
-                 {"archiver_epoch", view.archiver().epoch()},
-                 {"nodes", DescribeNodes(context.config, connection.cluster)},
-                 {"space", DescribeSpace(view.space())}};
-  status["metas"] = co_await ProbeProcesses(rpc, context.config.metas, view.writer_name());
-  status["archivers"] =
-      co_await ProbeProcesses(rpc, context.config.archivers,
-                              view.archiver().duration_ms() > 0 ? view.archiver().name() : "");
-  status["ready"] = IsReady(status);
+  const std::vector<RoleHealth> probed = co_await ProbeRoles(context.config, view);
+  const RoleHealth& metas = probed[0];
+  const RoleHealth& archivers = probed[1];
+  const RoleHealth& gateways = probed[2];
+  CO_RETURN_IF_ERROR(AddContext(view_status, "metas: " + SummarizeStates(metas.processes)));
+  const RoleHealth nodes{"Nodes", ListNodeHealth(context.config, connection.cluster)};
+  proto::RedundancyReport redundancy;
+  if (HasLeader(archivers)) redundancy = co_await FetchRedundancy(context);
+  const json status = {
+      {"cluster_id", EncodeHex(view.cluster().cluster_id())},
+      {"ready",
+       HasLeader(archivers) && std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
+      {"deletes_frozen", view.cluster().deletes_frozen()},
+      {"archiver_epoch", view.archiver().epoch()},
+      {"redundancy", DescribeRedundancyCounts(redundancy)},
+      {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},
+      {"metas", DescribeProcesses(metas.processes)},
+      {"archivers", DescribeProcesses(archivers.processes)},
+      {"gateways", DescribeProcesses(gateways.processes)},
+      {"space", DescribeSpace(view.space())}};
   if (context.is_json) {
     PrintJson(status);
   } else {
-    PrintStatus(status);
+    PrintStatus(status, {nodes, metas, archivers, gateways}, redundancy);
   }
   co_return absl::OkStatus();
 }

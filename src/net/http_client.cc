@@ -25,8 +25,10 @@ Task<absl::StatusOr<PageResponse>> FetchPage(Address address, std::string target
   http::response<http::string_body> response;
   if (!error) co_await http::async_read(socket, buffer, response, token);
   CO_RETURN_IF_ERROR(ToStatus(error, "GET " + target));
-  co_return PageResponse{.status_code = static_cast<int>(response.result_int()),
-                         .body = std::move(response.body())};
+  PageResponse page{.status_code = static_cast<int>(response.result_int()),
+                    .body = std::move(response.body())};
+  for (const auto& field : response) page.headers[field.name_string()] = field.value();
+  co_return page;
 }
 
 }  // namespace stripeline

@@ -11,10 +11,12 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "base/version.h"
 #include "config/failure_domains.h"
 #include "net/async.h"
 #include "net/http_server.h"
 #include "net/machine_lock.h"
+#include "net/metric_factory.h"
 #include "net/process_lock.h"
 
 namespace stripeline {
@@ -42,9 +44,9 @@ Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request
   }
   if (request.target == "/health") {
     const absl::Status health = context->check_health();
-    co_return health.ok()
-        ? PageResponse{.body = "ok\n"}
-        : PageResponse{.status_code = 503, .body = absl::StrCat(health.message(), "\n")};
+    co_return PageResponse{.status_code = health.ok() ? 200 : 503,
+                           .body = absl::StrCat(health.ok() ? "ok" : health.message(), "\n"),
+                           .headers = {{kVersionHeader, kVersion}}};
   }
   co_return PageResponse{.status_code = 404, .body = "expected /metrics or /health\n"};
 }
@@ -83,6 +85,11 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   RETURN_IF_ERROR(ServePages(loop.executor(),
                              context.process.address.WithPortOffset(kMetricsPortOffset), nullptr,
                              std::bind_front(ServeMonitoringPage, &context)));
+  MetricFactory(context.metrics, "stripeline_")
+      .AddGaugeFamily("build_info", "1, with this process's version and role")
+      .Add({{"version", kVersion}, {"role", GetRoleName(role)}})
+      .Set(1);
+  spdlog::info("starting: version={}", kVersion);
   asio::signal_set signals(loop.executor(), SIGTERM, SIGINT);
   signals.async_wait([](const boost::system::error_code&, int number) {
     spdlog::info("stopping on signal {}", number);

@@ -12,6 +12,9 @@
 
 namespace stripeline {
 
+// Carries kVersion in each response to /health.
+inline constexpr const char* kVersionHeader = "Stripeline-Version";
+
 // What a server role gets from its process. It lives until the process exits.
 //
 // Roles are crash-only: on SIGTERM or SIGINT the process exits without running destructors, so

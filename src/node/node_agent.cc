@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "base/version.h"
 #include "net/rpc_status.h"
 #include "node/disk_identity.h"
 #include "node/reconciler.h"
@@ -34,6 +35,7 @@ proto::NodeDeclaration DeclareNode(const RoleContext& role, uint64_t capacity_by
   const RackConfig& rack = *role.config.FindRack(process.rack);
   proto::NodeDeclaration declaration;
   declaration.set_name(process.name);
+  declaration.set_version(kVersion);
   declaration.set_rack_name(rack.name);
   declaration.set_host(process.address.host);
   declaration.set_port(process.address.port);

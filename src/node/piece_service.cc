@@ -103,7 +103,7 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
       *result.mutable_report() = *std::move(report);
     } else {
       *result.mutable_failure() = ToTaskFailure(report.status());
-      if (result.failure().has_bad_copy_id()) context_.metrics.bad_copies.Increment();
+      if (absl::IsDataLoss(report.status())) context_.metrics.bad_copies.Increment();
     }
   }
   co_return response;

@@ -137,7 +137,8 @@ Task<void> TaskService::Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run
 
   const absl::Status status = run->status();
   (status.ok() ? metrics.succeeded_tasks : metrics.failed_tasks).Increment();
-  if (ToTaskFailure(status).has_bad_copy_id()) metrics.bad_copies.Increment();
+  if (absl::IsDataLoss(status) && ToTaskFailure(status).has_bad_copy_id())
+    metrics.bad_copies.Increment();
   if (!status.ok() && !absl::IsCancelled(status)) {
     spdlog::warn("task failed: task_id={:x}: {}", task_id, ToStd(status.message()));
   }

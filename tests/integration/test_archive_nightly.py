@@ -1,5 +1,6 @@
 """The nightly window starts and stops archival with no operator."""
 
+import re
 from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -15,6 +16,7 @@ from support.archival import (
     wait_for_job,
 )
 from support.cluster import Cluster, wait_until
+from support.status_page import fetch_page
 
 TIME_ZONE = "Asia/Kathmandu"
 
@@ -48,4 +50,12 @@ def test_job_stops_at_the_end_of_the_window_and_the_next_one_takes_the_rest(clus
     wait_until(lambda: get_job_status(cluster)["job_id"] != first["job_id"], "the second job")
     second = wait_for_job(cluster)
     assert (second["selected_blocks"], second["archived_blocks"]) == (left_count, left_count)
+    history = cluster.run_json("archive", "list")["jobs"]
+    bytes_left = first["selected_bytes"] - first["archived_bytes"]
+    assert [(job["result"], job["bytes_left"]) for job in history] == [
+        ("met", 0),
+        ("missed", bytes_left),
+    ]
+    for text in (cluster.run("archive", "list").stdout, fetch_page(cluster, second["leader"])):
+        assert re.search(r"until \d\d:\d\d.*met.*until \d\d:\d\d.*missed", text, re.DOTALL)
     verify_archived_cluster(cluster, objects, replicated_block_count=10)

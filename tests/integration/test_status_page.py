@@ -7,11 +7,9 @@ import base64
 import hashlib
 import os
 import re
-import ssl
 import subprocess
 import tomllib
 import urllib.error
-import urllib.request
 from html import escape
 from pathlib import Path
 
@@ -27,34 +25,13 @@ from support.archival import (
 )
 from support.cluster import Cluster, wait_until
 from support.objects import verify_objects
+from support.status_page import fetch_page, fetch_text, get_leader, get_password, get_port
 
 MARKUP_PREFIX = '<b id="injected">&'
 
 
-def get_port(cluster: Cluster, name: str, offset: int) -> int:
-    return int(cluster.get_process(name)["port"]) + offset
-
-
-def get_password(cluster: Cluster) -> str:
-    credentials = tomllib.loads((cluster.directory / "credentials.toml").read_text())
-    return str(credentials["status_page_password"])
-
-
-def fetch_text(cluster: Cluster, url: str, password: str | None = None, method: str = "GET") -> str:
-    context = ssl.create_default_context(cafile=cluster.directory / "certs/ca.crt")
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-    )
-    request = urllib.request.Request(url, method=method)
-    if password is not None:
-        token = base64.b64encode(f"admin:{password}".encode()).decode()
-        request.add_header("Authorization", f"Basic {token}")
-    with opener.open(request, timeout=60) as response:
-        return str(response.read().decode())
-
-
-def run_chromium(cluster: Cluster, name: str, action: str) -> str:
-    """Opens the page of archiver `name`, trusting only that archiver's key."""
+def run_chromium(cluster: Cluster, name: str, action: str, url: str | None = None) -> str:
+    """Opens `url` or the page of archiver `name`, trusting only that archiver's key."""
     certificate = cluster.directory / f"certs/{name}.crt"
     pem = subprocess.check_output(["openssl", "x509", "-in", certificate, "-pubkey", "-noout"])
     key_hash = hashlib.sha256(base64.b64decode(b"".join(pem.splitlines()[1:-1]))).digest()
@@ -67,9 +44,10 @@ def run_chromium(cluster: Cluster, name: str, action: str) -> str:
         f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {cluster.host}",
         f"--user-data-dir={cluster.directory / 'chromium'}",
         f"--ignore-certificate-errors-spki-list={base64.b64encode(key_hash).decode()}",
-        "--window-size=1180,930",
+        "--window-size=1180,1250",
         action,
-        f"https://admin:{get_password(cluster)}@{cluster.host}:{get_port(cluster, name, 1)}/",
+        url
+        or f"https://admin:{get_password(cluster)}@{cluster.host}:{get_port(cluster, name, 1)}/",
     ]
     return subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout
 
@@ -88,10 +66,6 @@ def cluster(create_module_cluster) -> Cluster:
     start_job(cluster, "--bucket", BUCKET, "--prefix", MARKUP_PREFIX)
     wait_for_stripes_in_flight(cluster)
     return cluster
-
-
-def get_leader(cluster: Cluster) -> str:
-    return str(cluster.run_json("archive", "status")["leader"])
 
 
 def test_browser_shows_the_job_the_uplinks_and_a_stripe(cluster, tmp_path: Path) -> None:
@@ -120,8 +94,20 @@ def test_page_needs_the_password_and_is_read_only(cluster) -> None:
 def test_standby_names_the_leader(cluster) -> None:
     leader = get_leader(cluster)
     (standby,) = {"archiver0", "archiver1"} - {leader}
-    url = f"https://{cluster.host}:{get_port(cluster, standby, 1)}/"
-    assert f"The leader is {leader}" in fetch_text(cluster, url, get_password(cluster))
+    link = f'<a href="https://{cluster.host}:{get_port(cluster, leader, 1)}/">{leader}</a>'
+    assert f"The leader is {link}" in fetch_page(cluster, standby)
+
+
+def test_page_fits_a_phone_screen(cluster, tmp_path: Path) -> None:
+    """Headless Chromium has a minimum window width, so a frame stands for the screen."""
+    page = escape(fetch_page(cluster, get_leader(cluster)))
+    measure = "document.title = this.contentDocument.documentElement.scrollWidth"
+    path = tmp_path / "phone.html"
+    path.write_text(
+        f'<iframe width="390" height="4000" srcdoc="{page}" onload="{measure}"></iframe>'
+    )
+    document = run_chromium(cluster, get_leader(cluster), "--dump-dom", path.as_uri())
+    assert "<title>390</title>" in document
 
 
 def test_alert_rules_use_only_exported_metrics(cluster) -> None:

@@ -169,9 +169,12 @@ class Cluster:
             if any(marker in line for marker in CRASH_MARKERS)
         ]
 
-    def create_s3_client(self, **config: Any) -> Any:
-        """Returns a boto3 client that does not retry; `config` overrides botocore's Config."""
-        summary = self.get_summary()
+    def create_s3_client(self, key: Mapping[str, str] | None = None, **config: Any) -> Any:
+        """Returns a boto3 client that does not retry; `config` overrides botocore's Config.
+
+        `key` is the output of `stripeline key create`; the default is the initial key.
+        """
+        summary = self.get_summary() | dict(key or {})
         defaults = {"signature_version": "s3v4", "retries": {"max_attempts": 0}, "proxies": {}}
         return boto3.session.Session().client(
             "s3",

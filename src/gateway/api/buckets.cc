@@ -24,6 +24,7 @@ Task<absl::Status> ListBuckets(Call& call) {
   xml.Open("Buckets");
   for (const proto::BucketRecord& bucket : found.buckets()) {
     if (bucket.name() <= last_name || !absl::StartsWith(bucket.name(), prefix)) continue;
+    if (!call.CheckBucketAccess(bucket.name()).ok()) continue;
     is_truncated = remaining_count-- == 0;
     if (is_truncated) break;
     xml.Open("Bucket");
@@ -54,6 +55,7 @@ Task<absl::Status> HeadBucket(Call& call) {
 Task<absl::Status> DeleteBucket(Call& call) {
   CO_RETURN_IF_ERROR(
       (co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>())).status());
+  call.LogDeletion("");
   co_return co_await call.Send({.status_code = 204});
 }
 

@@ -1,5 +1,8 @@
 #include "gateway/api/call.h"
 
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "gateway/s3/error.h"
@@ -45,6 +48,17 @@ absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {
     default:
       return absl::InternalError(absl::StrCat("unknown outcome from meta: outcome=", outcome));
   }
+}
+
+absl::Status Call::CheckBucketAccess(const std::string& bucket) const {
+  if (key->buckets().empty() || absl::c_linear_search(key->buckets(), bucket))
+    return absl::OkStatus();
+  return MakeS3Error(kAccessDenied, "the access key does not permit bucket=" + bucket);
+}
+
+void Call::LogDeletion(absl::string_view object_key) const {
+  spdlog::info("deleted: access_key={} request_id={} path={}", key->access_key(), request_id,
+               EncodeUriPath(absl::StrCat("/", target.bucket, "/", object_key)));
 }
 
 Task<absl::Status> Call::CheckBucketExists() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -20,6 +21,7 @@ struct Call {
   std::string request_id;
   Target target;
   FieldMap headers;  // With those that a presigned URL carries in its query.
+  std::shared_ptr<const proto::AccessKeyRecord> key;
   std::optional<SignatureChain> signatures;
   int status_code = 0;  // Of the response, once it is sent.
 
@@ -46,6 +48,12 @@ struct Call {
     if constexpr (requires { request.key(); }) request.set_key(target.key);
     return request;
   }
+
+  // Returns AccessDenied unless `key` permits `bucket`.
+  absl::Status CheckBucketAccess(const std::string& bucket) const;
+
+  // Logs that `key` has deleted `object_key` or, if that is empty, the target's bucket.
+  void LogDeletion(absl::string_view object_key) const;
 
   // Returns NoSuchBucket unless the target's bucket exists.
   Task<absl::Status> CheckBucketExists();

@@ -44,6 +44,7 @@ absl::StatusOr<ByteRange> ParseSourceRange(const FieldMap& headers, uint64_t obj
 
 Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   CO_ASSIGN_OR_RETURN(Target target, ParseSourceTarget(call.headers));
+  CO_RETURN_IF_ERROR(call.CheckBucketAccess(target.bucket));
   proto::LookupObjectRequest request;
   request.set_bucket(target.bucket);
   request.set_key(target.key);

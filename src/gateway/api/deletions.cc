@@ -16,11 +16,20 @@ absl::Status ValidateObject(const ObjectToDelete& object) {
   return ValidateKey(object.key);
 }
 
+Task<absl::Status> DeleteKeys(Call& call, proto::DeleteObjectsRequest request) {
+  const absl::Status status = (co_await call.CallMeta(request)).status();
+  // A delete that timed out may still have taken effect.
+  if (status.ok() || absl::IsDeadlineExceeded(status)) {
+    for (const std::string& key : request.keys()) call.LogDeletion(key);
+  }
+  co_return status;
+}
+
 Task<absl::Status> DeleteKey(Call& call, const std::string& key, const FieldMap& conditions) {
   auto request = call.MakeRequest<proto::DeleteObjectsRequest>();
   request.add_keys(key);
   CO_ASSIGN_OR_RETURN(*request.mutable_precondition(), ParsePrecondition(conditions));
-  co_return (co_await call.CallMeta(std::move(request))).status();
+  co_return co_await DeleteKeys(call, std::move(request));
 }
 
 void AddResult(const ObjectToDelete& object, const absl::Status& status, XmlWriter& xml) {
@@ -57,7 +66,7 @@ Task<absl::Status> DeleteObjects(Call& call) {
     }
     if (!status.ok() || !document.is_quiet) AddResult(object, status, xml);
   }
-  CO_RETURN_IF_ERROR((co_await call.CallMeta(std::move(batch))).status());
+  CO_RETURN_IF_ERROR(co_await DeleteKeys(call, std::move(batch)));
   co_return co_await call.Send(xml.Finish());
 }
 

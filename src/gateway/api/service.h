@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gateway/api/call.h"
+#include "gateway/api/key_cache.h"
 
 namespace stripeline::gateway {
 
@@ -12,15 +13,20 @@ namespace stripeline::gateway {
 class S3Service {
  public:
   S3Service(Backend& backend, Credentials credentials)
-      : backend_(backend), authenticator_(std::move(credentials)) {}
+      : backend_(backend), keys_(backend.meta(), std::move(credentials)) {
+    Spawn(backend.executor(), keys_.PollForever());
+  }
 
   Task<void> Handle(HttpExchange& exchange);
 
  private:
   // Sets `operation` once it is known.
   Task<absl::Status> Dispatch(Call& call, std::string& operation);
+  // Sets the key and the signatures of `call`, with keys that are at most `max_key_age` old.
+  Task<absl::Status> Authenticate(Call& call, const Target& signed_target, Duration max_key_age);
 
   Backend& backend_;
+  KeyCache keys_;
   Authenticator authenticator_;
   RawId last_request_id_ = RawId::Generate();
 };

@@ -100,7 +100,8 @@ absl::Status CheckHeadersAreSigned(const FieldMap& headers,
                                    const std::vector<absl::string_view>& signed_names) {
   for (const auto& [name, value] : headers) {
     const bool needs_signature =
-        name == "host" || (absl::StartsWith(name, "x-amz-") && name != "x-amz-content-sha256");
+        name == "host" || (absl::StartsWith(name, "x-amz-") && name != "x-amz-content-sha256" &&
+                           name != kCdnRequestIdHeader);
     if (needs_signature && std::ranges::find(signed_names, name) == signed_names.end()) {
       return MakeS3Error(kAccessDenied, absl::StrCat("the header is not signed: ", name));
     }
@@ -172,11 +173,6 @@ absl::Status CompareSignatures(absl::string_view expected, absl::string_view act
                      "the signature does not match; check the secret key and the signing method");
 }
 
-absl::Status CheckAccessKey(const Credentials& credentials, absl::string_view access_key) {
-  if (access_key == credentials.access_key) return absl::OkStatus();
-  return MakeS3Error(kInvalidAccessKeyId, "the access key is unknown");
-}
-
 absl::Status CheckClockSkew(std::optional<absl::Time> request_time, absl::Time now) {
   if (!request_time || *request_time < absl::UnixEpoch()) {
     return MakeS3Error(kAccessDenied, "a signed request needs a valid x-amz-date or Date header");
@@ -195,20 +191,21 @@ absl::Status CheckExpiry(absl::Time expiry_time, absl::Time now) {
 }
 
 absl::StatusOr<std::optional<SignatureChain>> Authenticator::Authenticate(
-    const HttpRequest& request, const Target& target, absl::Time now) {
+    const HttpRequest& request, const Target& target, SecretFinder find_secret, absl::Time now) {
   const std::string authorization = request.headers.Get("authorization");
   if (absl::StartsWith(authorization, kAlgorithm) || target.query.Contains("X-Amz-Signature")) {
-    return AuthenticateVersion4(request, target, now);
+    return AuthenticateVersion4(request, target, find_secret, now);
   }
   if (authorization.empty() && !target.query.Contains("Signature")) {
     return MakeS3Error(kAccessDenied, "the request is not signed");
   }
-  RETURN_IF_ERROR(AuthenticateVersion2(credentials_, request, target, now));
+  RETURN_IF_ERROR(AuthenticateVersion2(find_secret, request, target, now));
   return std::nullopt;
 }
 
 absl::StatusOr<SignatureChain> Authenticator::AuthenticateVersion4(const HttpRequest& request,
                                                                    const Target& target,
+                                                                   SecretFinder find_secret,
                                                                    absl::Time now) {
   ASSIGN_OR_RETURN(const SignatureFields fields, target.query.Contains("X-Amz-Signature")
                                                      ? ReadQueryFields(target.query, now)
@@ -217,17 +214,19 @@ absl::StatusOr<SignatureChain> Authenticator::AuthenticateVersion4(const HttpReq
       absl::StrSplit(fields.credential, absl::MaxSplits('/', 1));
   const auto& [access_key, scope] = credential;
   RETURN_IF_ERROR(ValidateScope(scope, fields.timestamp));
-  RETURN_IF_ERROR(CheckAccessKey(credentials_, access_key));
+  ASSIGN_OR_RETURN(const std::string secret_key, find_secret(access_key));
   ASSIGN_OR_RETURN(const std::string canonical, FormatCanonicalRequest(request, target, fields));
-  SignatureChain chain(GetSigningKey(scope), scope, fields.timestamp);
+  SignatureChain chain(GetSigningKey(secret_key, scope), scope, fields.timestamp);
   RETURN_IF_ERROR(CompareSignatures(chain.SignRequest(canonical), fields.signature));
   return chain;
 }
 
-const std::string& Authenticator::GetSigningKey(const std::string& scope) {
-  if (scope != cached_scope_) {
+const std::string& Authenticator::GetSigningKey(const std::string& secret_key,
+                                                const std::string& scope) {
+  if (scope != cached_scope_ || secret_key != cached_secret_key_) {
+    cached_secret_key_ = secret_key;
     cached_scope_ = scope;
-    cached_signing_key_ = DeriveSigningKey(credentials_.secret_key, scope);
+    cached_signing_key_ = DeriveSigningKey(secret_key, scope);
   }
   return cached_signing_key_;
 }

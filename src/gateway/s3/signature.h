@@ -1,12 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/time/time.h>
 
 #include <optional>
 #include <string>
 
 #include "base/status.h"
-#include "config/cluster_config.h"
 #include "gateway/http/message.h"
 #include "gateway/s3/target.h"
 
@@ -39,31 +39,38 @@ class SignatureChain {
 // Returns SignatureDoesNotMatch unless the two are equal. Compares in constant time.
 absl::Status CompareSignatures(absl::string_view expected, absl::string_view actual);
 
+// Returns the secret of an access key, or InvalidAccessKeyId.
+using SecretFinder = absl::FunctionRef<absl::StatusOr<std::string>(absl::string_view access_key)>;
+
 // Checks Signature Version 4 and Version 2, each in the Authorization header or in a presigned URL.
 // Version 2 is what boto3 uses for presigned URLs by default. Any region is accepted.
 //
 // Not thread-safe: it caches the last signing key.
 class Authenticator {
  public:
-  explicit Authenticator(Credentials credentials) : credentials_(std::move(credentials)) {}
-
   // Returns the chain that a signed aws-chunked body continues, which Version 2 does not have.
   // Anonymous requests are denied. The caller checks the body against x-amz-content-sha256.
   absl::StatusOr<std::optional<SignatureChain>> Authenticate(const HttpRequest& request,
-                                                             const Target& target, absl::Time now);
+                                                             const Target& target,
+                                                             SecretFinder find_secret,
+                                                             absl::Time now);
 
  private:
   absl::StatusOr<SignatureChain> AuthenticateVersion4(const HttpRequest& request,
-                                                      const Target& target, absl::Time now);
-  const std::string& GetSigningKey(const std::string& scope);
+                                                      const Target& target,
+                                                      SecretFinder find_secret, absl::Time now);
+  const std::string& GetSigningKey(const std::string& secret_key, const std::string& scope);
 
-  const Credentials credentials_;
+  std::string cached_secret_key_;
   std::string cached_scope_;
   std::string cached_signing_key_;
 };
 
 // The parts that both versions share.
-absl::Status CheckAccessKey(const Credentials& credentials, absl::string_view access_key);
+
+// CloudFront adds this header to a request that is already signed. It has no effect.
+inline constexpr const char* kCdnRequestIdHeader = "x-amz-cf-id";
+
 absl::Status CheckClockSkew(std::optional<absl::Time> request_time, absl::Time now);
 absl::Status CheckExpiry(absl::Time expiry_time, absl::Time now);
 

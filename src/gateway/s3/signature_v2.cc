@@ -38,20 +38,21 @@ std::string FormatCanonicalResource(const Target& target) {
   return text;
 }
 
-std::string ComputeSignature(const Credentials& credentials, const HttpRequest& request,
+std::string ComputeSignature(const std::string& secret_key, const HttpRequest& request,
                              Target target, absl::string_view date) {
   std::string text = absl::StrCat(request.method, "\n", request.headers.Get("content-md5"), "\n",
                                   request.headers.Get("content-type"), "\n", date, "\n");
   FieldMap headers = request.headers;
+  if (target.query.Contains("Signature")) headers.Erase(kCdnRequestIdHeader);
   MoveQueryToHeaders(target, headers);
   for (const auto& [name, value] : headers) {
     if (absl::StartsWith(name, "x-amz-")) absl::StrAppend(&text, name, ":", value, "\n");
   }
   text += FormatCanonicalResource(target);
-  return absl::Base64Escape(ComputeHmacSha1(credentials.secret_key, text));
+  return absl::Base64Escape(ComputeHmacSha1(secret_key, text));
 }
 
-absl::Status AuthenticateQuery(const Credentials& credentials, const HttpRequest& request,
+absl::Status AuthenticateQuery(SecretFinder find_secret, const HttpRequest& request,
                                const Target& target, absl::Time now) {
   const std::string expires = target.query.Get("Expires");
   int64_t expiry_seconds = 0;
@@ -59,17 +60,17 @@ absl::Status AuthenticateQuery(const Credentials& credentials, const HttpRequest
     return MakeS3Error(kAccessDenied, "a presigned URL needs Expires, in Unix seconds");
   }
   RETURN_IF_ERROR(CheckExpiry(absl::FromUnixSeconds(expiry_seconds), now));
-  RETURN_IF_ERROR(CheckAccessKey(credentials, target.query.Get("AWSAccessKeyId")));
-  return CompareSignatures(ComputeSignature(credentials, request, target, expires),
+  ASSIGN_OR_RETURN(const std::string secret_key, find_secret(target.query.Get("AWSAccessKeyId")));
+  return CompareSignatures(ComputeSignature(secret_key, request, target, expires),
                            target.query.Get("Signature"));
 }
 
 }  // namespace
 
-absl::Status AuthenticateVersion2(const Credentials& credentials, const HttpRequest& request,
+absl::Status AuthenticateVersion2(SecretFinder find_secret, const HttpRequest& request,
                                   const Target& target, absl::Time now) {
   if (target.query.Contains("Signature")) {
-    return AuthenticateQuery(credentials, request, target, now);
+    return AuthenticateQuery(find_secret, request, target, now);
   }
   const std::string authorization = request.headers.Get("authorization");
   const std::pair<absl::string_view, absl::string_view> credential =
@@ -80,8 +81,8 @@ absl::Status AuthenticateVersion2(const Credentials& credentials, const HttpRequ
   const std::string* amz_date = request.headers.Find("x-amz-date");
   const std::string date = amz_date != nullptr ? "" : request.headers.Get("date");
   RETURN_IF_ERROR(CheckClockSkew(ParseHttpDate(amz_date != nullptr ? *amz_date : date), now));
-  RETURN_IF_ERROR(CheckAccessKey(credentials, credential.first));
-  return CompareSignatures(ComputeSignature(credentials, request, target, date), credential.second);
+  ASSIGN_OR_RETURN(const std::string secret_key, find_secret(credential.first));
+  return CompareSignatures(ComputeSignature(secret_key, request, target, date), credential.second);
 }
 
 }  // namespace stripeline::gateway

@@ -139,4 +139,10 @@ proto::JobStatus MakeJobStatus(proto::JobRecord record, const proto::JobCounters
   return status;
 }
 
+absl::StatusOr<proto::JobRecord> ParseJobRecord(const proto::StoredJob& stored) {
+  proto::JobRecord record;
+  if (record.ParseFromString(stored.description())) return record;
+  return absl::DataLossError("a job record is unreadable: job_id=" + EncodeHex(stored.job_id()));
+}
+
 }  // namespace stripeline

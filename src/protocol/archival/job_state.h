@@ -51,4 +51,6 @@ std::optional<SkipSummary> ExplainRemainingBlocks(const proto::JobRecord& record
 proto::JobStatus MakeJobStatus(proto::JobRecord record, const proto::JobCounters& counters,
                                int64_t now_unix_ms);
 
+absl::StatusOr<proto::JobRecord> ParseJobRecord(const proto::StoredJob& stored);
+
 }  // namespace stripeline

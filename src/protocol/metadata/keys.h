@@ -40,6 +40,7 @@ enum class Table : char {
   kNode = 'n',          // node ID -> NodeRecord
   kNodeName = 'N',      // name -> node ID
   kRack = 'R',          // rack ID -> RackRecord
+  kAccessKey = 'A',     // access key -> AccessKeyRecord
   kJob = 'J',           // job ID -> StoredJob, without its counters
   kJobCounters = 'K',   // job ID -> JobCounters
 };

@@ -52,6 +52,8 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(IsCopyKnown,       IsCopyKnownResponse,      kQuery)       \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(SetNodeMode,       MetaAck,                  kRecorded)    \
+  X(PutAccessKey,      MetaAck,                  kRecorded)    \
+  X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \
   X(ReleaseLease,      MetaAck,                  kTransaction) \
   X(GetLease,          LeaseRecord,              kQuery)       \

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "archiver/status_snapshot.h"
+#include "monitoring/status_snapshot.h"
 
 namespace stripeline {
 

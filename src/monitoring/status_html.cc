@@ -1,12 +1,15 @@
-#include "archiver/status_html.h"
+#include "monitoring/status_html.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
 
-#include "archiver/html.h"
-#include "archiver/plan_drawing.h"
 #include "base/units.h"
+#include "monitoring/html.h"
+#include "monitoring/job_summary.h"
+#include "monitoring/plan_drawing.h"
+#include "monitoring/redundancy_monitor.h"
 #include "protocol/archival/job_state.h"
 
 namespace stripeline {
@@ -25,12 +28,17 @@ dl{display:flex;flex-wrap:wrap;gap:8px 40px;margin:12px 0 4px}dd{margin:0;font-s
 .archival{background:#2563eb}.customer{background:#f0b35b}.window{background:#6b7280}
 .cap{position:absolute;top:-2px;bottom:-2px;width:2px;background:#111827}
 .key{display:inline-block;width:10px;height:10px;margin:0 4px 0 12px}
-#uplinks{display:grid;grid-template-columns:repeat(auto-fill,minmax(480px,1fr));gap:5px 32px}
-.uplink{display:grid;grid-template-columns:120px 1fr 150px;gap:8px;align-items:center}
-svg{max-width:100%}svg text{font-size:11px;text-anchor:middle;fill:#4b5563}
+#uplinks{display:grid;grid-template-columns:repeat(auto-fill,minmax(min(480px,100%),1fr));gap:5px 32px}
+.uplink{display:grid;grid-template-columns:minmax(60px,1fr) 3fr minmax(110px,1.5fr);gap:8px;align-items:center}
+table{border-collapse:collapse}td,th{padding:2px 2vw 2px 0;text-align:left;vertical-align:top}
+#health th{white-space:nowrap}#history{font-size:13px;overflow-wrap:normal}
+.alarm{background:#b91c1c;color:#fff}
+svg{max-width:100%;height:auto}svg text{font-size:11px;text-anchor:middle;fill:#4b5563}
 svg .name{font-weight:600;fill:#111827}.rack{fill:#f3f4f6}.node{fill:#fff;stroke:#9ca3af}
 .flow{fill:none;stroke-width:2;stroke-linejoin:round}
 </style><body>)";
+
+constexpr size_t kListedJobCount = 14;
 
 double GetPercent(double part, double total) {
   return total > 0 ? std::clamp(100 * part / total, 0.0, 100.0) : 0;
@@ -55,15 +63,22 @@ std::string DescribeSelection(const proto::ArchiveSelection& selection) {
 
 std::string RenderWindow(const StatusSnapshot& snapshot) {
   const proto::JobRecord& record = snapshot.job.record();
-  if (record.deadline_ms() == 0 || HasEnded(record.state())) return "";
-  const Duration left = std::chrono::milliseconds(record.deadline_ms() - snapshot.now_unix_ms);
-  const bool is_late = snapshot.job.eta_s() > ToSeconds(left);
-  const double elapsed_s = snapshot.job.elapsed_s();
-  return absl::StrFormat(
-      R"(<p id="window" class="%s">Window: %s left, %s</p><div class="bar">%s</div>)",
-      is_late ? "late" : "", FormatDuration(left),
-      is_late ? "too little at this rate" : "on schedule",
-      RenderSegment("window", GetPercent(elapsed_s, elapsed_s + ToSeconds(left))));
+  if (record.deadline_ms() == 0) return "";
+  const WindowOutlook outlook = GetWindowOutlook(snapshot.job, snapshot.now_unix_ms);
+  const std::string text = absl::StrFormat(R"(<p id="window" class="%s">Window: %s</p>)",
+                                           outlook.is_at_risk ? "late" : "", outlook.text);
+  if (HasEnded(record.state())) return text;
+  const double percent =
+      GetPercent(static_cast<double>(snapshot.now_unix_ms - record.started_ms()),
+                 static_cast<double>(record.deadline_ms() - record.started_ms()));
+  return text + R"(<div class="bar">)" + RenderSegment("window", percent) + "</div>";
+}
+
+std::string DescribeState(const proto::JobStatus& job) {
+  if (job.record().state() == proto::JOB_STATE_RUNNING && !job.stall_cause().empty())
+    return "stalled";
+  const std::string result = GetJobResult(job);
+  return result == "met" || result == "missed" ? result + " its window" : result;
 }
 
 std::string RenderJob(const StatusSnapshot& snapshot) {
@@ -75,7 +90,7 @@ std::string RenderJob(const StatusSnapshot& snapshot) {
   std::string html = absl::StrFormat(
       R"(<h2>Job <span id="state">%s</span> <small id="selection">%s</small></h2>)"
       R"(<p id="progress">Archived: %s of %s (%.0f%%)</p><div class="bar">%s</div>%s)",
-      GetJobStateName(record.state()), EscapeHtml(DescribeSelection(record.selection())),
+      DescribeState(job), EscapeHtml(DescribeSelection(record.selection())),
       FormatByteSize(job.archived_bytes()), FormatByteSize(record.selected_bytes()), percent,
       RenderSegment("archival", percent), RenderWindow(snapshot));
   for (const std::string& problem : {job.stall_cause(), record.error()}) {
@@ -95,14 +110,11 @@ std::string RenderMetrics(const StatusSnapshot& snapshot) {
   return absl::StrCat(
       "<dl>", RenderMetric("rate", "Rate", FormatByteSize(job.rate_bytes_s()) + "/s"),
       RenderMetric("freed", "Space freed", FormatByteSize(job.freed_bytes())),
-      RenderMetric("eta", "ETA", job.eta_s() > 0 ? FormatDuration(FromSeconds(job.eta_s())) : "-"),
+      RenderMetric("eta", "ETA", job.eta_s() > 0 ? DescribeEta(job, snapshot.now_unix_ms) : "-"),
       RenderMetric("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
       RenderMetric("bottleneck", "Bottleneck",
-                   job.bottleneck_links().empty() ? "-" : job.bottleneck_links(0)),
-      RenderMetric("read-p99", "Read p99, last minute", read_p99),
-      RenderMetric("nodes", "Nodes up",
-                   absl::StrCat(snapshot.live_node_count, " of ", snapshot.topology->node_count())),
-      "</dl>");
+                   job.bottleneck_links().empty() ? "-" : DescribeBottleneck(job)),
+      RenderMetric("read-p99", "Read p99, last minute", read_p99), "</dl>");
 }
 
 std::string RenderUplinks(const std::vector<UplinkLoad>& uplinks) {
@@ -128,26 +140,77 @@ std::string RenderSection(const std::string& contents) {
   return "<section>" + contents + "</section>";
 }
 
+std::string RenderHealthRow(const std::string& title, const std::string& text, bool is_healthy) {
+  return absl::StrFormat(R"(<tr><th>%s</th><td id="%s" class="%s">%s</td></tr>)", title,
+                         absl::AsciiStrToLower(title), is_healthy ? "" : "late", EscapeHtml(text));
+}
+
+// `redundancy` is null on a standby.
+std::string RenderHealth(const ClusterReport& report, const proto::RedundancyReport* redundancy) {
+  std::string html = R"(<h2>Health</h2><table id="health">)";
+  if (redundancy != nullptr && report.metadata_error.empty()) {
+    const bool is_full =
+        redundancy->degraded().missing_bytes() + redundancy->unreadable().missing_bytes() == 0;
+    html += RenderHealthRow("Redundancy", DescribeRedundancy(*redundancy), is_full);
+    html += RenderHealthRow("Repair", DescribeRepairBacklog(*redundancy), true);
+  }
+  for (const RoleHealth& role : report.roles) {
+    html += RenderHealthRow(role.title, SummarizeStates(role.processes),
+                            std::ranges::all_of(role.processes, &ProcessHealth::IsServing));
+  }
+  return RenderSection(html + RenderHealthRow("Versions", SummarizeVersions(report.roles), true) +
+                       "</table>");
+}
+
+std::string RenderMetadataAlarm(const ClusterReport& report) {
+  if (report.metadata_error.empty()) return "";
+  return R"(<section class="alarm" id="alarm"><h2>The metadata service does not answer</h2>)"
+         "<p>S3 requests, archival and repair need it. The state of the nodes is unknown.</p><p>" +
+         EscapeHtml(report.metadata_error) + "</p></section>";
+}
+
+std::string RenderHistory(const std::vector<proto::JobStatus>& history) {
+  if (history.empty()) return "";
+  std::string html = R"(<h2>Recent jobs</h2><table id="history">)";
+  const auto rows = FormatJobHistory(history);
+  for (size_t index = 0; index < std::min(rows.size(), 1 + kListedJobCount); ++index) {
+    const char* separator = index == 0 ? "<th>" : "<td>";
+    absl::StrAppend(&html, "<tr>", separator, absl::StrJoin(rows[index], separator));
+  }
+  return RenderSection(html + "</table>");
+}
+
 }  // namespace
 
-std::string RenderLeaderPage(const StatusSnapshot& snapshot) {
+std::string RenderLeaderPage(const StatusSnapshot& snapshot, const ClusterReport& report) {
   std::string html =
       absl::StrFormat("%s<h1>Stripeline archival <small>leader %s, epoch %d</small></h1>",
                       kDocumentStart, EscapeHtml(snapshot.job.leader()), snapshot.job.epoch());
+  html += RenderMetadataAlarm(report);
   html += RenderSection(RenderJob(snapshot) + RenderMetrics(snapshot));
+  html += RenderHealth(report, &snapshot.redundancy);
   if (snapshot.latest_plan) {
     html += RenderSection(
         "<h2>Latest stripe <small>one color per chain; solid arrows carry parity, dashed ones raw "
         "blocks</small></h2>" +
         DrawPlan(*snapshot.latest_plan, *snapshot.topology));
   }
-  return html + RenderSection(RenderUplinks(snapshot.uplinks));
+  return html + RenderSection(RenderUplinks(snapshot.uplinks)) + RenderHistory(report.history);
 }
 
-std::string RenderStandbyPage(const std::string& name, const std::string& leader_name) {
+std::string RenderStandbyPage(const ProcessConfig& self, const ProcessConfig* leader,
+                              const ClusterReport& report) {
+  const std::string link =
+      leader == nullptr || leader->name == self.name
+          ? "unknown"
+          : absl::StrFormat(
+                R"(<a href="https://%s/">%s</a>)",
+                EscapeHtml(leader->address.WithPortOffset(kStatusPagePortOffset).ToString()),
+                EscapeHtml(leader->name));
   return absl::StrFormat(
-      R"(%s<h1>Stripeline archival</h1><p id="standby">%s is a standby. The leader is %s.</p>)",
-      kDocumentStart, EscapeHtml(name), leader_name.empty() ? "unknown" : EscapeHtml(leader_name));
+      R"(%s<h1>Stripeline archival</h1><p id="standby">%s is a standby. The leader is %s.</p>%s%s%s)",
+      kDocumentStart, EscapeHtml(self.name), link, RenderMetadataAlarm(report),
+      RenderHealth(report, nullptr), RenderHistory(report.history));
 }
 
 }  // namespace stripeline

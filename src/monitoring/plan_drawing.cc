@@ -1,4 +1,4 @@
-#include "archiver/plan_drawing.h"
+#include "monitoring/plan_drawing.h"
 
 #include <absl/strings/str_join.h>
 
@@ -8,8 +8,8 @@
 #include <map>
 #include <vector>
 
-#include "archiver/html.h"
 #include "base/units.h"
+#include "monitoring/html.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {

@@ -1,4 +1,4 @@
-#include "archiver/read_latency.h"
+#include "monitoring/read_latency.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "archiver/progress_meter.h"
+#include "monitoring/progress_meter.h"
 
 #include <gtest/gtest.h>
 
@@ -25,6 +25,17 @@ TEST(ProgressMeterTest, IgnoresTheRateDuringStartUpAndPauses) {
   EXPECT_EQ(CreateMeter(0, 1).EstimateRemainingTime(6000, 20s), 20s);
   EXPECT_EQ(CreateMeter(500, 0).EstimateRemainingTime(6000, 20s), 20s);
   EXPECT_EQ(ProgressMeter().EstimateRemainingTime(6000, 20s), 20s);
+}
+
+TEST(ProgressMeterTest, EstimateIsSteadyWhenWorkFinishesInBursts) {
+  ProgressMeter meter;
+  for (int second = 0; second < 100; ++second) {
+    const uint64_t finished_bytes = 700 * static_cast<uint64_t>(1 + second / 7);
+    meter.AddSample(TimePoint() + std::chrono::seconds(second), finished_bytes);
+    if (second < 40) continue;
+    EXPECT_NEAR(ToSeconds(meter.EstimateRemainingTime(5000, 0s)), 50, 9) << second;
+    EXPECT_EQ(meter.GetIdleTime(), std::chrono::seconds(second % 7));
+  }
 }
 
 TEST(ProgressMeterTest, DropsOldSamples) {

@@ -1,4 +1,4 @@
-#include "archiver/read_latency.h"
+#include "monitoring/read_latency.h"
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>

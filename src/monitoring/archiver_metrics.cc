@@ -1,8 +1,9 @@
-#include "archiver/archiver_metrics.h"
+#include "monitoring/archiver_metrics.h"
 
 #include <algorithm>
 #include <string>
 
+#include "monitoring/job_summary.h"
 #include "net/metric_factory.h"
 #include "protocol/archival/job_state.h"
 
@@ -55,6 +56,23 @@ void ExportJobMetrics(const proto::JobStatus& job, MetricWriter& writer) {
   writer.SetGauge("job_eta_seconds", "Expected time to finish", std::max(0.0, job.eta_s()));
   writer.SetGauge("job_deadline_timestamp_seconds", "End of the job's nightly window, or 0",
                   ToSeconds(std::chrono::milliseconds(record.deadline_ms())));
+  writer.SetGauge("job_missed_window", "1 if the latest job missed its window",
+                  GetJobResult(job) == "missed");
+}
+
+void ExportRedundancyMetrics(const proto::RedundancyReport& report, MetricWriter& writer) {
+  if (!report.is_counted()) return;
+  for (const auto& [state, counts] :
+       {std::pair("degraded", &report.degraded()), std::pair("unreadable", &report.unreadable())}) {
+    writer.SetGauge("impaired_blocks", "Replicated blocks that lack copies", counts->blocks(),
+                    {{"state", state}});
+    writer.SetGauge("impaired_stripes", "Stripes that lack pieces", counts->stripes(),
+                    {{"state", state}});
+  }
+  writer.SetGauge("repair_backlog_bytes", "Missing bytes that can be rebuilt",
+                  report.degraded().missing_bytes());
+  writer.SetGauge("repair_eta_seconds", "Expected time to rebuild them, or 0",
+                  report.repair_eta_s());
 }
 
 }  // namespace
@@ -65,8 +83,9 @@ void ExportArchiverMetrics(const std::optional<StatusSnapshot>& snapshot,
   writer.SetGauge("leader", "1 if this archiver leads", snapshot.has_value());
   if (!snapshot) return;
   ExportJobMetrics(snapshot->job, writer);
+  ExportRedundancyMetrics(snapshot->redundancy, writer);
   writer.SetGauge("epoch", "Leadership epoch", snapshot->job.epoch());
-  writer.SetGauge("nodes", "Registered nodes", snapshot->topology->node_count());
+  writer.SetGauge("nodes", "Registered nodes that are not retired", snapshot->node_count);
   writer.SetGauge("live_nodes", "Nodes that can run tasks", snapshot->live_node_count);
   writer.SetGauge("queued_deletes", "Copies queued for deletion", snapshot->queued_delete_count);
   writer.SetCounter("deleted_copies_total", "Copies deleted", snapshot->deleted_copy_count);

@@ -24,9 +24,11 @@ struct UplinkLoad {
 // What the status page and the metrics show of a leader at one moment.
 struct StatusSnapshot {
   proto::JobStatus job;
+  proto::RedundancyReport redundancy;
   int64_t now_unix_ms = 0;
   std::vector<UplinkLoad> uplinks;
   std::optional<double> read_p99_s;
+  size_t node_count = 0;  // Both without the retired nodes.
   size_t live_node_count = 0;
   size_t queued_delete_count = 0;
   uint64_t deleted_copy_count = 0;

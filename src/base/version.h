@@ -1,0 +1,8 @@
+#pragma once
+
+namespace stripeline {
+
+// CMakeLists.txt reads the package's version from this line.
+inline constexpr const char* kVersion = "0.2.0";
+
+}  // namespace stripeline

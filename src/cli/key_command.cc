@@ -1,0 +1,123 @@
+// `stripeline key`: creates, lists and revokes S3 access keys.
+
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_files.h"
+#include "cli/command.h"
+#include "client/access_keys.h"
+#include "gateway/s3/target.h"
+
+namespace stripeline {
+namespace {
+
+struct KeyFlags {
+  std::string access_key;
+  std::string description;
+  std::vector<std::string> buckets;
+  bool is_read_only = false;
+};
+
+nlohmann::json ConvertToJson(const proto::AccessKeyRecord& key) {
+  return {{"access_key", key.access_key()},
+          {"description", key.description()},
+          {"read_only", key.read_only()},
+          {"buckets", key.buckets()},
+          {"revoked", key.revoked()}};
+}
+
+Task<absl::Status> PutKey(MetaClient& meta, proto::AccessKeyRecord key) {
+  proto::PutAccessKeyRequest request;
+  *request.mutable_key() = std::move(key);
+  co_return (co_await meta.Call(std::move(request))).status();
+}
+
+Task<absl::StatusOr<AccessKeys>> FetchKeys(ClientContext& context, MetaClient& meta) {
+  CO_ASSIGN_OR_RETURN(const Credentials initial, LoadCredentials(context.config));
+  co_return co_await FetchAccessKeys(meta, initial);
+}
+
+Task<absl::Status> CreateKey(ClientContext& context, const KeyFlags& flags) {
+  const Credentials generated = GenerateCredentials();
+  proto::AccessKeyRecord key;
+  key.set_access_key(generated.access_key);
+  key.set_secret_key(generated.secret_key);
+  key.set_description(flags.description);
+  key.set_read_only(flags.is_read_only);
+  for (const std::string& bucket : flags.buckets) {
+    CO_RETURN_IF_ERROR(AddContext(gateway::ValidateBucketName(bucket), "--bucket " + bucket));
+    key.add_buckets(bucket);
+  }
+  MetaClient meta(context.executor, context.tls, context.config);
+  CO_RETURN_IF_ERROR(co_await PutKey(meta, key));
+  if (context.is_json) {
+    nlohmann::json result = ConvertToJson(key);
+    result["secret_key"] = key.secret_key();
+    PrintJson(result);
+  } else {
+    absl::PrintF("AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", key.access_key(),
+                 key.secret_key());
+  }
+  co_return absl::OkStatus();
+}
+
+void PrintKeys(const ClientContext& context, const AccessKeys& keys) {
+  nlohmann::json entries = nlohmann::json::array();
+  for (const auto& [access_key, key] : keys) {
+    entries.push_back(ConvertToJson(key));
+    if (context.is_json) continue;
+    const char* access = key.read_only() ? "read-only" : "read-write";
+    absl::PrintF("%s  %-10s  %s  %s\n", access_key, key.revoked() ? "revoked" : access,
+                 key.buckets().empty() ? "all buckets" : absl::StrJoin(key.buckets(), ","),
+                 key.description());
+  }
+  if (context.is_json) PrintJson({{"keys", entries}});
+}
+
+Task<absl::Status> ListKeys(ClientContext& context) {
+  MetaClient meta(context.executor, context.tls, context.config);
+  CO_ASSIGN_OR_RETURN(const AccessKeys keys, co_await FetchKeys(context, meta));
+  PrintKeys(context, keys);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RevokeKey(ClientContext& context, const KeyFlags& flags) {
+  MetaClient meta(context.executor, context.tls, context.config);
+  CO_ASSIGN_OR_RETURN(AccessKeys keys, co_await FetchKeys(context, meta));
+  const auto entry = keys.find(flags.access_key);
+  if (entry == keys.end())
+    co_return absl::NotFoundError("no such key: access_key=" + flags.access_key);
+  entry->second.set_revoked(true);
+  entry->second.clear_secret_key();
+  CO_RETURN_IF_ERROR(co_await PutKey(meta, entry->second));
+  PrintKeys(context, {*entry});
+  co_return absl::OkStatus();
+}
+
+void DefineKey(CLI::App& root) {
+  CLI::App& key = *root.add_subcommand("key", "Manage S3 access keys");
+  key.require_subcommand(1);
+  const auto flags = std::make_shared<KeyFlags>();
+
+  CLI::App& create = *key.add_subcommand("create", "Create a key and print its secret");
+  create.add_flag("--read-only", flags->is_read_only, "Permit only GET and HEAD");
+  create.add_option("--bucket", flags->buckets, "Permit only this bucket; repeatable");
+  create.add_option("--description", flags->description, "Shown by `key list`");
+  SetClientAction(create, [flags](ClientContext& context) { return CreateKey(context, *flags); });
+
+  SetClientAction(*key.add_subcommand("list", "List the keys, without their secrets"), ListKeys);
+
+  CLI::App& revoke = *key.add_subcommand("revoke", "Revoke a key and its presigned URLs");
+  revoke.add_option("ACCESS_KEY", flags->access_key, "The key's ID")->required();
+  SetClientAction(revoke, [flags](ClientContext& context) { return RevokeKey(context, *flags); });
+}
+
+const CommandRegistration kKey(DefineKey);
+
+}  // namespace
+}  // namespace stripeline

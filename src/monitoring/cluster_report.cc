@@ -1,0 +1,35 @@
+#include "monitoring/cluster_report.h"
+
+#include <boost/asio/this_coro.hpp>
+#include <utility>
+
+#include "monitoring/job_summary.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kMetaTimeout = 2s;
+
+Task<absl::Status> ReadMetadata(MetaClient& meta, ClusterViewWatcher& cluster,
+                                ClusterReport& report) {
+  CO_RETURN_IF_ERROR(co_await cluster.Refresh(kMetaTimeout));
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await meta.Call(proto::ListJobsRequest(), kMetaTimeout));
+  CO_ASSIGN_OR_RETURN(report.history, ParseJobHistory(stored, GetUnixMilliseconds()));
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient& meta) {
+  ClusterReport report;
+  ClusterViewWatcher cluster(co_await asio::this_coro::executor, meta);
+  const absl::Status status = co_await ReadMetadata(meta, cluster, report);
+  report.metadata_error = std::string(status.message());
+  report.roles = co_await ProbeRoles(config, cluster.view());
+  if (status.ok())
+    report.roles.insert(report.roles.begin(), {"Nodes", ListNodeHealth(config, cluster)});
+  co_return report;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,112 @@
+#include "monitoring/process_health.h"
+
+#include <absl/strings/str_join.h>
+
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "base/version.h"
+#include "net/http_client.h"
+#include "net/role.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr size_t kMaxListedNames = 20;
+
+using NameGroups = std::map<std::string, std::vector<std::string>, std::greater<>>;
+
+// Lists the names of each group but `expected_label`.
+std::string FormatGroups(NameGroups groups, const std::string& expected_label) {
+  std::vector<std::string> parts;
+  for (auto& [label, names] : groups) {
+    parts.push_back(absl::StrCat(names.size(), " ", label));
+    if (names.size() > kMaxListedNames) {
+      names.resize(kMaxListedNames);
+      names.emplace_back("...");
+    }
+    if (label != expected_label) parts.back() += ": " + absl::StrJoin(names, ", ");
+  }
+  return absl::StrJoin(parts, "; ");
+}
+
+Task<ProcessHealth> ProbeProcess(const ProcessConfig& process, std::string leader_name) {
+  auto page = co_await FetchPage(process.address.WithPortOffset(kMetricsPortOffset), "/health",
+                                 kProbeTimeout);
+  const bool is_up = page.ok() && page->status_code == PageResponse().status_code;
+  co_return ProcessHealth{.name = process.name,
+                          .state = is_up ? "up" : "down",
+                          .version = page.ok() ? page->headers[kVersionHeader] : "",
+                          .is_leader = is_up && process.name == leader_name};
+}
+
+Task<RoleHealth> ProbeRole(std::string title, const std::vector<ProcessConfig>& processes,
+                           std::string leader_name) {
+  std::vector<Task<ProcessHealth>> probes;
+  probes.reserve(processes.size());
+  for (const auto& process : processes) probes.push_back(ProbeProcess(process, leader_name));
+  std::vector<ProcessHealth> results = co_await WhenAll(std::move(probes));
+  co_return RoleHealth{.title = std::move(title), .processes = std::move(results)};
+}
+
+}  // namespace
+
+std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) {
+  const proto::NodeRecord& node = cluster.node(node_id);
+  if (node.mode() == proto::NODE_DRAINED) return "drained";
+  if (!cluster.status(node_id).alive() || !cluster.status(node_id).reported()) return "down";
+  if (!node.reconciled()) return "reconciling";
+  return node.mode() == proto::NODE_DRAINING ? "draining" : "up";
+}
+
+std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,
+                                          const ClusterViewWatcher& cluster) {
+  std::vector<ProcessHealth> nodes;
+  for (const proto::NodeRecord& node : cluster.view().nodes()) {
+    if (node.mode() == proto::NODE_DRAINED && !cluster.status(node.node_id()).alive()) continue;
+    nodes.push_back({.name = node.declaration().name(),
+                     .state = GetNodeStateName(cluster, node.node_id()),
+                     .version = node.declaration().version()});
+  }
+  for (const ProcessConfig& node : config.nodes) {
+    if (cluster.topology().FindNode(node.name)) continue;
+    nodes.push_back({.name = node.name, .state = "unregistered"});
+  }
+  return nodes;
+}
+
+Task<std::vector<RoleHealth>> ProbeRoles(const ClusterConfig& config, proto::ClusterView view) {
+  const proto::LeaseRecord& lease = view.archiver();
+  std::vector<Task<RoleHealth>> probes;
+  probes.push_back(ProbeRole("Metadata", config.metas, view.writer_name()));
+  probes.push_back(
+      ProbeRole("Archivers", config.archivers, lease.duration_ms() > 0 ? lease.name() : ""));
+  probes.push_back(ProbeRole("Gateways", config.gateways, ""));
+  co_return co_await WhenAll(std::move(probes));
+}
+
+std::string SummarizeStates(const std::vector<ProcessHealth>& processes) {
+  NameGroups groups;
+  std::string leader;
+  for (const ProcessHealth& process : processes) {
+    groups[process.state].push_back(process.name);
+    if (process.is_leader) leader = "; leader " + process.name;
+  }
+  return FormatGroups(std::move(groups), "up") + leader;
+}
+
+std::string SummarizeVersions(const std::vector<RoleHealth>& roles) {
+  NameGroups groups;
+  for (const RoleHealth& role : roles) {
+    for (const ProcessHealth& process : role.processes) {
+      if (!process.IsServing()) continue;
+      groups["on " + (process.version.empty() ? "an earlier version" : process.version)].push_back(
+          process.name);
+    }
+  }
+  return FormatGroups(std::move(groups), absl::StrCat("on ", kVersion));
+}
+
+}  // namespace stripeline

@@ -1,0 +1,46 @@
+#pragma once
+
+// The state of each process, as `stripeline status` and the status page show it.
+
+#include <string>
+#include <vector>
+
+#include "client/cluster_view.h"
+#include "config/cluster_config.h"
+
+namespace stripeline {
+
+struct ProcessHealth {
+  std::string name;
+  std::string state;    // "up" or "down"; a node has the further states of GetNodeStateName.
+  std::string version;  // Empty if unknown.
+  bool is_leader = false;
+
+  bool IsServing() const {
+    return state != "down" && state != "reconciling" && state != "unregistered";
+  }
+};
+
+struct RoleHealth {
+  std::string title;
+  std::vector<ProcessHealth> processes;
+};
+
+// Returns "up", "reconciling", "down", "draining" or "drained".
+std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id);
+
+// Lists the registered nodes and those of `config`. A retired node is left out once it is off.
+std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,
+                                          const ClusterViewWatcher& cluster);
+
+// Asks the metas, the archivers and the gateways for /health, and returns them in that order.
+// `view` names the leaders.
+Task<std::vector<RoleHealth>> ProbeRoles(const ClusterConfig& config, proto::ClusterView view);
+
+// Returns a text such as "18 up; 2 down: r0n1, r3n0".
+std::string SummarizeStates(const std::vector<ProcessHealth>& processes);
+
+// Returns the one version of all processes, or each version with its processes.
+std::string SummarizeVersions(const std::vector<RoleHealth>& roles);
+
+}  // namespace stripeline

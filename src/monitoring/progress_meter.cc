@@ -1,0 +1,51 @@
+#include "monitoring/progress_meter.h"
+
+#include <algorithm>
+
+#include "base/saturating.h"
+
+namespace stripeline {
+
+namespace {
+
+constexpr size_t kMinEstimateSampleCount = 30;
+constexpr size_t kMaxSampleCount = 900;
+
+}  // namespace
+
+void ProgressMeter::AddSample(TimePoint time, uint64_t finished_bytes) {
+  if (samples_.empty() || samples_.back().finished_bytes != finished_bytes) change_time_ = time;
+  // The time until the first progress measures the start-up, not the rate.
+  if (samples_.size() == 1 && samples_.front().finished_bytes == 0) samples_.clear();
+  samples_.push_back({.time = time, .finished_bytes = finished_bytes});
+  if (samples_.size() > kMaxSampleCount) samples_.pop_front();
+}
+
+double ProgressMeter::GetRateSince(size_t sample_index) const {
+  if (sample_index + 1 >= samples_.size()) return 0;
+  const Sample& first = samples_[sample_index];
+  return static_cast<double>(samples_.back().finished_bytes - first.finished_bytes) /
+         ToSeconds(samples_.back().time - first.time);
+}
+
+double ProgressMeter::GetRate() const {
+  return GetRateSince(SubtractSaturating(samples_.size(), kSampleCount));
+}
+
+Duration ProgressMeter::GetIdleTime() const {
+  return samples_.empty() ? Duration::zero() : samples_.back().time - change_time_;
+}
+
+Duration ProgressMeter::EstimateRemainingTime(uint64_t remaining_bytes, Duration link_time) const {
+  if (samples_.size() < kSampleCount) return link_time;
+  size_t index = SubtractSaturating(samples_.size(), kMinEstimateSampleCount);
+  while (index > 0 &&
+         samples_.back().finished_bytes - samples_[index].finished_bytes < remaining_bytes) {
+    --index;
+  }
+  const double rate = GetRateSince(index);
+  if (rate == 0) return link_time;
+  return std::max(link_time, FromSeconds(static_cast<double>(remaining_bytes) / rate));
+}
+
+}  // namespace stripeline
