@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -31,6 +32,7 @@ void PrintJsonReport(const FsckReport& report, bool deletes_frozen) {
              {"deletes_frozen", deletes_frozen},
              {"node_count", report.node_count},
              {"copy_count", report.copy_count},
+             {"adopted_copy_count", report.adopted_copy_count},
              {"verified_bytes", report.verified_bytes},
              {"object_count", report.object_count},
              {"block_count", report.block_count},
@@ -45,6 +47,7 @@ void PrintReport(const FsckReport& report, bool deletes_frozen) {
                report.object_count, report.block_count, report.stripe_count, report.copy_count,
                report.node_count, FormatByteSize(report.verified_bytes),
                report.problems.empty() ? ": no problems" : "");
+  if (report.adopted_copy_count > 0) absl::PrintF("Adopted %d files\n", report.adopted_copy_count);
   if (deletes_frozen) absl::PrintF("Deletes stay frozen\n");
 }
 
@@ -53,6 +56,17 @@ std::optional<std::string> GetFreezeId(const ClusterViewWatcher& watcher) {
   const proto::ClusterRecord& cluster = watcher.view().cluster();
   if (!cluster.deletes_frozen()) return std::nullopt;
   return cluster.delete_freeze_id();
+}
+
+// A node that was added after the backup may hold the only copies of blocks that it lists.
+void ReportUnregisteredNodes(const ClusterConfig& config, FsckContext& context) {
+  std::set<std::string> names;
+  for (const auto& node : context.cluster.view().nodes()) names.insert(node.declaration().name());
+  for (const ProcessConfig& node : config.nodes) {
+    if (names.contains(node.name)) continue;
+    context.report.AddProblem("unchecked_node", node.name + ": is configured but has not started");
+    context.report.unchecked_node_names.push_back(node.name);
+  }
 }
 
 Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
@@ -69,13 +83,19 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
+  if (initial_freeze_id) ReportUnregisteredNodes(client.config, context);
   co_await CheckDisks(context);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   CO_RETURN_IF_ERROR(co_await CheckRecords(context));
 
   FsckReport& report = context.report;
   const bool has_passed = report.problems.empty() && !arguments.is_quick;
-  if (initial_freeze_id && !arguments.is_read_only && (has_passed || arguments.force_unfreeze)) {
+  const bool is_forced = initial_freeze_id && arguments.force_unfreeze;
+  // The copies listed for an unchecked node may not exist, and its unindexed files may be needed.
+  if (is_forced && !report.unchecked_node_names.empty()) {
+    report.AddProblem("unfreeze_refused", "start these nodes, or run `drain --no-wait` for each: " +
+                                              absl::StrJoin(report.unchecked_node_names, " "));
+  } else if (is_forced || (initial_freeze_id && !arguments.is_read_only && has_passed)) {
     proto::UnfreezeDeletesRequest request;
     request.set_freeze_id(*initial_freeze_id);
     CO_RETURN_IF_ERROR((co_await connection.meta.Call(std::move(request))).status());
@@ -102,7 +122,7 @@ void DefineFsck(CLI::App& root) {
   command
       ->add_flag(
           "--force-unfreeze", arguments->force_unfreeze,
-          "Unfreeze deletes despite problems; files unknown to the metadata are then deleted")
+          "Unfreeze deletes despite problems; files that no known block needs are then deleted")
       ->excludes(read_only);
   command->add_option("--rate", arguments->rate, "Disk rate on each node (default 200MiB/s)");
   SetClientAction(*command,

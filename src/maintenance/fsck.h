@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,10 +31,14 @@ struct FsckReport {
 
   uint64_t node_count = 0;
   uint64_t copy_count = 0;
+  uint64_t adopted_copy_count = 0;
   uint64_t verified_bytes = 0;
   uint64_t object_count = 0;
   uint64_t block_count = 0;
   uint64_t stripe_count = 0;
+  // The nodes that could not be checked, except those that are down and being drained.
+  std::vector<std::string> unchecked_node_names;
+  std::set<std::string> undecodable_stripe_ids;
   std::map<std::string, uint64_t> problem_counts;  // By kind.
   std::vector<Problem> problems;                   // The first kMaxListedProblems.
 };
@@ -48,7 +53,8 @@ struct FsckContext {
   FsckReport report;
 };
 
-// Compares every node's files with the copy index and with the recorded checksums.
+// Compares every node's files with the copy index and with the recorded checksums, and has the
+// nodes adopt the unindexed files that blocks need.
 Task<void> CheckDisks(FsckContext& context);
 
 // Checks each object's blocks, each block's copies, and each stripe's placement and fingerprints.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <utility>
 
@@ -12,6 +13,9 @@ namespace {
 constexpr size_t kConcurrentNodeCount = 64;
 constexpr uint64_t kBatchBytes = 16 * kMiB;
 constexpr Duration kListTimeout = 30s;
+// The node may read each file of a batch in full.
+constexpr int kAdoptionBatchSize = 16;
+constexpr Duration kAdoptionTimeout = 20min;
 
 class NodeCheck {
  public:
@@ -21,13 +25,19 @@ class NodeCheck {
         name_(context.cluster.node(node).declaration().name()),
         address_(context.cluster.GetAddress(node).WithPortOffset(kRepairPortOffset)) {}
 
-  Task<void> Run() {
-    if (const absl::Status status = co_await CompareFiles(); !status.ok()) {
-      context_.report.AddProblem("unchecked_node", absl::StrCat(name_, ": ", status.message()));
+  // Runs a phase unless an earlier one has failed.
+  Task<void> RunPhase(Task<absl::Status> (NodeCheck::*phase)()) {
+    if (!status_.ok()) co_return;
+    status_ = co_await (this->*phase)();
+    if (status_.ok()) co_return;
+    context_.report.AddProblem("unchecked_node", absl::StrCat(name_, ": ", status_.message()));
+    const proto::NodeStatus& health = context_.cluster.status(node_);
+    if (context_.cluster.node(node_).mode() == proto::NODE_ACTIVE ||
+        (health.alive() && health.reported())) {
+      context_.report.unchecked_node_names.push_back(name_);
     }
   }
 
- private:
   // A copy enters the index before its file exists, so the files are listed first.
   Task<absl::Status> CompareFiles() {
     if (!context_.cluster.status(node_).alive()) co_return absl::UnavailableError("is down");
@@ -38,11 +48,32 @@ class NodeCheck {
     request.set_limit(kGroupPageSize);
     CO_RETURN_IF_ERROR(co_await context_.meta.VisitPages(
         request, [this](const proto::ListCopiesResponse& page) { return CheckPage(page); }));
+    for (size_t index = 0; index < file_ids_.size(); ++index) {
+      if (!is_indexed_[index]) unindexed_ids_.push_back(std::move(file_ids_[index]));
+    }
+    file_ids_ = {};
+    co_return absl::OkStatus();
+  }
+
+  // Runs when the absent copies of all nodes are known, because they decide which files are needed.
+  Task<absl::Status> ResolveUnindexedFiles() {
+    for (size_t index = 0; context_.options.report_to_meta && index < unindexed_ids_.size();) {
+      proto::AdoptFilesRequest request;
+      while (index < unindexed_ids_.size() && request.copy_ids_size() < kAdoptionBatchSize) {
+        request.add_copy_ids(unindexed_ids_[index++]);
+      }
+      CO_ASSIGN_OR_RETURN(
+          const auto response,
+          co_await context_.rpc.Call<proto::AdoptFilesResponse>(
+              context_.cluster.GetAddress(node_), request, {.timeout = kAdoptionTimeout}));
+      context_.report.adopted_copy_count += response.adopted_count();
+    }
     CO_RETURN_IF_ERROR(co_await ReportOrphans());
     ++context_.report.node_count;
     co_return absl::OkStatus();
   }
 
+ private:
   // Returns the copy IDs of the node's files, sorted.
   Task<absl::StatusOr<std::vector<std::string>>> ListFiles() {
     std::vector<std::string> copy_ids;
@@ -58,7 +89,9 @@ class NodeCheck {
 
   Task<absl::Status> CheckPage(const proto::ListCopiesResponse& page) {
     for (const proto::CopyRecord& copy : page.copies()) {
-      if (AreDeletesFrozen() && copy.block_id().empty()) continue;
+      if (AreDeletesFrozen() && (copy.block_id().empty() || copy.state() == proto::COPY_DAMAGED)) {
+        continue;
+      }
       const auto file = std::ranges::lower_bound(file_ids_, copy.copy_id());
       if (file != file_ids_.end() && *file == copy.copy_id()) {
         is_indexed_[file - file_ids_.begin()] = true;
@@ -115,12 +148,11 @@ class NodeCheck {
   }
 
   Task<absl::Status> ReportOrphans() {
-    if (std::ranges::find(is_indexed_, false) == is_indexed_.end()) co_return absl::OkStatus();
+    if (unindexed_ids_.empty()) co_return absl::OkStatus();
     // A file that was deleted and purged after the first listing is no orphan.
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> current_ids, co_await ListFiles());
-    for (size_t index = 0; index < file_ids_.size(); ++index) {
-      const std::string& copy_id = file_ids_[index];
-      if (is_indexed_[index] || !std::ranges::binary_search(current_ids, copy_id)) continue;
+    for (const std::string& copy_id : unindexed_ids_) {
+      if (!std::ranges::binary_search(current_ids, copy_id)) continue;
       CO_RETURN_IF_ERROR(co_await ReportOrphan(copy_id));
     }
     co_return absl::OkStatus();
@@ -147,15 +179,19 @@ class NodeCheck {
   Address address_;
   std::vector<std::string> file_ids_;
   std::vector<bool> is_indexed_;  // Parallel to `file_ids_`.
+  std::vector<std::string> unindexed_ids_;
+  absl::Status status_;
 };
 
-Task<void> CheckRemainingNodes(FsckContext& context, NodeId& next_node) {
-  while (next_node < context.cluster.topology().node_count()) {
-    const NodeId node = next_node++;
-    if (context.cluster.node(node).mode() == proto::NODE_DRAINED) continue;
-    NodeCheck check(context, node);
-    co_await check.Run();
-  }
+Task<void> RunPhaseOnAllNodes(std::vector<NodeCheck>& checks,
+                              Task<absl::Status> (NodeCheck::*phase)()) {
+  size_t next_index = 0;
+  const auto run_worker = [&]() -> Task<void> {
+    while (next_index < checks.size()) co_await checks[next_index++].RunPhase(phase);
+  };
+  std::vector<Task<void>> workers(kConcurrentNodeCount);
+  std::ranges::generate(workers, std::cref(run_worker));
+  co_await WhenAll(std::move(workers));
 }
 
 }  // namespace
@@ -168,13 +204,13 @@ void FsckReport::AddProblem(std::string kind, std::string detail) {
 }
 
 Task<void> CheckDisks(FsckContext& context) {
-  NodeId next_node = 0;
-  std::vector<Task<void>> workers;
-  workers.reserve(kConcurrentNodeCount);
-  while (workers.size() < kConcurrentNodeCount) {
-    workers.push_back(CheckRemainingNodes(context, next_node));
+  std::vector<NodeCheck> checks;
+  for (NodeId node = 0; node < context.cluster.topology().node_count(); ++node) {
+    if (context.cluster.node(node).mode() != proto::NODE_DRAINED)
+      checks.emplace_back(context, node);
   }
-  co_await WhenAll(std::move(workers));
+  co_await RunPhaseOnAllNodes(checks, &NodeCheck::CompareFiles);
+  co_await RunPhaseOnAllNodes(checks, &NodeCheck::ResolveUnindexedFiles);
 }
 
 }  // namespace stripeline

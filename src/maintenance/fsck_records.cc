@@ -21,6 +21,7 @@ void CheckMargin(FsckContext& context, const ProtectionGroup& group) {
     absl::StrAppend(&detail, " bucket=", group.blocks.front().bucket(), " key=\"",
                     absl::CHexEscape(group.blocks.front().key()), "\"");
   }
+  if (group.stripe && margin < 0) context.report.undecodable_stripe_ids.insert(group.id());
   context.report.AddProblem((margin < 0 ? "unreadable_" : "degraded_") + unit, detail);
 }
 
@@ -59,16 +60,29 @@ void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
   report_error("unsafe_placement", CheckPlacement(context, group));
 }
 
-// Reports a block that does not cover its extent, unless the object has changed meanwhile.
-Task<absl::Status> ConfirmBrokenObject(FsckContext& context, const std::string& bucket,
-                                       const std::string& key, const std::string& block_id) {
+// Returns the kind of problem that `extent` has, or null. `block` may be null.
+const char* FindExtentProblem(const FsckContext& context, const proto::Extent& extent,
+                              const proto::BlockRecord* block) {
+  if (block == nullptr || block->deleted() || block->length() < extent.offset() + extent.length()) {
+    return "broken_object";
+  }
+  const bool is_readable =
+      (IsStriped(*block) && !context.report.undecodable_stripe_ids.contains(block->stripe_id())) ||
+      GetLossMargin(ProtectionGroup::FromBlock(*block), context.cluster.topology()) >= 0;
+  return is_readable ? nullptr : "unreadable_object";
+}
+
+// Reports a problem of an object's block, unless the object has changed meanwhile.
+Task<absl::Status> ConfirmObjectProblem(FsckContext& context, const char* kind,
+                                        const std::string& bucket, const std::string& key,
+                                        const std::string& block_id) {
   proto::LookupObjectRequest request;
   request.set_bucket(bucket);
   request.set_key(key);
   CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
   const auto& extents = found.object().extents();
   if (std::ranges::find(extents, block_id, &proto::Extent::block_id) != extents.end()) {
-    context.report.AddProblem("broken_object",
+    context.report.AddProblem(kind,
                               absl::StrCat("bucket=", bucket, " key=\"", absl::CHexEscape(key),
                                            "\" block_id=", EncodeHex(block_id)));
   }
@@ -85,14 +99,13 @@ Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
   proto::LookupBlocksRequest request;
   for (const ObjectExtent& entry : extents) request.add_block_ids(entry.extent->block_id());
   CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
-  absl::flat_hash_map<std::string, uint64_t> lengths;
-  for (const proto::BlockRecord& block : found.blocks()) {
-    if (!block.deleted()) lengths[block.block_id()] = block.length();
-  }
+  absl::flat_hash_map<std::string, const proto::BlockRecord*> blocks;
+  for (const proto::BlockRecord& block : found.blocks()) blocks[block.block_id()] = &block;
   for (const auto& [object, extent] : extents) {
-    if (lengths[extent->block_id()] >= extent->offset() + extent->length()) continue;
+    const char* kind = FindExtentProblem(context, *extent, blocks[extent->block_id()]);
+    if (kind == nullptr) continue;
     CO_RETURN_IF_ERROR(
-        co_await ConfirmBrokenObject(context, bucket, object->key(), extent->block_id()));
+        co_await ConfirmObjectProblem(context, kind, bucket, object->key(), extent->block_id()));
   }
   co_return absl::OkStatus();
 }

@@ -167,7 +167,10 @@ TEST_F(FsckRecordsTest, AStripeIsDegradedUpToFourDeadNodesAndThenUnreadable) {
   dead_nodes_ = {0, 1, 2, 3};
   ExpectProblem(RunFsck(), "degraded_stripe", "loss_margin=0");
   dead_nodes_.insert(4);
-  ExpectProblem(RunFsck(), "unreadable_stripe", "loss_margin=-1");
+  const FsckReport report = RunFsck();
+  EXPECT_THAT(report.problem_counts, testing::ElementsAre(testing::Pair("unreadable_object", 5),
+                                                          testing::Pair("unreadable_stripe", 1)));
+  EXPECT_THAT(report.problems.at(0).detail, testing::HasSubstr("loss_margin=-1"));
 }
 
 }  // namespace

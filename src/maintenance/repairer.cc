@@ -136,7 +136,8 @@ absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
               .placer = placer_.get(),
               .lost_nodes = lost_nodes_,
               .excluded_nodes = excluded_nodes,
-              .compaction_threshold = services_.options.compaction_threshold});
+              .compaction_threshold = services_.options.compaction_threshold,
+              .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()});
 }
 
 void Repairer::CountPlan(const Plan& plan, int count) {

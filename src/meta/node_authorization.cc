@@ -34,6 +34,9 @@ absl::Status AuthorizeNodeRequest(const KeyValueReader& store, const std::string
   if (IsMethod<proto::ReconcileNodeRequest>(request)) {
     return CheckNodeId<proto::ReconcileNodeRequest>(store, node_name, request);
   }
+  if (IsMethod<proto::OfferFilesRequest>(request)) {
+    return CheckNodeId<proto::OfferFilesRequest>(store, node_name, request);
+  }
   if (IsMethod<proto::RegisterNodeRequest>(request)) {
     ASSIGN_OR_RETURN(const auto registration,
                      metadata::ParseRequestBody<proto::RegisterNodeRequest>(request));

@@ -180,13 +180,11 @@ Task<void> NodeAgent::ReconcileRepeatedly() {
     }
     next_reconcile_at_ = TimePoint::max();
     const uint64_t incarnation = context_.incarnation;
-    const absl::Status status = co_await ReconcileWithMeta(context_, meta_);
-    if (status.ok()) {
+    const absl::Status status = co_await ReconcileWithMeta(context_, meta_, [&] {
       reconciled_incarnation_ = incarnation;
       renewal_possible_.NotifyAll();
-    } else {
-      spdlog::warn("{}", ToStd(status.message()));
-    }
+    });
+    if (!status.ok()) spdlog::warn("{}", ToStd(status.message()));
     ScheduleReconcile(AddJitter(status.ok() ? context_.options.reconcile_interval : kRetryDelay));
   }
 }

@@ -28,6 +28,8 @@ class NodeAgent {
   // Returns OK once the current incarnation is reconciled.
   absl::Status CheckHealth() const;
 
+  MetaClient& meta() { return meta_; }
+
  private:
   // Cumulative customer in, customer out, repair in and repair out bytes.
   struct TrafficSample {

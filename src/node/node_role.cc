@@ -1,9 +1,11 @@
 #include "node/node_role.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "net/time_slice.h"
+#include "node/file_adoption.h"
 #include "node/node_agent.h"
 #include "node/node_context.h"
 #include "node/node_server.h"
@@ -17,7 +19,10 @@ struct Node {
         context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options,
                 *store, role.metrics),
         server(context),
-        agent(role, context, server.tasks()) {}
+        agent(role, context, server.tasks()) {
+    server.customer_server().Register<proto::AdoptFilesRequest>(
+        std::bind_front(ServeAdoptFiles, std::ref(context), std::ref(agent.meta())));
+  }
 
   std::unique_ptr<PieceStore> store;
   EventLoop task_loop;

@@ -22,6 +22,7 @@ class NodeServer {
   absl::Status Start(const Address& address);
 
   TaskService& tasks() { return tasks_; }
+  RpcServer& customer_server() { return customer_server_; }
 
  private:
   absl::Status ListenForTasks(const Address& address, TaskClass task_class, RpcServer& server);

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "node/file_adoption.h"
+
 namespace stripeline {
 namespace {
 
@@ -16,13 +18,16 @@ class ReconcilePass {
   ReconcilePass(NodeContext& context, MetaClient& meta)
       : context_(context), meta_(meta), incarnation_(context.incarnation) {}
 
-  Task<absl::Status> Run() {
+  Task<absl::Status> Run(const std::function<void()>& on_reconciled) {
     // Listed before the index is read. A copy enters the index before its file is written, so a
     // listed file that the index lacks is garbage.
     CO_ASSIGN_OR_RETURN(
         listed_ids_, co_await context_.scan_pool->Run([&] { return context_.store.ListPieces(); }));
     is_indexed_.assign(listed_ids_.size(), false);
     CO_RETURN_IF_ERROR(co_await CompareIndex());
+    report_.set_finished(true);
+    CO_RETURN_IF_ERROR(co_await SendReport());
+    on_reconciled();
     CO_RETURN_IF_ERROR(co_await ReportUnknownFiles());
     spdlog::info("reconciled: piece_count={} missing_count={} unknown_count={}", listed_ids_.size(),
                  missing_count_, unknown_count_);
@@ -70,13 +75,20 @@ class ReconcilePass {
   }
 
   Task<absl::Status> ReportUnknownFiles() {
-    for (size_t index = 0; index < listed_ids_.size(); ++index) {
-      if (is_indexed_[index]) continue;
-      report_.add_unknown_copy_ids(listed_ids_[index].ToBytes());
-      if (++unknown_count_ % kPageCopyCount == 0) CO_RETURN_IF_ERROR(co_await SendReport());
+    for (size_t index = 0; index < listed_ids_.size();) {
+      std::vector<CopyId> copy_ids;
+      for (; index < listed_ids_.size() && copy_ids.size() < kPageCopyCount; ++index) {
+        if (!is_indexed_[index]) copy_ids.push_back(listed_ids_[index]);
+      }
+      if (copy_ids.empty()) break;
+      unknown_count_ += copy_ids.size();
+      CO_ASSIGN_OR_RETURN(const AdoptionResult adoption,
+                          co_await AdoptFiles(context_, meta_, std::move(copy_ids)));
+      if (!adoption.read_status.ok()) spdlog::warn("{}", adoption.read_status.ToString());
+      for (const CopyId id : adoption.examined_ids) report_.add_unknown_copy_ids(id.ToBytes());
+      CO_RETURN_IF_ERROR(co_await SendReport());
     }
-    report_.set_finished(true);
-    co_return co_await SendReport();
+    co_return absl::OkStatus();
   }
 
   Task<absl::Status> SendReport() {
@@ -97,9 +109,10 @@ class ReconcilePass {
 
 }  // namespace
 
-Task<absl::Status> ReconcileWithMeta(NodeContext& context, MetaClient& meta) {
+Task<absl::Status> ReconcileWithMeta(NodeContext& context, MetaClient& meta,
+                                     std::function<void()> on_reconciled) {
   ReconcilePass pass(context, meta);
-  co_return AddContext(co_await pass.Run(), "reconcile");
+  co_return AddContext(co_await pass.Run(on_reconciled), "reconcile");
 }
 
 }  // namespace stripeline

@@ -11,23 +11,8 @@ import pytest
 from support.cluster import STRIPELINE, Cluster, wait_until
 from support.metalog_cluster import VOTERS
 from support.objects import upload_objects, verify_objects
+from support.restore import restore_metadata, wait_for_reachable_voters
 from support.storage import list_piece_files, run_fsck
-
-
-def wait_for_reachable_voters(cluster: Cluster, voter_count: int) -> None:
-    expected = f"reachable_voters={voter_count}"
-    wait_until(lambda: expected in cluster.run("metadata", "status", check=False).stderr, expected)
-
-
-def restore_metadata(cluster: Cluster, backup: Path) -> None:
-    """Stops the cluster, and starts only the voters, from `backup`."""
-    cluster.stop()
-    for name in VOTERS:
-        shutil.rmtree(cluster.directory / name)
-    cluster.run("metadata", "restore", "--name", VOTERS[0], "--from", backup)
-    cluster.start(*VOTERS, wait=False)
-    wait_for_reachable_voters(cluster, 5)
-    cluster.run("metadata", "force-recover", "--accept-data-loss")
 
 
 def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Path) -> None:

@@ -4,7 +4,7 @@ import contextlib
 import socket
 import urllib.parse
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import botocore.auth
@@ -100,3 +100,10 @@ def send_raw_request(
     with connect_to_gateway(cluster) as connection:
         connection.sendall(RawRequest(cluster, method, target, headers).header + body)
         return connection.makefile("rb").read()
+
+
+def delete_objects(s3: Any, bucket: str, keys: Iterable[str]) -> None:
+    entries = [{"Key": key} for key in keys]
+    for start in range(0, len(entries), 1000):
+        response = s3.delete_objects(Bucket=bucket, Delete={"Objects": entries[start:][:1000]})
+        assert "Errors" not in response, response

@@ -51,6 +51,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ListNodeCopies,    ListCopiesResponse,       kScan)        \
   X(IsCopyKnown,       IsCopyKnownResponse,      kQuery)       \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
+  X(OfferFiles,        OfferFilesResponse,       kTransaction) \
   X(SetNodeMode,       MetaAck,                  kRecorded)    \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \

@@ -24,15 +24,8 @@ bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
 }
 
 void PurgeCopy(Transaction& state, const proto::CopyLocation& location) {
-  std::string key = MakeKey(Table::kTombstone, location.node_id(), location.copy_id());
-  const auto copy = state.Find<proto::CopyRecord>(key);
-  if (!copy) return;
-  state.Delete(std::move(key));
-  state.Delete(MakeKey(Table::kCopy, location.node_id(), location.copy_id()));
-  state.AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, -1);
-  state.AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
-                 -static_cast<int64_t>(copy->length()));
-  if (copy->job_id().empty()) return;
+  const auto copy = state.EraseTombstone(location.node_id(), location.copy_id());
+  if (!copy || copy->job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(copy->job_id());
   job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
   job.set_reclaimed_bytes(job.reclaimed_bytes() + copy->length());

@@ -53,7 +53,9 @@ absl::Status RemoveCopies(Transaction& state, const proto::BlockRepair& repair,
     const proto::BlockCopy* copy = FindBlockCopy(change.after, added.node_id(), added.copy_id());
     return copy != nullptr && copy->state() == proto::COPY_LIVE;
   });
-  if (removed_count <= new_live_count || IsFullyProtected(state, change.after)) {
+  // While deletes are frozen, the copies that the record lists may not exist.
+  if (removed_count <= new_live_count ||
+      (!state.AreDeletesFrozen() && IsFullyProtected(state, change.after))) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(absl::StrCat("would drop ", removed_count, " copies for ",
@@ -181,6 +183,7 @@ absl::StatusOr<proto::MetaAck> RetireStripe(Transaction& state,
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
   const std::optional<proto::StripeRecord> stripe = state.FindStripe(request.stripe_id());
   if (!stripe) return proto::MetaAck();
+  if (state.AreDeletesFrozen()) return absl::FailedPreconditionError("deletes are frozen");
   for (const std::string& block_id : stripe->block_ids()) {
     const proto::BlockRecord piece = state.GetBlock(block_id);
     if (piece.deleted() || piece.piece_index() >= kDataPieceCount) {

@@ -36,6 +36,19 @@ void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cau
   tombstones_.push_back(std::move(copy));
 }
 
+std::optional<proto::CopyRecord> Transaction::EraseTombstone(NodeId node_id,
+                                                             std::string_view copy_id) {
+  std::string key = MakeKey(Table::kTombstone, node_id, copy_id);
+  std::optional<proto::CopyRecord> copy = Find<proto::CopyRecord>(key);
+  if (!copy) return std::nullopt;
+  Delete(std::move(key));
+  Delete(MakeKey(Table::kCopy, node_id, copy_id));
+  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, -1);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
+           -static_cast<int64_t>(copy->length()));
+  return copy;
+}
+
 void Transaction::TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output) {
   if (!tombstones_.empty() && !AreDeletesFrozen()) {
     for (proto::CopyRecord& copy : tombstones_) output.Add(std::move(copy));

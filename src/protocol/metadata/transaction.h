@@ -71,6 +71,9 @@ class Transaction : public Reader {
   // Queues `copy` for deletion.
   void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);
 
+  // Removes a tombstoned copy from the queue and the copy index, and returns it, if there is one.
+  std::optional<proto::CopyRecord> EraseTombstone(NodeId node_id, std::string_view copy_id);
+
   // Moves the tombstones made since the last call to `output`, unless deletes are frozen.
   void TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output);
 

@@ -27,6 +27,7 @@ struct RepairContext {
   // Nodes that must not receive copies, such as those on which an earlier step failed.
   std::vector<NodeId> excluded_nodes;
   double compaction_threshold = 1;
+  bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
   // Also the source of seeds.
   std::function<RawId()> generate_id = RawId::Generate;
 };

@@ -68,6 +68,10 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   }
   if (CanCompactInsteadOfRepair()) return Compact();
   if (!absl::IsUnavailable(step.status())) return step.status();
+  if (IsUndecodable()) {
+    if (Choice replication = ReplicateBlocks(); replication.ok() && *replication)
+      return replication;
+  }
   // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
   // really is corrupt does not hide the others.
   const size_t first = DrawSeed();
@@ -88,13 +92,26 @@ bool StepChooser::CanCompactInsteadOfRepair() const {
                                        });
 }
 
+bool StepChooser::IsUndecodable() const {
+  return std::ranges::count_if(group_.blocks, [](const proto::BlockRecord& piece) {
+           return CountBlockCopies(piece, proto::COPY_DAMAGED) == piece.copies_size();
+         }) > kParityPieceCount;
+}
+
 // Replicates the remaining blocks one by one, as spares, and then retires the stripe.
 StepChooser::Choice StepChooser::Compact() const {
+  if (context_.are_deletes_frozen) return IsUndecodable() ? ReplicateBlocks() : std::nullopt;
   if (group_.stripe && !group_.stripe->compacting()) {
     return MakeStep(RepairStep::Kind::kStartCompaction);
   }
+  if (Choice step = ReplicateBlocks(); !step.ok() || *step) return step;
+  return MakeStep(RepairStep::Kind::kRetireStripe);
+}
+
+// Reclaim leaves the spares of a stripe that lacks a piece or is being compacted.
+StepChooser::Choice StepChooser::ReplicateBlocks() const {
   for (const proto::BlockRecord& piece : std::span(group_.blocks).first(kDataPieceCount)) {
-    if (piece.deleted()) continue;
+    if (piece.deleted() || !HasReadableCopy(piece)) continue;
     std::vector<NodeId> holders;
     for (const proto::BlockCopy& copy : piece.copies()) {
       if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id())) {
@@ -107,7 +124,7 @@ StepChooser::Choice StepChooser::Compact() const {
     step.commit.mutable_repairs(0)->clear_replaced();
     return step;
   }
-  return MakeStep(RepairStep::Kind::kRetireStripe);
+  return std::nullopt;
 }
 
 std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block,
@@ -133,6 +150,7 @@ std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block
 }
 
 std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
+  if (context_.are_deletes_frozen) return std::nullopt;
   RepairStep step = MakeStep(RepairStep::Kind::kDrop);
   for (const proto::BlockRecord& block : group_.blocks) {
     const auto alive_count = std::ranges::count_if(

@@ -37,7 +37,11 @@ class StepChooser {
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
   // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
   bool CanCompactInsteadOfRepair() const;
+  // True if more than four pieces have only damaged copies, which no returning node changes.
+  bool IsUndecodable() const;
   Choice Compact() const;
+  // Adds spares to one readable data block that is on fewer than three nodes, if there is one.
+  Choice ReplicateBlocks() const;
 
   std::optional<RepairStep> AdoptCopy(const proto::BlockRecord& block,
                                       proto::CopyState state) const;

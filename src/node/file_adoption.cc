@@ -1,0 +1,106 @@
+#include "node/file_adoption.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "node/copy_report.h"
+
+namespace stripeline {
+namespace {
+
+class Adoption {
+ public:
+  Adoption(NodeContext& context, MetaClient& meta, std::vector<CopyId> copy_ids)
+      : context_(context), meta_(meta), result_{.examined_ids = std::move(copy_ids)} {
+    empty_offer_.set_node_id(context.node_id);
+    empty_offer_.set_incarnation(context.incarnation);
+  }
+
+  Task<absl::StatusOr<AdoptionResult>> Run() {
+    proto::OfferFilesRequest offer = empty_offer_;
+    for (const CopyId copy_id : std::vector(result_.examined_ids)) {
+      const auto file = co_await context_.scan_pool->Run([&] { return DescribeFile(copy_id); });
+      if (CheckRead(copy_id, file.status())) *offer.add_files() = *file;
+    }
+    if (offer.files().empty()) co_return std::move(result_);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(offer)));
+    for (const proto::VerifiedCopy& file : response.needed_files()) {
+      CO_RETURN_IF_ERROR(co_await OfferVerifiedFile(file));
+    }
+    co_return std::move(result_);
+  }
+
+ private:
+  absl::StatusOr<proto::VerifiedCopy> DescribeFile(CopyId copy_id) const {
+    ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));
+    proto::VerifiedCopy file;
+    file.set_copy_id(copy_id.ToBytes());
+    file.set_block_id(reader.info().block_id.ToBytes());
+    return file;
+  }
+
+  Task<absl::Status> OfferVerifiedFile(proto::VerifiedCopy file) {
+    CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(file.copy_id()));
+    proto::SourceCopy source;
+    source.set_copy_id(file.copy_id());
+    source.set_block_id(file.block_id());
+    source.set_length(file.length());
+    source.set_crc32c(file.crc32c());
+    source.set_disk_index(file.disk_index());
+    const auto report =
+        co_await context_.scan_pool->Run([&] { return VerifySource(context_.store, source); });
+    if (!CheckRead(copy_id, report.status())) co_return absl::OkStatus();
+    file.set_crc32c(report->crc32c());
+    file.set_disk_index(report->disk_index());
+    file.set_fingerprint(report->fingerprint());
+    proto::OfferFilesRequest offer = empty_offer_;
+    *offer.add_files() = file;
+    CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(offer)));
+    if (response.adopted_count() > 0) {
+      spdlog::info("adopted: copy_id={} block_id={}", EncodeHex(file.copy_id()),
+                   EncodeHex(file.block_id()));
+    }
+    result_.adopted_count += response.adopted_count();
+    co_return absl::OkStatus();
+  }
+
+  // Returns status.ok(). An error that says nothing about the file leaves it unexamined.
+  bool CheckRead(CopyId copy_id, const absl::Status& status) {
+    if (!status.ok() && !absl::IsDataLoss(status) && !absl::IsNotFound(status)) {
+      result_.read_status.Update(status);
+      std::erase(result_.examined_ids, copy_id);
+    }
+    return status.ok();
+  }
+
+  NodeContext& context_;
+  MetaClient& meta_;
+  proto::OfferFilesRequest empty_offer_;
+  AdoptionResult result_;
+};
+
+}  // namespace
+
+Task<absl::StatusOr<AdoptionResult>> AdoptFiles(NodeContext& context, MetaClient& meta,
+                                                std::vector<CopyId> copy_ids) {
+  Adoption adoption(context, meta, std::move(copy_ids));
+  co_return co_await adoption.Run();
+}
+
+Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& context,
+                                                                MetaClient& meta,
+                                                                proto::AdoptFilesRequest request) {
+  std::vector<CopyId> copy_ids;
+  for (const std::string& id_bytes : request.copy_ids()) {
+    CO_ASSIGN_OR_RETURN(copy_ids.emplace_back(), CopyId::FromBytes(id_bytes));
+  }
+  CO_ASSIGN_OR_RETURN(const AdoptionResult result,
+                      co_await AdoptFiles(context, meta, std::move(copy_ids)));
+  CO_RETURN_IF_ERROR(result.read_status);
+  proto::AdoptFilesResponse response;
+  response.set_adopted_count(result.adopted_count);
+  co_return response;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,90 @@
+// Adds files that the copy index does not list to the blocks that need them. Metadata that was
+// restored or rolled back names replicas that archival, repair and compaction have since replaced.
+
+#include "protocol/metadata/attempts.h"
+#include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/blocks.h"
+#include "protocol/metadata/handlers.h"
+#include "protocol/metadata/operations.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxOfferedFiles = 1000;
+
+// Returns the state in which an intact file on `node_id` joins `block`. A piece becomes a spare,
+// which repair makes live if it fits the stripe's placement. A surplus replica is kept as DAMAGED
+// until the listed ones have proved to exist.
+proto::CopyState ChooseCopyState(const proto::BlockRecord& block, NodeId node_id) {
+  if (IsStriped(block)) return proto::COPY_SPARE;
+  const bool is_holder = std::ranges::any_of(block.copies(), [&](const proto::BlockCopy& copy) {
+    return copy.state() == proto::COPY_LIVE && copy.node_id() == node_id;
+  });
+  return is_holder || CountBlockCopies(block, proto::COPY_LIVE) >= kLiveReplicaCount
+             ? proto::COPY_DAMAGED
+             : proto::COPY_LIVE;
+}
+
+bool IsFileNeeded(Transaction& state, const proto::BlockRecord& block,
+                  const proto::VerifiedCopy& file) {
+  if (block.deleted() && !IsStriped(block)) return false;
+  const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
+  if (!state.AreDeletesFrozen()) {
+    return !entry && !state.Contains(MakeKey(Table::kReservation, file.copy_id())) &&
+           !IsFullyProtected(state, block);
+  }
+  // The listed copies may not exist, and a pending or aborted one may have been committed in the
+  // part of the log that was lost.
+  if (!entry || entry->block_id().empty()) return true;
+  return entry->state() == proto::COPY_DAMAGED &&
+         ChooseCopyState(block, file.node_id()) != proto::COPY_DAMAGED;
+}
+
+absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
+                       const proto::VerifiedCopy& file) {
+  if (state.Contains(MakeKey(Table::kReservation, file.copy_id()))) {
+    RETURN_IF_ERROR(ResolveUnknownFile(state, file.node_id(), file.copy_id()));
+  }
+  const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
+  if (entry && entry->state() == proto::COPY_PENDING) {
+    ASSIGN_OR_RETURN(proto::OperationRecord operation, LoadOperation(state, entry->operation_id()));
+    FinishOperation(state, operation, proto::OPERATION_ABORTED);
+  }
+  // Only while deletes are frozen, so no node is acting on the tombstone.
+  state.EraseTombstone(file.node_id(), file.copy_id());
+  proto::BlockRecord adopter = block;
+  SetBlockCopy(adopter, file, ChooseCopyState(block, file.node_id()));
+  UpdateBlock(state, block, adopter, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
+                                                     const proto::OfferFilesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("files", request.files_size(), kMaxOfferedFiles));
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(request.node_id()));
+  if (node->incarnation() != request.incarnation()) {
+    return absl::FailedPreconditionError(absl::StrCat("incarnation=", request.incarnation(),
+                                                      " is not the current one of node ",
+                                                      node->declaration().name()));
+  }
+  proto::OfferFilesResponse response;
+  for (proto::VerifiedCopy file : request.files()) {
+    RETURN_IF_ERROR(CheckId("copy_id", file.copy_id()));
+    file.set_node_id(request.node_id());
+    const std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
+    if (!block || !IsFileNeeded(state, *block, file)) continue;
+    if (file.fingerprint().empty()) {
+      file.set_length(block->length());
+      file.set_crc32c(block->crc32c());
+      *response.add_needed_files() = std::move(file);
+    } else if (CheckContents(*block, file).ok()) {
+      RETURN_IF_ERROR(AdoptFile(state, *block, file));
+      response.set_adopted_count(response.adopted_count() + 1);
+    }
+  }
+  return response;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,102 @@
+"""A restore loses no object of the backup, wherever its bytes have moved since."""
+
+import random
+import re
+from pathlib import Path
+
+from support import archival
+from support.cluster import Cluster, wait_until
+from support.objects import verify_objects
+from support.restore import restore_metadata
+from support.s3 import delete_objects
+from support.storage import (
+    list_stripes,
+    run_fsck,
+    wait_until_evacuated,
+    wait_until_settled,
+)
+
+BUCKET = archival.BUCKET
+SIZE = 20_000
+SETTINGS = '[maintenance]\ncompaction_interval = "1s"\nrepair_delay = "2s"\n'
+
+
+def finish_recovery(cluster: Cluster, objects: dict[str, bytes], deleted_keys: set[str]) -> None:
+    """Unfreezes deletes and checks that `objects` end up fully protected, without garbage."""
+    s3 = cluster.create_s3_client()
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert not report["deletes_frozen"], report["problem_counts"]
+    details = [entry["detail"] for entry in report["problems"] if entry["kind"].endswith("_object")]
+    assert {re.findall('key="(.*)"', detail)[0] for detail in details} <= deleted_keys
+    verify_objects(s3, BUCKET, objects)
+    delete_objects(s3, BUCKET, deleted_keys)
+    wait_until(lambda: run_fsck(cluster)["ok"], "repair and the deletion of the orphans")
+    wait_until_settled(cluster)
+    cluster.stop("r0n1", "r1n1")
+    verify_objects(s3, BUCKET, objects)
+
+
+def test_archival_drain_and_repair_after_the_backup(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(settings=SETTINGS)
+    objects = archival.upload_blocks(cluster, [SIZE] * 200)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    archival.run_job(cluster)
+    cluster.run("drain", "r2n0")
+    cluster.stop("r2n0", "r3n0")
+    wait_until_evacuated(cluster, {"r3n0"})
+
+    restore_metadata(cluster, tmp_path / "backup")
+    names = [process["name"] for process in cluster.list_processes()]
+    cluster.start(*(name for name in names if name not in ("r2n0", "r3n0")))
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert report["deletes_frozen"] and "unfreeze_refused" in report["problem_counts"]
+    cluster.run("drain", "r2n0", "--no-wait")
+    cluster.run("drain", "r3n0", "--no-wait")
+    finish_recovery(cluster, objects, set())
+
+
+def test_deletes_and_compaction_after_the_backup(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(settings=SETTINGS)
+    objects = archival.upload_blocks(cluster, [SIZE] * 200)
+    archival.run_job(cluster)
+    objects |= archival.upload_blocks(cluster, [SIZE] * 100, prefix="replicated-")
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    generator = random.Random(1)
+    deleted_keys: set[str] = set()
+    for fraction in (0.6, 0.5):
+        archival.run_job(cluster)
+        stripe_ids = {stripe["id"] for stripe in list_stripes(cluster)}
+        keys = generator.sample(sorted(objects), int(fraction * len(objects)))
+        delete_objects(cluster.create_s3_client(), BUCKET, keys)
+        deleted_keys.update(keys)
+        objects = {key: body for key, body in objects.items() if key not in deleted_keys}
+        wait_until(
+            lambda: 2 * len(stripe_ids & {stripe["id"] for stripe in list_stripes(cluster)})
+            <= len(stripe_ids),
+            "half of the stripes to be compacted",
+        )
+    archival.run_job(cluster)
+    wait_until_settled(cluster)
+
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.start()
+    finish_recovery(cluster, objects, deleted_keys)
+
+
+def test_files_on_nodes_added_after_the_backup(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    objects = archival.upload_blocks(cluster, [SIZE] * 10)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    cluster.initialize(rack_count=6, nodes_per_rack=1)
+    cluster.start()
+    for name in ("r0n0", "r1n0", "r2n0"):
+        cluster.run("drain", name)
+
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.start("gateway0", "archiver0", "r0n0", "r1n0", "r2n0")
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert report["problem_counts"]["unreadable_object"] == len(objects)
+    assert report["deletes_frozen"] and report["problem_counts"]["unchecked_node"] == 3
+    cluster.start()
+    wait_until(lambda: run_fsck(cluster)["ok"], "the files to be adopted")
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
