@@ -18,8 +18,19 @@ constexpr Duration kDirectoryRefreshInterval = 100ms;
 // One for a job's next segment and one for a forecast.
 constexpr int kPlanningThreadCount = 2;
 
-LedgerOptions GetRepairLedgerOptions(const ClusterConfig& config) {
-  return {.share_override = config.repair_share};
+// Reads the file again, since a standby may have started long before the shares were edited.
+ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
+  const absl::StatusOr<ClusterConfig> loaded = LoadClusterConfig(startup_config.path);
+  if (!loaded.ok()) {
+    spdlog::error("Using the shares from startup: {}", loaded.status().ToString());
+  }
+  const ClusterConfig& config = loaded.ok() ? *loaded : startup_config;
+  ConfiguredShares shares{.link_share = config.link_share, .repair_share = config.repair_share};
+  for (const RackConfig& rack : config.racks) {
+    shares.rack_shares[rack.name] = rack.link_share.value_or(config.link_share);
+  }
+  spdlog::info("Shares: link_share={} repair_share={}", shares.link_share, shares.repair_share);
+  return shares;
 }
 
 // `run` is null if no stripes are being archived.
@@ -52,11 +63,12 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
     : context_(context),
       meta_(meta),
       watcher_(watcher),
-      directory_(leadership.node_leases),
+      shares_(LoadConfiguredShares(context.config)),
+      directory_(leadership.node_leases, shares_),
       archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset, {}),
       repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
-                      GetRepairLedgerOptions(context.config)),
-      repair_runner_(repair_channel_, GetRepairLedgerOptions(context.config),
+                      {.share_override = shares_.repair_share}),
+      repair_runner_(repair_channel_, {.share_override = shares_.repair_share},
                      leadership.links_idle_at),
       reclaimer_(meta, archival_channel_, repair_channel_),
       attempts_(context.executor, meta, reclaimer_, directory_.epoch(),
@@ -120,20 +132,20 @@ Task<absl::StatusOr<proto::ControlJobResponse>> Leader::ControlJob(
 }
 
 Task<absl::StatusOr<proto::SetShareResponse>> Leader::SetShare(proto::SetShareRequest request) {
+  // A lower share takes effect here, and a higher one only once it is durable.
+  CO_RETURN_IF_ERROR(directory_.AddPendingShare(request));
   const Semaphore::Permit lock = co_await share_lock_.Acquire();
-  CO_ASSIGN_OR_RETURN(
-      ShareOverrides overrides,
-      UpdateShareOverrides(directory_.share_overrides(), request, directory_.topology()));
   proto::SetShareOverridesRequest update;
   update.set_epoch(directory_.epoch());
-  for (const auto& [scope, share] : overrides) {
+  for (const auto& [scope, share] : directory_.GetNextShareOverrides()) {
     proto::ShareOverride& entry = *update.add_overrides();
     entry.set_scope(scope);
     entry.set_share(share);
   }
-  CO_RETURN_IF_ERROR((co_await CallUntilAnswered(meta_, std::move(update))).status());
+  const absl::Status status = (co_await CallUntilAnswered(meta_, std::move(update))).status();
+  directory_.ResolvePendingShare(status.ok());
+  CO_RETURN_IF_ERROR(status);
   spdlog::info("Share set: {}", request.ShortDebugString());
-  directory_.SetShareOverrides(std::move(overrides));
   co_return proto::SetShareResponse();
 }
 

@@ -52,6 +52,7 @@ class Leader {
   RoleContext& context_;
   MetaClient& meta_;
   ClusterViewWatcher& watcher_;
+  ConfiguredShares shares_;
   NodeDirectory directory_;
   ControlChannel archival_channel_;
   ControlChannel repair_channel_;

@@ -2,7 +2,7 @@
 
 #include <google/protobuf/message.h>
 
-#include <cstddef>
+#include <memory>
 #include <vector>
 
 #include "base/clock.h"
@@ -14,14 +14,15 @@
 namespace stripeline {
 
 struct ArchiverCallOptions {
-  // After this long without an answer, the next archiver is tried.
+  // After this long without an answer, the request is sent again.
   Duration attempt_timeout = 5s;
   // Long enough to span a failover.
   Duration total_timeout = 30s;
 };
 
-// Calls the archiver leader (proto/archiver.proto), trying the configured archivers in turn. Every
-// request of that service is safe to repeat. Used from one event loop.
+// Calls the archiver leader (proto/archiver.proto), which is the only one that answers. A
+// request goes to all archivers at once, so a hung standby delays nothing.
+// Every request of that service is safe to repeat. Used from one event loop.
 class ArchiverClient {
  public:
   ArchiverClient(const Executor& executor, TlsContext tls, const ClusterConfig& config);
@@ -38,9 +39,9 @@ class ArchiverClient {
   Task<absl::Status> Invoke(const google::protobuf::Message& request,
                             google::protobuf::Message& response, ArchiverCallOptions options);
 
-  RpcClient client_;
+  Executor executor_;
+  std::shared_ptr<RpcClient> client_;  // Calls to standbys may outlive this object.
   std::vector<Address> addresses_;
-  size_t leader_index_ = 0;
 };
 
 }  // namespace stripeline

@@ -203,6 +203,7 @@ void CheckProcessCounts(const TomlTable& root, const ClusterConfig& config) {
 absl::StatusOr<ClusterConfig> ReadClusterConfig(const TomlTable& root,
                                                 const std::filesystem::path& path) {
   ClusterConfig config;
+  config.path = std::filesystem::absolute(path);
   config.directory = std::filesystem::absolute(path).lexically_normal().parent_path();
   ReadClusterTable(root.GetTable("cluster"), config);
   ReadArchiveTable(root.GetTable("archive"), config);

@@ -53,6 +53,7 @@ struct ProcessConfig {
 
 // A validated topology file, or the stripeline.toml that `stripeline init` makes from it.
 struct ClusterConfig {
+  std::filesystem::path path;       // Absolute; the file that was read.
   std::filesystem::path directory;  // Absolute; holds the file, certs/ and credentials.toml.
 
   // [cluster]

@@ -75,6 +75,21 @@ void NodeDirectory::SetShareOverrides(ShareOverrides overrides) {
   RebuildTopology();
 }
 
+absl::Status NodeDirectory::AddPendingShare(const proto::SetShareRequest& request) {
+  const ShareOverrides& latest =
+      pending_overrides_.empty() ? share_overrides_ : pending_overrides_.back();
+  ASSIGN_OR_RETURN(ShareOverrides overrides, UpdateShareOverrides(latest, request, topology_));
+  pending_overrides_.push_back(std::move(overrides));
+  RebuildTopology();
+  return absl::OkStatus();
+}
+
+void NodeDirectory::ResolvePendingShare(bool is_stored) {
+  if (is_stored) share_overrides_ = std::move(pending_overrides_.front());
+  pending_overrides_.pop_front();
+  RebuildTopology();
+}
+
 void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology& view_topology) {
   topology_version_ = view.cluster().topology_version();
   addresses_.clear();
@@ -88,14 +103,23 @@ void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology
   RebuildTopology();
 }
 
-void NodeDirectory::RebuildTopology() {
+Topology NodeDirectory::ApplyShares(const ShareOverrides& overrides) const {
   Topology topology = declared_topology_;
+  ApplyConfiguredShares(configured_shares_, topology);
+  if (const absl::Status status = ApplyShareOverrides(overrides, topology); !status.ok()) {
+    spdlog::error("ApplyShareOverrides failed: {}", status.ToString());
+  }
+  return topology;
+}
+
+void NodeDirectory::RebuildTopology() {
+  Topology topology = ApplyShares(share_overrides_);
+  for (const ShareOverrides& pending : pending_overrides_) {
+    LimitShares(ApplyShares(pending), topology);
+  }
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     const bool is_known = node < topology_.node_count();
     topology.SetNodeState(node, is_known ? topology_.node_state(node) : NodeState{.alive = false});
-  }
-  if (const absl::Status status = ApplyShareOverrides(share_overrides_, topology); !status.ok()) {
-    spdlog::error("ApplyShareOverrides failed: {}", status.ToString());
   }
   topology_ = std::move(topology);
   leases_->SetReadNoticeRates(ComputeReadNoticeRates(topology_));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -31,7 +32,8 @@ class NodeDirectory {
     std::function<void(NodeId)> on_session_end = [](NodeId) {};
   };
 
-  explicit NodeDirectory(std::shared_ptr<NodeLeases> leases) : leases_(std::move(leases)) {}
+  explicit NodeDirectory(std::shared_ptr<NodeLeases> leases, ConfiguredShares shares = {})
+      : leases_(std::move(leases)), configured_shares_(std::move(shares)) {}
 
   // `subscriber`'s targets must live as long as the directory.
   void Subscribe(Subscriber subscriber) { subscribers_.push_back(std::move(subscriber)); }
@@ -42,6 +44,14 @@ class NodeDirectory {
 
   void SetShareOverrides(ShareOverrides overrides);
   const ShareOverrides& share_overrides() const { return share_overrides_; }
+  // Queues a change of the overrides that is not yet durable. Until it is removed, each link has
+  // the lowest of its shares before and after each queued change. Returns the errors of
+  // UpdateShareOverrides().
+  absl::Status AddPendingShare(const proto::SetShareRequest& request);
+  // Returns the overrides with the oldest pending change.
+  ShareOverrides GetNextShareOverrides() const { return pending_overrides_.front(); }
+  // Removes the oldest pending change. If `is_stored`, it becomes the current overrides.
+  void ResolvePendingShare(bool is_stored);
 
   // See LeaseIssuer.
   std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const {
@@ -76,6 +86,7 @@ class NodeDirectory {
 
  private:
   void AdoptTopology(const proto::ClusterView& view, const Topology& view_topology);
+  Topology ApplyShares(const ShareOverrides& overrides) const;
   void RebuildTopology();
   // Returns whether a node became alive or stopped being alive.
   bool RefreshNodes(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
@@ -83,6 +94,7 @@ class NodeDirectory {
   void RefreshLoads(const proto::ClusterView& view);
 
   std::shared_ptr<NodeLeases> leases_;
+  ConfiguredShares configured_shares_;
   std::optional<TimePoint> leading_since_;
   TimePoint last_node_join_;
   bool is_settled_ = false;
@@ -92,6 +104,7 @@ class NodeDirectory {
   std::optional<uint64_t> topology_version_;
   Topology declared_topology_;  // Without the share overrides.
   ShareOverrides share_overrides_;
+  std::deque<ShareOverrides> pending_overrides_;  // Each includes the changes before it.
   Topology topology_;
   std::vector<Address> addresses_;
   std::vector<uint64_t> known_sessions_;  // As told to the subscribers; 0 for none.

@@ -48,6 +48,38 @@ TEST_F(NodeDirectoryTest, ARestartWithTheSameDeclarationKeepsTheTopology) {
   EXPECT_EQ(directory_.topology_revision(), revision);
 }
 
+TEST_F(NodeDirectoryTest, ConfiguredSharesReplaceTheDeclaredOnes) {
+  AddRackWithNode("r2");
+  directory_ = NodeDirectory(std::make_shared<NodeLeases>(1),
+                             {.link_share = 0.3, .rack_shares = {{"r0", 0.05}, {"r1", 0.6}}});
+  PublishView();
+  EXPECT_EQ(directory_.topology().link_share(GetUplinkOut(0)), 0.05);
+  EXPECT_EQ(directory_.topology().link_share(GetNodeInLink(0)), 0.05);
+  EXPECT_EQ(directory_.topology().link_share(GetUplinkOut(1)), 0.6);
+  EXPECT_EQ(directory_.topology().link_share(GetUplinkOut(2)), 0.25);
+}
+
+TEST_F(NodeDirectoryTest, APendingShareAppliesAtOnceOnlyIfItIsLower) {
+  const auto add_pending_share = [&](const char* rack, double share) {
+    proto::SetShareRequest request;
+    request.set_rack(rack);
+    request.set_share(share);
+    ASSERT_TRUE(directory_.AddPendingShare(request).ok());
+  };
+  const auto get_share = [&](RackId rack) {
+    return directory_.topology().link_share(GetUplinkIn(rack));
+  };
+  add_pending_share("r0", 0.9);
+  add_pending_share("r1", 0.1);
+  EXPECT_EQ(get_share(0), 0.25);
+  EXPECT_EQ(get_share(1), 0.1);
+  directory_.ResolvePendingShare(true);
+  EXPECT_EQ(get_share(0), 0.9);
+  EXPECT_EQ(get_share(1), 0.1);
+  directory_.ResolvePendingShare(false);
+  EXPECT_EQ(get_share(1), 0.25);
+}
+
 TEST_F(NodeDirectoryTest, AdoptsANodesNewRack) {
   view_.mutable_nodes(1)->set_rack_id(0);
   PublishView();

@@ -1,5 +1,6 @@
 #include "dispatch/share_overrides.h"
 
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -38,6 +39,17 @@ absl::StatusOr<std::vector<std::string>> ListScopes(const proto::SetShareRequest
 
 }  // namespace
 
+void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology) {
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    const RackSpec& spec = topology.rack(rack);
+    const auto entry = shares.rack_shares.find(spec.name);
+    const double share = entry != shares.rack_shares.end()
+                             ? entry->second
+                             : std::min(shares.link_share, spec.link_share);
+    STRIPELINE_CHECK(topology.SetRackShare(rack, share).ok());
+  }
+}
+
 absl::StatusOr<ShareOverrides> UpdateShareOverrides(ShareOverrides overrides,
                                                     const proto::SetShareRequest& request,
                                                     const Topology& topology) {
@@ -74,6 +86,13 @@ absl::Status ApplyShareOverrides(const ShareOverrides& overrides, Topology& topo
     }
   }
   return absl::OkStatus();
+}
+
+void LimitShares(const Topology& limits, Topology& topology) {
+  for (const LinkId link : topology.links()) {
+    if (limits.link_share(link) >= topology.link_share(link)) continue;
+    STRIPELINE_CHECK(topology.SetLinkShare(link, limits.link_share(link)).ok());
+  }
 }
 
 }  // namespace stripeline

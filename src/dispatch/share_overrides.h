@@ -9,6 +9,17 @@
 
 namespace stripeline {
 
+// The shares of the leader's configuration file, which is their only source.
+struct ConfiguredShares {
+  double link_share = 1;
+  double repair_share = 1;
+  std::map<std::string, double> rack_shares;  // Of every rack in the file.
+};
+
+// Replaces the shares that nodes declared in `topology`. A rack that was added after the file was
+// read keeps its declared share, if that is lower than `shares.link_share`.
+void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology);
+
 // Archival shares that an operator has set, by scope: "cluster", "rack:r3" or "link:r3.uplink.out".
 using ShareOverrides = std::map<std::string, double>;
 
@@ -20,5 +31,8 @@ absl::StatusOr<ShareOverrides> UpdateShareOverrides(ShareOverrides overrides,
 
 // Sets the shares of `topology`. The narrowest scope takes precedence.
 absl::Status ApplyShareOverrides(const ShareOverrides& overrides, Topology& topology);
+
+// Lowers the share of each link of `topology` to at most its share in `limits`.
+void LimitShares(const Topology& limits, Topology& topology);
 
 }  // namespace stripeline
