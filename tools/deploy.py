@@ -6,6 +6,7 @@ Stripeline must be installed on every host. Roles that already run are left runn
 
 import argparse
 import json
+import re
 import shlex
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 PARALLEL_HOST_COUNT = 32
 # The packaged systemd units read their configuration from here.
@@ -32,14 +34,36 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_units_by_host(directory: Path) -> dict[str, list[str]]:
-    units = defaultdict(list)
+def format_mount_unit(path: str) -> str:
+    """Returns the name of the mount unit of `path`, as `systemd-escape --path` does."""
+    escaped = re.sub(rb"^\.|[^\w/:.]", lambda match: b"\\x%02x" % match[0][0], path[1:].encode())
+    return escaped.decode().replace("/", "-") + ".mount"
+
+
+def create_mount_dependencies(process: dict[str, Any], directory: Path) -> str:
+    """Returns a drop-in that makes the unit of `process` wait for its file systems."""
+    paths = process.get("disks", [process["data_directory"]])
+    if len(paths) > 1:
+        # One disk that fails to mount, or is unmounted, must not stop the others.
+        names = " ".join(map(format_mount_unit, paths))
+        return f"[Unit]\nWants={names}\nAfter={names}\n"
+    path = Path(paths[0])
+    if path.is_relative_to(directory):
+        path = SERVICE_DIRECTORY / path.relative_to(directory)
+    quoted_path = json.dumps(str(path).replace("%", "%%"), ensure_ascii=False)
+    return f"[Unit]\nRequiresMountsFor={quoted_path}\n"
+
+
+def list_units_by_host(directory: Path) -> dict[str, dict[str, str]]:
+    """Returns the mount dependencies of each unit of each host."""
+    units: dict[str, dict[str, str]] = defaultdict(dict)
     for process in json.loads((directory / "cluster.json").read_text())["processes"]:
-        units[process["host"]].append(f"stripeline-{process['role']}@{process['name']}")
+        name = f"stripeline-{process['role']}@{process['name']}"
+        units[process["host"]][name] = create_mount_dependencies(process, directory.resolve())
     return units
 
 
-def create_remote_script(host: str, units: list[str], detached_directory: str | None) -> str:
+def create_remote_script(host: str, units: dict[str, str], detached_directory: str | None) -> str:
     directory = detached_directory or SERVICE_DIRECTORY
     commands = [["mkdir", "-p", directory], ["tar", "-x", "--no-same-owner", "-C", directory]]
     if detached_directory:
@@ -47,11 +71,18 @@ def create_remote_script(host: str, units: list[str], detached_directory: str | 
         commands.append(["stripeline", "cluster", "up", *selection, "--timeout", "0s"])
     else:
         commands.append(["chown", "-R", "stripeline:", directory])
+        for name, dependencies in units.items():
+            drop_in_directory = f"/etc/systemd/system/{name}.service.d"
+            commands.append(["mkdir", "-p", drop_in_directory])
+            commands.append(
+                ["sh", "-c", 'printf %s "$1" > "$0"/mounts.conf', drop_in_directory, dependencies]
+            )
+        commands.append(["systemctl", "daemon-reload"])
         commands.append(["systemctl", "enable", "--now", *units])
     return " && ".join(map(shlex.join, commands))
 
 
-def deploy_host(arguments: argparse.Namespace, host: str, units: list[str]) -> bool:
+def deploy_host(arguments: argparse.Namespace, host: str, units: dict[str, str]) -> bool:
     """Prints the outcome and returns whether it was a success."""
 
     def run(*command: str | Path, input_bytes: bytes = b"") -> bytes:

@@ -38,6 +38,9 @@ MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
     : store_(store), scan_pool_(kScanThreadCount), query_pool_(kQueryThreadCount) {
   environment_.write_timeout = write_timeout;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
+  environment_.is_disk_serving = [this](NodeId node_id, DiskIndex disk_index) {
+    return health_.IsDiskServing(node_id, disk_index);
+  };
 }
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request) {

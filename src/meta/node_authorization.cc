@@ -37,6 +37,13 @@ absl::Status AuthorizeNodeRequest(const KeyValueReader& store, const std::string
   if (IsMethod<proto::OfferFilesRequest>(request)) {
     return CheckNodeId<proto::OfferFilesRequest>(store, node_name, request);
   }
+  if (IsMethod<proto::AttachDisksRequest>(request)) {
+    return CheckNodeId<proto::AttachDisksRequest>(store, node_name, request);
+  }
+  if (IsMethod<proto::GetNodeRequest>(request)) {
+    ASSIGN_OR_RETURN(const auto query, metadata::ParseRequestBody<proto::GetNodeRequest>(request));
+    if (query.name() == node_name) return absl::OkStatus();
+  }
   if (IsMethod<proto::RegisterNodeRequest>(request)) {
     ASSIGN_OR_RETURN(const auto registration,
                      metadata::ParseRequestBody<proto::RegisterNodeRequest>(request));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/disk_state.h"
+
 namespace stripeline {
 namespace {
 
@@ -42,6 +44,11 @@ proto::NodeStatus NodeHealthTable::GetStatus(NodeId node_id) const {
   status.set_alive(silence < kNodeSilenceTimeout);
   status.set_silent_ms(ToMilliseconds(silence));
   return status;
+}
+
+bool NodeHealthTable::IsDiskServing(NodeId node_id, DiskIndex disk_index) const {
+  return IsKnownAlive(node_id) &&
+         GetDiskState(FindHeartbeat(node_id)->load, disk_index) == proto::DISK_SERVING;
 }
 
 bool NodeHealthTable::IsKnownAlive(NodeId node_id) const {

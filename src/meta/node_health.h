@@ -27,6 +27,7 @@ class NodeHealthTable {
 
   // Unlike NodeStatus::alive, false for a node that has not reported in this term.
   bool IsKnownAlive(NodeId node_id) const;
+  bool IsDiskServing(NodeId node_id, DiskIndex disk_index) const;
 
  private:
   struct Heartbeat {

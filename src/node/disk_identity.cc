@@ -1,38 +1,101 @@
 #include "node/disk_identity.h"
 
-#include <limits>
+#include <sys/stat.h>
 
+#include <limits>
+#include <string>
+#include <system_error>
+
+#include "base/ids.h"
 #include "config/files.h"
 #include "config/toml_reader.h"
 
 namespace stripeline {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr const char* kFileName = "identity";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+
+// Returns the highest ancestor of `path` that is on the same device.
+absl::StatusOr<fs::path> FindMountPath(const fs::path& path) {
+  std::error_code error;
+  fs::path mount_path = fs::canonical(path, error);
+  if (error) return absl::UnavailableError(absl::StrCat(path.string(), ": ", error.message()));
+  struct stat own{};
+  if (stat(mount_path.c_str(), &own) != 0) return MakeErrnoStatus("stat " + path.string());
+  struct stat parent{};
+  while (mount_path.has_relative_path() && stat(mount_path.parent_path().c_str(), &parent) == 0 &&
+         parent.st_dev == own.st_dev) {
+    mount_path = mount_path.parent_path();
+  }
+  return mount_path;
+}
+
+// Pieces without an owner might be another node's, and reconcile would have them all deleted.
+absl::Status CheckHasNoPieces(const fs::path& path) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(path / "pieces", error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->is_directory(error)) continue;
+    return absl::FailedPreconditionError(
+        path.string() + " holds pieces but no identity file; restore it or remove them");
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat(path.string(), ": ", error.message()));
+}
+
+std::string ReadId(const TomlValue& value) {
+  const absl::StatusOr<RawId> id = RawId::FromHex(value.AsString());
+  if (id.ok()) return id->ToBytes();
+  value.Fail(ToStd(id.status().message()));
+  return "";
+}
+
+absl::Status ReadIdentity(const TomlTable& table, proto::FoundDisk& disk) {
+  table.Get("format_version").AsInteger(1, kFormatVersion);
+  if (auto value = table.Find("disk_id")) disk.set_disk_id(ReadId(*value));
+  if (disk.disk_id().empty() || table.Find("cluster_id")) {
+    disk.set_cluster_id(ReadId(table.Get("cluster_id")));
+    disk.set_node_id(table.Get("node_id").AsInteger(0, std::numeric_limits<NodeId>::max()));
+  }
+  if (auto value = table.Find("incarnation")) {
+    disk.set_incarnation(value->AsInteger(0, std::numeric_limits<int64_t>::max()));
+  }
+  return table.Finish();
+}
 
 }  // namespace
 
-absl::StatusOr<std::optional<DiskIdentity>> LoadDiskIdentity(
-    const std::filesystem::path& directory) {
-  const absl::StatusOr<TomlTable> table = TomlTable::Load(directory / kFileName);
-  if (absl::IsNotFound(table.status())) return std::nullopt;
-  RETURN_IF_ERROR(table.status());
-  table->Get("format_version").AsInteger(kFormatVersion, kFormatVersion);
-  const TomlValue cluster_id_text = table->Get("cluster_id");
-  const absl::StatusOr<RawId> cluster_id = RawId::FromHex(cluster_id_text.AsString());
-  if (!cluster_id.ok()) cluster_id_text.Fail(ToStd(cluster_id.status().message()));
-  const int64_t node_id = table->Get("node_id").AsInteger(0, std::numeric_limits<NodeId>::max());
-  RETURN_IF_ERROR(table->Finish());
-  return DiskIdentity{.cluster_id = cluster_id->ToBytes(), .node_id = static_cast<NodeId>(node_id)};
+absl::StatusOr<proto::FoundDisk> IdentifyDisk(const fs::path& path) {
+  proto::FoundDisk disk;
+  disk.set_path(path.string());
+  ASSIGN_OR_RETURN(const fs::path mount_path, FindMountPath(path));
+  disk.set_mount_path(mount_path.string());
+  const absl::StatusOr<TomlTable> table = TomlTable::Load(path / kFileName);
+  if (!absl::IsNotFound(table.status())) {
+    RETURN_IF_ERROR(table.status());
+    RETURN_IF_ERROR(ReadIdentity(*table, disk));
+  }
+  if (disk.cluster_id().empty()) RETURN_IF_ERROR(CheckHasNoPieces(path));
+  if (!table.ok()) {
+    disk.set_disk_id(RawId::Generate().ToBytes());
+    RETURN_IF_ERROR(SaveDiskIdentity(disk));
+  }
+  return disk;
 }
 
-absl::Status SaveDiskIdentity(const std::filesystem::path& directory,
-                              const DiskIdentity& identity) {
-  return WriteFileAtomically(
-      directory / kFileName,
-      absl::StrFormat("format_version = %d\ncluster_id = \"%s\"\nnode_id = %d\n", kFormatVersion,
-                      EncodeHex(identity.cluster_id), identity.node_id));
+absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
+  std::string text = absl::StrFormat("format_version = %d\n", kFormatVersion);
+  if (!disk.disk_id().empty()) {
+    absl::StrAppendFormat(&text, "disk_id = \"%s\"\n", EncodeHex(disk.disk_id()));
+  }
+  if (!disk.cluster_id().empty()) {
+    absl::StrAppendFormat(&text, "cluster_id = \"%s\"\nnode_id = %d\nincarnation = %d\n",
+                          EncodeHex(disk.cluster_id()), disk.node_id(), disk.incarnation());
+  }
+  return WriteFileAtomically(fs::path(disk.path()) / kFileName, text);
 }
 
 }  // namespace stripeline

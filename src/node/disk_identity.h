@@ -1,26 +1,19 @@
 #pragma once
 
-// The file `identity` of a node's data directory. See docs/on-disk-format.md.
+// The file `identity` of a disk. See docs/on-disk-format.md. These functions block on the disk.
 
 #include <filesystem>
-#include <optional>
-#include <string>
 
-#include "base/ids.h"
 #include "base/status.h"
+#include "proto/meta.pb.h"
 
 namespace stripeline {
 
-struct DiskIdentity {
-  std::string cluster_id;  // 16 bytes.
-  NodeId node_id = 0;
-};
-
-// Returns nothing for a directory that no node has registered yet.
-absl::StatusOr<std::optional<DiskIdentity>> LoadDiskIdentity(
-    const std::filesystem::path& directory);
+// Reads the identity of the existing directory `path`. An empty one is given a disk ID first, so
+// that it is recognized if the node crashes right after `meta` has accepted it.
+absl::StatusOr<proto::FoundDisk> IdentifyDisk(const std::filesystem::path& path);
 
 // Returns OK only after the file is synced.
-absl::Status SaveDiskIdentity(const std::filesystem::path& directory, const DiskIdentity& identity);
+absl::Status SaveDiskIdentity(const proto::FoundDisk& disk);
 
 }  // namespace stripeline

@@ -61,18 +61,9 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
 Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() {
   co_return co_await context_.scan_pool->Run([&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
     ASSIGN_OR_RETURN(const StoreUsage usage, context_.store.GetUsage());
-    ASSIGN_OR_RETURN(const auto identity, LoadDiskIdentity(role_.process.data_directory));
     proto::RegisterNodeRequest request;
     *request.mutable_declaration() = DeclareNode(role_, usage.capacity_bytes);
-    if (identity) {
-      request.set_stored_cluster_id(identity->cluster_id);
-      request.set_stored_node_id(identity->node_id);
-    } else if (usage.piece_count > 0) {
-      // They might be another node's, and reconcile would have them all deleted.
-      return absl::FailedPreconditionError(
-          absl::StrFormat("%s holds %d pieces but no identity file; restore it or remove them",
-                          role_.process.data_directory.string(), usage.piece_count));
-    }
+    ASSIGN_OR_RETURN(*request.add_disks(), IdentifyDisk(role_.process.disks.front()));
     return request;
   });
 }
@@ -80,21 +71,22 @@ Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() 
 Task<absl::Status> NodeAgent::Register() {
   CO_ASSIGN_OR_RETURN(const proto::RegisterNodeRequest request, co_await BuildRegistration());
   absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
-  while (IsRetryable(response.status())) {
+  // A running node that another process has displaced exits instead of waiting.
+  while (IsRetryable(response.status()) ||
+         (absl::IsAborted(response.status()) && context_.incarnation == 0)) {
     spdlog::warn("cannot register yet: {}", ToStd(response.status().message()));
     co_await Sleep(AddJitter(kRetryDelay));
     response = co_await meta_.Call(request);
   }
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
-  // The ID changes if the metadata was restored from a backup that predates this node.
-  if (request.stored_cluster_id().empty() ||
-      request.stored_node_id() != response->node().node_id()) {
-    CO_RETURN_IF_ERROR(co_await context_.write_pool.Run([&] {
-      return SaveDiskIdentity(
-          role_.process.data_directory,
-          {.cluster_id = response->cluster_id(), .node_id = response->node().node_id()});
-    }));
-  }
+  proto::FoundDisk identity = request.disks(0);
+  identity.set_cluster_id(response->cluster_id());
+  identity.set_node_id(response->node().node_id());
+  identity.set_incarnation(response->node().incarnation());
+  const absl::Status saved =
+      co_await context_.write_pool.Run([&] { return SaveDiskIdentity(identity); });
+  // A full disk keeps its previous identity.
+  if (request.disks(0).cluster_id().empty()) CO_RETURN_IF_ERROR(saved);
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
   spdlog::info("registered: node_id={} incarnation={}", context_.node_id.load(),

@@ -50,7 +50,7 @@ Task<absl::Status> RunNode(RoleContext& role) {
   options.inbound_bytes_per_s = std::min(
       role.process.link_bytes_per_s, role.config.FindRack(role.process.rack)->uplink_bytes_per_s);
   CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
-    return PieceStore::Open(role.process.data_directory, role.process.capacity_bytes);
+    return PieceStore::Open(role.process.disks.front(), role.process.capacity_bytes);
   }));
   const auto node = std::make_shared<Node>(role, options, std::move(store));
   // This also keeps the node alive for its background tasks until the process exits.

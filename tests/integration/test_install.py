@@ -1,5 +1,6 @@
 """The Debian package and the installed CMake package, used outside the checkout."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -24,6 +25,29 @@ def test_package_has_a_unit_for_each_role(package_root: Path) -> None:
     for role in ("node", "meta", "gateway", "archiver"):
         unit = package_root / f"usr/lib/systemd/system/stripeline-{role}@.service"
         assert f"ExecStart=/usr/bin/stripeline {role} " in unit.read_text()
+
+
+def test_deployed_units_depend_on_their_mounts(
+    package_root: Path, create_cluster, tmp_path: Path
+) -> None:
+    cluster = create_cluster(start=False)
+    summary = cluster.get_summary()
+    nodes = [process for process in summary["processes"] if process["role"] == "node"]
+    nodes[0]["disks"] = ["/srv/disk-0"]
+    nodes[1]["disks"] = ["/srv/disk-0", "/srv/disk1"]
+    (cluster.directory / "cluster.json").write_text(json.dumps(summary))
+    remote_shell = tmp_path / "recording-shell"
+    remote_shell.write_text(f'#!/bin/sh\nprintf %s "$2" > {tmp_path}/script\ncat > /dev/null\n')
+    remote_shell.chmod(0o755)
+    subprocess.run(
+        ["stripeline-deploy", cluster.directory, "--remote-shell", remote_shell],
+        env=os.environ | {"PATH": f"{package_root}/usr/bin:/usr/bin"},
+        check=True,
+    )
+    script = (tmp_path / "script").read_text()
+    assert 'RequiresMountsFor="/srv/disk-0"' in script
+    assert 'RequiresMountsFor="/var/lib/stripeline/meta0"' in script
+    assert "After=srv-disk\\x2d0.mount srv-disk1.mount" in script
 
 
 def test_deployed_package_runs_the_main_job(

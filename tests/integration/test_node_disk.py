@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from conftest import ClusterFactory
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, run_stripeline, wait_until
 from support.objects import upload_objects, verify_objects
 
 BUCKET = "bucket"
@@ -33,13 +33,22 @@ class LoadedCluster:
         nodes = self.cluster.list_processes("node")
         return sum(len(self.list_pieces(node["name"])) for node in nodes)
 
-    def expect_refusal(self, cause: str) -> None:
-        pieces = self.list_pieces()
+    def fill_node(self) -> None:
+        """Uploads objects until NODE holds a copy."""
+        while not self.list_pieces():
+            self.objects |= upload_objects(self.s3, BUCKET, [10_000], f"{len(self.objects)}-")
+
+    def run_refused_node(self) -> str:
+        """Returns the error message."""
         result = self.cluster.run(
             "node", "--config", self.cluster.config_path, "--name", NODE, check=False
         )
         assert result.returncode != 0
-        assert cause in result.stderr
+        return result.stderr
+
+    def expect_refusal(self, cause: str) -> None:
+        pieces = self.list_pieces()
+        assert cause in self.run_refused_node()
         assert pieces and self.list_pieces() == pieces
 
 
@@ -86,9 +95,54 @@ def test_removes_garbage_through_the_logged_delete_path(loaded: LoadedCluster) -
     assert f"deleting copy: copy_id={unknown_path.name}" in loaded.cluster.read_log(NODE)
 
 
-def test_reports_the_copies_of_an_emptied_disk_as_missing(loaded: LoadedCluster) -> None:
+def test_refuses_an_empty_mount_point(loaded: LoadedCluster, tmp_path: Path) -> None:
+    directory = loaded.get_directory()
+    directory.rename(tmp_path / "unmounted")
+    for _ in range(2):
+        assert f"stripeline disk replace {NODE} {directory}" in loaded.run_refused_node()
+    shutil.rmtree(directory)
+    (tmp_path / "unmounted").rename(directory)
+
+
+def test_a_replaced_machine_cannot_retake_its_node(loaded: LoadedCluster, tmp_path: Path) -> None:
+    directory = loaded.get_directory()
+    directory.rename(tmp_path / "old")
+    loaded.cluster.run("disk", "replace", NODE)
+    loaded.cluster.start(NODE)
+    loaded.cluster.stop(NODE)
+    directory.rename(tmp_path / "new")
+    (tmp_path / "old").rename(directory)
+    loaded.expect_refusal("holds a disk that was replaced")
+    shutil.rmtree(directory)
+    (tmp_path / "new").rename(directory)
+    loaded.cluster.start(NODE)
+    loaded.fill_node()
+
+
+def test_a_clone_does_not_displace_the_running_node(loaded: LoadedCluster, tmp_path: Path) -> None:
+    cluster = loaded.cluster
+    clone = tmp_path / "clone"
+    shutil.copytree(cluster.directory / "certs", clone / "certs")
+    shutil.copytree(loaded.get_directory(), clone / NODE)
+    port_line = f"port = {cluster.get_process(NODE)['port']}\n"
+    config = cluster.config_path.read_text().replace(port_line, "port = 6000\n")
+    (clone / "stripeline.toml").write_text(config)
+    cluster.start(NODE)
+    registration_count = cluster.read_log(NODE).count("registered:")
+    run_stripeline("cluster", "up", "--dir", clone, "--timeout", "0s", "--only", NODE)
+    try:
+        log_path = clone / "logs" / f"{NODE}.log"
+        wait_until(lambda: log_path.read_text().count("another process runs as") >= 3, "refusals")
+        assert "registered:" not in log_path.read_text()
+    finally:
+        run_stripeline("cluster", "down", "--dir", clone, "--only", NODE)
+    assert cluster.read_log(NODE).count("registered:") == registration_count
+
+
+def test_reports_the_copies_of_a_replaced_disk_as_missing(loaded: LoadedCluster) -> None:
     assert loaded.list_pieces()
     shutil.rmtree(loaded.get_directory())
+    loaded.cluster.run("disk", "replace", NODE)
     loaded.cluster.start(NODE)
     last_pass = loaded.cluster.read_log(NODE).rsplit("reconciled: ", 1)[1]
     assert last_pass.startswith("piece_count=0")

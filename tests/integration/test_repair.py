@@ -73,6 +73,7 @@ def test_wiped_and_rolled_back_nodes_are_repaired(cluster: Cluster, tmp_path: Pa
 
     cluster.stop("r0n0", "r1n0")
     shutil.rmtree(cluster.directory / "r0n0")
+    cluster.run("disk", "replace", "r0n0")
     shutil.rmtree(cluster.directory / "r1n0")
     shutil.copytree(tmp_path / "old_disk", cluster.directory / "r1n0")
     cluster.start()

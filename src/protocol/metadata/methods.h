@@ -53,6 +53,10 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(OfferFiles,        OfferFilesResponse,       kTransaction) \
   X(SetNodeMode,       MetaAck,                  kRecorded)    \
+  X(GetNode,           NodeRecord,               kQuery)       \
+  X(AttachDisks,       RegisterNodeResponse,     kTransaction) \
+  X(ChangeDisks,       MetaAck,                  kRecorded)    \
+  X(SetMaintenance,    MetaAck,                  kRecorded)    \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \

@@ -1,7 +1,11 @@
 // Node registration, reconcile, modes and bad-copy reports.
 
+#include <algorithm>
+#include <vector>
+
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/blocks.h"
+#include "protocol/metadata/disks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
 
@@ -25,36 +29,40 @@ absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
       node.link_share()));
 }
 
-bool HoldsBlocks(const Reader& state, NodeId node_id) {
-  bool holds_blocks = false;
-  state.store().ScanPrefix(MakeKey(Table::kCopy, node_id),
-                           [&](std::string_view, std::string_view value) {
-                             holds_blocks = BelongsToBlock(ParseRecord<proto::CopyRecord>(value));
-                             return !holds_blocks;
-                           });
-  return holds_blocks;
+// A node of version 0.1.0 offers its one directory in other fields, and its disk has no ID.
+std::vector<proto::FoundDisk> ListFoundDisks(const proto::RegisterNodeRequest& request) {
+  if (!request.disks().empty()) return {request.disks().begin(), request.disks().end()};
+  proto::FoundDisk disk;
+  disk.set_path(request.declaration().data_directory());
+  disk.set_cluster_id(request.stored_cluster_id());
+  disk.set_node_id(request.stored_node_id());
+  disk.set_incarnation(UINT64_MAX);
+  return {disk};
 }
 
-// Every file of a foreign disk would be deleted as unknown.
-absl::Status CheckDiskIdentity(const Reader& state, const proto::RegisterNodeRequest& request,
-                               const proto::ClusterRecord& cluster, NodeId node_id) {
-  if (request.stored_cluster_id().empty()) return absl::OkStatus();
-  const std::string& name = request.declaration().name();
-  if (request.stored_cluster_id() != cluster.cluster_id()) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        "the data directory of node ", name, " belongs to cluster_id=",
-        EncodeHex(request.stored_cluster_id()), ", not to ", EncodeHex(cluster.cluster_id())));
+// Records the accepted disks in `response`. Fails unless they prove that the caller is the node.
+absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecord& cluster,
+                             const proto::RegisterNodeRequest& request,
+                             proto::RegisterNodeResponse& response) {
+  RETURN_IF_ERROR(CheckCount("disks", request.disks_size(), kAnyDisk));
+  proto::NodeRecord& node = *response.mutable_node();
+  const std::vector<proto::FoundDisk> found = ListFoundDisks(request);
+  std::optional<uint64_t> last_incarnation;
+  for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
+    if (decision.refusal().empty()) {
+      last_incarnation =
+          std::max(last_incarnation.value_or(0), found[response.decisions_size()].incarnation());
+    }
+    *response.add_decisions() = std::move(decision);
   }
-  // Metadata restored from a backup may predate the node, which then gets a new ID.
-  // Deletes are frozen after a restore, so fsck reports its files before any is deleted.
-  if (request.stored_node_id() == node_id ||
-      (state.AreDeletesFrozen() && !HoldsBlocks(state, node_id)) ||
-      (node_id == cluster.node_count() && request.stored_node_id() >= cluster.node_count())) {
-    return absl::OkStatus();
+  if (!last_incarnation) return absl::FailedPreconditionError(response.decisions(0).refusal());
+  // A copy of the machine must not displace the process that has used the disks since.
+  if (*last_incarnation < node.incarnation() && state.environment().is_node_alive(node.node_id())) {
+    return absl::AbortedError(absl::StrFormat(
+        "another process runs as node %s: incarnation=%d, but these disks have incarnation=%d",
+        node.declaration().name(), node.incarnation(), *last_incarnation));
   }
-  return absl::FailedPreconditionError(
-      absl::StrCat("the data directory of node ", name,
-                   " belongs to node_id=", request.stored_node_id(), ", not to ", node_id));
+  return absl::OkStatus();
 }
 
 RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
@@ -70,12 +78,6 @@ RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
   rack.set_link_share(node.link_share());
   state.Put(MakeKey(Table::kRack, rack.rack_id()), rack);
   return rack.rack_id();
-}
-
-void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::NodeRecord& node) {
-  cluster.set_topology_version(cluster.topology_version() + 1);
-  state.Put(kClusterKey, cluster);
-  state.Put(MakeKey(Table::kNode, node.node_id()), node);
 }
 
 void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
@@ -100,7 +102,6 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   const std::string name_key = MakeKey(Table::kNodeName, declaration.name());
   const std::optional<std::string> known_id = state.store().Get(name_key);
   const NodeId node_id = known_id ? DecodeKeyInteger<NodeId>(*known_id) : cluster.node_count();
-  RETURN_IF_ERROR(CheckDiskIdentity(state, request, cluster, node_id));
 
   proto::RegisterNodeResponse response;
   proto::NodeRecord& node = *response.mutable_node();
@@ -116,11 +117,12 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
     std::string encoded_id;
     AppendKeyPart(encoded_id, node_id);
     state.PutBytes(name_key, encoded_id);
-    cluster.set_node_count(node_id + 1);
   }
   node.set_node_id(node_id);
   node.set_rack_id(rack_id);
   *node.mutable_declaration() = declaration;
+  RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
+  if (!known_id) cluster.set_node_count(node_id + 1);
   node.set_incarnation(node.incarnation() + 1);
   node.set_reconciled(false);
   response.set_cluster_id(cluster.cluster_id());
@@ -134,12 +136,8 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
                           request.present_pending_copy_ids_size()}) {
     RETURN_IF_ERROR(CheckCount("a list of copy IDs", count, kMaxReportedCopies));
   }
-  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
-  if (node.incarnation() != request.incarnation()) {
-    return absl::FailedPreconditionError(absl::StrCat("node ", node.declaration().name(),
-                                                      " has incarnation=", node.incarnation(),
-                                                      ", not ", request.incarnation()));
-  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node,
+                   GetCurrentNode(state, request.node_id(), request.incarnation()));
   for (const std::string& copy_id : request.unknown_copy_ids()) {
     RETURN_IF_ERROR(ResolveUnknownFile(state, node.node_id(), copy_id));
   }
@@ -169,6 +167,18 @@ absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
   }
   node.set_mode(request.mode());
   StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> SetMaintenance(Transaction& state,
+                                              const proto::SetMaintenanceRequest& request) {
+  RETURN_IF_ERROR(CheckCount("node_ids", request.node_ids_size(), kMaxPageEntries));
+  for (const NodeId node_id : request.node_ids()) {
+    ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(node_id));
+    node.set_maintenance_start_unix_ms(state.now_unix_ms());
+    node.set_maintenance_duration_ms(request.duration_ms());
+    StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  }
   return proto::MetaAck();
 }
 

@@ -45,6 +45,7 @@ std::string Reader::ScanPage(
 absl::StatusOr<proto::NodeRecord> Reader::GetNode(NodeId node_id) const {
   std::optional<proto::NodeRecord> node = Find<proto::NodeRecord>(MakeKey(Table::kNode, node_id));
   if (!node) return absl::InvalidArgumentError(absl::StrCat("unknown node_id=", node_id));
+  AddImplicitDisk(*node);
   return *std::move(node);
 }
 
@@ -62,6 +63,10 @@ absl::Status Reader::CheckEpoch(uint64_t epoch) const {
   if (epoch != 0 && epoch == current_epoch) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrCat("not the archiver leader: epoch=", epoch, " current_epoch=", current_epoch));
+}
+
+void AddImplicitDisk(proto::NodeRecord& node) {
+  if (node.disks().empty()) node.add_disks()->set_path(node.declaration().data_directory());
 }
 
 uint32_t ClampPageLimit(uint32_t limit) {

@@ -103,6 +103,9 @@ class Reader {
   const KeyValueReader& store_;
 };
 
+// Adds the record of its one disk to a node that version 0.1.0 stored.
+void AddImplicitDisk(proto::NodeRecord& node);
+
 // Returns `limit`, or kMaxPageEntries if it is 0 or larger.
 uint32_t ClampPageLimit(uint32_t limit);
 

@@ -121,6 +121,7 @@ proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_t
     *view.add_racks() = std::move(rack);
   }
   for (auto& node : state.List<proto::NodeRecord>(MakeKey(Table::kNode))) {
+    AddImplicitDisk(node);
     *view.add_nodes() = std::move(node);
   }
   return view;

@@ -27,8 +27,9 @@ struct Environment {
   int64_t now_unix_ms = 0;
   // An open write that is not touched for this long is aborted.
   Duration write_timeout = kDefaultWriteTimeout;
-  // The failure detector. It may be wrong: it only ever defers deletions.
+  // The failure detector. It may be wrong: it only ever defers deletions and registrations.
   std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
+  std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
   // Shared by consecutive transactions, whose results do not depend on it.
   mutable NodeCache node_cache;
 };

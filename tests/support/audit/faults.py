@@ -84,6 +84,8 @@ class FaultInjector:
             shutil.rmtree(self.cluster.directory / name)
             if kind == "rollback":
                 (self.snapshot_directory / name).rename(self.cluster.directory / name)
+            elif self.cluster.get_process(name)["role"] == "node":
+                self.cluster.run("disk", "replace", name)
         self.cluster.start(*names)
 
     def _damage_nodes(self, names: list[str]) -> None:

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "proto/records.pb.h"
+
+namespace stripeline {
+
+// Returns the disks that `names` denote, each a path or an index. No names denote all disks that
+// are not retired. A path denotes a retired disk only if no other disk is there.
+absl::StatusOr<std::vector<DiskIndex>> SelectDisks(const proto::NodeRecord& node,
+                                                   const std::vector<std::string>& names);
+
+}  // namespace stripeline
