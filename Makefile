@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 # A test starts some forty processes, so each test worker gets four cores.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 PYTEST := $(PYTHON) -m pytest -q -n $(TEST_WORKERS)
-CXX_FILES = $(shell find src tests benchmarks fuzz examples -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src lab tests benchmarks fuzz examples -name '*.cc' -o -name '*.h')
 PYTHON_DIRECTORIES := lab tests tools benchmarks
 
 .NOTPARALLEL:

@@ -9,7 +9,9 @@ from typing import Any
 
 import pytest
 
-from support.cluster import Cluster
+from stripeline_lab.emulated_disk import DISK_PROGRAM_NAME, NO_DELAY, EmulatedDisk
+from stripeline_lab.scenario import DiskModel
+from support.cluster import BINARY_DIRECTORY, Cluster
 from support.s3 import create_bucket
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
@@ -43,6 +45,26 @@ def manage_clusters(directory: Path) -> Iterator[ClusterFactory]:
 def create_cluster(tmp_path: Path) -> Iterator[ClusterFactory]:
     """Returns a function that takes the arguments of create_topology and starts a cluster."""
     with manage_clusters(tmp_path) as create:
+        yield create
+
+
+@pytest.fixture
+def create_disk(tmp_path: Path) -> Iterator[Callable[..., EmulatedDisk]]:
+    """Returns a function that mounts an emulated disk, which can be made to fail or hang.
+
+    Request it before `create_cluster`, so that the cluster stops before its disks go.
+    """
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("this user cannot use FUSE, as in an unprivileged container")
+    with contextlib.ExitStack() as cleanup:
+
+        def create(name: str, model: DiskModel = NO_DELAY) -> EmulatedDisk:
+            program = BINARY_DIRECTORY / DISK_PROGRAM_NAME
+            disk = EmulatedDisk(program, tmp_path / f"{name}.backing", tmp_path / name, model)
+            cleanup.callback(disk.unmount)
+            disk.set_delayed(model != NO_DELAY)
+            return disk
+
         yield create
 
 

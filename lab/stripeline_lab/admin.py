@@ -1,6 +1,7 @@
 """The operator's side of a cluster: cluster.json and the `stripeline` command line."""
 
 import json
+import re
 import time
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -10,6 +11,7 @@ from .linux import run_command
 from .s3 import S3Access
 
 _COMMAND_TIMEOUT_S = 60
+_REPLACE_TIMEOUT_S = 120
 
 
 class StripePiece(NamedTuple):
@@ -59,6 +61,20 @@ class ClusterAdmin:
             )
             for stripe in self.run_json_command("stripe", "list")["stripes"]
         ]
+
+    def replace_disk(self, node: str, directory: Path) -> None:
+        """Declares that a stopped node's disk is new, waiting through a metadata outage."""
+        if not re.search(r"^ +disk\b", run_command([str(self._binary), "--help"]), re.MULTILINE):
+            return  # A version without the command formats an empty disk by itself.
+        deadline = time.monotonic() + _REPLACE_TIMEOUT_S
+        while True:
+            try:
+                self.run_json_command("disk", "replace", node, str(directory))
+                return
+            except LabError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(0.2)
 
     def find_leader(self, role: str, timeout_s: float = 30) -> str:
         """Returns the name of the leading "meta" or "archiver", waiting through an election."""

@@ -100,7 +100,7 @@ def _create_bucket_values(scenario: Scenario, bucket: str, total_bytes: int) -> 
     generator = create_random(scenario.seed, f"sizes/{bucket}")
     values: list[Value] = []
     while total_bytes > 0:
-        size = draw_size(generator, scenario.data.block_sizes)
+        size = draw_size(generator, scenario.data.object_sizes)
         values.append(create_value(scenario.seed, f"{bucket}/{len(values):08}", 0, size))
         total_bytes -= size
     return values

@@ -1,11 +1,15 @@
-"""The hosts' data directories, and the faults that act on them."""
+"""The hosts' disks, and the faults that act on them."""
 
 import os
 import random
 import shutil
+import time
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
+from .dataset import create_random
+from .disk_report import select_class, select_period, sum_service_time
+from .emulated_disk import NO_DELAY, EmulatedDisk, Requests
 from .linux import mount_tmpfs, run_command
 from .piece_file import corrupt_piece_file, list_piece_files
 from .scenario import Scenario
@@ -17,46 +21,91 @@ _TMPFS_BYTES = 1024 * GIB  # A limit, not a reservation.
 _PEAK_BYTES_PER_LOGICAL_BYTE = 3.3
 _MEMORY_BYTES_PER_NODE = 14 * MIB
 _USABLE_MEMORY_FRACTION = 0.8
+_RECENT_S = 1.0
+
+
+def get_available_memory() -> float:
+    """Returns the bytes of memory that labs may use."""
+    memory_info = Path("/proc/meminfo").read_text()
+    available_bytes = int(memory_info.partition("MemAvailable:")[2].split()[0]) * 1024
+    return available_bytes * _USABLE_MEMORY_FRACTION
+
+
+def estimate_memory(scenario: Scenario) -> float:
+    """Returns the peak bytes of a run whose data is in tmpfs."""
+    logical_bytes = scenario.data.cold_bytes + scenario.data.hot_bytes
+    node_count = sum(len(rack.node_names) for rack in scenario.racks)
+    return logical_bytes * _PEAK_BYTES_PER_LOGICAL_BYTE + node_count * _MEMORY_BYTES_PER_NODE
 
 
 def choose_storage(requested: str, scenario: Scenario) -> str:
     """Resolves "auto": tmpfs if the replicas and processes fit in available memory."""
     if requested != "auto":
         return requested
-    memory_info = Path("/proc/meminfo").read_text()
-    available_bytes = int(memory_info.partition("MemAvailable:")[2].split()[0]) * 1024
-    required_bytes = (
-        scenario.data.cold_bytes + scenario.data.hot_bytes
-    ) * _PEAK_BYTES_PER_LOGICAL_BYTE + sum(
-        len(rack.node_names) for rack in scenario.racks
-    ) * _MEMORY_BYTES_PER_NODE
-    return "tmpfs" if required_bytes < available_bytes * _USABLE_MEMORY_FRACTION else "disk"
+    return "tmpfs" if estimate_memory(scenario) < get_available_memory() else "disk"
 
 
 class Disks:
-    """Host H keeps its data in ROOT/H/data, and a copy for rollback in ROOT/H/snapshot.
+    """Disk D keeps its data in ROOT/D/data, and a copy for rollback in ROOT/D/snapshot.
 
-    A node whose free space is controlled has a tmpfs of its own, whatever the storage kind.
+    The product sees an emulated disk at ROOT/D/mount; the lab always reads ROOT/D/data. A disk
+    whose free space is controlled has a tmpfs of its own, whatever the storage kind.
     """
 
     def __init__(
-        self, root: Path, storage: str, hosts: Sequence[Host], nodes_to_fill: Collection[str]
+        self, root: Path, storage: str, hosts: Sequence[Host], disks_to_fill: Collection[str]
     ) -> None:
         self._root = root
+        self._racks = {disk: host.rack for host in hosts for disk in host.list_disks()}
         self._used_fractions = {
-            host.name: host.rack.disk_used_fraction
-            for host in hosts
-            if host.rack and host.rack.disk_used_fraction
+            disk: rack.disk_used_fraction
+            for disk, rack in self._racks.items()
+            if rack and rack.disk_used_fraction
         }
-        self._sizes = dict.fromkeys([*nodes_to_fill, *self._used_fractions], _TMPFS_BYTES)
-        self.data_directories = {host.name: root / host.name / "data" for host in hosts}
+        self._sizes = dict.fromkeys([*disks_to_fill, *self._used_fractions], _TMPFS_BYTES)
+        self.data_directories = {disk: root / disk / "data" for disk in self._racks}
+        self.emulated_disks: dict[str, EmulatedDisk] = {}
         root.mkdir()
         if storage == "tmpfs":
             mount_tmpfs(root, _TMPFS_BYTES)
-        for host in hosts:
-            (root / host.name).mkdir()
-            if host.name in self._sizes:
-                mount_tmpfs(root / host.name, _TMPFS_BYTES)
+        for disk, directory in self.data_directories.items():
+            (root / disk).mkdir(parents=True)
+            if disk in self._sizes:
+                mount_tmpfs(root / disk, _TMPFS_BYTES)
+            directory.mkdir()
+
+    def mount_emulated_disks(self, program: Path, seed: int, faulty_disks: Collection[str]) -> None:
+        """Emulates the disks that have a model. Other `faulty_disks` get one that takes no time."""
+        for disk, rack in self._racks.items():
+            if rack and (rack.disk_model or disk in faulty_disks):
+                self.emulated_disks[disk] = EmulatedDisk(
+                    program,
+                    self.data_directories[disk],
+                    self._root / disk / "mount",
+                    rack.disk_model or NO_DELAY,
+                    create_random(seed, f"disk/{disk}").getrandbits(63),
+                )
+
+    def get_product_directories(self) -> dict[str, Path]:
+        return self.data_directories | {
+            name: disk.mount_point for name, disk in self.emulated_disks.items()
+        }
+
+    def set_delayed(self, is_delayed: bool) -> None:
+        for disk in self.emulated_disks.values():
+            disk.set_delayed(is_delayed)
+
+    def list_requests(self) -> dict[str, Requests]:
+        return {name: disk.list_requests() for name, disk in self.emulated_disks.items()}
+
+    def rank_by_archival_load(self) -> list[str]:
+        """Returns the emulated disks by archival disk time, then requests, in the last second."""
+        loads = {}
+        now = time.time()
+        for name, requests in self.list_requests().items():
+            recent = select_class(select_period(requests, now - _RECENT_S, now), "archival")
+            loads[name] = (sum_service_time(recent), len(recent))
+        return sorted(loads, key=lambda name: loads[name], reverse=True)
 
     def apply_used_fractions(self) -> None:
         """Shrinks disks until the loaded data is `disk_used_fraction` of each."""
@@ -100,10 +149,10 @@ class Disks:
         )
 
     def wipe_disk(self, name: str) -> None:
-        shutil.rmtree(self.data_directories[name], ignore_errors=True)
+        run_command(["find", str(self.data_directories[name]), "-mindepth", "1", "-delete"])
 
     def corrupt_pieces(self, name: str, generator: random.Random) -> Iterable[str]:
-        """Flips a payload byte in each of a node's pieces and returns their file names."""
+        """Flips a payload byte in each of a disk's pieces and returns their file names."""
         return [
             path.name
             for path in sorted(list_piece_files(self.data_directories[name]))

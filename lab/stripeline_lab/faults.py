@@ -4,7 +4,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,14 +14,12 @@ from .dataset import create_random
 from .disks import Disks
 from .errors import LabError
 from .network import Network
-from .piece_file import get_piece_directory
 from .processes import ClusterProcesses
 from .scenario import Fault, Scenario
-from .topology import Host
+from .topology import Host, get_disk_host
 from .workers import Worker
 
 _LOGGER = logging.getLogger(__name__)
-_DISK_FORMAT_TIMEOUT_S = 30
 _STATUS_TIMEOUT_S = 2
 
 
@@ -40,13 +38,14 @@ class FiredFault:
 
 
 def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]:
-    """Draws the "any" targets from the seed. No node is drawn twice."""
+    """Draws the "any" targets from the seed. No node or disk is drawn twice."""
     generator = create_random(scenario.seed, "faults")
     candidates = {
         role: [host.name for host in hosts if host.role == role]
         for role in ("node", "meta", "archiver")
     }
     candidates["rack"] = [rack.name for rack in scenario.racks]
+    candidates["disk"] = [disk for host in hosts if host.rack for disk in host.list_disks()]
     planned_faults = []
     for fault in scenario.faults:
         if fault.count > len(candidates[fault.role]):
@@ -57,31 +56,43 @@ def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]
         targets = [] if fault.selector in ("busiest", "leader") else [fault.selector]
         if fault.selector == "any":
             targets = generator.sample(candidates[fault.role], fault.count)
-            candidates["node"] = [name for name in candidates["node"] if name not in targets]
+            for role in ("node", "disk"):
+                candidates[role] = [name for name in candidates[role] if name not in targets]
         planned_faults.append(PlannedFault(fault, tuple(targets)))
     return planned_faults
 
 
-def _expand_racks(targets: Sequence[str], hosts: Sequence[Host]) -> list[str]:
+def _list_target_disks(targets: Sequence[str], hosts: Sequence[Host]) -> list[str]:
+    """`targets` holds names of racks, hosts and disks."""
     return [
-        host.name
+        disk
         for host in hosts
-        if host.name in targets or (host.rack and host.rack.name in targets)
+        for disk in host.list_disks()
+        if {disk, host.name, host.rack and host.rack.name}.intersection(targets)
     ]
 
 
-def list_possible_hosts(
-    planned_faults: Sequence[PlannedFault], kind: str, hosts: Sequence[Host]
+def list_possible_disks(
+    planned_faults: Sequence[PlannedFault], kinds: Collection[str], hosts: Sequence[Host]
 ) -> set[str]:
-    """Returns each host that a fault of `kind` may hit."""
-    names: set[str] = set()
+    """Returns each disk that a fault of one of `kinds` may hit."""
+    disks: set[str] = set()
     for fault, targets in planned_faults:
-        if fault.kind == kind:
-            names.update(
-                _expand_racks(targets, hosts)
-                or [host.name for host in hosts if host.role == fault.role]
-            )
-    return names
+        if fault.kind in kinds:
+            role = "node" if fault.role == "disk" else fault.role
+            names = targets or [host.name for host in hosts if host.role == role]
+            disks.update(_list_target_disks(names, hosts))
+    return disks
+
+
+def list_disks_to_emulate(
+    planned_faults: Sequence[PlannedFault], hosts: Sequence[Host]
+) -> set[str]:
+    """Returns the disks that the faults need emulated, with or without a disk model."""
+    kinds = {"disk-fail", "disk-hang"}.union(
+        fault.kind for fault, targets in planned_faults if fault.role == "disk" and not targets
+    )
+    return list_possible_disks(planned_faults, kinds, hosts)
 
 
 class Testbed(NamedTuple):
@@ -111,8 +122,8 @@ class FaultInjector:
         self._results: list[Future[None]] = []
 
     def take_snapshots(self) -> None:
-        for name in list_possible_hosts(self._planned_faults, "rollback", self._testbed.hosts):
-            with self._testbed.processes.freeze_host(name):
+        for name in list_possible_disks(self._planned_faults, ["rollback"], self._testbed.hosts):
+            with self._testbed.processes.freeze_host(get_disk_host(name)):
                 self._testbed.disks.take_snapshot(name)
 
     def start_schedule(self, start_time: float) -> None:
@@ -128,16 +139,17 @@ class FaultInjector:
         for result in self._results:
             result.result()
 
-    def list_unreachable_hosts(self) -> set[str]:
-        """Returns the hosts that are still dead, paused or cut off."""
+    def list_unreachable_disks(self) -> set[str]:
+        """Returns the disks that still fail or hang, or whose host is dead, paused or cut off."""
         targets = [
             target
             for fault in self.fired_faults
-            if fault.end_time is None and fault.kind in ("pause", "partition")
+            if fault.end_time is None
+            and fault.kind in ("pause", "partition", "disk-fail", "disk-hang")
             for target in fault.targets
         ]
-        stopped_hosts = self._testbed.processes.list_stopped_hosts()
-        return stopped_hosts.union(_expand_racks(targets, self._testbed.hosts))
+        targets += self._testbed.processes.list_stopped_hosts()
+        return set(_list_target_disks(targets, self._testbed.hosts))
 
     def _run_fault(self, index: int, start_time: float) -> None:
         fault, targets = self._planned_faults[index]
@@ -151,7 +163,7 @@ class FaultInjector:
         with self._lock:
             fired = FiredFault(
                 fault.kind,
-                targets or self._find_busiest_nodes(fault.count),
+                targets or self._find_busiest_targets(fault),
                 time.time(),
                 stripes_in_flight,
             )
@@ -162,10 +174,18 @@ class FaultInjector:
             if fault.duration_s is None:
                 undo.pop_all()
                 return
+        if fault.kind == "wipe":
+            self._replace_disks(fired.targets)
         time.sleep(max(fired.start_time + fault.duration_s - time.time(), 0))
         with self._lock:
             undo.close()
             fired.end_time = time.time()
+
+    def _replace_disks(self, targets: Sequence[str]) -> None:
+        directories = self._testbed.disks.get_product_directories()
+        nodes = [host for host in self._testbed.hosts if host.rack]
+        for disk in _list_target_disks(targets, nodes):
+            self._testbed.admin.replace_disk(get_disk_host(disk), directories[disk])
 
     def _query_stripes_in_flight(self) -> int | None:
         admin = self._testbed.admin
@@ -175,7 +195,9 @@ class FaultInjector:
             return None
         return int(status.get("stripes_in_flight", 0))
 
-    def _find_busiest_nodes(self, count: int) -> tuple[str, ...]:
+    def _find_busiest_targets(self, fault: Fault) -> tuple[str, ...]:
+        if fault.role == "disk":
+            return tuple(self._testbed.disks.rank_by_archival_load()[: fault.count])
         recent_bytes: dict[str, int] = self._testbed.traffic_worker.call("recent")
         stopped_hosts = self._testbed.processes.list_stopped_hosts()
         nodes = [
@@ -183,7 +205,7 @@ class FaultInjector:
             for host in self._testbed.hosts
             if host.rack and host.name not in stopped_hosts
         ]
-        return tuple(sorted(nodes, key=lambda name: -recent_bytes[name])[:count])
+        return tuple(sorted(nodes, key=lambda name: -recent_bytes[name])[: fault.count])
 
     def _apply_fault(
         self, fault: Fault, targets: Sequence[str], label: str, undo: contextlib.ExitStack
@@ -198,45 +220,40 @@ class FaultInjector:
                 network.set_rate_factor(target, fault.factor)
                 undo.callback(network.set_rate_factor, target, 1.0)
         else:
-            for name in _expand_racks(targets, self._testbed.hosts):
-                self._apply_host_fault(fault.kind, name, undo)
+            for name in _list_target_disks(targets, self._testbed.hosts):
+                self._apply_disk_fault(fault, name, undo)
 
-    def _apply_host_fault(self, kind: str, name: str, undo: contextlib.ExitStack) -> None:
+    def _apply_disk_fault(self, fault: Fault, name: str, undo: contextlib.ExitStack) -> None:
         disks, processes = self._testbed.disks, self._testbed.processes
-        if kind == "pause":
-            processes.pause_host(name)
-            undo.callback(processes.resume_host, name)
-        elif kind == "corrupt":
+        host = get_disk_host(name)
+        if fault.kind == "disk-slow":
+            disks.emulated_disks[name].set_speed_factor(fault.factor)
+            undo.callback(disks.emulated_disks[name].set_speed_factor, 1.0)
+        elif fault.kind in ("disk-fail", "disk-hang"):
+            disks.emulated_disks[name].set_fault(fault.kind.removeprefix("disk-"))
+            undo.callback(disks.emulated_disks[name].set_fault, "none")
+        elif fault.kind == "pause":
+            processes.pause_host(host)
+            undo.callback(processes.resume_host, host)
+        elif fault.kind == "corrupt":
             generator = create_random(self._seed, f"corrupt/{name}")
             self.corrupted_files.update(disks.corrupt_pieces(name, generator))
-        elif kind == "disk-full":
-            with processes.freeze_host(name):
+        elif fault.kind == "disk-full":
+            with processes.freeze_host(host):
                 disks.fill_disk(name)
             undo.callback(disks.restore_size, name)
         else:
-            processes.kill_host(name)
-            undo.callback(self._restart_host, name)
-            if kind != "kill":
+            processes.kill_host(host)
+            undo.callback(processes.start_host, host)
+            if fault.kind != "kill":
                 with self._suspend_file_events(name):
-                    (disks.wipe_disk if kind == "wipe" else disks.restore_snapshot)(name)
-
-    def _restart_host(self, name: str) -> None:
-        self._testbed.processes.start_host(name)
-        if self._is_node(name):
-            # A wiped node has no directory to watch until it has formatted its disk.
-            deadline = time.monotonic() + _DISK_FORMAT_TIMEOUT_S
-            directory = get_piece_directory(self._testbed.disks.data_directories[name])
-            while not directory.is_dir() and time.monotonic() < deadline:
-                time.sleep(0.01)
-            self._testbed.file_event_worker.call(("attach", name))
+                    (disks.wipe_disk if fault.kind == "wipe" else disks.restore_snapshot)(name)
 
     @contextlib.contextmanager
-    def _suspend_file_events(self, name: str) -> Iterator[None]:
-        if self._is_node(name):
-            self._testbed.file_event_worker.call(("detach", name))
+    def _suspend_file_events(self, disk: str) -> Iterator[None]:
+        is_recorded = any(host.rack and disk in host.list_disks() for host in self._testbed.hosts)
+        if is_recorded:
+            self._testbed.file_event_worker.call(("detach", disk))
         yield
-        if self._is_node(name):
-            self._testbed.file_event_worker.call(("attach", name))
-
-    def _is_node(self, name: str) -> bool:
-        return any(host.name == name and host.role == "node" for host in self._testbed.hosts)
+        if is_recorded:
+            self._testbed.file_event_worker.call(("attach", disk))

@@ -12,7 +12,8 @@ from typing import NamedTuple
 from .errors import LabError
 from .inventory import describe_file
 from .linux import call_libc, raise_priority
-from .piece_file import get_piece_directory, is_piece_file, list_piece_files
+from .piece_file import is_piece_directory, is_piece_file, list_piece_files
+from .topology import get_disk_host
 
 # Kinds of events. INITIAL files existed before recording; LOST ones were removed by a fault.
 INITIAL, CREATED, DELETED, LOST = "initial", "created", "deleted", "lost"
@@ -34,40 +35,44 @@ class FileEvent(NamedTuple):
 
 
 class FileEventRecorder:
-    """One inotify instance watches all nodes, so the kernel fixes the order of events."""
+    """One inotify instance watches all disks, so the kernel fixes the order of events."""
 
     def __init__(self, data_directories: Mapping[str, Path]) -> None:
         self.events: list[FileEvent] = []
         self.descriptor = call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
         self._data_directories = data_directories
         self._watches: dict[int, tuple[str, Path]] = {}
-        self._tags: dict[str, dict[str, int]] = {node: {} for node in data_directories}
-        for node in data_directories:
-            self.attach_node(node, INITIAL)
+        self._tags: dict[str, dict[str, int]] = {disk: {} for disk in data_directories}
+        for disk in data_directories:
+            self.attach_disk(disk, INITIAL)
 
-    def attach_node(self, node: str, kind: str = CREATED) -> None:
-        """Starts watching a node and records how its disk differs from the last known state."""
-        directory = get_piece_directory(self._data_directories[node])
-        if directory.is_dir():
-            watch = call_libc(
-                "inotify_add_watch",
-                self.descriptor,
-                bytes(directory),
-                _APPEARED_MASK | _REMOVED_MASK,
-            )
-            self._watches[watch] = (node, directory)
-        paths = list_piece_files(self._data_directories[node])
-        for name in self._tags[node].keys() - {path.name for path in paths}:
-            self._record_removal(node, name, LOST)
-        for path in paths:
-            self._record_file(node, path, kind)
+    def attach_disk(self, disk: str, kind: str = CREATED) -> None:
+        """Starts watching a disk and records how it differs from the last known state."""
+        paths = list_piece_files(self._data_directories[disk])
+        for name in self._tags[disk].keys() - {path.name for path in paths}:
+            self._record_removal(disk, name, LOST)
+        self._watch_directory(disk, self._data_directories[disk], kind)
 
-    def detach_node(self, node: str) -> None:
-        """Stops watching a node whose disk the lab is about to replace."""
+    def detach_disk(self, disk: str) -> None:
+        """Stops watching a disk whose contents the lab is about to replace."""
         self.drain_events()
-        for watch in [watch for watch, (owner, _) in self._watches.items() if owner == node]:
+        for watch in [watch for watch, (owner, _) in self._watches.items() if owner == disk]:
             call_libc("inotify_rm_watch", self.descriptor, watch)
             del self._watches[watch]
+
+    def _watch_directory(self, disk: str, directory: Path, kind: str) -> None:
+        watch = call_libc(
+            "inotify_add_watch", self.descriptor, bytes(directory), _APPEARED_MASK | _REMOVED_MASK
+        )
+        self._watches[watch] = (disk, directory)
+        for path in directory.iterdir():
+            self._record_entry(disk, path, kind)
+
+    def _record_entry(self, disk: str, path: Path, kind: str) -> None:
+        if is_piece_directory(path, self._data_directories[disk]):
+            self._watch_directory(disk, path, kind)
+        elif is_piece_file(path.name):
+            self._record_file(disk, path, kind)
 
     def drain_events(self) -> None:
         while select.select([self.descriptor], [], [], 0)[0]:
@@ -82,35 +87,36 @@ class FileEventRecorder:
     def _handle_event(self, watch: int, mask: int, name: str) -> None:
         if mask & _IN_Q_OVERFLOW:
             raise LabError("file events were lost: raise fs.inotify.max_queued_events")
-        if watch not in self._watches or not is_piece_file(name):
+        if watch not in self._watches:
             return
-        node, directory = self._watches[watch]
+        disk, directory = self._watches[watch]
         if mask & _APPEARED_MASK:
-            self._record_file(node, directory / name, CREATED)
+            self._record_entry(disk, directory / name, CREATED)
         elif mask & _REMOVED_MASK:
-            self._record_removal(node, name, DELETED)
+            self._record_removal(disk, name, DELETED)
 
-    def _record_file(self, node: str, path: Path, kind: str) -> None:
-        if path.name not in self._tags[node] and (file := describe_file(node, path, False)):
-            self._tags[node][path.name] = file.tag
-            self.events.append(FileEvent(time.time(), kind, node, path.name, file.tag))
+    def _record_file(self, disk: str, path: Path, kind: str) -> None:
+        if path.name not in self._tags[disk] and (file := describe_file(disk, path, False)):
+            self._tags[disk][path.name] = file.tag
+            self.events.append(FileEvent(time.time(), kind, file.node, path.name, file.tag))
 
-    def _record_removal(self, node: str, name: str, kind: str) -> None:
-        if name in self._tags[node]:
-            self.events.append(FileEvent(time.time(), kind, node, name, self._tags[node].pop(name)))
+    def _record_removal(self, disk: str, name: str, kind: str) -> None:
+        if name in self._tags[disk]:
+            tag = self._tags[disk].pop(name)
+            self.events.append(FileEvent(time.time(), kind, get_disk_host(disk), name, tag))
 
 
 def serve_file_events(data_directories: Mapping[str, Path], connection: Connection) -> None:
-    """Worker body for ("attach", node), ("detach", node) and ("list", None)."""
+    """Worker body for ("attach", disk), ("detach", disk) and ("list", None)."""
     raise_priority()
     recorder = FileEventRecorder(data_directories)
     while True:
         select.select([recorder.descriptor, connection.fileno()], [], [])
         recorder.drain_events()
         if connection.poll():
-            command, node = connection.recv()
+            command, disk = connection.recv()
             if command == "attach":
-                recorder.attach_node(node)
+                recorder.attach_disk(disk)
             elif command == "detach":
-                recorder.detach_node(node)
+                recorder.detach_disk(disk)
             connection.send(recorder.events if command == "list" else None)

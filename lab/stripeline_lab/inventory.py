@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from .dataset import TAG_BYTES, decode_tag, generate_content
 from .piece_file import list_piece_files, list_unfinished_files, read_payload
+from .topology import get_disk_host
 from .workers import map_in_processes
 
 DIGEST_OF_VALUE = "value"
@@ -22,13 +23,14 @@ class StoredFile(NamedTuple):
     allocated_bytes: int
     # DIGEST_OF_VALUE if the payload is exactly what `tag` generates, else its SHA-256.
     digest: str
+    disk: str
 
 
 def compute_digest(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()
 
 
-def describe_file(node: str, path: Path, read_all: bool) -> StoredFile | None:
+def describe_file(disk: str, path: Path, read_all: bool) -> StoredFile | None:
     """Returns None if the file no longer exists."""
     try:
         allocated_bytes = path.stat().st_blocks * _STAT_BLOCK_BYTES
@@ -40,11 +42,11 @@ def describe_file(node: str, path: Path, read_all: bool) -> StoredFile | None:
     if read_all:
         is_value = payload == generate_content(tag, length)
         digest = DIGEST_OF_VALUE if is_value else compute_digest(payload)
-    return StoredFile(node, path.name, tag, length, allocated_bytes, digest)
+    return StoredFile(get_disk_host(disk), path.name, tag, length, allocated_bytes, digest, disk)
 
 
-def _read_file(node_and_path: tuple[str, Path]) -> StoredFile | None:
-    return describe_file(*node_and_path, read_all=True)
+def _read_file(disk_and_path: tuple[str, Path]) -> StoredFile | None:
+    return describe_file(*disk_and_path, read_all=True)
 
 
 class InventoryScanner:
@@ -56,10 +58,10 @@ class InventoryScanner:
 
     def scan_disks(self) -> list[StoredFile]:
         keys = []
-        for node, directory in self._data_directories.items():
+        for disk, directory in self._data_directories.items():
             for path in list_piece_files(directory) + list_unfinished_files(directory):
                 try:
-                    keys.append((node, path, path.stat().st_ctime_ns))
+                    keys.append((disk, path, path.stat().st_ctime_ns))
                 except FileNotFoundError:
                     continue
         new_keys = [key for key in keys if key not in self._cache]

@@ -66,7 +66,8 @@ class ClusterProcesses:
             process.wait()
 
     def pause_host(self, name: str) -> None:
-        self._signal_until(name, signal.SIGSTOP, lambda state: state in "TZ")
+        # A thread in state D waits for a disk, which may hang. It stops when its call returns.
+        self._signal_until(name, signal.SIGSTOP, lambda state: state in "TZD")
 
     def resume_host(self, name: str) -> None:
         self._signal_until(name, signal.SIGCONT, lambda state: state != "T")

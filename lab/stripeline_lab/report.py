@@ -3,7 +3,7 @@
 import json
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -18,13 +18,15 @@ from .checks.final_state import FinalState
 from .checks.reed_solomon import DATA_COUNT
 from .checks.survival import check_survival, compute_live_intervals, resolve_stripe_tags
 from .dataset import Dataset, Value
+from .disk_report import summarize_disks
+from .emulated_disk import Requests
 from .faults import FiredFault
 from .file_events import CREATED, INITIAL, FileEvent
 from .history import Operation
 from .scenario import Scenario
 from .traffic import ARCHIVAL, INTERVAL_S, INTERVALS_PER_S, Traffic
 from .verification import check_clients, summarize_checks, summarize_latency
-from .workload import ARCHIVAL_PHASE, get_burst_factor
+from .workload import ARCHIVAL_PHASE, WARM_UP_PHASE, get_burst_factor
 
 _BOTTLENECK_COUNT = 10
 _RECOVERED_FRACTION = 0.9
@@ -56,6 +58,7 @@ class Observations:
     fired_faults: Sequence[FiredFault]
     corrupted_files: Collection[str]
     crashes: Sequence[str]
+    disk_requests: Mapping[str, Requests]
 
 
 def get_node_racks(scenario: Scenario) -> dict[str, str]:
@@ -112,6 +115,16 @@ def build_report(run: Observations) -> dict[str, Any]:
         "cap_peak_ratio": math.ceil(cap.peak_ratio * 1e4) / 1e4,
         "cap_peak_link": cap.peak_link,
         "footprint_ratio": _divide(run.final_state.archived_allocated_bytes, stored_bytes),
+        **summarize_disks(
+            scenario,
+            run.disk_requests,
+            archived_bytes,
+            (job.start_time, job.start_time + elapsed_s),
+            [
+                operation.start_time
+                for operation in _list_reads(run, "before") or _list_reads(run, WARM_UP_PHASE)
+            ],
+        ),
         "unrepaired_files": run.final_state.unrepaired_file_count,
         "max_stripes_in_flight": job.status.get("max_stripes_in_flight"),
         "plan_shapes": job.status.get("plan_shapes"),

@@ -10,13 +10,15 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from .admin import ClusterAdmin
 from .bulk_transfer import load_dataset
 from .checks.final_state import FinalState, FinalStateChecker
 from .dataset import COLD_BUCKET, create_dataset
 from .disks import Disks, choose_storage
 from .errors import LabError
-from .faults import FaultInjector, Testbed, list_possible_hosts, plan_faults
+from .faults import FaultInjector, Testbed, list_disks_to_emulate, list_possible_disks, plan_faults
 from .file_events import serve_file_events
 from .history import Operation
 from .inventory import InventoryScanner
@@ -31,7 +33,7 @@ from .topology import NODE_PORT, ROLE_PORTS, format_topology, list_hosts
 from .traffic import Traffic, serve_traffic
 from .verification import create_final_state_checker, read_final_values, wait_until_quiet
 from .workers import Worker
-from .workload import ARCHIVAL_PHASE, Phase, Workload, serve_workload
+from .workload import ARCHIVAL_PHASE, WARM_UP_PHASE, Phase, Workload, serve_workload
 
 _LOGGER = logging.getLogger(__name__)
 _WARM_UP_S = 3.0
@@ -43,6 +45,7 @@ _FORECAST_TIMEOUT_S = 600
 @dataclass(frozen=True)
 class RunOptions:
     binary: Path
+    disk_program: Path
     work_directory: Path  # Removed after the run.
     output_directory: Path
     strategy: str
@@ -51,6 +54,7 @@ class RunOptions:
     is_quick: bool
     has_forecast: bool
     config_overrides: Sequence[str]
+    omitted_keys: Sequence[str]
     share_schedule: Sequence[tuple[float, float]]
     job_timeout_s: float
     settle_timeout_s: float
@@ -75,10 +79,18 @@ class LabRun:
             options.work_directory / "disks",
             self._storage,
             self._hosts,
-            list_possible_hosts(self._planned_faults, "disk-full", self._hosts),
+            list_possible_disks(self._planned_faults, ["disk-full"], self._hosts),
+        )
+        self._disks.mount_emulated_disks(
+            options.disk_program,
+            scenario.seed,
+            list_disks_to_emulate(self._planned_faults, self._hosts),
         )
         self._node_directories = {
-            node: self._disks.data_directories[node] for node in get_node_racks(scenario)
+            disk: self._disks.data_directories[disk]
+            for host in self._hosts
+            if host.rack
+            for disk in host.list_disks()
         }
         _LOGGER.info("starting the cluster")
         self._admin = self._initialize_cluster()
@@ -108,6 +120,7 @@ class LabRun:
 
         _LOGGER.info("checking the disks")
         self._network.remove_shapers()
+        self._disks.set_delayed(False)
         history += read_final_values(self._access, self._dataset, history, all_keys=False)
         final_state = self._wait_until_quiet(
             create_final_state_checker(
@@ -116,7 +129,7 @@ class LabRun:
                 get_node_racks(self._scenario),
                 self._scenario.archive.max_pieces_per_rack,
                 injector.corrupted_files,
-                injector.list_unreachable_hosts(),
+                injector.list_unreachable_disks(),
             ),
             history,
         )
@@ -130,6 +143,8 @@ class LabRun:
         output_directory = self._options.output_directory
         write_records(output_directory / "history.jsonl", history)
         write_records(output_directory / "file_events.jsonl", file_events)
+        if disk_requests := self._disks.list_requests():
+            np.savez(output_directory / "disk_requests.npz", **disk_requests)
         traffic.write_series(
             output_directory / "traffic.npz",
             job.start_time,
@@ -150,6 +165,7 @@ class LabRun:
                     injector.fired_faults,
                     injector.corrupted_files,
                     self._processes.list_crashes(),
+                    disk_requests,
                 )
             )
             | {"resources": resources, "forecast": forecast}
@@ -165,6 +181,7 @@ class LabRun:
             "queues": options.queue_discipline,
             "quick": options.is_quick,
             "config_overrides": options.config_overrides,
+            "omitted_keys": options.omitted_keys,
             "share_schedule": options.share_schedule,
         }
 
@@ -172,7 +189,12 @@ class LabRun:
         options = self._options
         topology_path = options.output_directory / "topology.toml"
         topology_path.write_text(
-            format_topology(self._scenario, self._disks.data_directories, options.config_overrides)
+            format_topology(
+                self._scenario,
+                self._disks.get_product_directories(),
+                options.config_overrides,
+                options.omitted_keys,
+            )
         )
         cluster_directory = options.work_directory / "cluster"
         run_command(
@@ -218,8 +240,9 @@ class LabRun:
     def _start_clients(self, injector: FaultInjector) -> Worker:
         clients = Worker("client", self._serve_clients)
         injector.take_snapshots()
+        self._disks.set_delayed(True)
         if self._scenario.reads:
-            clients.call(Phase("warm-up", _WARM_UP_S))
+            clients.call(Phase(WARM_UP_PHASE, _WARM_UP_S))
         return clients
 
     def _list_job_arguments(self) -> list[str]:

@@ -18,12 +18,16 @@ FAULT_ROLES = {
     "kill": ("node", "rack", "meta", "archiver"),
     "pause": ("node", "rack", "meta", "archiver"),
     "partition": ("node", "rack", "meta", "archiver"),
-    "wipe": ("node", "rack", "meta", "archiver"),
-    "rollback": ("node", "rack", "meta"),
-    "corrupt": ("node", "rack"),
-    "disk-full": ("node", "rack"),
+    "wipe": ("node", "rack", "disk", "meta", "archiver"),
+    "rollback": ("node", "rack", "disk", "meta"),
+    "corrupt": ("node", "rack", "disk"),
+    "disk-full": ("node", "rack", "disk"),
     "slow-link": ("node", "rack"),
+    "disk-fail": ("node", "rack", "disk"),
+    "disk-hang": ("node", "rack", "disk"),
+    "disk-slow": ("node", "rack", "disk"),
 }
+_MAX_DISKS_PER_NODE = 100
 # Two stored values, or two versions of one range, must differ with near certainty.
 MIN_SIZE_BYTES = 16
 
@@ -36,6 +40,11 @@ class SizeClass(NamedTuple):
     weight: float
 
 
+class DiskModel(NamedTuple):
+    access_s: float
+    bytes_per_s: float
+
+
 @dataclass(frozen=True)
 class Rack:
     name: str
@@ -44,14 +53,19 @@ class Rack:
     uplink_bytes_per_s: float
     link_share: float | None
     disk_used_fraction: float | None
+    disks_per_node: int
+    disk_model: DiskModel | None  # None for disks that are not emulated.
 
 
 @dataclass(frozen=True)
 class Data:
     cold_bytes: int
     hot_bytes: int
-    block_sizes: tuple[SizeClass, ...]
+    object_sizes: tuple[SizeClass, ...]
+    is_packed: bool  # False for `block_sizes`, where each object is one block.
+    max_block_size: int | None
     placement: str
+    is_link_aware: bool
     copysets_per_node: int
     node_skew: float
     rack_skew: float
@@ -61,6 +75,7 @@ class Data:
 @dataclass(frozen=True)
 class Archive:
     link_share: float
+    disk_share: float
     stripe_policy: str
     max_pieces_per_rack: int
     window_s: float | None
@@ -92,7 +107,7 @@ class Writes:
 class Fault:
     at_s: float
     kind: str
-    role: str  # node, rack, meta or archiver
+    role: str  # node, rack, disk, meta or archiver
     selector: str  # any, busiest, leader or a name
     count: int
     duration_s: float | None
@@ -151,11 +166,24 @@ def _parse_racks(root: TomlTable, scale: float) -> tuple[Rack, ...]:
                     uplink_bytes_per_s=table.get_positive_number("uplink_mbit_s") * rate_unit,
                     link_share=table.get_optional_positive_number("link_share", 1),
                     disk_used_fraction=table.get_optional_positive_number("disk_used_fraction", 1),
+                    disks_per_node=table.get_integer(
+                        "disks_per_node", 1, _MAX_DISKS_PER_NODE, default=1
+                    ),
+                    disk_model=_parse_disk_model(table),
                 )
             )
     if not racks:
         root.reject_key("racks", "expected at least one [[racks]] table")
     return tuple(racks)
+
+
+def _parse_disk_model(table: TomlTable) -> DiskModel | None:
+    if "disk_access_ms" not in table and "disk_mbyte_s" not in table:
+        return None
+    return DiskModel(
+        table.get_positive_number("disk_access_ms") / 1e3,
+        table.get_positive_number("disk_mbyte_s") * 1e6,
+    )
 
 
 def _parse_size_classes(items: list[Any]) -> tuple[SizeClass, ...]:
@@ -175,10 +203,22 @@ def _parse_size_classes(items: list[Any]) -> tuple[SizeClass, ...]:
 
 
 def _parse_data(table: TomlTable, scale: float) -> Data:
+    is_packed = "object_sizes" in table
+    if is_packed and "block_sizes" in table:
+        table.reject_key("block_sizes", "expected either block_sizes or object_sizes")
+    if "max_block_size" in table and not is_packed:
+        table.reject_key("max_block_size", "applies to object_sizes only")
     data = Data(
         cold_bytes=round(table.get_parsed("cold_size", str, parse_size) * scale),
         hot_bytes=round(table.get_parsed("hot_size", str, parse_size, "0") * scale),
-        block_sizes=table.get_parsed("block_sizes", list, _parse_size_classes),
+        object_sizes=table.get_parsed(
+            "object_sizes" if is_packed else "block_sizes", list, _parse_size_classes
+        ),
+        is_packed=is_packed,
+        max_block_size=table.get_parsed("max_block_size", str, parse_size)
+        if "max_block_size" in table
+        else None,
+        is_link_aware=table.get_value("link_aware", (bool,), False),
         placement=table.get_choice("placement", PLACEMENTS, "three-rack"),
         copysets_per_node=table.get_integer("copysets_per_node", 1, default=4),
         node_skew=table.get_number("node_skew", 0),
@@ -193,6 +233,7 @@ def _parse_data(table: TomlTable, scale: float) -> Data:
 def _parse_archive(table: TomlTable) -> Archive:
     return Archive(
         link_share=table.get_optional_positive_number("link_share", 1) or 0.3,
+        disk_share=table.get_optional_positive_number("disk_share", 1) or 0.5,
         stripe_policy=table.get_choice("stripe_policy", STRIPE_POLICIES, "locality"),
         max_pieces_per_rack=table.get_integer("max_pieces_per_rack", 1, 4, default=4),
         window_s=table.get_parsed("window", str, parse_duration) if "window" in table else None,
@@ -231,6 +272,7 @@ def _parse_fault(table: TomlTable, racks: tuple[Rack, ...]) -> Fault:
     selectors = {
         "node": {"any", "busiest"}.union(*(rack.node_names for rack in racks)),
         "rack": {"any"} | {rack.name for rack in racks},
+        "disk": {"any", "busiest"},
         "meta": {"any", "leader"},
         "archiver": {"any", "leader"},
     }
@@ -238,6 +280,8 @@ def _parse_fault(table: TomlTable, racks: tuple[Rack, ...]) -> Fault:
         table.reject_key("target", f"unknown target {target!r}")
     if role not in FAULT_ROLES[kind]:
         table.reject_key("target", f"kind={kind} applies to {', '.join(FAULT_ROLES[kind])} only")
+    if kind == "disk-slow" and not all(rack.disk_model for rack in racks):
+        table.reject_key("kind", "disk-slow needs disk_access_ms and disk_mbyte_s in every rack")
     count = table.get_integer("count", 1, default=1)
     if count > 1 and selector not in ("any", "busiest"):
         table.reject_key("count", f"target={target} is one target, but count={count}")
@@ -248,6 +292,6 @@ def _parse_fault(table: TomlTable, racks: tuple[Rack, ...]) -> Fault:
         selector=selector,
         count=count,
         duration_s=table.get_optional_positive_number("duration_s"),
-        factor=table.get_positive_number("factor") if kind == "slow-link" else 1.0,
+        factor=table.get_positive_number("factor") if kind in ("slow-link", "disk-slow") else 1.0,
         one_way=kind == "partition" and table.get_value("one_way", (bool,), False),
     )

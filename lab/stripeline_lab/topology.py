@@ -1,6 +1,6 @@
 """The hosts and links of a lab cluster, and the topology file that describes them."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -27,6 +27,12 @@ class Host(NamedTuple):
     address: str
     rack: Rack | None  # None for a host on the core.
 
+    def list_disks(self) -> list[str]:
+        return [
+            format_disk_name(self.name, index)
+            for index in range(self.rack.disks_per_node if self.rack else 1)
+        ]
+
 
 class Link(NamedTuple):
     """One direction of a node link or a rack uplink."""
@@ -40,6 +46,14 @@ class Link(NamedTuple):
     @property
     def name(self) -> str:
         return f"{self.owner}.{'uplink' if self.is_uplink else 'link'}.{self.direction}"
+
+
+def format_disk_name(host_name: str, index: int) -> str:
+    return f"{host_name}/disk{index}"
+
+
+def get_disk_host(disk: str) -> str:
+    return disk.partition("/")[0]
 
 
 def get_rack_subnet(rack_index: int) -> str:
@@ -78,19 +92,27 @@ def list_links(racks: Sequence[Rack]) -> list[Link]:
 
 
 def format_topology(
-    scenario: Scenario, data_directories: dict[str, Path], overrides: Sequence[str]
+    scenario: Scenario,
+    disk_directories: Mapping[str, Path],
+    overrides: Sequence[str],
+    omitted_keys: Collection[str] = (),
 ) -> str:
     """Returns the input of `stripeline init`, with `overrides` such as "archive.pacing=false"."""
-    largest_block = max(size_class.maximum for size_class in scenario.data.block_sizes)
+    largest_block = max(size_class.maximum for size_class in scenario.data.object_sizes)
     document: dict[str, Any] = {
         "cluster": {
             "placement": scenario.data.placement,
             "copysets_per_node": scenario.data.copysets_per_node,
             "placement_seed": scenario.seed,
-            "max_block_size": str(max(largest_block, _DEFAULT_MAX_BLOCK_SIZE)),
+            "max_block_size": str(
+                scenario.data.max_block_size or max(largest_block, _DEFAULT_MAX_BLOCK_SIZE)
+            ),
         },
         "archive": {
             "link_share": scenario.archive.link_share,
+            "disk_share": scenario.archive.disk_share
+            if any(rack.disk_model for rack in scenario.racks)
+            else None,
             "stripe_policy": scenario.archive.stripe_policy,
             "max_pieces_per_rack": scenario.archive.max_pieces_per_rack,
         },
@@ -107,12 +129,19 @@ def format_topology(
     }
     weights = compute_placement_weights(scenario)
     for host in list_hosts(scenario):
-        entry = {
+        directories = [str(disk_directories[disk]) for disk in host.list_disks()]
+        entry: dict[str, Any] = {
             "name": host.name,
             "host": host.address,
             "port": ROLE_PORTS[host.role],
-            "data_directory": str(data_directories[host.name]),
         }
+        if len(directories) > 1:
+            entry["disks"] = directories
+        else:
+            entry["data_directory"] = directories[0]
+        if host.rack and (model := host.rack.disk_model):
+            entry["disk_access_ms"] = round(model.access_s * 1e3, 6)
+            entry["disk_mbyte_s"] = round(model.bytes_per_s / 1e6, 6)
         if host.rack:
             entry |= {
                 "rack": host.rack.name,
@@ -122,6 +151,10 @@ def format_topology(
         document.setdefault(f"{host.role}s", []).append(entry)
     for assignment in overrides:
         apply_override(document, assignment)
+    for section in document.values():
+        for table in section if isinstance(section, list) else [section]:
+            for key in omitted_keys:
+                table.pop(key, None)
     return format_toml(document)
 
 

@@ -52,7 +52,7 @@ def create_final_state_checker(
     racks: Mapping[str, str],
     max_pieces_per_rack: int,
     corrupted_files: Collection[str] = (),
-    down_nodes: Collection[str] = (),
+    down_disks: Collection[str] = (),
 ) -> FinalStateChecker:
     """`history` must end with the result of `read_final_values`."""
     values = {
@@ -66,7 +66,7 @@ def create_final_state_checker(
         racks,
         max_pieces_per_rack,
         corrupted_files,
-        down_nodes,
+        down_disks,
     )
 
 

@@ -25,6 +25,7 @@ from .s3 import S3Access, S3Client
 from .scenario import Burst, Reads, Scenario
 
 ARCHIVAL_PHASE = "during"
+WARM_UP_PHASE = "warm-up"
 _PROBE_PHASE = "probe"
 _PROBE_BYTES = 4096
 
@@ -98,7 +99,7 @@ class Workload:
                 reads.bursts,
             )
         if writes:
-            mean_size = compute_mean_size(self._scenario.data.block_sizes)
+            mean_size = compute_mean_size(self._scenario.data.object_sizes)
             self._start_arrivals("put", writes.bytes_per_s / mean_size, self._issue_put)
         if writes and phase.name == ARCHIVAL_PHASE:
             self._start_arrivals("delete", writes.deletes_per_s, self._issue_delete)
@@ -177,7 +178,7 @@ class Workload:
     def _issue_put(self, generator: random.Random, due_time: float) -> None:
         self._issue_version(
             f"{HOT_BUCKET}/new-{len(self._versions):08}",
-            draw_size(generator, self._scenario.data.block_sizes),
+            draw_size(generator, self._scenario.data.object_sizes),
             due_time,
         )
 

@@ -39,7 +39,11 @@ def test_every_scenario_parses(path: Path) -> None:
         ('data.block_sizes=[["2MiB..1MiB", 1]]', "minimum <= maximum"),
         ("data.placement=one-rack", "expected one of two-rack"),
         ("faults.0.target=node:r99n0", "unknown target"),
-        ("faults.0.target=meta:any", "kind=corrupt applies to node, rack only"),
+        ("faults.0.target=meta:any", "kind=corrupt applies to node, rack, disk only"),
+        ("racks.0.disk_access_ms=8", "racks.0.disk_mbyte_s: required key is missing"),
+        ("faults.0.kind=disk-slow", "disk-slow needs disk_access_ms"),
+        ('data.object_sizes=[["1MiB", 1]]', "expected either block_sizes or object_sizes"),
+        ("data.max_block_size=1MiB", "applies to object_sizes only"),
         ("faults.0.factor=0.5", "faults.0.factor: unknown key"),
     ],
 )
@@ -65,14 +69,14 @@ def test_generated_scenarios_parse_and_damage_at_most_two_nodes(tmp_path: Path) 
         ]
         assert sum(fault.count for fault in damage if fault.role == "node") <= 2
         assert "rack" not in {fault.role for fault in damage}
-    assert kinds == FAULT_ROLES.keys()
+    assert kinds == FAULT_ROLES.keys() - {"disk-fail", "disk-hang", "disk-slow"}
 
 
 def test_scale_shrinks_data_and_rates_together() -> None:
     full, half = load_scenario(FAULTS_PATH), load_scenario(FAULTS_PATH, scale=0.5)
     assert half.data.cold_bytes * 2 == full.data.cold_bytes
     assert half.racks[0].uplink_bytes_per_s * 2 == full.racks[0].uplink_bytes_per_s
-    assert half.data.block_sizes == full.data.block_sizes
+    assert half.data.object_sizes == full.data.object_sizes
 
 
 def test_seed_fixes_data_weights_and_fault_targets() -> None:
@@ -92,7 +96,7 @@ def test_slow_first_skew_favours_slow_racks_in_the_topology_file() -> None:
     scenario = load_scenario(
         FAULTS_PATH, ["data.node_skew=0", "data.rack_skew=1", "data.rack_skew_order=slow-first"]
     )
-    directories = {host.name: Path(host.name) for host in list_hosts(scenario)}
+    directories = {disk: Path(disk) for host in list_hosts(scenario) for disk in host.list_disks()}
     topology = tomllib.loads(format_topology(scenario, directories, ["archive.pacing=false"]))
     heaviest_nodes = sorted(topology["nodes"], key=lambda node: -node["placement_weight"])[:20]
     assert {node["rack"] for node in heaviest_nodes} == {"r16", "r17", "r18", "r19"}

@@ -21,7 +21,7 @@ class FinalState:
     stripe_members: list[_Members] = field(default_factory=list)
     # Of the stripes' pieces and any other copies of their values.
     archived_allocated_bytes: int = 0
-    # Files that a fault corrupted or whose node is down for good, and that are not yet replaced.
+    # Files that a fault corrupted or whose disk is down for good, and that are not yet replaced.
     unrepaired_file_count: int = 0
 
     def add_violation(self, check: str, detail: str) -> None:
@@ -42,7 +42,7 @@ class FinalStateChecker:
     racks: Mapping[str, str]  # Each node's rack.
     max_pieces_per_rack: int
     corrupted_files: Collection[str] = ()
-    down_nodes: Collection[str] = ()
+    down_disks: Collection[str] = ()
     _parity_digests: dict[_Members, list[str]] = field(default_factory=dict)
 
     def check_disks(self, stripes: Sequence[Stripe], files: Sequence[StoredFile]) -> FinalState:
@@ -124,7 +124,7 @@ class FinalStateChecker:
 
     def _count_if_unrepaired(self, file: StoredFile, state: FinalState) -> bool:
         state.unrepaired_file_count += (
-            file.name in self.corrupted_files or file.node in self.down_nodes
+            file.name in self.corrupted_files or file.disk in self.down_disks
         )
         return file.name in self.corrupted_files
 
@@ -154,7 +154,7 @@ class FinalStateChecker:
             is_replicated = tag in self.current_tags and tag not in archived_tags
             expected_count = REPLICA_COUNT if is_replicated else 0
             reachable_files = [
-                file for file in files_by_tag[tag] if file.node not in self.down_nodes
+                file for file in files_by_tag[tag] if file.disk not in self.down_disks
             ]
             key = self.values[tag].key if tag in self.values else None
             locations = [f"{file.node}/{file.name}" for file in files_by_tag[tag]]

@@ -59,10 +59,15 @@ def get_scenario(arguments: argparse.Namespace) -> Scenario:
     return load_scenario(arguments.scenario, arguments.overrides + seed_overrides, arguments.scale)
 
 
+def find_program(name: str) -> Path:
+    """Returns the path of a program that is built beside `stripeline-lab`."""
+    return Path(sys.argv[0]).resolve().with_name(name)
+
+
 def add_binary_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--binary",
         type=lambda text: Path(text).absolute(),
-        default=Path(sys.argv[0]).resolve().with_name("stripeline"),
+        default=find_program("stripeline"),
         help="the stripeline executable (default: beside this program)",
     )

@@ -94,7 +94,9 @@ def _generate_faults(generator: random.Random) -> list[dict[str, Any]]:
             [
                 kind
                 for kind, roles in FAULT_ROLES.items()
-                if role in roles and (may_damage or kind not in _DAMAGING_KINDS)
+                if role in roles
+                and not kind.startswith(("disk-fail", "disk-hang", "disk-slow"))
+                and (may_damage or kind not in _DAMAGING_KINDS)
             ]
         )
         duration_s = round(generator.uniform(0.5, 10), 1)

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..disks import STORAGE_KINDS
+from ..emulated_disk import DISK_PROGRAM_NAME
 from ..errors import LabError
 from ..network import QUEUE_DISCIPLINES
 from ..report import write_report
@@ -20,6 +21,7 @@ from .arguments import (
     add_binary_argument,
     add_command,
     add_scenario_arguments,
+    find_program,
     get_scenario,
     parse_positive_number,
 )
@@ -33,6 +35,11 @@ _SUMMARY_KEYS = (
     "crossings_per_stripe",
     "cap_peak_ratio",
     "cap_peak_link",
+    "disk_bound_s",
+    "disk_bound_ratio",
+    "disk_peak_ratio",
+    "disk_read_ratio",
+    "disk_accesses_per_read",
     "footprint_ratio",
     "max_stripes_in_flight",
     "read_p99_ms",
@@ -93,6 +100,14 @@ def define_commands(subparsers: Subparsers) -> None:
         help="sets a value in the cluster's configuration; repeatable",
     )
     parser.add_argument(
+        "--omit",
+        dest="omitted_keys",
+        action="append",
+        default=[],
+        metavar="KEY",
+        help="leaves a key, such as disk_access_ms, out of the topology file; repeatable",
+    )
+    parser.add_argument(
         "--no-pacing",
         dest="config_overrides",
         action="append_const",
@@ -121,6 +136,9 @@ def define_commands(subparsers: Subparsers) -> None:
         metavar="SECONDS",
         help="how long repair and garbage collection may take after the job",
     )
+    parser.add_argument(
+        "--disk-program", type=Path, default=find_program(DISK_PROGRAM_NAME), help=argparse.SUPPRESS
+    )
     parser.add_argument("--sandbox-directory", type=Path, help=argparse.SUPPRESS)
 
 
@@ -138,6 +156,8 @@ def run_scenario(arguments: argparse.Namespace) -> int:
                     *sys.argv[1:],
                     "--binary",
                     str(arguments.binary),
+                    "--disk-program",
+                    str(arguments.disk_program),
                     "--sandbox-directory",
                     directory,
                 ]
@@ -150,6 +170,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
         scenario,
         RunOptions(
             binary=arguments.binary,
+            disk_program=arguments.disk_program,
             work_directory=arguments.sandbox_directory,
             output_directory=output_directory,
             strategy=arguments.strategy,
@@ -158,6 +179,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
             is_quick=arguments.quick,
             has_forecast=arguments.forecast,
             config_overrides=arguments.config_overrides,
+            omitted_keys=arguments.omitted_keys,
             share_schedule=arguments.set_share,
             job_timeout_s=arguments.job_timeout,
             settle_timeout_s=arguments.settle_timeout,
@@ -177,4 +199,6 @@ def run_scenario(arguments: argparse.Namespace) -> int:
 
 
 def _format_summary(report: dict[str, Any]) -> str:
-    return "".join(f"{key:22} {json.dumps(report[key])}\n" for key in _SUMMARY_KEYS)
+    return "".join(
+        f"{key:22} {json.dumps(report[key])}\n" for key in _SUMMARY_KEYS if key in report
+    )
