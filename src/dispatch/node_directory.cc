@@ -142,6 +142,8 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     }
     const proto::NodeRecord& record = view.nodes(static_cast<int>(node));
     NodeState state = view_topology.node_state(node);
+    // Tasks may use the reserve.
+    state.free_bytes += view.statuses(static_cast<int>(node)).load().reserve_bytes();
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
     is_any_node_down |= !state.alive && !state.draining;

@@ -133,6 +133,7 @@ Task<absl::StatusOr<proto::NodeLoad>> NodeAgent::MeasureLoad() {
   };
   proto::NodeLoad load;
   load.set_free_bytes(usage.free_bytes);
+  load.set_reserve_bytes(usage.reserve_bytes);
   load.set_used_bytes(usage.used_bytes);
   load.set_copy_count(usage.piece_count);
   load.set_customer_in_bytes_per_second(get_rate(0));

@@ -175,7 +175,8 @@ absl::Status TaskRun::OpenFiles() {
   for (const proto::OutputCopy& output : request_.task().outputs()) {
     ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(output.copy_id()));
     ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(output.block_id()));
-    auto writer = context_.store.CreatePiece(copy_id, block_id, output.length());
+    auto writer =
+        context_.store.CreatePiece(copy_id, block_id, output.length(), SpaceClass::kMaintenance);
     RETURN_IF_ERROR(AttributeToDisk(writer.status()));
     ports_.outputs.push_back(*std::move(writer));
   }

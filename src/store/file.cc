@@ -9,6 +9,25 @@
 
 namespace stripeline {
 
+absl::Status MakeFileError(const char* operation, const std::filesystem::path& path) {
+  const int error = errno;
+  const absl::Status status =
+      absl::ErrnoToStatus(error, absl::StrCat(operation, " ", path.string()));
+  switch (error) {
+    case ENOENT:
+    case ENOSPC:
+    case EDQUOT:
+    case EEXIST:
+      return status;
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      return absl::UnavailableError(status.message());
+    default:
+      return absl::DataLossError(status.message());
+  }
+}
+
 absl::StatusOr<File> File::Open(std::filesystem::path path, int flags) {
   File file(std::move(path));
   file.descriptor_ = FileDescriptor(open(file.path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -59,12 +78,5 @@ absl::Status File::Sync() const {
 }
 
 void File::DropCachedPages() const { posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
-
-absl::Status File::MakeError(const char* operation) const {
-  const int error = errno;
-  const absl::Status status =
-      absl::ErrnoToStatus(error, absl::StrCat(operation, " ", path_.string()));
-  return error == EIO ? absl::DataLossError(status.message()) : status;
-}
 
 }  // namespace stripeline

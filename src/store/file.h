@@ -11,8 +11,13 @@
 
 namespace stripeline {
 
-// An open file or directory. Calls block and may run concurrently. Errors name the path; a full
-// disk is ResourceExhausted and a media error is DataLoss.
+// Converts errno. A full disk is ResourceExhausted, an absent file NotFound, and a lack of
+// descriptors or memory Unavailable. Every other error is DataLoss, because file systems report
+// damage under many numbers, such as EIO, EUCLEAN, EBADMSG and ELOOP.
+absl::Status MakeFileError(const char* operation, const std::filesystem::path& path);
+
+// An open file or directory. Calls block and may run concurrently. Errors name the path and have
+// the codes of MakeFileError.
 class File {
  public:
   // `flags` are those of open(2). A new file is readable by its owner only.
@@ -36,7 +41,7 @@ class File {
  private:
   explicit File(std::filesystem::path path) : path_(std::move(path)) {}
 
-  absl::Status MakeError(const char* operation) const;
+  absl::Status MakeError(const char* operation) const { return MakeFileError(operation, path_); }
 
   FileDescriptor descriptor_;
   std::filesystem::path path_;

@@ -84,7 +84,8 @@ absl::StatusOr<std::shared_ptr<PieceAssembler::Assembly>> PieceAssembler::FindOr
 absl::StatusOr<bool> PieceAssembler::AddPart(Assembly& assembly, const PiecePart& part) {
   const PieceInfo& piece = part.piece;
   if (!assembly.writer) {
-    auto writer = store_.CreatePiece(piece.copy_id, piece.block_id, piece.length);
+    auto writer =
+        store_.CreatePiece(piece.copy_id, piece.block_id, piece.length, SpaceClass::kCustomer);
     if (absl::IsAlreadyExists(writer.status())) {
       RETURN_IF_ERROR(ConfirmStored(part));
       return true;

@@ -55,7 +55,7 @@ absl::StatusOr<PieceInfo> DecodePieceFooter(std::string_view bytes, uint64_t fil
                         footer.footer_crc32c.value(), footer.ComputeChecksum()));
   }
   if (footer.version.value() != kPieceFormatVersion) {
-    return absl::UnimplementedError(
+    return absl::DataLossError(
         absl::StrFormat("unsupported piece format: version=%d supported_version=%d",
                         footer.version.value(), kPieceFormatVersion));
   }

@@ -41,7 +41,7 @@ constexpr uint64_t GetPieceFileSize(uint64_t length) {
 std::string EncodePieceFooter(const PieceInfo& info);
 
 // Decodes the last kPieceFooterBytes of a file of `file_size` bytes. Returns DataLoss if they are
-// damaged or do not fit the size, and Unimplemented for another format version.
+// damaged, do not fit the size or are of another format version.
 absl::StatusOr<PieceInfo> DecodePieceFooter(std::string_view bytes, uint64_t file_size);
 
 // Returns the fields of `info` as "name=value" pairs.

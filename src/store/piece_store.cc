@@ -24,6 +24,17 @@ constexpr const char* kDeletedCopyPayload = "stripeline/deleted-copy";
 
 constexpr size_t kRememberedDeleteCount = 100'000;
 
+// The reserve is a fraction of the capacity, up to a limit.
+constexpr uint64_t kReserveDivisor = 10;
+constexpr uint64_t kMaxReserveBytes = 4 * kGiB;
+// No copy takes the end of a file system, which a voter, the logs and directories may need.
+constexpr uint64_t kUnusedSpaceDivisor = 20;
+constexpr uint64_t kMaxUnusedSpaceBytes = kGiB;
+
+uint64_t GetReserveBytes(uint64_t capacity_bytes) {
+  return std::min(capacity_bytes / kReserveDivisor, kMaxReserveBytes);
+}
+
 // File system blocks are as large as chunks.
 uint64_t GetAllocatedBytes(uint64_t file_size) { return AlignUpToChunk(file_size); }
 
@@ -59,7 +70,12 @@ absl::StatusOr<bool> RemoveCopyFile(const File& directory, CopyId copy_id) {
   const std::string name = copy_id.ToHex();
   if (unlinkat(directory.descriptor(), name.c_str(), 0) == 0) return true;
   if (errno == ENOENT) return false;
-  return MakeErrnoStatus("unlink " + (directory.path() / name).string());
+  // Repeating cannot remove a damaged inode, and an error would hold up the rest of its batch.
+  const bool is_damaged = errno == EUCLEAN || errno == EBADMSG || errno == EISDIR;
+  const absl::Status status = MakeFileError("unlink", directory.path() / name);
+  if (!is_damaged) return status;
+  spdlog::warn("leaving a damaged file in place: {}", ToStd(status.message()));
+  return false;
 }
 
 }  // namespace
@@ -70,7 +86,9 @@ absl::StatusOr<std::unique_ptr<PieceStore>> PieceStore::Open(
   ASSIGN_OR_RETURN(File incoming, OpenDirectory(directory / "incoming"));
   ASSIGN_OR_RETURN(const std::vector<CopyId> unfinished, ListCopyFiles(incoming));
   for (const CopyId copy_id : unfinished) {
-    RETURN_IF_ERROR(RemoveCopyFile(incoming, copy_id).status());
+    if (const absl::StatusOr<bool> removed = RemoveCopyFile(incoming, copy_id); !removed.ok()) {
+      spdlog::warn("{}", removed.status().ToString());
+    }
   }
   // The previous process may have ended between a rename and its sync.
   RETURN_IF_ERROR(pieces.Sync());
@@ -91,8 +109,12 @@ PieceStore::PieceStore(File pieces, File incoming, std::optional<uint64_t> capac
 absl::Status PieceStore::CountUsedSpace() {
   ASSIGN_OR_RETURN(const std::vector<CopyId> copy_ids, ListCopyFiles(pieces_));
   for (const CopyId copy_id : copy_ids) {
-    ASSIGN_OR_RETURN(const std::optional<uint64_t> bytes, GetStoredBytes(copy_id));
-    used_bytes_ += bytes.value_or(0);
+    const absl::StatusOr<std::optional<uint64_t>> bytes = GetStoredBytes(copy_id);
+    if (bytes.ok()) {
+      used_bytes_ += bytes->value_or(0);
+    } else {
+      spdlog::warn("{}", bytes.status().ToString());
+    }
   }
   piece_count_ = copy_ids.size();
   return absl::OkStatus();
@@ -113,10 +135,11 @@ absl::StatusOr<PieceReader> PieceStore::OpenPiece(const PieceInfo& expected) con
 
 absl::StatusOr<std::unique_ptr<PieceWriter>> PieceStore::CreatePiece(CopyId copy_id,
                                                                      BlockId block_id,
-                                                                     uint64_t length) {
+                                                                     uint64_t length,
+                                                                     SpaceClass space_class) {
   STRIPELINE_CHECK(length <= kMaxPieceBytes);
   const PieceInfo info{.copy_id = copy_id, .block_id = block_id, .length = length};
-  RETURN_IF_ERROR(ReserveIncoming(info));
+  RETURN_IF_ERROR(ReserveIncoming(info, space_class));
   absl::StatusOr<File> file =
       File::Open(incoming_.path() / copy_id.ToHex(), O_RDWR | O_CREAT | O_EXCL);
   if (!file.ok()) {
@@ -126,7 +149,7 @@ absl::StatusOr<std::unique_ptr<PieceWriter>> PieceStore::CreatePiece(CopyId copy
   return std::make_unique<PieceWriter>(*this, *std::move(file), info);
 }
 
-absl::Status PieceStore::ReserveIncoming(const PieceInfo& info) {
+absl::Status PieceStore::ReserveIncoming(const PieceInfo& info, SpaceClass space_class) {
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(CheckNotDeleted(info.copy_id));
   ASSIGN_OR_RETURN(const bool is_stored, ContainsPiece(info.copy_id));
@@ -135,10 +158,12 @@ absl::Status PieceStore::ReserveIncoming(const PieceInfo& info) {
   }
   ASSIGN_OR_RETURN(const StoreUsage usage, GetUsageLocked());
   const uint64_t bytes = GetAllocatedBytes(GetPieceFileSize(info.length));
-  if (bytes > usage.free_bytes) {
+  const uint64_t free_bytes =
+      usage.free_bytes + (space_class == SpaceClass::kMaintenance ? usage.reserve_bytes : 0);
+  if (bytes > free_bytes) {
     return absl::ResourceExhaustedError(
         absl::StrFormat("CreatePiece: disk is full: copy_id=%s needed_bytes=%d free_bytes=%d",
-                        info.copy_id.ToHex(), bytes, usage.free_bytes));
+                        info.copy_id.ToHex(), bytes, free_bytes));
   }
   reservations_[info.copy_id] = bytes;
   reserved_bytes_ += bytes;
@@ -191,7 +216,8 @@ absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
     const std::scoped_lock lock(mutex_);
     deleted_.Insert(copy_id);
   }
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> bytes, GetStoredBytes(copy_id));
+  // A file whose attributes are unreadable was not counted.
+  const std::optional<uint64_t> bytes = GetStoredBytes(copy_id).value_or(uint64_t{0});
   if (!bytes) return absl::OkStatus();
   // Logged first, so that no crash leaves a deletion without a record.
   spdlog::info("deleting copy: copy_id={} bytes={} cause={}", copy_id.ToHex(), *bytes, cause);
@@ -223,7 +249,7 @@ absl::StatusOr<std::optional<uint64_t>> PieceStore::GetStoredBytes(CopyId copy_i
     return GetAllocatedBytes(attributes.st_size);
   }
   if (errno == ENOENT) return std::nullopt;
-  return MakeErrnoStatus("stat " + (pieces_.path() / name).string());
+  return MakeFileError("stat", pieces_.path() / name);
 }
 
 absl::StatusOr<bool> PieceStore::ContainsPiece(CopyId copy_id) const {
@@ -247,13 +273,19 @@ absl::StatusOr<StoreUsage> PieceStore::GetUsageLocked() const {
   if (fstatvfs(pieces_.descriptor(), &file_system) != 0) {
     return MakeErrnoStatus("statvfs " + pieces_.path().string());
   }
-  const uint64_t capacity_bytes =
-      capacity_bytes_.value_or(file_system.f_blocks * file_system.f_frsize);
-  const uint64_t unused_bytes = std::min(SubtractSaturating(capacity_bytes, used_bytes_),
-                                         file_system.f_bavail * file_system.f_frsize);
+  const uint64_t file_system_bytes = file_system.f_blocks * file_system.f_frsize;
+  const uint64_t capacity_bytes = capacity_bytes_.value_or(file_system_bytes);
+  const uint64_t capacity_left = SubtractSaturating(capacity_bytes, used_bytes_ + reserved_bytes_);
+  const uint64_t file_system_left = SubtractSaturating(
+      file_system.f_bavail * file_system.f_frsize,
+      std::min(file_system_bytes / kUnusedSpaceDivisor, kMaxUnusedSpaceBytes) + reserved_bytes_);
+  const uint64_t free_bytes =
+      std::min(SubtractSaturating(capacity_left, GetReserveBytes(capacity_bytes)),
+               SubtractSaturating(file_system_left, GetReserveBytes(file_system_bytes)));
   return StoreUsage{.capacity_bytes = capacity_bytes,
                     .used_bytes = used_bytes_,
-                    .free_bytes = SubtractSaturating(unused_bytes, reserved_bytes_),
+                    .free_bytes = free_bytes,
+                    .reserve_bytes = std::min(capacity_left, file_system_left) - free_bytes,
                     .piece_count = piece_count_};
 }
 

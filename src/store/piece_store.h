@@ -20,10 +20,15 @@
 
 namespace stripeline {
 
+// Customer writes fail first. The rest of a disk is the reserve, with which archival, compaction
+// and repair free space again.
+enum class SpaceClass : uint8_t { kCustomer, kMaintenance };
+
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;  // Finished copies, rounded up to file system blocks.
-  uint64_t free_bytes = 0;  // What new copies may still reserve.
+  uint64_t used_bytes = 0;     // Finished copies, rounded up to file system blocks.
+  uint64_t free_bytes = 0;     // What new copies of any class may still take.
+  uint64_t reserve_bytes = 0;  // What SpaceClass::kMaintenance may take in addition.
   uint64_t piece_count = 0;
 };
 
@@ -47,10 +52,11 @@ class PieceStore {
   // Reserves space for a new copy. Returns ResourceExhausted if there is none, AlreadyExists if the
   // copy exists or is being written, and FailedPrecondition if it was deleted recently.
   absl::StatusOr<std::unique_ptr<PieceWriter>> CreatePiece(CopyId copy_id, BlockId block_id,
-                                                           uint64_t length);
+                                                           uint64_t length, SpaceClass space_class);
 
   // Removes tombstoned copies and logs each with `cause`. Returns OK only after the removals are
-  // synced. Absent copies are no error. A writer of one of them can no longer commit.
+  // synced. Absent copies are no error, nor is a damaged inode that cannot be removed. A writer of
+  // one of them can no longer commit.
   absl::Status DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause);
 
   // Makes every copy that is visible now durable. After one failure, this and every commit and
@@ -74,7 +80,7 @@ class PieceStore {
   absl::StatusOr<StoreUsage> GetUsageLocked() const;
   absl::Status CheckNotDeleted(CopyId copy_id) const;
 
-  absl::Status ReserveIncoming(const PieceInfo& info);
+  absl::Status ReserveIncoming(const PieceInfo& info, SpaceClass space_class);
   absl::Status PublishIncoming(const PieceInfo& info);
   void ReleaseIncoming(const PieceInfo& info);
 

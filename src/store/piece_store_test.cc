@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr CopyId kCopy(1, 2);
 constexpr BlockId kBlock(3, 4);
 constexpr uint64_t kCapacityBytes = 16 * kChunkBytes;
+constexpr uint64_t kReserveBytes = kCapacityBytes / 10;
 
 class PieceStoreTest : public testing::Test {
  protected:
@@ -174,11 +175,39 @@ TEST_F(PieceStoreTest, SpaceIsReservedAndReturned) {
   EXPECT_TRUE(absl::IsResourceExhausted(WriteAll().status()));
   assembler_->DropIdle(TimePoint() + 1s);
   EXPECT_TRUE(WriteAll().value());
-  EXPECT_EQ(store_->GetUsage()->free_bytes, 5 * kChunkBytes);
+  EXPECT_EQ(store_->GetUsage()->free_bytes, 5 * kChunkBytes - kReserveBytes);
   ASSERT_TRUE(store_->DeletePieces({&kCopy, 1}, "test").ok());
   ASSERT_TRUE(store_->DeletePieces({&kCopy, 1}, "test").ok());
-  EXPECT_EQ(store_->GetUsage()->free_bytes, kCapacityBytes);
+  EXPECT_EQ(store_->GetUsage()->free_bytes, kCapacityBytes - kReserveBytes);
   EXPECT_EQ(store_->GetUsage()->piece_count, 0);
+}
+
+TEST_F(PieceStoreTest, OnlyMaintenanceTakesTheReserve) {
+  contents_ = MakeRandomBytes(13 * kChunkBytes, 2);
+  ASSERT_TRUE(WriteAll().value());
+  const auto create = [&](uint64_t length, SpaceClass space_class) {
+    return store_->CreatePiece(CopyId::Generate(), kBlock, length, space_class).status();
+  };
+  EXPECT_TRUE(absl::IsResourceExhausted(create(1, SpaceClass::kCustomer)));
+  EXPECT_TRUE(create(kChunkBytes, SpaceClass::kMaintenance).ok());
+  EXPECT_TRUE(absl::IsResourceExhausted(create(2 * kChunkBytes, SpaceClass::kMaintenance)));
+  EXPECT_EQ(store_->GetUsage()->reserve_bytes, kReserveBytes);
+}
+
+TEST_F(PieceStoreTest, AnyErrorOnAFileIsDamageAndStopsNothingElse) {
+  ASSERT_TRUE(WriteAll().value());
+  // The first fails stat and open with ELOOP, the second read and unlink with EISDIR.
+  const std::array<CopyId, 2> damaged_ids = {CopyId(5, 6), CopyId(7, 8)};
+  fs::create_symlink(damaged_ids[0].ToHex(),
+                     GetPiecePath().replace_filename(damaged_ids[0].ToHex()));
+  fs::create_directory(GetPiecePath().replace_filename(damaged_ids[1].ToHex()));
+  Reopen();
+  EXPECT_TRUE(Verify().ok());
+  for (const CopyId copy_id : damaged_ids) {
+    EXPECT_TRUE(absl::IsDataLoss(store_->OpenPiece(copy_id).status()));
+  }
+  EXPECT_TRUE(store_->DeletePieces(damaged_ids, "test").ok());
+  EXPECT_THAT(store_->ListPieces().value(), testing::ElementsAre(kCopy, damaged_ids[1]));
 }
 
 }  // namespace

@@ -101,6 +101,22 @@ def test_scrub_finds_damage_that_nobody_reads(create_cluster) -> None:
     assert_healthy(cluster, objects)
 
 
+def test_any_file_error_is_repaired_and_stops_neither_start_nor_scrub(create_cluster) -> None:
+    cluster = create_cluster(
+        rack_count=4, nodes_per_rack=1, settings='[maintenance]\nscrub_interval = "2s"'
+    )
+    objects = load_cluster(cluster, stripe_count=0, replicated_count=20)
+    cluster.stop("r0n0")
+    paths = sorted(list_piece_files(cluster, "r0n0"))
+    # A link to itself fails stat and open with ELOOP. It is the first file of the scrub.
+    paths[0].unlink()
+    paths[0].symlink_to(paths[0].name)
+    flip_byte(paths[-1], 10 * KIB)
+    cluster.start()
+    wait_until(lambda: not paths[0].is_symlink() and not paths[-1].exists(), "both repairs")
+    assert_healthy(cluster, objects)
+
+
 def test_one_bad_copy_leads_to_the_repair_of_a_whole_corrupt_disk(create_cluster) -> None:
     cluster = create_cluster(rack_count=4, nodes_per_rack=1, settings=FAST_REPAIR)
     objects = load_cluster(cluster, stripe_count=0, replicated_count=200)
