@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "cli/meta_connection.h"
+#include "client/placement_options.h"
 #include "maintenance/fsck.h"
 
 namespace stripeline {
@@ -78,6 +79,7 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
                       .options = {.verify_contents = !arguments.is_quick,
                                   .report_to_meta = !arguments.is_read_only,
                                   .max_pieces_per_rack = client.config.max_pieces_per_rack}};
+  CO_ASSIGN_OR_RETURN(context.options.placement, GetPlacementOptions(client.config));
   if (!arguments.rate.empty()) {
     CO_ASSIGN_OR_RETURN(context.options.bytes_per_second, ParseRate(arguments.rate));
   }

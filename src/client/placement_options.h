@@ -11,7 +11,8 @@ inline absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig&
   ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(config.placement));
   return PlacementOptions{.policy = policy,
                           .copysets_per_node = config.copysets_per_node,
-                          .copyset_seed = config.placement_seed.value_or(0)};
+                          .copyset_seed = config.placement_seed.value_or(0),
+ .declared_rack_count = config.racks.size()};
 }
 
 }  // namespace stripeline

@@ -10,6 +10,7 @@
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "net/rpc.h"
+#include "placement/placement.h"
 
 namespace stripeline {
 
@@ -18,6 +19,7 @@ struct FsckOptions {
   bool report_to_meta = true;            // Bad copies are then repaired, and orphans deleted.
   double bytes_per_second = 200 * kMiB;  // Read from each node's disk.
   int max_pieces_per_rack = 0;
+  PlacementOptions placement;
 };
 
 struct FsckReport {

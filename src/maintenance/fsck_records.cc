@@ -45,6 +45,28 @@ absl::Status CheckPlacement(const FsckContext& context, const ProtectionGroup& g
   return absl::OkStatus();
 }
 
+// Returns whether the block has more live copies in one rack than the placement policy allows.
+bool CheckRackSpread(FsckContext& context, const proto::BlockRecord& block) {
+  const Topology& topology = context.cluster.topology();
+  const size_t count = CountMaxCopiesInRack(block, topology);
+  if (count <= GetReplicasPerRack(topology, context.options.placement)) return false;
+  context.report.AddProblem("misplaced_block", absl::StrCat("block_id=", EncodeHex(block.block_id()),
+                                                            " replicas_in_one_rack=", count));
+  return true;
+}
+
+Task<absl::Status> CheckBlocks(FsckContext& context, const proto::ListBlocksResponse& page) {
+  context.report.block_count += page.blocks_size();
+  proto::IndexColocatedBlocksRequest misplaced;
+  for (const proto::BlockRecord& block : page.blocks()) {
+    if (IsStriped(block)) continue;
+    CheckMargin(context, ProtectionGroup::FromBlock(block));
+    if (CheckRackSpread(context, block)) misplaced.add_block_ids(block.block_id());
+  }
+  if (misplaced.block_ids().empty() || !context.options.report_to_meta) co_return absl::OkStatus();
+  co_return (co_await context.meta.Call(std::move(misplaced))).status();
+}
+
 void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
   ++context.report.stripe_count;
   CheckMargin(context, group);
@@ -129,12 +151,7 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
 
 Task<absl::Status> CheckRecords(FsckContext& context) {
   CO_RETURN_IF_ERROR(
-      co_await context.meta.VisitPages(proto::ListBlocksRequest(), [&](const auto& page) {
-        context.report.block_count += page.blocks_size();
-        for (const proto::BlockRecord& block : page.blocks()) {
-          if (!IsStriped(block)) CheckMargin(context, ProtectionGroup::FromBlock(block));
-        }
-      }));
+      co_await context.meta.VisitPages(proto::ListBlocksRequest(), [&](const auto& page) { return CheckBlocks(context, page); }));
   proto::ListStripesRequest stripes;
   stripes.set_with_pieces(true);
   CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(stripes, [&](const auto& page) {

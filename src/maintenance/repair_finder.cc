@@ -33,6 +33,7 @@ Duration TrackCondition(std::map<NodeId, TimePoint>& start_times, NodeId node, b
 void RepairFinder::Start() {
   Spawn(services_.executor, RepeatScan(&RepairFinder::UpdateLostNodes, kLostNodeInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanDamagedBlocks, kScanInterval));
+  Spawn(services_.executor, RepeatScan(&RepairFinder::ScanMisplacedBlocks, kScanInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanLeavingNodes, kScanInterval));
   Spawn(services_.executor,
         RepeatScan(&RepairFinder::ScanSparseStripes, services_.options.compaction_interval));
@@ -105,6 +106,34 @@ Task<absl::Status> RepairFinder::ScanDamagedBlocks() {
   }));
   damaged_copy_ids_ = std::move(damaged_copy_ids);
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> RepairFinder::ScanMisplacedBlocks() {
+  const size_t rack_limit =
+      GetReplicasPerRack(services_.cluster.topology(), services_.options.placement);
+  for (size_t replica_count = kReplicaCount; replica_count > rack_limit; --replica_count) {
+    proto::ListColocatedBlocksRequest request;
+    request.set_limit(kGroupPageSize);
+    request.set_replicas_in_rack(replica_count);
+    CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(request, [&](const auto& page) {
+      return EnqueueMisplacedBlocks(page, replica_count);
+    }));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RepairFinder::EnqueueMisplacedBlocks(const proto::ListBlocksResponse& page,
+                                                        size_t replicas_in_rack) {
+  proto::IndexColocatedBlocksRequest stale;
+  for (const proto::BlockRecord& block : page.blocks()) {
+    if (CountMaxCopiesInRack(block, services_.cluster.topology()) < replicas_in_rack) {
+      stale.add_block_ids(block.block_id());
+    } else {
+      repairer_.EnqueueIfRepairable(ProtectionGroup::FromBlock(block));
+    }
+  }
+  if (stale.block_ids().empty()) co_return absl::OkStatus();
+  co_return (co_await services_.meta.Call(std::move(stale))).status();
 }
 
 Task<absl::Status> RepairFinder::ScanSparseStripes() {

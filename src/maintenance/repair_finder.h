@@ -11,7 +11,7 @@
 
 namespace stripeline {
 
-// Feeds the repairer from three indexes of the metadata: the damaged blocks, the copies on lost and
+// Feeds the repairer from four indexes of the metadata: damaged and misplaced blocks, the copies on lost and
 // draining nodes, and the stripes with deleted data. Each scan runs a bounded fraction of the time.
 // Used from one event loop; it and its arguments live until the process ends.
 class RepairFinder {
@@ -26,6 +26,7 @@ class RepairFinder {
 
   Task<void> RepeatScan(Scan scan, Duration min_interval);
   Task<absl::Status> ScanDamagedBlocks();
+  Task<absl::Status> ScanMisplacedBlocks();
   Task<absl::Status> ScanSparseStripes();
   Task<absl::Status> ScanLeavingNodes();
   Task<absl::Status> UpdateLostNodes();
@@ -34,6 +35,8 @@ class RepairFinder {
   // Queues the groups with a copy on `node`, and returns whether there are any.
   Task<absl::StatusOr<bool>> ScanNode(NodeId node);
   Task<absl::Status> EnqueueBlocks(std::vector<std::string> block_ids);
+  Task<absl::Status> EnqueueMisplacedBlocks(const proto::ListBlocksResponse& page,
+                                            size_t replicas_in_rack);
   Task<absl::Status> PurgeTombstones(const proto::ListCopiesResponse& page);
   // Marks a draining node that holds no block as drained.
   Task<absl::Status> FinishDrain(NodeId node);

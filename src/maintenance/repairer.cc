@@ -48,6 +48,11 @@ void Repairer::Enqueue(const ProtectionGroup& group) {
   queue_changed_.NotifyAll();
 }
 
+void Repairer::EnqueueIfRepairable(const ProtectionGroup& group) {
+  const auto step = ChooseStep(group, {});
+  if (step.ok() && step->has_value()) Enqueue(group);
+}
+
 void Repairer::EnqueueCompaction(const std::string& stripe_id) {
   queue_.AddIfAbsent(
       {.loss_margin = std::numeric_limits<int>::max(), .is_stripe = true, .id = stripe_id},

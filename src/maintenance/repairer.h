@@ -23,6 +23,8 @@ class Repairer {
 
   // Queues `group`. It is looked up again when its turn comes.
   void Enqueue(const ProtectionGroup& group);
+  // For groups that may have to wait for long: queues `group` only if it has a next step now.
+  void EnqueueIfRepairable(const ProtectionGroup& group);
   void EnqueueCompaction(const std::string& stripe_id);
 
   void SetLostNodes(std::set<NodeId> lost_nodes);

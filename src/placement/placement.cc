@@ -18,8 +18,7 @@ constexpr std::array kPolicyNames = {"three-rack", "two-rack", "copyset", "any-n
 constexpr int kMaxDrawCount = 32;
 
 bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId node) {
-  return std::ranges::any_of(
-      nodes, [&](NodeId other) { return topology.rack_of(other) == topology.rack_of(node); });
+  return CountNodesInRack(topology, nodes, topology.rack_of(node)) > 0;
 }
 
 void AppendWeight(std::vector<double>& cumulative_weights, double weight) {
@@ -39,8 +38,26 @@ absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name) {
   return ParseEnumName<PlacementPolicy>(kPolicyNames, name, "placement");
 }
 
+size_t GetReplicasPerRack(const Topology& topology, const PlacementOptions& options) {
+  const size_t rack_count = std::max(options.declared_rack_count, topology.rack_count());
+  if (options.policy == PlacementPolicy::kAnyNode || rack_count < 2) return kReplicaCount;
+  return options.policy == PlacementPolicy::kTwoRack || rack_count == 2 ? 2 : 1;
+}
+
+size_t CountNodesInRack(const Topology& topology, std::span<const NodeId> nodes, RackId rack) {
+  return std::ranges::count(nodes, rack, [&](NodeId node) { return topology.rack_of(node); });
+}
+
+size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nodes) {
+  size_t max_count = 0;
+  for (const NodeId node : nodes) {
+    max_count = std::max(max_count, CountNodesInRack(topology, nodes, topology.rack_of(node)));
+  }
+  return max_count;
+}
+
 ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
-    : topology_(&topology), options_(options), rack_nodes_(topology.rack_count()) {
+    : topology_(&topology), options_(options), replicas_per_rack_(GetReplicasPerRack(topology, options)), rack_nodes_(topology.rack_count()) {
   std::vector<NodeId> nodes(topology.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return std::tie(topology.node(node).name); });
@@ -124,19 +141,19 @@ NodeId ReplicaPlacer::DrawNextNode(Request& request, std::span<const NodeId> hol
   NodeId node = kNoNode;
   if (options_.policy == PlacementPolicy::kTwoRack && holders.size() == 2 &&
       !SharesRack(*topology_, holders.first(1), holders[1])) {
-    node = DrawNode(request, rack_nodes_[topology_->rack_of(holders[1])], holders, false);
+    node = DrawNode(request, rack_nodes_[topology_->rack_of(holders[1])], holders, 2);
   }
   if (node == kNoNode && options_.policy != PlacementPolicy::kAnyNode) {
-    node = DrawNode(request, all_nodes_, holders, true);
+    node = DrawNode(request, all_nodes_, holders, 1);
   }
-  return node != kNoNode ? node : DrawNode(request, all_nodes_, holders, false);
+  return node != kNoNode ? node : DrawNode(request, all_nodes_, holders, max_replicas_per_rack());
 }
 
 NodeId ReplicaPlacer::DrawNode(Request& request, const WeightedNodes& candidates,
-                               std::span<const NodeId> holders, bool require_new_rack) const {
+                               std::span<const NodeId> holders, size_t rack_limit) const {
   const auto is_accepted = [&](NodeId node) {
-    return IsEligible(request, node) && !(require_new_rack ? SharesRack(*topology_, holders, node)
-                                                           : absl::c_linear_search(holders, node));
+    return IsEligible(request, node) && !absl::c_linear_search(holders, node) &&
+           CountNodesInRack(*topology_, holders, topology_->rack_of(node)) < rack_limit;
   };
   for (int draw = 0; draw < kMaxDrawCount && !candidates.nodes.empty(); ++draw) {
     const NodeId node =
@@ -157,9 +174,9 @@ NodeId ReplicaPlacer::DrawNode(Request& request, const WeightedNodes& candidates
 
 absl::Status ReplicaPlacer::MakeExhaustedError(const Request& request) const {
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "too few live nodes with free space for %d replicas: length=%d eligible_nodes=%d "
-      "node_count=%d",
-      kReplicaCount, request.length,
+      "too few live nodes with free space for %d replicas, at most %d in one rack: length=%d "
+      "eligible_nodes=%d node_count=%d",
+      kReplicaCount, max_replicas_per_rack(), request.length,
       std::ranges::count_if(all_nodes_.nodes,
                             [&](NodeId node) { return IsEligible(request, node); }),
       topology_->node_count()));

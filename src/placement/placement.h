@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -30,7 +31,19 @@ struct PlacementOptions {
   PlacementPolicy policy = PlacementPolicy::kThreeRack;
   int copysets_per_node = 4;
   uint64_t copyset_seed = 0;
+  // Racks that the configuration declares. The topology lacks those whose nodes never registered.
+  size_t declared_rack_count = 0;
 };
+
+// Returns how many replicas of a block one rack holds under the policy. A block with more is
+// *misplaced*, and repair moves a replica. A cluster of one or two racks has a higher limit.
+size_t GetReplicasPerRack(const Topology& topology, const PlacementOptions& options);
+
+// Returns how many of `nodes` are in `rack`.
+size_t CountNodesInRack(const Topology& topology, std::span<const NodeId> nodes, RackId rack);
+
+// Returns the largest number of `nodes` in one rack.
+size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nodes);
 
 // Chooses nodes for replicas, in proportion to NodeSpec::placement_weight, among the nodes for
 // which Topology::CanStore() holds at the time of the call.
@@ -43,17 +56,21 @@ class ReplicaPlacer {
  public:
   ReplicaPlacer(const Topology& topology, const PlacementOptions& options);
 
-  // Returns three distinct nodes outside `excluded` for a block of `length` bytes. If the eligible
-  // nodes cannot satisfy the policy, spreads over as many racks as it can. Returns
-  // ResourceExhausted if fewer than three nodes are eligible.
+  // Returns three distinct nodes outside `excluded` for a block of `length` bytes. If only two
+  // racks have eligible nodes, uses those. Returns ResourceExhausted if there are too few eligible
+  // nodes, or if they are all in one rack and the policy does not allow that.
   absl::StatusOr<ReplicaNodes> ChooseReplicas(uint64_t seed, uint64_t length,
                                               std::span<const NodeId> excluded = {}) const;
 
-  // Returns one more node for a block that has replicas on `holders`, keeping the policy's rack
-  // spread where possible. Returns ResourceExhausted if no node is eligible.
+  // Returns one more node for a block that has replicas on `holders`, under the same rules.
   absl::StatusOr<NodeId> ChooseReplacement(uint64_t seed, uint64_t length,
                                            std::span<const NodeId> holders,
                                            std::span<const NodeId> excluded = {}) const;
+
+  // See GetReplicasPerRack().
+  size_t replicas_per_rack() const { return replicas_per_rack_; }
+  // The limit that holds even when no other rack has an eligible node.
+  size_t max_replicas_per_rack() const { return std::max(replicas_per_rack_, kReplicaCount - 1); }
 
  private:
   struct Request {
@@ -73,11 +90,12 @@ class ReplicaPlacer {
   const ReplicaNodes* DrawCopyset(Request& request) const;
   NodeId DrawNextNode(Request& request, std::span<const NodeId> holders) const;
   NodeId DrawNode(Request& request, const WeightedNodes& candidates,
-                  std::span<const NodeId> holders, bool require_new_rack) const;
+                  std::span<const NodeId> holders, size_t rack_limit) const;
   absl::Status MakeExhaustedError(const Request& request) const;
 
   const Topology* topology_;
   PlacementOptions options_;
+  size_t replicas_per_rack_;
   WeightedNodes all_nodes_;
   std::vector<WeightedNodes> rack_nodes_;
   std::vector<ReplicaNodes> copysets_;

@@ -59,7 +59,7 @@ TEST(PlacementTest, NodeIsInAtMostTheConfiguredCopysets) {
 
 TEST(PlacementTest, AvoidsDeadDrainingFullAndExcludedNodes) {
   Topology topology = MakeTopology();
-  const ReplicaPlacer placer(topology, {});
+  const ReplicaPlacer placer(topology, {.policy = PlacementPolicy::kAnyNode});
   for (NodeId node = 4; node < topology.node_count(); ++node) {
     topology.SetNodeState(node, {.alive = node % 3 != 0,
                                  .draining = node % 3 == 1,
@@ -68,6 +68,29 @@ TEST(PlacementTest, AvoidsDeadDrainingFullAndExcludedNodes) {
   EXPECT_THAT(placer.ChooseReplicas(1, 100, std::array{2U}).value(), UnorderedElementsAre(0, 1, 3));
   EXPECT_THAT(placer.ChooseReplicas(1, 100, std::array{2U, 3U}).status().ToString(),
               HasSubstr("eligible_nodes=2"));
+}
+
+TEST(PlacementTest, NeverPutsAllReplicasInOneRack) {
+  for (const PlacementPolicy policy :
+       {PlacementPolicy::kThreeRack, PlacementPolicy::kTwoRack, PlacementPolicy::kCopyset}) {
+    Topology topology = MakeTopology();
+    const ReplicaPlacer placer(topology, {.policy = policy});
+    for (NodeId node = 5; node < topology.node_count(); ++node) {
+      topology.SetNodeState(node, {.alive = node % 2 == 0, .free_bytes = 0});
+    }
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      EXPECT_THAT(placer.ChooseReplicas(seed, 1).value(), testing::Contains(4));
+    }
+    topology.SetNodeState(4, {.alive = false});
+    EXPECT_THAT(placer.ChooseReplicas(1, 1).status().ToString(), HasSubstr("2 in one rack"));
+    EXPECT_FALSE(placer.ChooseReplacement(1, 1, std::array{0U, 1U}).ok());
+  }
+}
+
+TEST(PlacementTest, CountsRacksWhoseNodesHaveNotRegistered) {
+  const Topology topology = MakeTopology(1);
+  EXPECT_TRUE(ReplicaPlacer(topology, {.declared_rack_count = 1}).ChooseReplicas(1, 1).ok());
+  EXPECT_FALSE(ReplicaPlacer(topology, {.declared_rack_count = 3}).ChooseReplicas(1, 1).ok());
 }
 
 TEST(PlacementTest, FollowsWeightsInAnyRegistrationOrder) {

@@ -78,6 +78,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
       std::exchange(in_flight_, GetWireBytes(sample, sample.unacknowledged_bytes));
   if (in_flight_ < earlier_in_flight && can_catch_up()) RecordWindowFloor();
   if (rate_ == 0) return {.retry_at = TimePoint::max()};
+  if (has_min_rate_) UpdateQueuedMode();
 
   const uint64_t frame_bytes = std::min(pending_bytes, GetAlignedFrameBytes(sample));
   const uint64_t bytes = GetWritableBytes(sample, frame_bytes);
@@ -89,7 +90,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
     return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval())};
   }
   const double wait_s =
-      std::max((price - forward_balance_ - GetMaxOverdraft()) / rate_,
+      std::max((price - forward_balance_ - GetMaxOverdraft()) / earned_rate(),
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
   return {.write_bytes = bytes, .retry_at = now + GetPollInterval()};
@@ -101,9 +102,22 @@ void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
   forward_charged_ += price;
   written_ += price;
   in_flight_ += price;
+  if (has_min_rate_) UpdateQueuedMode();
+}
+
+void FlowPacer::UpdateQueuedMode() {
+  bool is_delayed = is_queued() && in_flight_ > GetForwardAllowance(cost_, rate_);
+  if (const Duration period = updated_at_ - period_start_; period >= kCapWindow) {
+    is_delayed |= !is_queued() && in_flight_ > 0 &&
+                  written_ - period_start_written_ < kMinRateFraction * rate_ * ToSeconds(period);
+    period_start_ = updated_at_;
+    period_start_written_ = written_;
+  }
+  if (is_delayed) queued_until_ = updated_at_ + kCapWindow;
 }
 
 TimePoint FlowPacer::GetYieldDeadline() const {
+  if (is_queued()) return updated_at_;
   return updated_at_ + FromSeconds((GetMaxBalance() - forward_balance_) / rate_) - kYieldMargin;
 }
 
@@ -119,7 +133,8 @@ Duration FlowPacer::GetPollInterval() const {
 }
 
 double FlowPacer::GetMaxBalance() const {
-  return std::max(0.0, GetForwardAllowance(cost_, rate_) - in_flight_);
+  const double allowance = GetForwardAllowance(cost_, rate_);
+  return std::clamp(allowance + GetQueuedBytes() - in_flight_, 0.0, allowance);
 }
 
 // A window's bytes are at most what was in flight at its start plus what is paid for within it.
@@ -146,7 +161,7 @@ uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
 }
 
 void FlowPacer::Refill(TimePoint now) {
-  const double earned = rate_ * ToSeconds(now - updated_at_);
+  const double earned = earned_rate() * ToSeconds(now - updated_at_);
   updated_at_ = now;
   forfeited_ += std::max(0.0, forward_balance_ + earned - GetMaxBalance());
   forward_balance_ = std::min(forward_balance_ + earned, GetMaxBalance());
@@ -176,7 +191,7 @@ uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pen
   const bool has_long_frames = GetAlignedFrameBytes(sample) > sample.segment_bytes;
   const double window_bytes =
       static_cast<double>(GetFrameBytes() + (has_long_frames ? sample.segment_bytes : 0)) +
-      kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip);
+      kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip) + GetQueuedBytes();
   if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
   // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
   const uint64_t free_window_bytes =

@@ -32,6 +32,10 @@ struct TransportSample {
 //
 // A flow on a slow path may overdraw its balance by what it has forfeited in earlier pauses, if the
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
+//
+// Behind a standing queue those limits leave one frame per round trip. A flow with a minimum rate
+// then changes to the *queued* mode: it earns only that rate, and may keep one window's worth of it
+// in flight. The two together are at most the granted rate, so the guarantee still holds.
 class FlowPacer {
  public:
   struct Decision {
@@ -40,8 +44,12 @@ class FlowPacer {
   };
 
   // Starts with a rate of zero.
-  FlowPacer(const FlowCost& cost, TimePoint now)
-      : cost_(cost), updated_at_(now), window_floors_{{.time = now}} {}
+  FlowPacer(const FlowCost& cost, TimePoint now, bool has_min_rate = false)
+      : cost_(cost), has_min_rate_(has_min_rate), updated_at_(now), period_start_(now),
+        window_floors_{{.time = now}} {}
+
+  // The minimum rate, as a fraction of the granted one. At most 0.5.
+  static constexpr double kMinRateFraction = 0.5;
 
   void SetRate(double wire_bytes_per_s, TimePoint now);
   double rate() const { return rate_; }
@@ -88,7 +96,12 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool can_catch_up() const { return cost_.frame_segments == 1; }
+  bool can_catch_up() const { return cost_.frame_segments == 1 && !has_min_rate_; }
+  bool is_queued() const { return updated_at_ < queued_until_; }
+  double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
+  // What may be in flight beyond the allowance.
+  double GetQueuedBytes() const { return is_queued() ? earned_rate() * ToSeconds(kCapWindow) : 0; }
+  void UpdateQueuedMode();
   double GetMaxBalance() const;
   void RecordWindowFloor();
   double GetMaxOverdraft() const;
@@ -97,8 +110,13 @@ class FlowPacer {
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
 
   FlowCost cost_;
+  bool has_min_rate_;
   double rate_ = 0;
   TimePoint updated_at_;
+  TimePoint queued_until_;
+  // The period over which the rate is compared with the minimum, and `written_` at its start.
+  TimePoint period_start_;
+  double period_start_written_ = 0;
   // All in wire bytes.
   double forward_balance_ = 0;
   double reverse_balance_ = 0;

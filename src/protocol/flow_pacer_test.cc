@@ -20,8 +20,8 @@ constexpr Duration kRunTime = 5s;
 // queue may have bunched them.
 class PathModel {
  public:
-  PathModel(double rate, Duration min_round_trip)
-      : cost_(GetFlowCost(uint64_t{1} << 30, ChooseFrameSegments(rate))), pacer_(cost_, now_) {
+  PathModel(double rate, Duration min_round_trip, bool has_min_rate = false)
+      : cost_(GetFlowCost(uint64_t{1} << 30, ChooseFrameSegments(rate))), pacer_(cost_, now_, has_min_rate) {
     sample_ = {.peer_window_bytes = uint64_t{1} << 30,
                .segment_bytes = kSegmentBytes,
                .header_bytes = kHeaderBytes,
@@ -145,15 +145,27 @@ TEST(FlowPacerTest, CanYieldForMostOfTheSlack) {
 }
 
 TEST_P(FlowPacerRateTest, NoWindowExceedsTheRatePlusTheAllowance) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
     SeededRandom random(seed);
-    PathModel path(GetParam(), 2ms);
+    PathModel path(GetParam(), 2ms, /*has_min_rate=*/seed >= 20);
     path.Run([&] {
       const bool is_stall = random.DrawFraction() < 100 / GetParam() + 0.0005;
       return FromSeconds(random.DrawFraction() * (is_stall ? 0.5 : 0.0002));
     });
     EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
   }
+}
+
+TEST_P(FlowPacerRateTest, KeepsItsMinimumRateBehindAStandingQueue) {
+  PathModel path(GetParam(), 50us, /*has_min_rate=*/true);
+  path.set_queue_delay(500ms);
+  path.Run(DrawNoDelay);
+  // The first of the five seconds detects the queue.
+  EXPECT_GT(path.GetMeanRate(), 0.78 * FlowPacer::kMinRateFraction * GetParam());
+  path.set_queue_delay({});
+  for (int run = 0; run < 4; ++run) path.Run(DrawNoDelay);
+  EXPECT_GT(path.GetMeanRate(), 0.8 * GetParam());
+  EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
 }
 
 // About three pauses of 80 ms in a second, like 64 KiB reads on a 5 Mbit/s link.

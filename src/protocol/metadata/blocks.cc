@@ -4,6 +4,7 @@
 
 #include "coding/reed_solomon.h"
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/colocated_blocks.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -91,6 +92,7 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
                    proto::TombstoneCause cause) {
   UpdateCopyIndex(state, before, after, cause);
   UpdateUnarchivedIndex(state, before, after);
+  UpdateColocatedIndex(state, before, after);
   if (CountBlockCopies(after, proto::COPY_DAMAGED) > 0) {
     state.PutBytes(MakeKey(Table::kDamaged, after.block_id()));
   } else if (CountBlockCopies(before, proto::COPY_DAMAGED) > 0) {

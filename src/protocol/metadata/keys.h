@@ -25,6 +25,7 @@ enum class Table : char {
   kBlockReads = 'r',    // block ID -> BlockReadRecord
   kUnarchived = 'u',    // write sequence -> UnarchivedRecord
   kDamaged = 'd',       // block ID -> nothing
+  kColocated = 'l',     // live copies in one rack, block ID -> nothing
   kCopy = 'c',          // node ID, copy ID -> CopyRecord
   kTombstone = 't',     // node ID, copy ID -> CopyRecord
   kStripe = 's',        // stripe ID -> StripeRecord

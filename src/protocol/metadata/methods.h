@@ -76,6 +76,8 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(PurgeCopies,       MetaAck,                  kTransaction) \
   X(UnfreezeDeletes,   MetaAck,                  kTransaction) \
   X(ListDamagedBlocks, ListBlocksResponse,       kScan)        \
+  X(ListColocatedBlocks, ListBlocksResponse,     kScan)        \
+  X(IndexColocatedBlocks, MetaAck,               kTransaction) \
   X(CommitRepair,      AttemptResult,            kTransaction) \
   X(ListSparseStripes, ListStripesResponse,      kScan)        \
   X(SetCompacting,     MetaAck,                  kRecorded)    \

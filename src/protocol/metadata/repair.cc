@@ -7,6 +7,7 @@
 #include "protocol/metadata/attempts.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/blocks.h"
+#include "protocol/metadata/colocated_blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
 
@@ -134,7 +135,8 @@ absl::Status PublishRepairs(Transaction& state, const proto::CommitRepairRequest
   return absl::OkStatus();
 }
 
-// Returns `piece` as a replicated block with three live copies on available nodes.
+// Returns `piece` as a replicated block with three live copies on available nodes, in as many
+// racks as possible.
 absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
                                                        const proto::BlockRecord& piece) {
   proto::BlockRecord block = piece;
@@ -142,13 +144,17 @@ absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
   block.clear_piece_index();
   block.clear_copies();
   std::set<NodeId> node_ids;
+  for (int rack_limit = 1; rack_limit <= kLiveReplicaCount; ++rack_limit) {
   for (const proto::BlockCopy& copy : piece.copies()) {
     if (copy.state() == proto::COPY_DAMAGED || !state.IsNodeAvailable(copy.node_id()) ||
-        block.copies_size() == kLiveReplicaCount || !node_ids.insert(copy.node_id()).second) {
+        block.copies_size() == kLiveReplicaCount ||
+        CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
+        !node_ids.insert(copy.node_id()).second) {
       continue;
     }
     *block.add_copies() = copy;
     block.mutable_copies()->rbegin()->set_state(proto::COPY_LIVE);
+  }
   }
   if (block.copies_size() == kLiveReplicaCount) return block;
   return absl::FailedPreconditionError(

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
+#include "placement/placement.h"
 
 namespace stripeline {
 
@@ -20,6 +21,16 @@ ProtectionGroup ProtectionGroup::FromStripe(const proto::StripeDetail& detail) {
 bool IsReadable(const proto::BlockCopy& copy, const Topology& topology) {
   return copy.state() != proto::COPY_DAMAGED && copy.node_id() < topology.node_count() &&
          topology.node_state(copy.node_id()).alive;
+}
+
+size_t CountMaxCopiesInRack(const proto::BlockRecord& block, const Topology& topology) {
+  std::vector<NodeId> nodes;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() == proto::COPY_LIVE && copy.node_id() < topology.node_count()) {
+      nodes.push_back(copy.node_id());
+    }
+  }
+  return CountMaxNodesInRack(topology, nodes);
 }
 
 int GetLossMargin(const ProtectionGroup& group, const Topology& topology) {

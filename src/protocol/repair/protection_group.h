@@ -24,6 +24,9 @@ struct ProtectionGroup {
 // True for a live or spare copy on a node that is alive in `topology`.
 bool IsReadable(const proto::BlockCopy& copy, const Topology& topology);
 
+// Returns the largest number of live copies that `block` has in one rack.
+size_t CountMaxCopiesInRack(const proto::BlockRecord& block, const Topology& topology);
+
 // Returns how many more node losses the group is sure to survive, counting only readable copies:
 // 2 for three replicas, 4 for 14 live pieces, and below 0 if some of its data is unreadable now.
 int GetLossMargin(const ProtectionGroup& group, const Topology& topology);

@@ -40,10 +40,47 @@ StepChooser::Choice StepChooser::Choose() const {
 
 StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block) const {
   const std::vector<NodeId> holders = ListRetainedNodes(block);
-  if (holders.size() >= kLiveReplicaCount) return DropObsoleteCopies();
+  if (holders.size() >= kLiveReplicaCount) {
+    if (auto step = DropObsoleteCopies()) return step;
+    return SpreadReplicas(block, holders);
+  }
   if (HasReadableCopy(block)) return AddReplicas(block, holders);
   if (auto step = AdoptCopy(block, proto::COPY_DAMAGED)) return step;
   return absl::UnavailableError("no replica is readable");
+}
+
+// Drops a surplus replica, or else moves one out of a rack that holds too many.
+StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
+                                                std::vector<NodeId> holders) const {
+  const auto is_alive = [&](NodeId node) { return topology_.node_state(node).alive; };
+  const auto count_in_rack = [&](NodeId node) {
+    return CountNodesInRack(topology_, holders, topology_.rack_of(node));
+  };
+  const size_t rack_limit = context_.placer->replicas_per_rack();
+  const auto surplus = std::ranges::max_element(
+      holders, {}, [&](NodeId node) { return std::pair(count_in_rack(node), !is_alive(node)); });
+  if (holders.size() == kLiveReplicaCount && count_in_rack(*surplus) <= rack_limit) {
+    return std::nullopt;
+  }
+  const auto dropped = std::ranges::find_if(block.copies(), [&](const proto::BlockCopy& copy) {
+    return copy.node_id() == *surplus && IsRetained(copy);
+  });
+  const size_t old_rack_count = count_in_rack(*surplus);
+  holders.erase(surplus);
+  RepairStep step = MakeStep(RepairStep::Kind::kDrop);
+  if (holders.size() >= kLiveReplicaCount) {
+    if (std::ranges::count_if(holders, is_alive) < kLiveReplicaCount) return std::nullopt;
+    AddRepair(block, 0, step);
+  } else {
+    const absl::StatusOr<NodeId> node = context_.placer->ChooseReplacement(
+        DrawSeed(), block.length(), holders, ListExcludedNodes(block));
+    if (!node.ok() || count_in_rack(*node) + 1 >= old_rack_count) return std::nullopt;
+    ASSIGN_OR_RETURN(step, CopyBlock(block, {&*node, 1}));
+    step.commit.mutable_repairs(0)->clear_replaced();
+  }
+  *step.commit.mutable_repairs(0)->add_replaced() =
+      MakeCopyLocation(dropped->node_id(), dropped->copy_id());
+  return step;
 }
 
 // Tries the cheapest means first. A piece that cannot be placed does not hold up the others.
@@ -114,7 +151,9 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
     if (piece.deleted() || !HasReadableCopy(piece)) continue;
     std::vector<NodeId> holders;
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id())) {
+      if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id()) &&
+          CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
+              context_.placer->max_replicas_per_rack()) {
         holders.push_back(copy.node_id());
       }
     }
@@ -227,10 +266,20 @@ bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
          !topology_.node_state(copy.node_id()).draining;
 }
 
-StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block) const {
+StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block,
+                                                    std::span<const NodeId> new_nodes) const {
+  std::vector<NodeId> holders = ListRetainedNodes(block);
+  holders.insert(holders.end(), new_nodes.begin(), new_nodes.end());
+  const bool is_misplaced =
+      CountMaxNodesInRack(topology_, holders) > context_.placer->replicas_per_rack();
   Copies copies;
   for (const proto::BlockCopy& copy : block.copies()) {
-    if (copy.state() != proto::COPY_SPARE && !IsRetained(copy)) copies.push_back(&copy);
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) continue;
+    const bool is_better_placed =
+        is_misplaced && copy.state() == proto::COPY_LIVE &&
+        !topology_.node_state(copy.node_id()).draining &&
+        CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) == 0;
+    if (!is_better_placed) copies.push_back(&copy);
   }
   // A piece has one live copy, so that is the one that its new copy must replace.
   const proto::CopyState first_state = IsStriped(block) ? proto::COPY_LIVE : proto::COPY_DAMAGED;
@@ -296,7 +345,11 @@ void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced
   proto::BlockRepair& repair = *step.commit.add_repairs();
   repair.set_block_id(block.block_id());
   repair.set_block_version(block.version());
-  Copies obsolete = ListObsoleteCopies(block);
+  std::vector<NodeId> new_nodes;
+  if (!IsStriped(block)) {
+    for (const PlanOutput& output : step.plan.outputs) new_nodes.push_back(output.node);
+  }
+  Copies obsolete = ListObsoleteCopies(block, new_nodes);
   obsolete.resize(std::min(obsolete.size(), max_replaced_count));
   for (const proto::BlockCopy* copy : obsolete) {
     *repair.add_replaced() = MakeCopyLocation(copy->node_id(), copy->copy_id());

@@ -23,8 +23,11 @@ class StepChooser {
 
   // True for a live copy on a node that is neither lost nor draining. The node may be down.
   bool IsRetained(const proto::BlockCopy& copy) const;
-  // The damaged copies and the live ones that are not retained, in the order of replacement.
-  Copies ListObsoleteCopies(const proto::BlockRecord& block) const;
+  // The damaged copies and the live ones that are not retained, in the order of replacement. While
+  // the retained copies and those on `new_nodes` are misplaced, a lost node's copy in another rack
+  // is not obsolete: if the node returns, it is the one to keep.
+  Copies ListObsoleteCopies(const proto::BlockRecord& block,
+                            std::span<const NodeId> new_nodes = {}) const;
   std::vector<NodeId> ListRetainedNodes(const proto::BlockRecord& block) const;
   // The context's excluded nodes and those with a live or spare copy of `block`.
   std::vector<NodeId> ListExcludedNodes(const proto::BlockRecord& block) const;
@@ -34,6 +37,7 @@ class StepChooser {
   bool FitsInStripe(uint8_t piece_index, NodeId node) const;
 
   Choice RepairReplicas(const proto::BlockRecord& block) const;
+  Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
   // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
   bool CanCompactInsteadOfRepair() const;

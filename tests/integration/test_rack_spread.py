@@ -1,0 +1,65 @@
+"""Three-rack placement while racks are down."""
+
+from collections import Counter
+
+import pytest
+from botocore.exceptions import ClientError
+
+from support.cluster import Cluster, wait_until
+from support.objects import upload_objects, verify_objects
+from support.storage import get_space, list_blocks, list_piece_files, run_fsck, wait_until_settled
+
+BUCKET = "media"
+FAST_REPAIR = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "1000h"\n'
+
+
+def list_rack_nodes(*racks: str) -> list[str]:
+    return [f"{rack}n{index}" for rack in racks for index in range(3)]
+
+
+def count_copies_by_rack(cluster: Cluster) -> list[Counter[str]]:
+    return [Counter(copy["node"][:2] for copy in block["copies"]) for block in list_blocks(cluster)]
+
+
+def wait_until_spread(cluster: Cluster, objects: dict[str, bytes]) -> None:
+    wait_until(
+        lambda: all(racks == Counter(["r0", "r1", "r2"]) for racks in count_copies_by_rack(cluster)),
+        "one replica in each rack",
+    )
+    wait_until_settled(cluster)
+    assert get_space(cluster)["two_in_rack_block_count"] == 0
+    assert run_fsck(cluster, "--read-only")["problems"] == []
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_blocks_written_to_two_racks_are_reported_and_moved(create_cluster) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=3, settings=FAST_REPAIR)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    cluster.stop(*list_rack_nodes("r2"))
+    objects = upload_objects(s3, BUCKET, [50_000] * 10)
+    block_count = len(list_blocks(cluster))
+    assert get_space(cluster)["two_in_rack_block_count"] == block_count > 0
+    assert run_fsck(cluster)["problem_counts"]["misplaced_block"] == block_count
+    cluster.start()
+    wait_until_spread(cluster, objects)
+
+
+def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(create_cluster) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=3, settings=FAST_REPAIR)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [50_000] * 10)
+    expected_files = set(list_piece_files(cluster, "r[12]n*"))
+    cluster.stop(*list_rack_nodes("r1", "r2"))
+    with pytest.raises(ClientError):
+        s3.put_object(Bucket=BUCKET, Key="refused", Body=b"x" * 50_000)
+    wait_until(
+        lambda: all(racks == Counter(r0=2, r1=1, r2=1) for racks in count_copies_by_rack(cluster)),
+        "a second copy in the remaining rack",
+    )
+    wait_until(lambda: "at most 2 in one rack" in "".join(
+        cluster.read_log(name) for name in ("archiver0", "archiver1")), "the refused third copy")
+    cluster.start()
+    wait_until_spread(cluster, objects)
+    assert set(list_piece_files(cluster, "r[12]n*")) == expected_files
