@@ -8,6 +8,7 @@
 #include "archiver/lease_service.h"
 #include "archiver/reclaimer.h"
 #include "client/cluster_view.h"
+#include "client/placement_options.h"
 #include "dispatch/plan_runner.h"
 #include "monitoring/read_latency.h"
 #include "monitoring/redundancy_monitor.h"
@@ -63,7 +64,8 @@ class Leader {
   LeaderServices services_;
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
-  RedundancyMonitor redundancy_{meta_, watcher_};
+  RedundancyMonitor redundancy_{meta_, watcher_,
+                                GetPlacementOptions(context_.config).value_or(PlacementOptions())};
   Semaphore share_lock_{1};
   Semaphore forecast_slot_{1};
   bool is_started_ = false;

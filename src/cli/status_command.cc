@@ -59,6 +59,7 @@ json DescribeRedundancyCounts(const proto::RedundancyReport& report) {
           {"degraded_stripes", report.degraded().stripes()},
           {"unreadable_blocks", report.unreadable().blocks()},
           {"unreadable_stripes", report.unreadable().stripes()},
+          {"misplaced_blocks", report.misplaced_blocks()},
           {"repair_backlog_bytes", report.degraded().missing_bytes()},
           {"repair_eta_s", report.repair_eta_s() > 0 ? json(report.repair_eta_s()) : json()},
           {"age_s", report.age_s()}};

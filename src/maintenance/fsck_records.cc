@@ -50,8 +50,9 @@ bool CheckRackSpread(FsckContext& context, const proto::BlockRecord& block) {
   const Topology& topology = context.cluster.topology();
   const size_t count = CountMaxCopiesInRack(block, topology);
   if (count <= GetReplicasPerRack(topology, context.options.placement)) return false;
-  context.report.AddProblem("misplaced_block", absl::StrCat("block_id=", EncodeHex(block.block_id()),
-                                                            " replicas_in_one_rack=", count));
+  context.report.AddProblem(
+      "misplaced_block",
+      absl::StrCat("block_id=", EncodeHex(block.block_id()), " replicas_in_one_rack=", count));
   return true;
 }
 
@@ -150,8 +151,8 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
 }  // namespace
 
 Task<absl::Status> CheckRecords(FsckContext& context) {
-  CO_RETURN_IF_ERROR(
-      co_await context.meta.VisitPages(proto::ListBlocksRequest(), [&](const auto& page) { return CheckBlocks(context, page); }));
+  CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(
+      proto::ListBlocksRequest(), [&](const auto& page) { return CheckBlocks(context, page); }));
   proto::ListStripesRequest stripes;
   stripes.set_with_pieces(true);
   CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(stripes, [&](const auto& page) {

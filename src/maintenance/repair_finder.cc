@@ -115,9 +115,8 @@ Task<absl::Status> RepairFinder::ScanMisplacedBlocks() {
     proto::ListColocatedBlocksRequest request;
     request.set_limit(kGroupPageSize);
     request.set_replicas_in_rack(replica_count);
-    CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(request, [&](const auto& page) {
-      return EnqueueMisplacedBlocks(page, replica_count);
-    }));
+    CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
+        request, [&](const auto& page) { return EnqueueMisplacedBlocks(page, replica_count); }));
   }
   co_return absl::OkStatus();
 }

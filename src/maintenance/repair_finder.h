@@ -11,9 +11,9 @@
 
 namespace stripeline {
 
-// Feeds the repairer from four indexes of the metadata: damaged and misplaced blocks, the copies on lost and
-// draining nodes, and the stripes with deleted data. Each scan runs a bounded fraction of the time.
-// Used from one event loop; it and its arguments live until the process ends.
+// Feeds the repairer from four indexes of the metadata: damaged and misplaced blocks, the copies on
+// lost and draining nodes, and the stripes with deleted data. Each scan runs a bounded fraction of
+// the time. Used from one event loop; it and its arguments live until the process ends.
 class RepairFinder {
  public:
   RepairFinder(const MaintenanceServices& services, Repairer& repairer, Scrubber& scrubber)

@@ -69,6 +69,8 @@ void ExportRedundancyMetrics(const proto::RedundancyReport& report, MetricWriter
     writer.SetGauge("impaired_stripes", "Stripes that lack pieces", counts->stripes(),
                     {{"state", state}});
   }
+  writer.SetGauge("misplaced_blocks", "Replicated blocks in too few racks",
+                  report.misplaced_blocks());
   writer.SetGauge("repair_backlog_bytes", "Missing bytes that can be rebuilt",
                   report.degraded().missing_bytes());
   writer.SetGauge("repair_eta_seconds", "Expected time to rebuild them, or 0",

@@ -86,6 +86,10 @@ proto::RedundancyReport RedundancyMonitor::GetReport() const {
 }
 
 Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
+  const size_t rack_limit = GetReplicasPerRack(cluster_.topology(), placement_);
+  const proto::SpaceCounters& space = cluster_.view().space();
+  count.report.set_misplaced_blocks((rack_limit < 2 ? space.two_in_rack_block_count() : 0) +
+                                    (rack_limit < 3 ? space.three_in_rack_block_count() : 0));
   proto::ListDamagedBlocksRequest damaged;
   damaged.set_limit(kGroupPageSize);
   CO_RETURN_IF_ERROR(co_await meta_.VisitPages(damaged, [&](const auto& page) {
@@ -140,6 +144,9 @@ std::string DescribeRedundancy(const proto::RedundancyReport& report) {
     if (counts->missing_bytes() == 0) continue;
     parts.push_back(
         absl::StrFormat("%d blocks and %d stripes %s", counts->blocks(), counts->stripes(), label));
+  }
+  if (report.misplaced_blocks() > 0) {
+    parts.push_back(absl::StrFormat("%d blocks in too few racks", report.misplaced_blocks()));
   }
   return (parts.empty() ? "full" : absl::StrJoin(parts, "; ")) + DescribeAge(report);
 }

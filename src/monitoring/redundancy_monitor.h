@@ -8,6 +8,7 @@
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "monitoring/progress_meter.h"
+#include "placement/placement.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -17,8 +18,9 @@ namespace stripeline {
 // process ends.
 class RedundancyMonitor {
  public:
-  RedundancyMonitor(MetaClient& meta, ClusterViewWatcher& cluster)
-      : meta_(meta), cluster_(cluster) {}
+  RedundancyMonitor(MetaClient& meta, ClusterViewWatcher& cluster,
+                    const PlacementOptions& placement)
+      : meta_(meta), cluster_(cluster), placement_(placement) {}
 
   // Counts repeatedly, for a bounded fraction of the time.
   Task<void> RunForever();
@@ -41,6 +43,7 @@ class RedundancyMonitor {
 
   MetaClient& meta_;
   ClusterViewWatcher& cluster_;
+  PlacementOptions placement_;
   proto::RedundancyReport report_;
   TimePoint count_start_time_;  // Of `report_`.
   Condition report_changed_;

@@ -150,7 +150,8 @@ std::string RenderHealth(const ClusterReport& report, const proto::RedundancyRep
   std::string html = R"(<h2>Health</h2><table id="health">)";
   if (redundancy != nullptr && report.metadata_error.empty()) {
     const bool is_full =
-        redundancy->degraded().missing_bytes() + redundancy->unreadable().missing_bytes() == 0;
+        redundancy->degraded().missing_bytes() + redundancy->unreadable().missing_bytes() == 0 &&
+        redundancy->misplaced_blocks() == 0;
     html += RenderHealthRow("Redundancy", DescribeRedundancy(*redundancy), is_full);
     html += RenderHealthRow("Repair", DescribeRepairBacklog(*redundancy), true);
   }

@@ -57,7 +57,10 @@ size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nod
 }
 
 ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
-    : topology_(&topology), options_(options), replicas_per_rack_(GetReplicasPerRack(topology, options)), rack_nodes_(topology.rack_count()) {
+    : topology_(&topology),
+      options_(options),
+      replicas_per_rack_(GetReplicasPerRack(topology, options)),
+      rack_nodes_(topology.rack_count()) {
   std::vector<NodeId> nodes(topology.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return std::tie(topology.node(node).name); });

@@ -45,7 +45,10 @@ class FlowPacer {
 
   // Starts with a rate of zero.
   FlowPacer(const FlowCost& cost, TimePoint now, bool has_min_rate = false)
-      : cost_(cost), has_min_rate_(has_min_rate), updated_at_(now), period_start_(now),
+      : cost_(cost),
+        has_min_rate_(has_min_rate),
+        updated_at_(now),
+        period_start_(now),
         window_floors_{{.time = now}} {}
 
   // The minimum rate, as a fraction of the granted one. At most 0.5.

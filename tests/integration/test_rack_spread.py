@@ -23,7 +23,9 @@ def count_copies_by_rack(cluster: Cluster) -> list[Counter[str]]:
 
 def wait_until_spread(cluster: Cluster, objects: dict[str, bytes]) -> None:
     wait_until(
-        lambda: all(racks == Counter(["r0", "r1", "r2"]) for racks in count_copies_by_rack(cluster)),
+        lambda: all(
+            racks == Counter(["r0", "r1", "r2"]) for racks in count_copies_by_rack(cluster)
+        ),
         "one replica in each rack",
     )
     wait_until_settled(cluster)
@@ -39,7 +41,11 @@ def test_blocks_written_to_two_racks_are_reported_and_moved(create_cluster) -> N
     cluster.stop(*list_rack_nodes("r2"))
     objects = upload_objects(s3, BUCKET, [50_000] * 10)
     block_count = len(list_blocks(cluster))
-    assert get_space(cluster)["two_in_rack_block_count"] == block_count > 0
+    wait_until(
+        lambda: (cluster.run_json("status")["redundancy"] or {}).get("misplaced_blocks")
+        == block_count,
+        "status to count the blocks",
+    )
     assert run_fsck(cluster)["problem_counts"]["misplaced_block"] == block_count
     cluster.start()
     wait_until_spread(cluster, objects)
@@ -58,8 +64,11 @@ def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(create_clus
         lambda: all(racks == Counter(r0=2, r1=1, r2=1) for racks in count_copies_by_rack(cluster)),
         "a second copy in the remaining rack",
     )
-    wait_until(lambda: "at most 2 in one rack" in "".join(
-        cluster.read_log(name) for name in ("archiver0", "archiver1")), "the refused third copy")
+    wait_until(
+        lambda: "at most 2 in one rack"
+        in "".join(cluster.read_log(name) for name in ("archiver0", "archiver1")),
+        "the refused third copy",
+    )
     cluster.start()
     wait_until_spread(cluster, objects)
     assert set(list_piece_files(cluster, "r[12]n*")) == expected_files

@@ -145,16 +145,16 @@ absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
   block.clear_copies();
   std::set<NodeId> node_ids;
   for (int rack_limit = 1; rack_limit <= kLiveReplicaCount; ++rack_limit) {
-  for (const proto::BlockCopy& copy : piece.copies()) {
-    if (copy.state() == proto::COPY_DAMAGED || !state.IsNodeAvailable(copy.node_id()) ||
-        block.copies_size() == kLiveReplicaCount ||
-        CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
-        !node_ids.insert(copy.node_id()).second) {
-      continue;
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (copy.state() == proto::COPY_DAMAGED || !state.IsNodeAvailable(copy.node_id()) ||
+          block.copies_size() == kLiveReplicaCount ||
+          CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
+          !node_ids.insert(copy.node_id()).second) {
+        continue;
+      }
+      *block.add_copies() = copy;
+      block.mutable_copies()->rbegin()->set_state(proto::COPY_LIVE);
     }
-    *block.add_copies() = copy;
-    block.mutable_copies()->rbegin()->set_state(proto::COPY_LIVE);
-  }
   }
   if (block.copies_size() == kLiveReplicaCount) return block;
   return absl::FailedPreconditionError(
