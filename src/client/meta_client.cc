@@ -25,6 +25,9 @@ constexpr Duration kProbeInterval = 500ms;
 // The delay after a refusal grows by one step with each RPC of a call.
 constexpr Duration kBackoffStep = 10ms;
 constexpr Duration kMaxBackoff = 150ms;
+// The retry budget: only this many queries, and as many transactions, repeat their request at one
+// time. So the load on a service that fails does not grow with the number of calls that wait.
+constexpr uint64_t kMaxRetryingCallCount = 32;
 
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 
@@ -57,7 +60,15 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   Task<absl::StatusOr<std::string>> Run(std::shared_ptr<PendingCall> call, Duration timeout) {
     const TimePoint deadline = Clock::now() + timeout;
+    Semaphore& retry_budget = NeedsWriter(call->kind) ? writer_retry_budget_ : query_retry_budget_;
+    std::optional<Semaphore::Permit> retry_permit;
     for (int rpc_count = 0; Clock::now() < deadline; ++rpc_count) {
+      if (rpc_count > 0 && !retry_permit) retry_permit = retry_budget.TryAcquire();
+      if (rpc_count > 0 && !retry_permit) {
+        co_await call->rpc_finished.WaitFor(std::min(kMaxBackoff, rpc_count * kBackoffStep));
+        if (call->result) co_return *std::move(call->result);
+        continue;
+      }
       const std::optional<size_t> member = ChooseMember(*call);
       if (member) {
         call->busy_members.push_back(*member);
@@ -193,6 +204,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   std::vector<Member> members_;
   std::optional<size_t> writer_;
   size_t next_member_;
+  Semaphore query_retry_budget_{kMaxRetryingCallCount};
+  Semaphore writer_retry_budget_{kMaxRetryingCallCount};
 };
 
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)

@@ -32,10 +32,7 @@ struct GatewayOptions {
   int thread_count = 1;
   HttpLimits http_limits;  // max_connections is for the whole process.
   uint64_t buffer_memory_bytes = kGiB;
-  // A cache of recently read slices speeds up repeated whole-object GETs and spares the nodes'
-  // links. It is off because it costs each miss a copy, and a cached read proves nothing about the
-  // disks. Turn it on if the popular objects fit in memory. See journal/s3-performance.md.
-  uint64_t cache_memory_bytes = 0;
+  uint64_t cache_memory_bytes = 256 * kMiB;
   ReadOptions reads;
   Duration upload_expiry = std::chrono::days(7);
   // Saves the cost of TLS. By default it is on only for a loopback address, because anyone on the

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.archival import run_job, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.s3 import (
@@ -174,3 +175,17 @@ def test_write_is_refused_with_fewer_than_three_nodes(create_cluster) -> None:
     with expect_error("ServiceUnavailable"):
         s3.put_object(Bucket=bucket, Key="key", Body=b"new")
     assert read_object(s3, bucket, "key") == b"old"
+
+
+def test_popular_archived_object_is_not_limited_to_its_disk(create_cluster) -> None:
+    cluster = create_cluster()
+    objects = upload_blocks(cluster, [MIB] * 10)
+    run_job(cluster)
+    key, body = next(iter(objects.items()))
+    s3 = cluster.create_s3_client(read_timeout=10)
+    for _ in range(40):
+        assert read_object(s3, "cold", key) == body
+
+    cluster.pause(*(node["name"] for node in cluster.list_processes("node")))
+
+    assert read_object(s3, "cold", key, Range="bytes=12345-99999") == body[12345:100000]

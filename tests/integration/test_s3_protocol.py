@@ -250,3 +250,18 @@ def test_slow_copy_keeps_its_connection_alive(
     else:
         assert document.tag.endswith("CopyObjectResult")
         assert read_object(s3, destination, "k") == b"photo"
+
+
+def test_request_whose_client_has_left_is_not_run(cluster: Cluster, s3: Any, bucket: str) -> None:
+    s3.put_object(Bucket=bucket, Key="k", Body=bytes(MIB))
+    read_bytes = get_gateway_metric(cluster, "read_bytes_total")
+    cluster.pause("gateway0")
+    try:
+        for _ in range(MAX_CONNECTIONS // 4):
+            with connect_to_gateway(cluster) as connection:
+                connection.sendall(RawRequest(cluster, "GET", f"/{bucket}/k", {}).header)
+    finally:
+        cluster.resume("gateway0")
+
+    assert len(read_object(cluster.create_s3_client(), bucket, "k")) == MIB
+    assert get_gateway_metric(cluster, "read_bytes_total") == read_bytes + MIB

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <array>
@@ -75,6 +76,19 @@ std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
   return header;
 }
 
+HttpResponse MakeErrorResponse(int status_code, const char* code, const std::string& message) {
+  return {.status_code = status_code,
+          .headers = {{"Content-Type", "application/xml"}},
+          .body = absl::StrCat("<Error><Code>", code, "</Code><Message>", message,
+                               "</Message></Error>")};
+}
+
+// A client that has only closed its sending side looks the same, and gets no response either.
+bool HasClientLeft(Socket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
 std::string FormatChunk(absl::string_view bytes) {
   return absl::StrCat(absl::Hex(bytes.size()), "\r\n", bytes, "\r\n");
 }
@@ -83,12 +97,14 @@ std::string FormatChunk(absl::string_view bytes) {
 template <typename Stream>
 class Connection final : public HttpExchange {
  public:
-  Connection(Stream& stream, const HttpLimits& limits) : stream_(stream), limits_(limits) {}
+  Connection(Stream& stream, const HttpLimits& limits, AdmissionQueue& admission)
+      : stream_(stream), limits_(limits), admission_(admission) {}
 
   Task<void> Run(ConnectionTable::Entry& entry, const HttpHandler& handler) {
     while (co_await ReadHeader()) {
       entry.MarkBusy();
-      co_await handler(*this);
+      if (co_await Admit()) co_await handler(*this);
+      slot_.reset();
       entry.MarkIdle();
       if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0 || has_open_chunks_) break;
     }
@@ -116,6 +132,8 @@ class Connection final : public HttpExchange {
   }
 
   Task<absl::Status> SendResponse(HttpResponse response) override {
+    if (slot_) admission_.RecordOutcome(HasClientLeft(GetTcpStream().socket()));
+    slot_.reset();
     // botocore misparses the next response unless an empty body also gets its 100 Continue.
     if (parser_->is_done()) CO_RETURN_IF_ERROR(co_await SendContinue());
     has_sent_response_ = true;
@@ -137,6 +155,21 @@ class Connection final : public HttpExchange {
 
  private:
   beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
+
+  // Returns whether the request is to be run. If not, its client has left or has been answered.
+  Task<bool> Admit() {
+    if (HasClientLeft(GetTcpStream().socket())) {
+      admission_.RecordOutcome(/*was_abandoned=*/true);
+      co_return false;
+    }
+    if (co_await slot_.emplace(admission_).Acquire())
+      co_return !HasClientLeft(GetTcpStream().socket());
+    slot_.reset();
+    (co_await SendResponse(
+         MakeErrorResponse(503, "SlowDown", "the gateway is overloaded; retry later")))
+        .IgnoreError();
+    co_return false;
+  }
 
   // Returns false if the connection has no further valid request.
   Task<bool> ReadHeader() {
@@ -170,13 +203,10 @@ class Connection final : public HttpExchange {
     const ErrorCode end_of_stream = http::error::end_of_stream;
     if (error.category() != end_of_stream.category() || error == end_of_stream) co_return;
     const bool is_too_large = error == http::error::header_limit;
-    HttpResponse response{
-        .status_code = 400,
-        .headers = {{"Content-Type", "application/xml"}},
-        .body = absl::StrCat("<Error><Code>",
-                             is_too_large ? "RequestHeaderSectionTooLarge" : "BadRequest",
-                             "</Code><Message>invalid HTTP header: ", error.message(),
-                             " (max_header_bytes=", kMaxHeaderBytes, ")</Message></Error>")};
+    HttpResponse response =
+        MakeErrorResponse(400, is_too_large ? "RequestHeaderSectionTooLarge" : "BadRequest",
+                          absl::StrCat("invalid HTTP header: ", error.message(),
+                                       " (max_header_bytes=", kMaxHeaderBytes, ")"));
     (co_await SendResponse(std::move(response))).IgnoreError();
   }
 
@@ -241,6 +271,8 @@ class Connection final : public HttpExchange {
 
   Stream& stream_;
   const HttpLimits& limits_;
+  AdmissionQueue& admission_;
+  std::optional<AdmissionQueue::Slot> slot_;  // From the admission until the response starts.
   beast::flat_buffer input_{2 * kReadBufferBytes};
   std::optional<Parser> parser_;
   HttpRequest request_;
@@ -258,10 +290,11 @@ HttpServer::HttpServer(HttpLimits limits, TlsContext tls, HttpHandler handler)
     : limits_(limits),
       tls_(std::move(tls)),
       handler_(std::move(handler)),
-      connections_(limits.max_connections) {}
+      connections_(limits.max_connections),
+      admission_(limits.max_connections) {}
 
 Task<void> HttpServer::Serve(Socket socket) {
-  if (!connections_.EnsureCapacity()) co_return;
+  if ((tls_ != nullptr && HasClientLeft(socket)) || !connections_.EnsureCapacity()) co_return;
   if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
                  sizeof(kMaxUnsentBytes)) != 0) {
     co_return;
@@ -269,14 +302,14 @@ Task<void> HttpServer::Serve(Socket socket) {
   beast::tcp_stream stream(std::move(socket));
   ConnectionTable::Entry entry(connections_, [&stream] { stream.close(); });
   if (tls_ == nullptr) {
-    co_await Connection(stream, limits_).Run(entry, handler_);
+    co_await Connection(stream, limits_, admission_).Run(entry, handler_);
     co_return;
   }
   beast::ssl_stream<beast::tcp_stream&> tls_stream(stream, *tls_);
   stream.expires_after(limits_.idle_timeout);
   ErrorCode error;
   co_await tls_stream.async_handshake(asio::ssl::stream_base::server, CaptureError(error));
-  if (!error) co_await Connection(tls_stream, limits_).Run(entry, handler_);
+  if (!error) co_await Connection(tls_stream, limits_, admission_).Run(entry, handler_);
 }
 
 }  // namespace stripeline::gateway

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "gateway/http/admission_queue.h"
 #include "gateway/http/connection_table.h"
 #include "gateway/http/exchange.h"
 #include "gateway/http/limits.h"
@@ -25,6 +26,7 @@ class HttpServer {
   const TlsContext tls_;
   const HttpHandler handler_;
   ConnectionTable connections_;
+  AdmissionQueue admission_;
 };
 
 }  // namespace stripeline::gateway

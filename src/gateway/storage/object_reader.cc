@@ -9,6 +9,8 @@ ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& 
                            uint64_t offset, uint64_t length)
     : backend_(backend),
       object_(lookup.object()),
+      is_cached_(lookup.archived() &&
+                 backend.slice_cache().CountRequest(object_.key(), Clock::now())),
       window_(backend.transfer_budget()),
       offset_in_extent_(offset),
       unrequested_bytes_(length) {
@@ -45,7 +47,8 @@ void ObjectReader::SkipFinishedExtents() {
 void ObjectReader::AddLocations(
     const google::protobuf::RepeatedPtrField<proto::BlockRecord>& blocks) {
   for (const proto::BlockRecord& block : blocks) {
-    locations_[block.block_id()] = std::make_shared<BlockLocation>(BlockLocation{.block = block});
+    locations_[block.block_id()] =
+        std::make_shared<BlockLocation>(BlockLocation{.block = block, .is_cached = is_cached_});
   }
 }
 

@@ -48,6 +48,7 @@ class ObjectReader {
 
   Backend& backend_;
   const proto::ObjectRecord& object_;
+  bool is_cached_;
   TransferWindow window_;
   // The position of the next slice to request.
   int extent_index_ = 0;

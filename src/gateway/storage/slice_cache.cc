@@ -1,30 +1,76 @@
 #include "gateway/storage/slice_cache.h"
 
+#include <algorithm>
+#include <functional>
+#include <vector>
+
 namespace stripeline::gateway {
 namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 320;
+// Counts halve at this interval, so an object is popular from about one request a second.
+constexpr Duration kDecayInterval = 4s;
+constexpr int kPopularRequestCount = 8;
 
 }  // namespace
 
-std::shared_ptr<const std::string> SliceCache::Find(const Key& key) {
+bool SliceCache::CountRequest(std::string_view key, TimePoint now) {
+  const size_t hash = std::hash<std::string_view>()(key);
   const std::scoped_lock lock(mutex_);
-  const auto position = positions_.find(key);
-  if (position == positions_.end()) return nullptr;
-  entries_.splice(entries_.end(), entries_, position->second);
-  return position->second->second;
+  if (now >= next_decay_time_) {
+    if (now >= next_decay_time_ + kDecayInterval) request_counts_.clear();
+    for (auto& [unused, count] : request_counts_) count /= 2;
+    absl::erase_if(request_counts_, [](const auto& entry) { return entry.second == 0; });
+    next_decay_time_ = now + kDecayInterval;
+  }
+  return ++request_counts_[hash] >= kPopularRequestCount;
 }
 
-void SliceCache::Insert(const Key& key, const std::string& bytes) {
+std::optional<SliceCache::Entries::iterator> SliceCache::FindNextEntry(const std::string& block_id,
+                                                                       uint64_t offset) {
+  const auto position = positions_.upper_bound({block_id, offset});
+  if (position == positions_.end() || position->first.first != block_id) return std::nullopt;
+  return position->second;
+}
+
+std::optional<std::string> SliceCache::Find(const std::string& block_id, uint64_t offset,
+                                            uint64_t length) {
+  std::vector<Entry> parts;
+  std::unique_lock lock(mutex_);
+  for (uint64_t next = offset; next < offset + length; next = parts.back().key.second) {
+    const auto entry = FindNextEntry(block_id, next);
+    if (!entry || (*entry)->offset() > next) return std::nullopt;
+    entries_.splice(entries_.end(), entries_, *entry);
+    parts.push_back(**entry);
+  }
+  lock.unlock();
+  std::string bytes;
+  bytes.reserve(length);
+  for (const Entry& part : parts) {
+    bytes.append(*part.bytes, offset + bytes.size() - part.offset(), length - bytes.size());
+  }
+  return bytes;
+}
+
+void SliceCache::Insert(const std::string& block_id, uint64_t offset, std::string_view bytes) {
   if (bytes.size() + kEntryOverheadBytes > capacity_bytes_) return;
-  auto copy = std::make_shared<const std::string>(bytes);
+  const uint64_t end = offset + bytes.size();
   const std::scoped_lock lock(mutex_);
-  if (positions_.contains(key)) return;
-  positions_[key] = entries_.emplace(entries_.end(), key, std::move(copy));
-  used_bytes_ += bytes.size() + kEntryOverheadBytes;
+  for (uint64_t next = offset; next < end;) {
+    const auto entry = FindNextEntry(block_id, next);
+    const uint64_t gap_end = entry ? std::min(end, (*entry)->offset()) : end;
+    if (gap_end > next) {
+      const Key key(block_id, gap_end);
+      positions_[key] = entries_.emplace(
+          entries_.end(), key,
+          std::make_shared<const std::string>(bytes.substr(next - offset, gap_end - next)));
+      used_bytes_ += gap_end - next + kEntryOverheadBytes;
+    }
+    next = entry ? (*entry)->key.second : end;
+  }
   while (used_bytes_ > capacity_bytes_) {
-    used_bytes_ -= entries_.front().second->size() + kEntryOverheadBytes;
-    positions_.erase(entries_.front().first);
+    used_bytes_ -= entries_.front().bytes->size() + kEntryOverheadBytes;
+    positions_.erase(entries_.front().key);
     entries_.pop_front();
   }
 }

@@ -1,37 +1,55 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
-#include <tuple>
+#include <string_view>
 #include <utility>
+
+#include "base/clock.h"
 
 namespace stripeline::gateway {
 
-// The most recently read slices. Blocks are immutable and their IDs are never reused, so an entry
-// cannot become stale. Thread-safe.
+// The most recently read ranges of popular archived objects, each of which has only one disk.
+// Written bytes are immutable and block IDs are never reused, so an entry cannot become stale.
+// Thread-safe.
 class SliceCache {
  public:
-  using Key = std::tuple<std::string, uint64_t, uint64_t>;  // Block ID, offset and length.
-
   explicit SliceCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // Returns null on a miss.
-  std::shared_ptr<const std::string> Find(const Key& key);
-  void Insert(const Key& key, const std::string& bytes);
+  // Counts a request for the object `key`, and returns whether that is popular.
+  bool CountRequest(std::string_view key, TimePoint now);
+
+  // Returns the range if the cached ones cover it, however it was read.
+  std::optional<std::string> Find(const std::string& block_id, uint64_t offset, uint64_t length);
+  void Insert(const std::string& block_id, uint64_t offset, std::string_view bytes);
 
  private:
-  using Entries = std::list<std::pair<Key, std::shared_ptr<const std::string>>>;
+  using Key = std::pair<std::string, uint64_t>;  // Block ID and end offset.
+  struct Entry {
+    Key key;
+    std::shared_ptr<const std::string> bytes;
+
+    uint64_t offset() const { return key.second - bytes->size(); }
+  };
+  using Entries = std::list<Entry>;
+
+  // Returns the first entry of the block that ends after `offset`.
+  std::optional<Entries::iterator> FindNextEntry(const std::string& block_id, uint64_t offset);
 
   const uint64_t capacity_bytes_;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
-  Entries entries_;  // Least recently used first.
-  absl::flat_hash_map<Key, Entries::iterator> positions_;
+  Entries entries_;  // Disjoint; least recently used first.
+  absl::btree_map<Key, Entries::iterator> positions_;
+  absl::flat_hash_map<size_t, int> request_counts_;  // By the key's hash.
+  TimePoint next_decay_time_;
 };
 
 }  // namespace stripeline::gateway

@@ -5,17 +5,38 @@
 namespace stripeline::gateway {
 namespace {
 
-TEST(SliceCacheTest, EvictsTheLeastRecentlyUsedSliceAndMatchesExactRanges) {
+TEST(SliceCacheTest, EvictsTheLeastRecentlyUsedRange) {
   constexpr uint64_t kLength = 10'000;
   SliceCache cache(kLength * 5 / 2);
-  cache.Insert({"a", 0, kLength}, std::string(kLength, 'a'));
-  cache.Insert({"b", 0, kLength}, std::string(kLength, 'b'));
-  ASSERT_NE(cache.Find({"a", 0, kLength}), nullptr);
-  cache.Insert({"c", 0, kLength}, std::string(kLength, 'c'));
-  EXPECT_EQ(cache.Find({"b", 0, kLength}), nullptr);
-  EXPECT_EQ(cache.Find({"a", 1, kLength}), nullptr);
-  ASSERT_NE(cache.Find({"a", 0, kLength}), nullptr);
-  EXPECT_EQ(*cache.Find({"a", 0, kLength}), std::string(kLength, 'a'));
+  cache.Insert("a", 0, std::string(kLength, 'a'));
+  cache.Insert("b", 0, std::string(kLength, 'b'));
+  ASSERT_TRUE(cache.Find("a", 0, kLength));
+  cache.Insert("c", 0, std::string(kLength, 'c'));
+  EXPECT_FALSE(cache.Find("b", 0, kLength));
+  EXPECT_FALSE(cache.Find("a", 1, kLength));
+  EXPECT_EQ(cache.Find("a", 0, kLength), std::string(kLength, 'a'));
+}
+
+TEST(SliceCacheTest, JoinsOverlappingRangesAndMissesOnAGap) {
+  SliceCache cache(10'000);
+  cache.Insert("a", 2, "cd");
+  cache.Insert("a", 6, "gh");
+  EXPECT_FALSE(cache.Find("a", 3, 4));
+  cache.Insert("a", 1, "bcdefg");
+  EXPECT_EQ(cache.Find("a", 3, 4), "defg");
+  EXPECT_EQ(cache.Find("a", 1, 7), "bcdefgh");
+  EXPECT_FALSE(cache.Find("a", 0, 2));
+  EXPECT_FALSE(cache.Find("a", 7, 2));
+}
+
+TEST(SliceCacheTest, OnlyFrequentRequestsMakeAnObjectPopular) {
+  SliceCache cache(0);
+  for (int second = 0; second < 60; ++second) {
+    const TimePoint now = TimePoint() + std::chrono::seconds(second);
+    cache.CountRequest("popular", now);
+    EXPECT_EQ(cache.CountRequest("popular", now), second >= 3 && second != 4) << second;
+    if (second % 3 == 0) EXPECT_FALSE(cache.CountRequest("rare", now));
+  }
 }
 
 }  // namespace

@@ -261,7 +261,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   }
 
   Task<absl::Status> RefreshLocation(bool with_block) {
-    BlockLocation fresh{.block = block()};
+    BlockLocation fresh{.block = block(), .is_cached = location_->is_cached};
     if (with_block) {
       proto::LookupBlocksRequest request;
       request.add_block_ids(block().block_id());
@@ -350,13 +350,16 @@ Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
 Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
                                             uint64_t offset, uint64_t length) {
-  const SliceCache::Key key(location->block.block_id(), offset, length);
-  if (const auto cached = backend.slice_cache().Find(key)) co_return *cached;
+  if (location->is_cached) {
+    if (auto cached = backend.slice_cache().Find(location->block.block_id(), offset, length))
+      co_return *std::move(cached);
+  }
   const auto read = length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)
                         ? ReadHalves
                         : ReadWhole;
-  absl::StatusOr<std::string> bytes = co_await read(backend, std::move(location), offset, length);
-  if (bytes.ok()) backend.slice_cache().Insert(key, *bytes);
+  absl::StatusOr<std::string> bytes = co_await read(backend, location, offset, length);
+  if (bytes.ok() && location->is_cached)
+    backend.slice_cache().Insert(location->block.block_id(), offset, *bytes);
   co_return bytes;
 }
 

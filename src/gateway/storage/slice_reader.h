@@ -15,6 +15,7 @@ namespace stripeline::gateway {
 struct BlockLocation {
   proto::BlockRecord block;
   std::optional<proto::StripeDetail> stripe;  // Looked up only once a read may have to decode.
+  bool is_cached = false;                     // Its reads use the slice cache.
 };
 
 // Returns exactly the written bytes of a non-empty range of a block, at most kSliceBytes.

@@ -1,0 +1,15 @@
+# Peers and machines
+
+A client accepted any certificate from the cluster's CA. With one node's host name resolving to another node, 66 of 500
+acknowledged blocks had copies on two nodes.
+
+| Option | Verdict |
+|---|---|
+| Check the host name against the certificate, as HTTPS does | Misses two processes on one host with swapped ports |
+| Put the node's ID in every request | Every method needs the check, and the payload has been sent by then |
+| Make the expected process's name part of the address, and check it after the handshake (chosen) | One check for RPCs and one for flows; nothing is sent to the wrong peer |
+
+Comparing host strings finds two nodes on one machine only if both use the same name. So a node or voter also binds an
+abstract Unix socket named after its cluster and role, which a second one on that machine cannot. A lock file needs a
+directory that all of them share and can write, and survives a crash. Containers with their own network namespaces are
+not detected; the lab relies on that.
