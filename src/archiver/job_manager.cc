@@ -1,6 +1,6 @@
 #include "archiver/job_manager.h"
 
-#include <absl/time/clock.h>
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -133,11 +133,11 @@ Task<void> JobManager::DeleteOldJobs() {
 Task<void> JobManager::RunNightlyTimer(NightlySchedule schedule) {
   JobId handled_id;
   while (true) {
-    const TimeInterval window = schedule.FindWindow(absl::Now());
+    const TimeInterval window = schedule.FindWindow(absl::FromUnixMillis(GetUnixMilliseconds()));
     const JobId id = GetNightlyJobId(window);
     // An operator's job delays the night's job.
     const bool is_busy = latest_job_ && !latest_job_->has_ended();
-    if (absl::Now() >= window.start && id != handled_id && !is_busy) {
+    if (absl::FromUnixMillis(GetUnixMilliseconds()) >= window.start && id != handled_id && !is_busy) {
       const auto job = co_await CreateJob(id, schedule.selection, absl::ToUnixMillis(window.end));
       if (job.ok()) {
         handled_id = id;

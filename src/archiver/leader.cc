@@ -1,6 +1,6 @@
 #include "archiver/leader.h"
 
-#include <absl/time/clock.h>
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -156,7 +156,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobReque
   if (request.window_ms() > 0) {
     window = std::chrono::milliseconds(request.window_ms());
   } else if (jobs_.nightly()) {
-    const absl::Time now = absl::Now();
+    const absl::Time now = absl::FromUnixMillis(GetUnixMilliseconds());
     const TimeInterval night = jobs_.nightly()->FindWindow(now);
     window = absl::ToChronoNanoseconds(night.end - std::max(night.start, now));
   }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <vector>
 
 namespace stripeline {
 
@@ -24,9 +25,21 @@ constexpr int64_t ToMilliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
-// Returns wall-clock time, for timestamps in records. Never use it for leases or timeouts.
-inline int64_t GetUnixMilliseconds() {
-  return ToMilliseconds(std::chrono::system_clock::now().time_since_epoch());
-}
+// Returns cluster time: the median of the metadata voters' wall clocks, as this process last
+// learned it, advanced by the monotonic clock. Before that it is this machine's wall clock. Use it
+// for timestamps and ages, never for leases or timeouts. These functions are thread-safe.
+int64_t GetUnixMilliseconds();
+
+// Returns this machine's wall clock, which may be wrong by any amount.
+int64_t ReadWallClockUnixMs();
+
+// Records that cluster time was `unix_ms` at some moment since `since`. Cluster time is stepped only
+// if it disagrees with that.
+void SynchronizeClusterTime(int64_t unix_ms, TimePoint since);
+
+bool IsClusterTimeSynchronized();
+
+// Returns the lower median of `unix_ms`, which is not empty.
+int64_t GetMedianTime(std::vector<int64_t> unix_ms);
 
 }  // namespace stripeline

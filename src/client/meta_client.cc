@@ -138,6 +138,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
                                                      const proto::MetaRequest& request) {
     Member& member = members_[index];
     proto::MetaResponse response;
+    const TimePoint start_time = Clock::now();
     const absl::Status status =
         co_await rpc_.Invoke(member.address, request, response, {.timeout = kRpcTimeout});
     member.is_suspect = IsRetryable(status);
@@ -150,6 +151,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       rpc_.Disconnect(member.address);
     }
     if (!status.ok()) co_return status;
+    const int64_t unix_ms = response.cluster_unix_ms();
+    SynchronizeClusterTime(unix_ms != 0 ? unix_ms : GetUnixMilliseconds(), start_time);
     co_return response;
   }
 
@@ -224,6 +227,11 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
                         call->request.ByteSizeLong(), kMaxRpcMessageBytes));
   }
   if (NeedsWriter(kind)) {
+    if (kind != MetaMethodKind::kSoftState && !IsClusterTimeSynchronized()) {
+      // The issue time must be cluster time, which any response carries.
+      const auto lease = co_await Call(proto::GetLeaseRequest(), timeout);
+      CO_RETURN_IF_ERROR(AddContext(lease.status(), call->request.method()));
+    }
     call->request.set_request_id(RawId::Generate().ToBytes());
     call->request.set_issued_at_unix_ms(GetUnixMilliseconds());
   }

@@ -26,6 +26,7 @@ class MetaClientTest : public testing::Test {
   };
 
   MetaClientTest() {
+    SynchronizeClusterTime(GetUnixMilliseconds(), Clock::now());
     ClusterConfig config;
     for (size_t index = 0; index < kMemberCount; ++index) {
       std::unique_ptr<RpcServer>& server = members_[index].server;

@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 
+#include "meta/clock_poller.h"
 #include "meta/meta_service.h"
 #include "metalog/replicated_store.h"
 #include "net/metric_factory.h"
@@ -70,11 +71,12 @@ Task<absl::Status> RunMeta(RoleContext& context) {
                : service.HandleFromNode(call.peer->name, std::move(request));
   });
   server.AllowStorageNodes<proto::MetaRequest>();
+  StartClockPoller(context, server);
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   ExportSpaceMetrics(context, *store);
   context.check_health = [&store] {
-    return store->IsReady() ? absl::OkStatus()
+    return store->IsReady() && IsClusterTimeSynchronized() ? absl::OkStatus()
                             : absl::UnavailableError("has no quorum or is catching up");
   };
   Spawn(context.executor, service.CollectGarbageForever());

@@ -46,7 +46,11 @@ MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request) {
   const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
   if (!kind) co_return absl::UnimplementedError("unknown metadata method " + request.method());
+  if (!IsClusterTimeSynchronized()) {
+    co_return absl::UnavailableError("has not reached three voters since it started");
+  }
   proto::MetaResponse response;
+  response.set_cluster_unix_ms(GetUnixMilliseconds());
   Result result;
   if (IsReadOnly(*kind)) {
     result = co_await RunQuery(request, *kind);
@@ -156,7 +160,7 @@ Task<void> MetaService::CollectGarbageForever() {
   while (true) {
     proto::CollectGarbageResponse response;
     response.set_finished(true);
-    if (UpdateWriterState()) {
+    if (IsClusterTimeSynchronized() && UpdateWriterState()) {
       proto::MetaRequest request;
       request.set_method(proto::CollectGarbageRequest::descriptor()->name());
       request.set_request_id(RawId::Generate().ToBytes());

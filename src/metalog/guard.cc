@@ -29,9 +29,12 @@ constexpr Duration kWarningInterval = 5s;
 constexpr int kMaxStartFailures = 3;
 
 // Safety needs only a number above every promise. Wall-clock time also keeps it above the numbers
-// that a forced recovery cannot see.
+// that a forced recovery cannot see. It is the voters' median, so one wrong clock has no effect.
 uint64_t ChooseGenerationNumber(const std::vector<pb::MemberStatus>& voters) {
-  auto number = static_cast<uint64_t>(GetUnixMilliseconds());
+  std::vector<int64_t> times;
+  times.reserve(voters.size());
+  for (const pb::MemberStatus& voter : voters) times.push_back(voter.wall_clock_unix_ms());
+  auto number = static_cast<uint64_t>(GetMedianTime(std::move(times)));
   for (const pb::MemberStatus& voter : voters) {
     number = std::max({number, voter.promised_generation() + 1, voter.position().generation() + 1});
   }
@@ -86,6 +89,7 @@ pb::MemberStatus Guard::GetStatus() const {
   status.set_name(environment_.self.name);
   status.set_incarnation(incarnation_);
   status.set_promised_generation(replica.promised_generation());
+  status.set_wall_clock_unix_ms(ReadWallClockUnixMs());
   *status.mutable_position() = replica.position();
   status.set_has_joined(replica.has_joined());
   status.set_is_verified(replica.is_verified());

@@ -1,7 +1,7 @@
 #include "gateway/api/service.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/time/clock.h>
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/api/router.h"
@@ -77,7 +77,7 @@ Task<absl::Status> S3Service::Authenticate(Call& call, const Target& signed_targ
   };
   CO_ASSIGN_OR_RETURN(call.signatures,
                       authenticator_.Authenticate(call.exchange.request(), signed_target,
-                                                  find_secret, absl::Now()));
+                                                  find_secret, absl::FromUnixMillis(GetUnixMilliseconds())));
   co_return absl::OkStatus();
 }
 

@@ -46,13 +46,26 @@ const Method* FindMethod(std::string_view name) {
   return entry == kMethods->end() ? nullptr : &entry->second;
 }
 
+// The time cursors lie in the future only after cluster time has gone back. Without this they would
+// refuse every request, and defer every expiry, until it has caught up.
+void RewindFutureCursors(Transaction& state) {
+  constexpr Duration kMaxRequestAge = 1min;
+  proto::CursorRecord& cursors = state.GetCursors();
+  if (cursors.request_horizon_unix_ms() > state.now_unix_ms()) {
+    cursors.set_request_horizon_unix_ms(state.now_unix_ms() - ToMilliseconds(kMaxRequestAge));
+  }
+  if (cursors.first_expiry_unix_ms() > state.now_unix_ms()) {
+    cursors.set_first_expiry_unix_ms(state.now_unix_ms());
+  }
+}
+
 // Refuses a request whose earlier execution might have been forgotten.
 absl::Status CheckIssueTime(Transaction& state, const proto::MetaRequest& request) {
+  RewindFutureCursors(state);
   const int64_t horizon_unix_ms = state.GetCursors().request_horizon_unix_ms();
   if (request.issued_at_unix_ms() >= horizon_unix_ms) return absl::OkStatus();
   return absl::OutOfRangeError(absl::StrCat("issued_at_unix_ms=", request.issued_at_unix_ms(),
-                                            " is before request_horizon_unix_ms=", horizon_unix_ms,
-                                            "; check the client's clock"));
+                                            " is before request_horizon_unix_ms=", horizon_unix_ms));
 }
 
 absl::StatusOr<std::string> RunMethod(Transaction& state, const Method& method,

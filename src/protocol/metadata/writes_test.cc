@@ -62,8 +62,15 @@ TEST_F(WritesTest, ARetryDoesNotUndoALaterChange) {
 TEST_F(WritesTest, AWriterClockThatJumpsAheadAndBackLocksNobodyOut) {
   AdvanceTime(24h * 365);
   CollectAllGarbage();
-  AdvanceTime(1s - 24h * 365);
+  PutObject("written in the future");
+  AdvanceTime(2 * kResultRetention);
+  CollectAllGarbage();
+  AdvanceTime(1s - 24h * 365 - 2 * kResultRetention);
   PutObject("key");
+  OpenObject("abandoned", {"data"});
+  AdvanceTime(2 * kDefaultWriteTimeout);
+  CollectAllGarbage();
+  EXPECT_EQ(GetSpace().pending_copy_count(), 0);
 }
 
 TEST_F(WritesTest, AnAbandonedWriteExpiresAndATouchedOneDoesNot) {

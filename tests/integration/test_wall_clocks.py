@@ -1,0 +1,110 @@
+"""A wrong wall clock on one machine changes no record and refuses no request."""
+
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from support.archival import BLOCK_SIZE, BUCKET, run_job, upload_blocks
+from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
+from support.objects import verify_objects
+from support.s3 import read_object
+
+# Far below the clock errors, and far above any delay of the test.
+MAX_TIMESTAMP_ERROR_S = 3600
+UPLOAD_EXPIRY_S = 8
+DAY_S = 86400
+
+
+class FakeClock:
+    """The wall clock of the processes that it restarts."""
+
+    def __init__(self, cluster: Cluster, path: Path) -> None:
+        self._cluster = cluster
+        self._path = path
+        self._library_path = path.with_suffix(".so")
+        source_path = REPOSITORY_DIRECTORY / "tests/support/fake_clock.c"
+        subprocess.run(
+            ["gcc", "-shared", "-fPIC", "-o", self._library_path, source_path], check=True
+        )
+        path.write_bytes(struct.pack("q", 0))
+
+    def set_offset(self, offset_s: int) -> None:
+        with open(self._path, "r+b") as file:
+            file.write(struct.pack("q", offset_s))
+
+    def restart(self, *names: str) -> None:
+        self._cluster.stop(*names)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(self._library_path))
+            patch.setenv("FAKE_CLOCK_FILE", str(self._path))
+            self._cluster.start(*names, wait=False)
+        self._cluster.start()
+
+
+def check_writes(cluster: Cluster) -> None:
+    s3 = cluster.create_s3_client()
+    s3.put_object(Bucket=BUCKET, Key="probe", Body=b"probe")
+    modified_at = s3.head_object(Bucket=BUCKET, Key="probe")["LastModified"]
+    assert abs(modified_at.timestamp() - time.time()) < MAX_TIMESTAMP_ERROR_S
+    s3.delete_object(Bucket=BUCKET, Key="probe")
+
+
+def test_writer_with_a_wrong_clock(cluster: Cluster, tmp_path: Path) -> None:
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
+    clocks = {f"meta{index}": FakeClock(cluster, tmp_path / f"meta{index}") for index in range(5)}
+    for name, clock in clocks.items():
+        clock.restart(name)
+    writer = next(meta["name"] for meta in cluster.run_json("status")["metas"] if meta["leader"])
+
+    # The second step is the ten minutes after which stored results are forgotten.
+    for offset in (DAY_S, DAY_S + 1200, 0, -DAY_S // 2, 0):
+        clocks[writer].set_offset(offset)
+        deadline = time.monotonic() + 2.5
+        while time.monotonic() < deadline:
+            check_writes(cluster)
+            time.sleep(0.2)
+    assert "wall clock differs from cluster time" in cluster.read_log(writer)
+
+    cluster.stop()
+    cluster.start()
+    check_writes(cluster)
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+@pytest.mark.parametrize("offset", [30 * DAY_S, -DAY_S // 2])
+def test_gateway_archiver_and_node_with_a_wrong_clock(
+    create_cluster, tmp_path: Path, offset: int
+) -> None:
+    cluster = create_cluster(settings=f'[gateway]\nupload_expiry = "{UPLOAD_EXPIRY_S}s"')
+    clock = FakeClock(cluster, tmp_path / "clock")
+    clock.set_offset(offset)
+    clock.restart("gateway0", "archiver0", "archiver1", "r0n0")
+    upload_blocks(cluster, [BLOCK_SIZE] * 10)
+    check_writes(cluster)
+    assert cluster.run_json("archive", "run", "--older-than", "1h")["selected_blocks"] == 0
+    assert run_job(cluster)["archived_blocks"] == 10
+
+    # The scan that aborts the idle upload passes over the active one.
+    s3 = cluster.create_s3_client()
+    active, _ = (
+        {
+            "Bucket": BUCKET,
+            "Key": key,
+            "UploadId": s3.create_multipart_upload(Bucket=BUCKET, Key=key)["UploadId"],
+        }
+        for key in ("active", "idle")
+    )
+
+    def has_idle_upload_expired() -> bool:
+        s3.upload_part(PartNumber=2, Body=b"renewal", **active)
+        return len(s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"]) == 1
+
+    etag = s3.upload_part(PartNumber=1, Body=b"part", **active)["ETag"]
+    wait_until(has_idle_upload_expired, "the idle upload to expire")
+    s3.complete_multipart_upload(
+        MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]}, **active
+    )
+    assert read_object(s3, BUCKET, "active") == b"part"
