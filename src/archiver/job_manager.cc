@@ -137,7 +137,8 @@ Task<void> JobManager::RunNightlyTimer(NightlySchedule schedule) {
     const JobId id = GetNightlyJobId(window);
     // An operator's job delays the night's job.
     const bool is_busy = latest_job_ && !latest_job_->has_ended();
-    if (absl::FromUnixMillis(GetUnixMilliseconds()) >= window.start && id != handled_id && !is_busy) {
+    if (absl::FromUnixMillis(GetUnixMilliseconds()) >= window.start && id != handled_id &&
+        !is_busy) {
       const auto job = co_await CreateJob(id, schedule.selection, absl::ToUnixMillis(window.end));
       if (job.ok()) {
         handled_id = id;

@@ -33,8 +33,8 @@ int64_t GetUnixMilliseconds();
 // Returns this machine's wall clock, which may be wrong by any amount.
 int64_t ReadWallClockUnixMs();
 
-// Records that cluster time was `unix_ms` at some moment since `since`. Cluster time is stepped only
-// if it disagrees with that.
+// Records that cluster time was `unix_ms` at some moment since `since`. Cluster time is stepped
+// only if it disagrees with that.
 void SynchronizeClusterTime(int64_t unix_ms, TimePoint since);
 
 bool IsClusterTimeSynchronized();

@@ -50,6 +50,7 @@ void ReadClusterTable(const TomlTable& table, ClusterConfig& config) {
     config.placement_seed = value->AsInteger(0, std::numeric_limits<int64_t>::max());
   }
   if (auto value = table.Find("test_stand_in")) config.is_test_stand_in = value->AsBool();
+  if (auto value = table.Find("pack_objects")) config.pack_objects = value->AsBool();
   if (auto value = table.Find("max_block_size")) {
     config.max_block_size = value->AsByteSize();
     if (config.max_block_size < kMinBlockSizeLimit || config.max_block_size > kMaxBlockSizeLimit) {

@@ -61,6 +61,8 @@ struct ClusterConfig {
   int copysets_per_node = 4;
   std::optional<uint64_t> placement_seed;
   uint64_t max_block_size = 64 * kMiB;
+  // If false, each object or part has blocks of its own, of up to `max_block_size`.
+  bool pack_objects = true;
   bool is_test_stand_in = false;  // See failure_domains.h.
 
   // [archive]

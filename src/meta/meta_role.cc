@@ -76,8 +76,9 @@ Task<absl::Status> RunMeta(RoleContext& context) {
 
   ExportSpaceMetrics(context, *store);
   context.check_health = [&store] {
-    return store->IsReady() && IsClusterTimeSynchronized() ? absl::OkStatus()
-                            : absl::UnavailableError("has no quorum or is catching up");
+    return store->IsReady() && IsClusterTimeSynchronized()
+               ? absl::OkStatus()
+               : absl::UnavailableError("has no quorum or is catching up");
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());

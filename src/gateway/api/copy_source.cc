@@ -51,7 +51,8 @@ Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   request.set_max_block_count(1);
   CO_ASSIGN_OR_RETURN(auto lookup, co_await call.CallMeta(std::move(request)));
   if (EvaluateConditions(call.headers, "x-amz-copy-source-", GetValidators(lookup.object()),
-                         absl::FromUnixMillis(GetUnixMilliseconds())) != ConditionResult::kProceed) {
+                         absl::FromUnixMillis(GetUnixMilliseconds())) !=
+      ConditionResult::kProceed) {
     co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
   }
   CO_ASSIGN_OR_RETURN(const ByteRange range,

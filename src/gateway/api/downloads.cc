@@ -126,7 +126,8 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();
-  switch (EvaluateConditions(call.headers, "", GetValidators(object), absl::FromUnixMillis(GetUnixMilliseconds()))) {
+  switch (EvaluateConditions(call.headers, "", GetValidators(object),
+                             absl::FromUnixMillis(GetUnixMilliseconds()))) {
     case ConditionResult::kPreconditionFailed:
       co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
     case ConditionResult::kNotModified:

@@ -75,9 +75,9 @@ Task<absl::Status> S3Service::Authenticate(Call& call, const Target& signed_targ
     call.key = {keys, &entry->second};
     return entry->second.secret_key();
   };
-  CO_ASSIGN_OR_RETURN(call.signatures,
-                      authenticator_.Authenticate(call.exchange.request(), signed_target,
-                                                  find_secret, absl::FromUnixMillis(GetUnixMilliseconds())));
+  CO_ASSIGN_OR_RETURN(call.signatures, authenticator_.Authenticate(
+                                           call.exchange.request(), signed_target, find_secret,
+                                           absl::FromUnixMillis(GetUnixMilliseconds())));
   co_return absl::OkStatus();
 }
 

@@ -57,9 +57,10 @@ HttpRequest ConvertRequest(const Parser& parser) {
 
 std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
   const auto status = static_cast<http::status>(response.status_code);
-  std::string header = absl::StrCat(
-      "HTTP/1.1 ", response.status_code, " ", std::string(http::obsolete_reason(status)),
-      "\r\nServer: Stripeline\r\nDate: ", FormatHttpDate(absl::FromUnixMillis(GetUnixMilliseconds())), "\r\n");
+  std::string header =
+      absl::StrCat("HTTP/1.1 ", response.status_code, " ",
+                   std::string(http::obsolete_reason(status)), "\r\nServer: Stripeline\r\nDate: ",
+                   FormatHttpDate(absl::FromUnixMillis(GetUnixMilliseconds())), "\r\n");
   for (const auto& [name, value] : response.headers) {
     // Values can come from a query string, where line breaks are possible.
     absl::StrAppend(&header, name, ": ", absl::StrReplaceAll(value, {{"\r", " "}, {"\n", " "}}),

@@ -64,8 +64,9 @@ absl::Status CheckIssueTime(Transaction& state, const proto::MetaRequest& reques
   RewindFutureCursors(state);
   const int64_t horizon_unix_ms = state.GetCursors().request_horizon_unix_ms();
   if (request.issued_at_unix_ms() >= horizon_unix_ms) return absl::OkStatus();
-  return absl::OutOfRangeError(absl::StrCat("issued_at_unix_ms=", request.issued_at_unix_ms(),
-                                            " is before request_horizon_unix_ms=", horizon_unix_ms));
+  return absl::OutOfRangeError(
+      absl::StrCat("issued_at_unix_ms=", request.issued_at_unix_ms(),
+                   " is before request_horizon_unix_ms=", horizon_unix_ms));
 }
 
 absl::StatusOr<std::string> RunMethod(Transaction& state, const Method& method,
