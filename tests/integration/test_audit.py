@@ -3,14 +3,10 @@
 AUDIT_SEED and AUDIT_ROUND_COUNT select another or a longer fault schedule.
 """
 
-import contextlib
 import io
 import math
 import os
-import threading
 from collections import Counter
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -23,6 +19,7 @@ from support.audit.client import BLOCK_SIZE, BUCKET, KEYS, Client, History, crea
 from support.audit.disks import check_protection, check_stripe, list_leaked_files
 from support.audit.faults import FaultInjector
 from support.audit.history import ABSENT, Operation, find_unexplained_operations
+from support.audit.load import repeat_in_background, send_for_each_key
 from support.cluster import Cluster, wait_until
 from support.storage import flip_byte, list_blocks, list_stripes
 
@@ -64,29 +61,6 @@ def start_loaded_cluster(create_cluster, history: History) -> tuple[Cluster, lis
     send_for_each_key(client, client.put_object)
     run_job(cluster)
     return cluster, gateways
-
-
-def send_for_each_key(client: Client, send: Callable[[str], None]) -> None:
-    for key in KEYS:
-        wait_until(lambda: client.try_request(send, key), f"{send.__name__} of key={key}")
-
-
-@contextlib.contextmanager
-def repeat_in_background(functions: list[Callable[[], object]]) -> Iterator[None]:
-    stop = threading.Event()
-
-    def repeat_until_stopped(function: Callable[[], object]) -> None:
-        while not stop.wait(0.01):
-            function()
-
-    with ThreadPoolExecutor(len(functions)) as executor:
-        futures = [executor.submit(repeat_until_stopped, function) for function in functions]
-        try:
-            yield
-        finally:
-            stop.set()
-    for future in futures:
-        future.result()
 
 
 def run_fault_rounds(cluster: Cluster, injector: FaultInjector, clients: list[Client]) -> set[str]:
