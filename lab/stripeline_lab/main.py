@@ -11,6 +11,7 @@ from .commands import (
     generate_command,
     plot_command,
     run_command,
+    survey_command,
     sweep_command,
 )
 from .errors import LabError
@@ -28,6 +29,7 @@ def main() -> int:
         run_command,
         sweep_command,
         generate_command,
+        survey_command,
         plot_command,
         cluster_commands,
         cap_command,

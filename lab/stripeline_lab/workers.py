@@ -22,11 +22,13 @@ def get_process_count() -> int:
     return min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
 
 
-def map_in_processes(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
+def map_in_processes(
+    function: Callable[[T], R], items: Sequence[T], max_process_count: int | None = None
+) -> list[R]:
     """Returns `function` of each item, in order, computed on all available cores."""
     if not items:
         return []
-    process_count = min(get_process_count(), len(items))
+    process_count = min(max_process_count or get_process_count(), len(items))
     chunk_size = max(1, len(items) // (process_count * _CHUNKS_PER_PROCESS))
     with ProcessPoolExecutor(process_count, _CONTEXT) as executor:
         return list(executor.map(function, items, chunksize=chunk_size))

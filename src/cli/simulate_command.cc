@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "config/files.h"
 #include "sim/simulation.h"
+#include "sim/workload.h"
 
 namespace stripeline {
 namespace {
@@ -16,6 +17,7 @@ struct SimulateOptions {
   std::string scenario_path;
   std::string strategy = "auto";
   std::string report_path;
+  std::string placement_path;
   std::optional<uint64_t> seed;
   bool is_json = false;
 };
@@ -46,10 +48,27 @@ void PrintSummary(const nlohmann::json& report) {
   if (!report.value("window_met", true)) PrintWindowMiss(report);
 }
 
+absl::Status WritePlacement(const Scenario& scenario, const std::string& path) {
+  ASSIGN_OR_RETURN(const Workload workload, GenerateWorkload(scenario));
+  const Topology& topology = workload.topology;
+  std::string text;
+  for (const Block& block : workload.cold_blocks) {
+    absl::StrAppend(&text, block.length);
+    for (const NodeId node : block.holders) {
+      absl::StrAppend(&text, " ", topology.rack(topology.rack_of(node)).name);
+    }
+    text += '\n';
+  }
+  return WriteFileAtomically(path, text);
+}
+
 absl::Status Simulate(const SimulateOptions& options) {
   ASSIGN_OR_RETURN(const Strategy strategy, ParseStrategy(options.strategy));
   ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_path));
   scenario.seed = options.seed.value_or(scenario.seed);
+  if (!options.placement_path.empty()) {
+    RETURN_IF_ERROR(WritePlacement(scenario, options.placement_path));
+  }
   ASSIGN_OR_RETURN(const nlohmann::json report, SimulateScenario(scenario, strategy));
   if (options.is_json) {
     PrintJson(report);
@@ -67,6 +86,8 @@ void DefineSimulate(CLI::App& root) {
   command->add_option("--strategy", options->strategy,
                       "auto, central, chain-naive, archpipe, ear or central-priced");
   command->add_option("--report", options->report_path, "File for the JSON report");
+  command->add_option("--placement", options->placement_path,
+                      "File for one line per cold block: its length and its replicas' racks");
   command->add_option("--seed", options->seed, "Replaces the scenario's seed");
   command->add_flag("--json", options->is_json, "Print the report");
   SetAction(*command, [options] { return Simulate(*options); });

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from ..cluster_generator import MIN_RACK_COUNT
 from ..scenario import Scenario, load_scenario
 
 if TYPE_CHECKING:
@@ -57,6 +58,21 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
 def get_scenario(arguments: argparse.Namespace) -> Scenario:
     seed_overrides = [] if arguments.seed is None else [f"seed={arguments.seed}"]
     return load_scenario(arguments.scenario, arguments.overrides + seed_overrides, arguments.scale)
+
+
+def _parse_rack_count(text: str) -> int:
+    if int(text) < MIN_RACK_COUNT:
+        raise argparse.ArgumentTypeError(f"expected at least {MIN_RACK_COUNT}, got {text!r}")
+    return int(text)
+
+
+def add_max_racks_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--max-racks",
+        type=_parse_rack_count,
+        default=300,
+        help="the largest generated cluster; up to about 24 racks fit in the lab",
+    )
 
 
 def find_program(name: str) -> Path:

@@ -1,13 +1,14 @@
-"""`stripeline-lab generate`: a small cluster with a dense, random fault schedule."""
+"""`stripeline-lab generate`."""
 
 import argparse
 import random
 from typing import Any
 
+from ..cluster_generator import generate_cluster_scenario
 from ..dataset import create_random
 from ..scenario import FAULT_ROLES, PLACEMENTS, STRIPE_POLICIES
 from ..toml_table import format_toml
-from .arguments import Subparsers, add_command
+from .arguments import Subparsers, add_command, add_max_racks_argument
 
 _SCHEDULE_S = 60
 _MEAN_FAULT_GAP_S = 3
@@ -27,11 +28,21 @@ _TARGETS = (
 def define_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "generate", print_scenario)
     parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument(
+        "--kind",
+        choices=("faults", "cluster"),
+        default="faults",
+        help="a small cluster with dense faults, or a cluster of any shape as in `survey`",
+    )
+    add_max_racks_argument(parser)
 
 
 def print_scenario(arguments: argparse.Namespace) -> int:
-    """Prints a small scenario with random racks, policies and faults, all within the promises."""
-    print(generate_scenario(arguments.seed), end="")
+    """Prints a scenario with random racks, policies and faults, all within the promises."""
+    if arguments.kind == "cluster":
+        print(format_toml(generate_cluster_scenario(arguments.seed, arguments.max_racks)), end="")
+    else:
+        print(generate_scenario(arguments.seed), end="")
     return 0
 
 
