@@ -23,10 +23,13 @@ constexpr std::string_view kPayload = "payload";
 
 absl::Status WritePieceFile(const proto::NodeRecord& node, const PieceInfo& info) {
   const std::filesystem::path directory = node.declaration().data_directory();
-  ASSIGN_OR_RETURN(const File file,
-                   File::Open(directory / "pieces" / info.copy_id.ToHex(), O_WRONLY | O_CREAT));
-  return file.WriteAt(0, std::string(kPayload) + ComputeChunkChecksums(info.block_id, 0, kPayload) +
-                             EncodePieceFooter(info));
+  const std::string name = info.copy_id.ToHex();
+  const std::filesystem::path subdirectory = directory / "pieces" / name.substr(0, 2);
+  RETURN_IF_ERROR(MakeDirectory(subdirectory));
+  ASSIGN_OR_RETURN(const File file, File::Open(subdirectory / name, O_WRONLY | O_CREAT));
+  std::string contents = EncodePieceHeader(info.copy_id, info.block_id);
+  AppendCells(info.block_id, 0, kPayload, contents);
+  return file.WriteAt(0, contents);
 }
 
 Task<absl::Status> WriteObject(MetaClient& meta, std::vector<proto::NodeRecord> nodes) {
@@ -38,13 +41,11 @@ Task<absl::Status> WriteObject(MetaClient& meta, std::vector<proto::NodeRecord> 
   commit.set_bucket(kBucket);
   commit.set_key(write_id.ToHex());
   for (int index = 0; index < kBlocksPerObject; ++index) {
-    PieceInfo info{.block_id = BlockId::Generate(),
-                   .length = kPayload.size(),
-                   .crc32c = ComputeCrc32c(kPayload)};
+    PieceInfo info{.block_id = BlockId::Generate(), .length = kPayload.size()};
     proto::WrittenBlock& block = *commit.add_blocks();
     block.set_block_id(info.block_id.ToBytes());
     block.set_length(info.length);
-    block.set_crc32c(info.crc32c);
+    block.set_crc32c(ComputeCrc32c(kPayload));
     block.set_fingerprint(ComputeFingerprint(kPayload));
     for (const proto::NodeRecord& node : nodes) {
       info.copy_id = CopyId::Generate();

@@ -49,13 +49,11 @@ void MeasureStore(const std::filesystem::path& parent, uint64_t length) {
   PieceAssembler assembler(*store);
   const std::string contents = MakeRandomBytes(length, 1);
   const std::string checksums = ComputeChunkChecksums({}, 0, contents);
-  const uint32_t crc32c = ComputeCrc32c(contents);
   const std::string size = FormatByteSize(static_cast<double>(length));
   for (const int thread_count : {1, 6}) {
     Measure("synced write of " + size, length, thread_count, [&] {
-      const PiecePart part{.piece = {CopyId::Generate(), {}, length, crc32c},
-                           .bytes = contents,
-                           .checksums = checksums};
+      const PiecePart part{
+          .piece = {CopyId::Generate(), {}, length}, .bytes = contents, .checksums = checksums};
       STRIPELINE_CHECK(assembler.WritePart(part, {}).value());
     });
   }
@@ -63,7 +61,9 @@ void MeasureStore(const std::filesystem::path& parent, uint64_t length) {
   size_t read_count = 0;
   Measure("cached read of " + size, length, 1, [&] {
     ChunkBuffer buffer;
-    const PieceReader reader = store->OpenPiece(copy_ids[read_count++ % copy_ids.size()]).value();
+    const PieceReader reader =
+        store->OpenPiece({copy_ids[read_count++ % copy_ids.size()], {}, length}, CachePolicy::kUse)
+            .value();
     STRIPELINE_CHECK(reader.ReadChunks(0, length, buffer).ok());
   });
 }

@@ -24,15 +24,17 @@ struct FuzzedNode {
     source.set_block_id(kBlock.ToBytes());
     source.set_length(kSourceBytes);
     source.set_crc32c(ComputeCrc32c(contents));
-    const auto writer = store->CreatePiece(kSourceCopy, kBlock, kSourceBytes).value();
-    STRIPELINE_CHECK(writer->WritePayload(0, contents).ok() && writer->ChecksumAndCommit().ok());
+    const auto writer =
+        disk->store().CreatePiece(kSourceCopy, kBlock, kSourceBytes, SpaceClass::kCustomer).value();
+    STRIPELINE_CHECK(writer->WritePayload(0, contents).ok() && writer->Commit().ok());
   }
 
   TemporaryDirectory directory;
-  std::unique_ptr<PieceStore> store = PieceStore::Open(directory.path(), std::nullopt).value();
   EventLoop loop;
+  std::shared_ptr<Disk> disk = Disk::Open(directory.path(), {}).value();
+  DiskSet disks{disk};
   prometheus::Registry registry;
-  NodeContext context{{loop.executor(), loop.executor()}, nullptr, {}, *store, registry};
+  NodeContext context{{loop.executor(), loop.executor()}, nullptr, {}, disks, registry};
   proto::SourceCopy source;
 };
 
@@ -100,7 +102,8 @@ void RunGeneratedTask(const uint8_t* data, size_t size) {
   node.loop.Run(run.Run());
   STRIPELINE_CHECK(run.status().ok());
   for (const proto::OutputCopy& output : request.task().outputs()) {
-    std::filesystem::remove(node.directory.path() / "pieces" / EncodeHex(output.copy_id()));
+    std::filesystem::remove(
+        node.disk->store().GetPiecePath(CopyId::FromBytes(output.copy_id()).value()));
   }
 }
 

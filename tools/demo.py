@@ -61,7 +61,7 @@ def measure_disk_bytes(cluster: dict[str, Any]) -> int:
     return sum(
         path.stat().st_blocks * 512
         for process in cluster["processes"]
-        for path in Path(process["data_directory"]).glob("pieces/*")
+        for path in Path(process["data_directory"]).glob("pieces/*/*")
     )
 
 

@@ -30,10 +30,10 @@ asio::ip::tcp::endpoint GetArchivalEndpoint(const Address& address) {
 
 void ServeNode(const TlsContext& tls, const Address& address,
                const std::filesystem::path& directory) {
-  const std::unique_ptr<PieceStore> store = PieceStore::Open(directory, std::nullopt).value();
   EventLoop loop;
+  DiskSet disks(Disk::Open(directory, {}).value());
   prometheus::Registry registry;
-  NodeContext context({loop.executor(), loop.executor()}, tls, {}, *store, registry);
+  NodeContext context({loop.executor(), loop.executor()}, tls, {}, disks, registry);
   NodeServer server(context);
   STRIPELINE_CHECK(server.Start(address).ok());
   while (true) {

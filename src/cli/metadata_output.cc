@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "coding/reed_solomon.h"
@@ -38,6 +39,15 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
 
 }  // namespace
 
+// `meta` does not know a file's format. One of version 1 is recognized only on its own machine.
+std::string GetPieceFileName(const std::string& disk_path, const std::string& copy_id) {
+  const std::string name = EncodeHex(copy_id);
+  const std::string version_1_path = absl::StrCat(disk_path, "/pieces/", name);
+  std::error_code ignored;
+  if (std::filesystem::exists(version_1_path, ignored)) return version_1_path;
+  return absl::StrCat(disk_path, "/pieces/", name.substr(0, 2), "/", name);
+}
+
 json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, const std::string& copy_id,
                   proto::CopyState state) {
   // A node may have registered after the view was fetched.
@@ -49,7 +59,7 @@ json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, const std::
       {"node", node.name()},
       {"rack", node.rack_name()},
       {"state", absl::AsciiStrToLower(absl::StripPrefix(proto::CopyState_Name(state), "COPY_"))},
-      {"file", node.data_directory() + "/pieces/" + EncodeHex(copy_id)}};
+      {"file", GetPieceFileName(node.data_directory(), copy_id)}};
 }
 
 json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {

@@ -13,20 +13,18 @@ Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node
   request.set_offset(range.offset);
   request.set_length(range.length);
   request.set_disk_index(range.disk_index);
-  request.set_trim_chunks(true);
+  request.set_block_id(range.block_id.ToBytes());
   std::string bytes;
   options.response_payload = &bytes;
   CO_ASSIGN_OR_RETURN(auto response, co_await client.Call<proto::ReadPieceResponse>(
                                          std::move(node), request, std::move(options)));
-  std::string& checksums = *response.mutable_chunk_checksums();
-  if (!response.is_trimmed())
-    TrimChunks(range.block_id, range.offset, range.length, bytes, checksums);
   if (bytes.size() != range.length) {
     co_return absl::DataLossError(absl::StrFormat(
         "ReadPieceRange: the piece ends before the range: copy_id=%s offset=%d length=%d",
         range.copy_id.ToHex(), range.offset, range.length));
   }
-  CO_RETURN_IF_ERROR(VerifyTrimmedChunks(range.block_id, range.offset, bytes, checksums));
+  CO_RETURN_IF_ERROR(
+      VerifyTrimmedChunks(range.block_id, range.offset, bytes, response.chunk_checksums()));
   co_return bytes;
 }
 
@@ -37,7 +35,6 @@ Task<absl::Status> WriteWholePiece(RpcClient& client, Address node, CopyId copy_
   request.set_copy_id(copy_id.ToBytes());
   request.set_block_id(block_id.ToBytes());
   request.set_length(contents.size());
-  request.set_crc32c(ComputeCrc32c(contents));
   for (uint64_t offset = 0; offset == 0 || offset < contents.size(); offset += kMaxPiecePartBytes) {
     const std::string_view part = contents.substr(offset, kMaxPiecePartBytes);
     request.set_offset(offset);

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kLowPriorityNiceness = 10;
 
+}  // namespace
+
 // On Linux both calls apply to the calling thread only, and lowering a priority needs no privilege.
 void LowerThreadPriority(BackgroundPriority priority) {
   if (priority == BackgroundPriority::kLow) {
@@ -19,8 +21,6 @@ void LowerThreadPriority(BackgroundPriority priority) {
     sched_setscheduler(0, SCHED_IDLE, &parameters);
   }
 }
-
-}  // namespace
 
 std::jthread StartBackgroundThread(BackgroundPriority priority, std::function<void()> function) {
   return std::jthread([priority, function = std::move(function)] {

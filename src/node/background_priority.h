@@ -13,6 +13,8 @@ enum class BackgroundPriority : uint8_t {
   kIdle,    // SCHED_IDLE: any other thread preempts them at once.
 };
 
+void LowerThreadPriority(BackgroundPriority priority);
+
 // Starts `function` on a new thread of `priority`. Threads that it starts inherit the priority.
 std::jthread StartBackgroundThread(BackgroundPriority priority, std::function<void()> function);
 

@@ -1,43 +1,76 @@
 #include "node/copy_report.h"
 
+#include <utility>
+
+#include "base/units.h"
+#include "coding/piece_limits.h"
 #include "node/task_failure.h"
 
 namespace stripeline {
 namespace {
 
-proto::CopyReport MakeReport(CopyId copy_id, const PieceDigester& digests) {
-  proto::CopyReport report;
-  report.set_copy_id(copy_id.ToBytes());
-  report.set_length(digests.length());
-  report.set_crc32c(digests.crc32c());
-  report.set_fingerprint(digests.GetFingerprint());
-  return report;
-}
+constexpr uint64_t kMinRunBytes = 128 * kKiB;
 
 }  // namespace
 
-absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::SourceCopy& source) {
-  PieceInfo expected{.length = source.length(), .crc32c = source.crc32c()};
-  ASSIGN_OR_RETURN(expected.copy_id, CopyId::FromBytes(source.copy_id()));
-  ASSIGN_OR_RETURN(expected.block_id, BlockId::FromBytes(source.block_id()));
-  absl::StatusOr<PieceReader> reader = store.OpenPiece(expected);
-  RETURN_IF_ERROR(AttributeToSource(reader.status(), source.copy_id()));
-  return reader;
+ScannedCopy ScannedCopy::Create(IndexedDisk disk, IoClass io_class, const PieceInfo& info,
+                                bool needs_digests) {
+  STRIPELINE_CHECK(IsBackground(io_class));
+  auto scanner =
+      disk.disk->MakeResident<PieceScanner>(io_class, disk.disk->store(), info, needs_digests);
+  return {.disk = std::move(disk), .io_class = io_class, .scanner = std::move(scanner)};
 }
 
-absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
-                                               const proto::SourceCopy& source) {
-  ASSIGN_OR_RETURN(const PieceReader reader, OpenSource(store, source));
-  const absl::StatusOr<PieceDigester> digests = reader.Verify();
-  RETURN_IF_ERROR(AttributeToSource(digests.status(), source.copy_id()));
-  return MakeReport(reader.info().copy_id, *digests);
+absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, IoClass io_class,
+                                                const proto::SourceCopy& source,
+                                                bool needs_digests) {
+  PieceInfo info{.length = source.length()};
+  if (info.length > kMaxPieceBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("piece is too long: length=%d limit=%d", info.length, kMaxPieceBytes));
+  }
+  ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(source.copy_id()));
+  ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(source.block_id()));
+  ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, disks.FindDisk(source.disk_index()));
+  return Create({source.disk_index(), std::move(disk)}, io_class, info, needs_digests);
 }
 
-absl::StatusOr<proto::CopyReport> CommitOutput(const PieceStore& store, PieceWriter& writer) {
-  RETURN_IF_ERROR(AttributeToDisk(writer.ChecksumAndCommit()));
-  ASSIGN_OR_RETURN(const PieceReader reader, store.OpenPiece(writer.info()));
-  ASSIGN_OR_RETURN(const PieceDigester digests, reader.Verify());
-  return MakeReport(writer.info().copy_id, digests);
+Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
+  Disk& disk = *copy.disk.disk;
+  PieceScanner& scanner = *copy.scanner;
+  const auto digest_run = [&] {
+    const uint64_t remaining_bytes = scanner.info().length - scanner.digests().length();
+    return scanner.DigestMore(*disk.ReserveRun(remaining_bytes, kMinRunBytes));
+  };
+  for (bool is_complete = false; !is_complete;) {
+    CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.io_class, digest_run));
+  }
+  proto::CopyReport report;
+  report.set_copy_id(scanner.info().copy_id.ToBytes());
+  report.set_disk_index(copy.disk.index);
+  report.set_length(scanner.digests().length());
+  report.set_crc32c(scanner.digests().crc32c());
+  report.set_fingerprint(scanner.digests().GetFingerprint());
+  co_return report;
+}
+
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(ScannedCopy copy, uint32_t expected_crc32c) {
+  const PieceInfo info = copy.scanner->info();
+  absl::StatusOr<proto::CopyReport> report = co_await ReportCopy(std::move(copy));
+  if (report.ok() && report->crc32c() != expected_crc32c) {
+    report = absl::DataLossError(
+        absl::StrFormat("payload checksum mismatch: %s expected_crc32c=%#x actual_crc32c=%#x",
+                        FormatPieceInfo(info), expected_crc32c, report->crc32c()));
+  }
+  CO_RETURN_IF_ERROR(AttributeToSource(report.status(), info.copy_id.ToBytes()));
+  co_return report;
+}
+
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, IoClass io_class,
+                                                     const proto::SourceCopy& source) {
+  CO_ASSIGN_OR_RETURN(ScannedCopy copy,
+                      ScannedCopy::Create(disks, io_class, source, /*needs_digests=*/true));
+  co_return co_await VerifySource(std::move(copy), source.crc32c());
 }
 
 }  // namespace stripeline

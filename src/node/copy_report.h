@@ -1,19 +1,35 @@
 #pragma once
 
+#include <memory>
+#include <optional>
+
 #include "base/status.h"
+#include "net/task.h"
+#include "node/disk_set.h"
 #include "proto/node.pb.h"
-#include "store/piece_store.h"
+#include "store/piece_scanner.h"
 
 namespace stripeline {
 
-// Opens `source` and compares its footer with it. Errors name the copy. Blocks.
-absl::StatusOr<PieceReader> OpenSource(const PieceStore& store, const proto::SourceCopy& source);
+// A copy that background work reads. Its scanner is used only in jobs of `io_class`, which run one
+// at a time.
+struct ScannedCopy {
+  static ScannedCopy Create(IndexedDisk disk, IoClass io_class, const PieceInfo& info,
+                            bool needs_digests);
+  static absl::StatusOr<ScannedCopy> Create(const DiskSet& disks, IoClass io_class,
+                                            const proto::SourceCopy& source, bool needs_digests);
 
-// Reads `source` in full and checks all its checksums. Errors name the copy. Blocks.
-absl::StatusOr<proto::CopyReport> VerifySource(const PieceStore& store,
-                                               const proto::SourceCopy& source);
+  IndexedDisk disk;
+  IoClass io_class;
+  std::shared_ptr<PieceScanner> scanner;
+};
 
-// Commits a fully written copy and reports what the disk then holds. Blocks.
-absl::StatusOr<proto::CopyReport> CommitOutput(const PieceStore& store, PieceWriter& writer);
+// Reads the part of `copy` that has not been digested yet, and reports what the disk holds.
+Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy);
+
+// As ReportCopy, and compares the result with the block record's checksum. Errors name the copy.
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(ScannedCopy copy, uint32_t expected_crc32c);
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, IoClass io_class,
+                                                     const proto::SourceCopy& source);
 
 }  // namespace stripeline

@@ -20,7 +20,7 @@ class Adoption {
   Task<absl::StatusOr<AdoptionResult>> Run() {
     proto::OfferFilesRequest offer = empty_offer_;
     for (const CopyId copy_id : std::vector(result_.examined_ids)) {
-      const auto file = co_await context_.scan_pool->Run([&] { return DescribeFile(copy_id); });
+      const auto file = co_await disk_.Run(IoClass::kRepair, [&] { return DescribeFile(copy_id); });
       if (CheckRead(copy_id, file.status())) *offer.add_files() = *file;
     }
     if (offer.files().empty()) co_return std::move(result_);
@@ -33,7 +33,9 @@ class Adoption {
 
  private:
   absl::StatusOr<proto::VerifiedCopy> DescribeFile(CopyId copy_id) const {
-    ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));
+    ASSIGN_OR_RETURN(const PieceReader reader, disk_.store().OpenPiece(copy_id));
+    // A process that has crashed may not have synced its name.
+    RETURN_IF_ERROR(disk_.store().SyncPieceEntry(copy_id));
     proto::VerifiedCopy file;
     file.set_copy_id(copy_id.ToBytes());
     file.set_block_id(reader.info().block_id.ToBytes());
@@ -48,8 +50,7 @@ class Adoption {
     source.set_length(file.length());
     source.set_crc32c(file.crc32c());
     source.set_disk_index(file.disk_index());
-    const auto report =
-        co_await context_.scan_pool->Run([&] { return VerifySource(context_.store, source); });
+    const auto report = co_await VerifySource(context_.disks, IoClass::kRepair, source);
     if (!CheckRead(copy_id, report.status())) co_return absl::OkStatus();
     file.set_crc32c(report->crc32c());
     file.set_disk_index(report->disk_index());
@@ -75,6 +76,7 @@ class Adoption {
   }
 
   NodeContext& context_;
+  Disk& disk_ = *context_.disks.ListDisks().front().disk;
   MetaClient& meta_;
   proto::OfferFilesRequest empty_offer_;
   AdoptionResult result_;

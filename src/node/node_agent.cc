@@ -59,13 +59,15 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
       last_traffic_{.time = Clock::now()} {}
 
 Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() {
-  co_return co_await context_.scan_pool->Run([&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
-    ASSIGN_OR_RETURN(const StoreUsage usage, context_.store.GetUsage());
-    proto::RegisterNodeRequest request;
-    *request.mutable_declaration() = DeclareNode(role_, usage.capacity_bytes);
-    ASSIGN_OR_RETURN(*request.add_disks(), IdentifyDisk(role_.process.disks.front()));
-    return request;
-  });
+  Disk& disk = *context_.disks.ListDisks().front().disk;
+  co_return co_await disk.Run(
+      IoClass::kControl, [&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
+        const StoreUsage usage = disk.store().GetUsage();
+        proto::RegisterNodeRequest request;
+        *request.mutable_declaration() = DeclareNode(role_, usage.capacity_bytes);
+        ASSIGN_OR_RETURN(*request.add_disks(), IdentifyDisk(role_.process.disks.front()));
+        return request;
+      });
 }
 
 Task<absl::Status> NodeAgent::Register() {
@@ -83,8 +85,8 @@ Task<absl::Status> NodeAgent::Register() {
   identity.set_cluster_id(response->cluster_id());
   identity.set_node_id(response->node().node_id());
   identity.set_incarnation(response->node().incarnation());
-  const absl::Status saved =
-      co_await context_.write_pool.Run([&] { return SaveDiskIdentity(identity); });
+  const absl::Status saved = co_await context_.disks.ListDisks().front().disk->Run(
+      IoClass::kControl, [&] { return SaveDiskIdentity(identity); });
   // A full disk keeps its previous identity.
   if (request.disks(0).cluster_id().empty()) CO_RETURN_IF_ERROR(saved);
   context_.node_id = response->node().node_id();
@@ -115,8 +117,10 @@ absl::Status NodeAgent::CheckHealth() const {
 }
 
 Task<absl::StatusOr<proto::NodeLoad>> NodeAgent::MeasureLoad() {
-  CO_ASSIGN_OR_RETURN(const StoreUsage usage,
-                      co_await context_.read_pool->Run([&] { return context_.store.GetUsage(); }));
+  Disk& disk = *context_.disks.ListDisks().front().disk;
+  CO_RETURN_IF_ERROR(
+      co_await disk.Run(IoClass::kControl, [&] { return disk.store().RefreshUsage(); }));
+  const StoreUsage usage = disk.store().GetUsage();
   const NodeMetrics& metrics = context_.metrics;
   metrics.used_bytes.Set(static_cast<double>(usage.used_bytes));
   metrics.free_bytes.Set(static_cast<double>(usage.free_bytes));

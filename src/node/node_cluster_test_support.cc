@@ -23,8 +23,10 @@ NodeCluster::NodeCluster(size_t node_count, const NodeOptions& options,
                          std::optional<uint64_t> capacity_bytes)
     : host_(ChooseLoopbackHost()), client_(loop_.executor(), tls_) {
   for (NodeId node = 0; node < node_count; ++node) {
-    stores_.push_back(PieceStore::Open(GetDirectory(node), capacity_bytes).value());
-    nodes_.push_back(std::make_unique<Node>(loop_.executor(), tls_, options, *stores_.back()));
+    auto disk = Disk::Open(GetDirectory(node), {.capacity_bytes = capacity_bytes,
+                                                .queue = {.read_threads = 1, .write_threads = 2}});
+    nodes_.push_back(
+        std::make_unique<Node>(loop_.executor(), tls_, options, std::move(disk).value()));
     STRIPELINE_CHECK(nodes_.back()->server.Start(GetAddress(node)).ok());
     tasks(node).ApplyRenewal(kLease, Clock::now(), 1h);
   }

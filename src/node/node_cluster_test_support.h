@@ -63,15 +63,19 @@ class NodeCluster {
   Address GetAddress(NodeId node) const;
   std::filesystem::path GetDirectory(NodeId node) const;
   NodeContext& context(NodeId node) { return nodes_[node]->context; }
+  Disk& disk(NodeId node) { return *nodes_[node]->disks.ListDisks().front().disk; }
   TaskService& tasks(NodeId node) { return nodes_[node]->server.tasks(); }
 
  private:
   struct Node {
     Node(const Executor& executor, const TlsContext& tls, const NodeOptions& options,
-         PieceStore& store)
-        : context({executor, executor}, tls, options, store, registry), server(context) {}
+         std::shared_ptr<Disk> disk)
+        : disks(std::move(disk)),
+          context({executor, executor}, tls, options, disks, registry),
+          server(context) {}
 
     prometheus::Registry registry;
+    DiskSet disks;
     NodeContext context;
     NodeServer server;
   };
@@ -79,8 +83,6 @@ class NodeCluster {
   TemporaryDirectory directory_;
   std::string host_;
   TlsContext tls_ = CreateEphemeralTls();
-  // The loop destroys unfinished tasks, whose writers need the stores.
-  std::vector<std::unique_ptr<PieceStore>> stores_;
   EventLoop loop_;
   RpcClient client_;
   std::vector<std::unique_ptr<Node>> nodes_;

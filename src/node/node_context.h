@@ -8,11 +8,11 @@
 
 #include "net/async.h"
 #include "net/tls.h"
+#include "node/disk_set.h"
 #include "node/node_metrics.h"
 #include "node/node_options.h"
 #include "node/read_backlog.h"
 #include "protocol/grant_holder.h"
-#include "store/piece_store.h"
 
 namespace stripeline {
 
@@ -26,12 +26,12 @@ struct NodeExecutors {
 // What the parts of a node share. Thread-safe unless noted.
 struct NodeContext {
   NodeContext(NodeExecutors node_executors, TlsContext tls_context, const NodeOptions& node_options,
-              PieceStore& piece_store, prometheus::Registry& registry);
+              DiskSet& disk_set, prometheus::Registry& registry);
 
   const NodeExecutors executors;
   const TlsContext tls;
   const NodeOptions options;
-  PieceStore& store;
+  DiskSet& disks;
   const NodeMetrics metrics;
 
   // Assigned by `meta`.
@@ -39,13 +39,6 @@ struct NodeContext {
   std::atomic<uint64_t> incarnation = 0;
   GrantHolder grants;  // Task loop only.
   ReadBacklog read_backlog;
-
-  // Separate, so that a read never queues behind an fsync, nor a fold behind a whole-file scan.
-  const std::unique_ptr<BlockingPool> read_pool;
-  BlockingPool write_pool;
-  // These two have NodeOptions::task_priority.
-  const std::unique_ptr<BlockingPool> fold_pool;
-  const std::unique_ptr<BlockingPool> scan_pool;
 };
 
 }  // namespace stripeline

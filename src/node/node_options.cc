@@ -1,5 +1,7 @@
 #include "node/node_options.h"
 
+#include "net/time_slice.h"
+
 namespace stripeline {
 
 absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
@@ -14,7 +16,6 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
   };
   read_thread_count("read_threads", options.read_threads);
   read_thread_count("write_threads", options.write_threads);
-  read_thread_count("task_threads", options.task_threads);
   if (auto value = section.Find("task_priority")) {
     const std::string name = value->AsChoice({"normal", "low", "idle"});
     options.task_priority = name == "normal" ? BackgroundPriority::kNormal
@@ -25,6 +26,9 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
     options.task_memory_bytes = value->AsByteSize();
     if (options.task_memory_bytes < kMinTaskMemoryBytes) value->Fail("must be at least 16MiB");
   }
+  if (auto value = section.Find("disk_buffer_memory")) {
+    options.disk_buffer_bytes = value->AsByteSize();
+  }
   if (auto value = section.Find("reconcile_interval")) {
     options.reconcile_interval = value->AsDuration();
     if (options.reconcile_interval < 1s) value->Fail("must be at least 1s");
@@ -32,6 +36,24 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
   if (auto value = section.Find("yield_to_reads")) options.yield_to_reads = value->AsBool();
   RETURN_IF_ERROR(section.Finish());
   return options;
+}
+
+DiskOptions MakeDiskOptions(const ClusterConfig& config, const ProcessConfig& process,
+                            const NodeOptions& options) {
+  DiskOptions disk{.capacity_bytes = process.capacity_bytes,
+                   .queue = {.archival_share = config.disk_share,
+                             .read_threads = options.read_threads,
+                             .write_threads = options.write_threads},
+                   .buffer_bytes = options.disk_buffer_bytes};
+  if (process.disk_access_s && process.disk_bytes_per_s) {
+    disk.queue.declared_speed = {.access_time = FromSeconds(*process.disk_access_s),
+                                 .bytes_per_s = *process.disk_bytes_per_s};
+  }
+  disk.queue.prepare_thread = [priority = options.task_priority](IoClass io_class) {
+    SetTimeSlice(io_class == IoClass::kCustomerRead ? kReadPathTimeSlice : kDefaultTimeSlice);
+    if (IsBackground(io_class)) LowerThreadPriority(priority);
+  };
+  return disk;
 }
 
 }  // namespace stripeline

@@ -8,22 +8,23 @@
 #include "base/units.h"
 #include "config/cluster_config.h"
 #include "node/background_priority.h"
+#include "store/disk.h"
 
 namespace stripeline {
 
 // The [node] section of the configuration.
 struct NodeOptions {
-  // Threads for customer reads, and for writes, which mostly wait for fsync.
+  // Each disk's threads for customer reads, and for writes, which mostly wait for fsync.
   int read_threads = 4;
   int write_threads = 6;
-  // Threads that read and fold for tasks. As many again verify whole copies.
-  int task_threads = 2;
   // kIdle lowers read p99 by another fifth when cores are scarce. It is not the default because any
   // load that fills the cores then starves repair; use it on a machine that runs only this node.
   // See journal/pacing.md.
   BackgroundPriority task_priority = BackgroundPriority::kLow;
   // A task whose buffers would exceed this is refused.
   uint64_t task_memory_bytes = 128 * kMiB;
+  // What tasks may read ahead and write behind on each disk, in addition.
+  uint64_t disk_buffer_bytes = DiskOptions().buffer_bytes;
   Duration reconcile_interval = 1h;
   // Flows pause while reads occupy their links. False also closes the UDP port of RackChannel.
   bool yield_to_reads = true;
@@ -34,5 +35,9 @@ struct NodeOptions {
 };
 
 absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config);
+
+// Returns the options of each disk of `process`.
+DiskOptions MakeDiskOptions(const ClusterConfig& config, const ProcessConfig& process,
+                            const NodeOptions& options);
 
 }  // namespace stripeline

@@ -14,18 +14,18 @@ namespace stripeline {
 namespace {
 
 struct Node {
-  Node(RoleContext& role, const NodeOptions& options, std::unique_ptr<PieceStore> opened_store)
-      : store(std::move(opened_store)),
-        context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options,
-                *store, role.metrics),
+  Node(RoleContext& role, const NodeOptions& options, std::shared_ptr<Disk> disk)
+      : disks(std::move(disk)),
+        context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options, disks,
+                role.metrics),
         server(context),
         agent(role, context, server.tasks()) {
     server.customer_server().Register<proto::AdoptFilesRequest>(
         std::bind_front(ServeAdoptFiles, std::ref(context), std::ref(agent.meta())));
   }
 
-  std::unique_ptr<PieceStore> store;
   EventLoop task_loop;
+  DiskSet disks;
   NodeContext context;
   NodeServer server;
   NodeAgent agent;
@@ -49,16 +49,17 @@ Task<absl::Status> RunNode(RoleContext& role) {
   CO_ASSIGN_OR_RETURN(NodeOptions options, ParseNodeOptions(role.config));
   options.inbound_bytes_per_s = std::min(
       role.process.link_bytes_per_s, role.config.FindRack(role.process.rack)->uplink_bytes_per_s);
-  CO_ASSIGN_OR_RETURN(auto store, co_await BlockingPool(1).Run([&] {
-    return PieceStore::Open(role.process.disks.front(), role.process.capacity_bytes);
+  CO_ASSIGN_OR_RETURN(auto disk, co_await BlockingPool(1).Run([&] {
+    return Disk::Open(role.process.disks.front(),
+                      MakeDiskOptions(role.config, role.process, options));
   }));
-  const auto node = std::make_shared<Node>(role, options, std::move(store));
+  const auto node = std::make_shared<Node>(role, options, std::move(disk));
   // This also keeps the node alive for its background tasks until the process exits.
   role.check_health = [node] { return node->agent.CheckHealth(); };
   // Nothing is served, and so nothing is deleted, before `meta` has accepted the disk.
   CO_RETURN_IF_ERROR(co_await node->agent.Register());
   if (options.yield_to_reads) {
-    CO_RETURN_IF_ERROR(co_await node->context.read_pool->Run(
+    CO_RETURN_IF_ERROR(co_await BlockingPool(1).Run(
         [&] { return node->context.read_backlog.Start(GetRackLinks(role)); }));
   }
   CO_RETURN_IF_ERROR(node->server.Start(role.process.address));

@@ -37,7 +37,8 @@ NodeServer::NodeServer(NodeContext& context)
       repair_server_(context.executors.task, context.tls, /*is_low_priority=*/true) {}
 
 absl::Status NodeServer::Start(const Address& address) {
-  pieces_.RegisterMethods(customer_server_);
+  pieces_.RegisterCustomerMethods(customer_server_);
+  pieces_.RegisterMaintenanceMethods(customer_server_, IoClass::kRepair);
   const int receive_buffer_bytes = GetReceiveBufferBytes(context_.options.inbound_bytes_per_s);
   RETURN_IF_ERROR(customer_server_.Listen(address, receive_buffer_bytes).status());
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
@@ -49,7 +50,7 @@ absl::Status NodeServer::Start(const Address& address) {
 
 absl::Status NodeServer::ListenForTasks(const Address& address, TaskClass task_class,
                                         RpcServer& server) {
-  pieces_.RegisterMethods(server);
+  pieces_.RegisterMaintenanceMethods(server, GetIoClass(task_class));
   tasks_.RegisterMethods(server, task_class);
   ASSIGN_OR_RETURN(
       Acceptor acceptor,

@@ -3,9 +3,12 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <functional>
+#include <limits>
+#include <map>
+#include <optional>
 #include <utility>
-#include <vector>
 
 #include "coding/piece_limits.h"
 #include "coding/range_checksum.h"
@@ -28,64 +31,103 @@ absl::Status CheckLimit(const char* name, uint64_t value, uint64_t limit) {
   return absl::InvalidArgumentError(absl::StrFormat("%s=%d exceeds limit=%d", name, value, limit));
 }
 
+uint32_t ToMicroseconds(Duration duration) {
+  return std::min<int64_t>(duration / 1us, std::numeric_limits<uint32_t>::max());
+}
+
+absl::StatusOr<PieceReader> OpenForRead(const PieceStore& store,
+                                        const proto::ReadPieceRequest& request) {
+  PieceInfo info{.length = request.offset() + request.length()};
+  ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(request.copy_id()));
+  if (request.block_id().empty()) return store.OpenPiece(info.copy_id);
+  ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(request.block_id()));
+  return store.OpenPiece(info, CachePolicy::kUse);
+}
+
 }  // namespace
 
-void PieceService::RegisterMethods(RpcServer& server) {
+void PieceService::RegisterCustomerMethods(RpcServer& server) {
+  server.Register<proto::AppendPieceRequest>(
+      std::bind_front(&AppendService::AppendPiece, &appends_));
   server.Register<proto::WritePieceRequest>(std::bind_front(&PieceService::WritePiece, this));
   server.Register<proto::ReadPieceRequest>(std::bind_front(&PieceService::ReadPiece, this));
+}
+
+void PieceService::RegisterMaintenanceMethods(RpcServer& server, IoClass delete_class) {
   server.Register<proto::VerifyCopiesRequest>(std::bind_front(&PieceService::VerifyCopies, this));
-  server.Register<proto::DeleteCopiesRequest>(std::bind_front(&PieceService::DeleteCopies, this));
+  server.Register<proto::DeleteCopiesRequest>(
+      std::bind_front(&PieceService::DeleteCopies, this, delete_class));
   server.Register<proto::ListPiecesRequest>(std::bind_front(&PieceService::ListPieces, this));
 }
 
 Task<void> PieceService::DropAbandonedWrites() {
   while (true) {
     co_await Sleep(kAbandonedWriteScanInterval);
-    co_await context_.write_pool.Run(
-        [this] { assembler_.DropIdle(Clock::now() - kAbandonedWriteAge); });
+    const TimePoint now = Clock::now();
+    appends_.CloseIdleCopies(now);
+    for (const auto& [index, disk] : context_.disks.ListDisks()) {
+      if (!disk->queue().CheckAvailable().ok()) continue;
+      disk->queue().Post(IoClass::kCustomerWrite, [&assembler = disk->assembler(), now] {
+        assembler.DropIdle(now - kAbandonedWriteAge);
+      });
+    }
   }
 }
 
 Task<absl::StatusOr<proto::WritePieceResponse>> PieceService::WritePiece(
     proto::WritePieceRequest request, ServerCall& call) {
-  PiecePart part{.piece = {.length = request.length(), .crc32c = request.crc32c()},
+  PiecePart part{.piece = {.length = request.length()},
                  .offset = request.offset(),
                  .bytes = call.request_payload,
                  .checksums = request.chunk_checksums()};
   CO_ASSIGN_OR_RETURN(part.piece.copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(part.piece.block_id, BlockId::FromBytes(request.block_id()));
   context_.metrics.customer.received_bytes.Increment(static_cast<double>(part.bytes.size()));
+  CO_ASSIGN_OR_RETURN(
+      const IndexedDisk chosen,
+      context_.disks.ChooseDisk(part.piece.copy_id, part.piece.length, SpaceClass::kCustomer));
   proto::WritePieceResponse response;
   response.set_incarnation(context_.incarnation);
-  CO_ASSIGN_OR_RETURN(const bool is_durable, co_await context_.write_pool.Run([&] {
-    return assembler_.WritePart(part, Clock::now());
-  }));
+  response.set_disk_index(chosen.index);
+  CO_ASSIGN_OR_RETURN(const bool is_durable,
+                      co_await chosen.disk->Run(IoClass::kCustomerWrite, [&] {
+                        return chosen.disk->assembler().WritePart(part, Clock::now());
+                      }));
   response.set_durable(is_durable);
   co_return response;
 }
 
 Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
     proto::ReadPieceRequest request, ServerCall& call) {
-  CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
   CO_RETURN_IF_ERROR(CheckLimit("ReadPiece: offset", request.offset(), kMaxPieceBytes));
   CO_RETURN_IF_ERROR(CheckLimit("ReadPiece: length", request.length(), kMaxPieceReadBytes));
-  co_await call.ReserveResponseBytes(request.length() + 2 * kChunkBytes);
-  ChunkBuffer chunks;
-  CO_RETURN_IF_ERROR(co_await context_.read_pool->Run([&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const PieceReader reader, context_.store.OpenPiece(copy_id));
-    RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
-    if (request.trim_chunks()) {
-      TrimChunks(reader.info().block_id, request.offset(), request.length(), chunks.payload,
-                 chunks.checksums);
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk,
+                      context_.disks.FindDisk(request.disk_index()));
+  proto::ReadPieceResponse response;
+  if (request.max_wait_us() > 0) {
+    const uint32_t wait_us = ToMicroseconds(disk->queue().EstimateReadWait());
+    if (wait_us > request.max_wait_us()) {
+      response.set_busy_us(wait_us);
+      co_return response;
     }
+  }
+  co_await call.ReserveResponseBytes(request.length() + 2 * kChunkBytes);
+  const TimePoint start_time = Clock::now();
+  ChunkBuffer chunks;
+  CO_RETURN_IF_ERROR(co_await disk->Run(IoClass::kCustomerRead, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const PieceReader reader, OpenForRead(disk->store(), request));
+    RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
+    TrimChunks(reader.info().block_id, request.offset(), request.length(), chunks.payload,
+               chunks.checksums);
     return absl::OkStatus();
   }));
+  const TimePoint now = Clock::now();
   context_.metrics.customer.sent_bytes.Increment(static_cast<double>(chunks.payload.size()));
-  context_.read_backlog.RecordResponse(chunks.payload.size(), Clock::now());
+  context_.read_backlog.RecordResponse(chunks.payload.size(), now);
   call.response_payload = std::move(chunks.payload);
-  proto::ReadPieceResponse response;
-  response.set_is_trimmed(request.trim_chunks());
+  response.set_is_trimmed(true);
   response.set_chunk_checksums(std::move(chunks.checksums));
+  response.set_disk_us(ToMicroseconds(now - start_time));
   co_return response;
 }
 
@@ -97,7 +139,7 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
   response.set_incarnation(context_.incarnation);
   for (const proto::SourceCopy& copy : request.copies()) {
     absl::StatusOr<proto::CopyReport> report =
-        co_await context_.scan_pool->Run([&] { return VerifySource(context_.store, copy); });
+        co_await VerifySource(context_.disks, IoClass::kScrub, copy);
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
     if (report.ok()) {
       *result.mutable_report() = *std::move(report);
@@ -110,40 +152,65 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
 }
 
 Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
-    proto::DeleteCopiesRequest request) {
+    IoClass io_class, proto::DeleteCopiesRequest request) {
   CO_RETURN_IF_ERROR(
       CheckLimit("DeleteCopies: copy_count", request.copy_ids_size(), kMaxDeleteCount));
-  std::vector<CopyId> copy_ids;
-  for (const std::string& id_bytes : request.copy_ids()) {
-    CO_ASSIGN_OR_RETURN(copy_ids.emplace_back(), CopyId::FromBytes(id_bytes));
+  const std::vector<IndexedDisk> disks = context_.disks.ListDisks();
+  std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
+  for (int index = 0; index < request.copy_ids_size(); ++index) {
+    CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_ids(index)));
+    if (index < request.disk_indexes_size() && request.disk_indexes(index) != kAnyDisk) {
+      ids_by_disk[request.disk_indexes(index)].push_back(copy_id);
+    } else {
+      for (const IndexedDisk& disk : disks) ids_by_disk[disk.index].push_back(copy_id);
+    }
   }
   const std::string cause = absl::CHexEscape(request.cause().substr(0, kMaxLoggedCauseBytes));
-  CO_RETURN_IF_ERROR(co_await context_.write_pool.Run([&] {
-    const absl::Status status = context_.store.DeletePieces(copy_ids, cause);
-    assembler_.Drop(copy_ids);
-    return status;
-  }));
-  context_.metrics.deleted_copies.Increment(static_cast<double>(copy_ids.size()));
+  std::vector<Task<absl::Status>> deletions;
+  deletions.reserve(ids_by_disk.size());
+  for (auto& [disk_index, copy_ids] : ids_by_disk) {
+    deletions.push_back(DeleteFromDisk(disk_index, io_class, std::move(copy_ids), cause));
+  }
+  for (const absl::Status& status : co_await WhenAll(std::move(deletions))) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  context_.metrics.deleted_copies.Increment(request.copy_ids_size());
   co_return proto::DeleteCopiesResponse();
+}
+
+Task<absl::Status> PieceService::DeleteFromDisk(DiskIndex disk_index, IoClass io_class,
+                                                std::vector<CopyId> copy_ids, std::string cause) {
+  // An open file would keep its space.
+  asio::post(context_.executors.customer, [this, copy_ids] { appends_.CloseCopies(copy_ids); });
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, context_.disks.FindDisk(disk_index));
+  co_return co_await disk->Run(io_class, [&] {
+    const absl::Status status = disk->store().DeletePieces(copy_ids, cause);
+    disk->assembler().Drop(copy_ids);
+    return status;
+  });
 }
 
 Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(
     proto::ListPiecesRequest request) {
-  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> copy_ids, co_await context_.scan_pool->Run([&] {
-    return context_.store.ListPieces();
-  }));
-  auto next = copy_ids.begin();
+  std::optional<CopyId> start_after;
   if (!request.start_after_copy_id().empty()) {
-    CO_ASSIGN_OR_RETURN(const CopyId after, CopyId::FromBytes(request.start_after_copy_id()));
-    next = std::ranges::upper_bound(copy_ids, after);
+    CO_ASSIGN_OR_RETURN(start_after, CopyId::FromBytes(request.start_after_copy_id()));
   }
-  const uint32_t limit =
+  const size_t limit =
       request.limit() == 0 ? kMaxListCount : std::min(request.limit(), kMaxListCount);
-  proto::ListPiecesResponse response;
-  for (; next != copy_ids.end() && std::cmp_less(response.copy_ids_size(), limit); ++next) {
-    response.add_copy_ids(next->ToBytes());
+  std::vector<CopyId> copy_ids;
+  for (const auto& [index, disk] : context_.disks.ListDisks()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<CopyId> found_ids,
+                        co_await disk->Run(IoClass::kScrub, [&] {
+                          return disk->store().ListPieces(start_after, limit + 1);
+                        }));
+    copy_ids.insert(copy_ids.end(), found_ids.begin(), found_ids.end());
   }
-  response.set_truncated(next != copy_ids.end());
+  std::ranges::sort(copy_ids);
+  proto::ListPiecesResponse response;
+  response.set_truncated(copy_ids.size() > limit);
+  copy_ids.resize(std::min(copy_ids.size(), limit));
+  for (const CopyId copy_id : copy_ids) response.add_copy_ids(copy_id.ToBytes());
   co_return response;
 }
 

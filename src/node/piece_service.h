@@ -1,20 +1,25 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "net/rpc.h"
+#include "node/append_service.h"
 #include "node/node_context.h"
 #include "proto/node.pb.h"
-#include "store/piece_assembler.h"
 
 namespace stripeline {
 
 // Serves the requests of proto/node.proto that name stored copies, on either event loop.
 class PieceService {
  public:
-  explicit PieceService(NodeContext& context) : context_(context), assembler_(context.store) {}
+  explicit PieceService(NodeContext& context) : context_(context), appends_(context) {}
 
-  void RegisterMethods(RpcServer& server);
+  void RegisterCustomerMethods(RpcServer& server);
+  // Deletes that arrive through `server` count as work of `delete_class`.
+  void RegisterMaintenanceMethods(RpcServer& server, IoClass delete_class);
 
-  // Periodically drops unfinished copies whose writer has gone. Never returns.
+  // Periodically closes the copies whose writer has gone. Runs on the customer loop, forever.
   Task<void> DropAbandonedWrites();
 
  private:
@@ -25,11 +30,13 @@ class PieceService {
   Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(
       proto::VerifyCopiesRequest request);
   Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
-      proto::DeleteCopiesRequest request);
+      IoClass io_class, proto::DeleteCopiesRequest request);
+  Task<absl::Status> DeleteFromDisk(DiskIndex disk_index, IoClass io_class,
+                                    std::vector<CopyId> copy_ids, std::string cause);
   Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
 
   NodeContext& context_;
-  PieceAssembler assembler_;
+  AppendService appends_;
 };
 
 }  // namespace stripeline

@@ -103,7 +103,7 @@ class PlanExecutionTest : public testing::Test {
 
   const Topology topology_ =
       BuildTopology({{kRackCount, kNodesPerRack, /*node_rate=*/1e9, /*uplink_rate=*/1e9}}).value();
-  NodeCluster cluster_{kNodeCount, {.read_threads = 1, .write_threads = 2, .task_threads = 1}};
+  NodeCluster cluster_{kNodeCount, {}};
   Plan plan_;
   std::vector<std::string> pieces_;
   PlanBindings bindings_;

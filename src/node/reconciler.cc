@@ -21,8 +21,9 @@ class ReconcilePass {
   Task<absl::Status> Run(const std::function<void()>& on_reconciled) {
     // Listed before the index is read. A copy enters the index before its file is written, so a
     // listed file that the index lacks is garbage.
-    CO_ASSIGN_OR_RETURN(
-        listed_ids_, co_await context_.scan_pool->Run([&] { return context_.store.ListPieces(); }));
+    CO_ASSIGN_OR_RETURN(listed_ids_, co_await disk_.Run(IoClass::kControl, [&] {
+      return disk_.store().ListPieces();
+    }));
     is_indexed_.assign(listed_ids_.size(), false);
     CO_RETURN_IF_ERROR(co_await CompareIndex());
     report_.set_finished(true);
@@ -42,7 +43,7 @@ class ReconcilePass {
     do {
       CO_ASSIGN_OR_RETURN(const proto::ListCopiesResponse page, co_await meta_.Call(request));
       request.set_page_token(page.next_page_token());
-      CO_RETURN_IF_ERROR(co_await context_.scan_pool->Run([&] { return ComparePage(page); }));
+      CO_RETURN_IF_ERROR(co_await disk_.Run(IoClass::kControl, [&] { return ComparePage(page); }));
       if (report_.missing_copy_ids_size() + report_.present_pending_copy_ids_size() > 0) {
         CO_RETURN_IF_ERROR(co_await SendReport());
       }
@@ -59,9 +60,11 @@ class ReconcilePass {
         is_indexed_[listed - listed_ids_.begin()] = true;
       } else {
         // It may have been written since the listing.
-        ASSIGN_OR_RETURN(is_present, context_.store.ContainsPiece(copy_id));
+        ASSIGN_OR_RETURN(is_present, disk_.store().ContainsPiece(copy_id));
       }
       if (is_present && copy.state() == proto::COPY_PENDING) {
+        // It may be visible before its writer has synced the directory.
+        RETURN_IF_ERROR(disk_.store().SyncPieceEntry(copy_id));
         report_.add_present_pending_copy_ids(copy.copy_id());
       } else if (!is_present &&
                  (copy.state() == proto::COPY_LIVE || copy.state() == proto::COPY_SPARE)) {
@@ -69,9 +72,7 @@ class ReconcilePass {
         ++missing_count_;
       }
     }
-    // A pending copy may be visible before its writer has synced the directory.
-    if (report_.present_pending_copy_ids().empty()) return absl::OkStatus();
-    return context_.store.SyncPieceDirectory();
+    return absl::OkStatus();
   }
 
   Task<absl::Status> ReportUnknownFiles() {
@@ -98,6 +99,7 @@ class ReconcilePass {
   }
 
   NodeContext& context_;
+  Disk& disk_ = *context_.disks.ListDisks().front().disk;
   MetaClient& meta_;
   const uint64_t incarnation_;
   std::vector<CopyId> listed_ids_;  // Sorted.

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 
 #include "base/saturating.h"
-#include "node/task_failure.h"
 #include "protocol/task_validator.h"
 
 namespace stripeline {
@@ -20,11 +20,10 @@ uint64_t GetRowSegmentBytes(const proto::TaskStep& step, uint64_t segment_bytes)
 
 }  // namespace
 
-StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPool& pool,
+StepRunner::StepRunner(const Executor& executor, const proto::TaskStep& step, TaskPorts& ports,
                        uint64_t segment_bytes)
     : step_(step),
       ports_(ports),
-      pool_(pool),
       segment_bytes_(GetRowSegmentBytes(step, segment_bytes)),
       rows_(step.row_count() * segment_bytes_, '\0') {
   for (const proto::StepInput& description : step.inputs()) {
@@ -33,15 +32,31 @@ StepRunner::StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPo
       input.encoder.emplace(
           std::span(reinterpret_cast<const uint8_t*>(coefficients.data()), coefficients.size()));
     }
-    (description.has_flow() ? flow_inputs_ : source_inputs_).push_back(input);
+    if (description.has_source_index()) {
+      const ScannedCopy& copy = ports.sources[description.source_index()];
+      input.source.emplace(executor, copy, step.offset(),
+                           ClipToStep(step, copy.scanner->info().length), segment_bytes_);
+    }
+    (description.has_flow() ? flow_inputs_ : source_inputs_).push_back(std::move(input));
   }
   for (const proto::StepOutput& output : step.outputs()) {
-    (output.has_flow() ? flow_outputs_ : file_outputs_).push_back(&output);
+    if (output.has_flow()) {
+      flow_outputs_.push_back(&output);
+      continue;
+    }
+    const OutputFile& file = ports.outputs[output.output_index()];
+    file_outputs_.push_back({.row = output.first_row(),
+                             .stream = {executor, file, step.offset(),
+                                        ClipToStep(step, file.length()), segment_bytes_}});
   }
 }
 
 uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
-  return (step.row_count() + 1) * (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes);
+  const uint64_t file_count =
+      std::ranges::count_if(step.inputs(), &proto::StepInput::has_source_index) +
+      std::ranges::count_if(step.outputs(), &proto::StepOutput::has_output_index);
+  return (step.row_count() + 2 * file_count) *
+         (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes);
 }
 
 Task<absl::Status> StepRunner::Run() {
@@ -49,29 +64,21 @@ Task<absl::Status> StepRunner::Run() {
     CO_RETURN_IF_ERROR(ports_.status);
     const uint64_t size = ClipRangeLength(position, segment_bytes_, step_.length());
     std::ranges::fill(rows_, '\0');
-    if (!source_inputs_.empty()) {
-      CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return FoldSources(position, size); }));
-    }
+    CO_RETURN_IF_ERROR(co_await FoldSources(position));
     CO_RETURN_IF_ERROR(co_await ExchangeColumns(position, size));
-    if (!file_outputs_.empty()) {
-      CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return WriteOutputs(position, size); }));
+    for (FileOutput& output : file_outputs_) {
+      CO_RETURN_IF_ERROR(co_await output.stream.WriteSegment({GetRow(output.row, position), size}));
     }
   }
   co_return absl::OkStatus();
 }
 
-absl::Status StepRunner::FoldSources(uint64_t position, uint64_t size) {
-  for (const Input& input : source_inputs_) {
-    const PieceReader& source = ports_.sources[input.description->source_index()];
-    const uint64_t length =
-        ClipRangeLength(position, size, ClipToStep(step_, source.info().length));
-    if (length == 0) continue;
-    const absl::StatusOr<std::string_view> bytes =
-        source.ReadVerified(step_.offset() + position, length, source_buffer_);
-    if (!bytes.ok()) return AttributeToSource(bytes.status(), source.info().copy_id.ToBytes());
-    AddToRows(input, *bytes, 1, position);
+Task<absl::Status> StepRunner::FoldSources(uint64_t position) {
+  for (Input& input : source_inputs_) {
+    CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await input.source->ReadSegment());
+    if (!bytes.empty()) AddToRows(input, bytes, 1, position);
   }
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size) {
@@ -100,18 +107,6 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
     }
   }
   co_return absl::OkStatus();
-}
-
-absl::Status StepRunner::WriteOutputs(uint64_t position, uint64_t size) {
-  for (const proto::StepOutput* output : file_outputs_) {
-    const PieceWriter& writer = *ports_.outputs[output->output_index()];
-    const uint64_t length =
-        ClipRangeLength(position, size, ClipToStep(step_, writer.info().length));
-    if (length == 0) continue;
-    RETURN_IF_ERROR(AttributeToDisk(writer.WritePayload(
-        step_.offset() + position, {GetRow(output->first_row(), position), length})));
-  }
-  return absl::OkStatus();
 }
 
 void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t row_count,

@@ -12,17 +12,17 @@
 #include "net/async.h"
 #include "node/flow_receiver.h"
 #include "node/flow_sender.h"
+#include "node/output_stream.h"
+#include "node/source_stream.h"
 #include "proto/node.pb.h"
-#include "store/piece_reader.h"
-#include "store/piece_writer.h"
 
 namespace stripeline {
 
 // The open files and flows of a task.
 struct TaskPorts {
-  std::vector<PieceReader> sources;                   // Parallel to NodeTask::sources.
-  std::vector<std::unique_ptr<PieceWriter>> outputs;  // Parallel to NodeTask::outputs.
-  std::map<uint32_t, FlowSender> senders;             // By flow index.
+  std::vector<ScannedCopy> sources;        // Parallel to NodeTask::sources.
+  std::vector<OutputFile> outputs;         // Parallel to NodeTask::outputs.
+  std::map<uint32_t, FlowSender> senders;  // By flow index.
   std::map<uint32_t, FlowReceiver> receivers;
   // The first error. It ends all steps.
   absl::Status status;
@@ -30,17 +30,18 @@ struct TaskPorts {
 
 // Runs one step of a valid task in constant memory.
 //
-// It works segment by segment. Local copies are read, verified and folded a segment at a time, on
-// `pool`. Flows are then added and forwarded one 4 KiB column at a time, so that a hop delays its
+// It works segment by segment. Local copies are read ahead by their disks and folded a segment at a
+// time. Flows are then added and forwarded one 4 KiB column at a time, so that a hop delays its
 // chain by no more than a TLS record. A step waits only for its own flows, each of which has its
 // own connection, and the flows of a plan form no cycle, so steps cannot deadlock.
 class StepRunner {
  public:
   // `segment_bytes`, at least 16 KiB, is shared by the rows. The arguments must outlive the runner.
-  StepRunner(const proto::TaskStep& step, TaskPorts& ports, BlockingPool& pool,
+  StepRunner(const Executor& executor, const proto::TaskStep& step, TaskPorts& ports,
              uint64_t segment_bytes);
 
-  // Returns an upper bound of the memory of a runner, without its flows.
+  // Returns an upper bound of the memory of a runner, without its flows and without the runs
+  // that its disks allow beyond one segment.
   static uint64_t EstimateMemoryBytes(const proto::TaskStep& step, uint64_t segment_bytes);
 
   // Returns OK when all rows are queued for sending or written, not yet synced.
@@ -51,12 +52,17 @@ class StepRunner {
   struct Input {
     const proto::StepInput* description;
     std::optional<RowEncoder> encoder;
+    std::optional<SourceStream> source;
+  };
+
+  struct FileOutput {
+    uint32_t row;
+    OutputStream stream;
   };
 
   // Positions are relative to the step's offset.
-  absl::Status FoldSources(uint64_t position, uint64_t size);
+  Task<absl::Status> FoldSources(uint64_t position);
   Task<absl::Status> ExchangeColumns(uint64_t position, uint64_t size);
-  absl::Status WriteOutputs(uint64_t position, uint64_t size);
 
   // `bytes` holds `row_count` rows of equal length, one after another.
   void AddToRows(const Input& input, std::string_view bytes, uint32_t row_count, uint64_t position);
@@ -64,14 +70,12 @@ class StepRunner {
 
   const proto::TaskStep& step_;
   TaskPorts& ports_;
-  BlockingPool& pool_;
   const uint64_t segment_bytes_;  // Of one row.
   std::vector<Input> source_inputs_;
   std::vector<Input> flow_inputs_;
-  std::vector<const proto::StepOutput*> file_outputs_;
+  std::vector<FileOutput> file_outputs_;
   std::vector<const proto::StepOutput*> flow_outputs_;
   std::string rows_;  // One segment of each row.
-  ChunkBuffer source_buffer_;
 };
 
 }  // namespace stripeline

@@ -1,5 +1,6 @@
 #include "node/task_run.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "node/copy_report.h"
@@ -10,6 +11,8 @@ namespace {
 
 // Stands for "no limit" when pacing is configured off.
 constexpr double kUnpacedBytesPerSecond = 1e11;
+
+constexpr Duration kDiskCheckInterval = 500ms;
 
 uint64_t GetPayloadBytes(const proto::TaskFlow& flow) {
   return flow.row_count() * flow.row_length();
@@ -22,6 +25,7 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
     : context_(context),
       request_(std::move(request)),
       incarnation_(context.incarnation),
+      io_class_(GetIoClass(task_class)),
       sizes_(sizes),
       connections_(std::move(connections)) {
   for (const proto::TaskStep& step : request_.task().steps()) {
@@ -76,22 +80,54 @@ uint64_t TaskRun::EstimateMemoryBytes(const proto::NodeTask& task, TaskBufferSiz
 }
 
 Task<void> TaskRun::Run() {
+  if (const absl::Status status = FindFiles(); !status.ok()) {
+    Fail(status);
+  } else {
+    std::vector<Task<void>> parts;
+    parts.push_back(RunParts());
+    parts.push_back(FailOnError(WatchDisks()));
+    co_await WhenAll(std::move(parts));
+  }
+  ports_.senders.clear();
+  ports_.receivers.clear();
+  ports_.sources.clear();
+  if (!ports_.status.ok()) {
+    for (OutputFile& output : ports_.outputs) co_await output.Close();
+  }
+  ports_.outputs.clear();
+}
+
+Task<void> TaskRun::RunParts() {
   std::vector<Task<void>> parts;
-  parts.push_back(FailOnError(ProduceOutputs()));
-  parts.push_back(FailOnError(VerifySources()));
+  for (OutputFile& output : ports_.outputs) parts.push_back(FailOnError(output.Open()));
+  parts.push_back(RunSteps());
+  output_reports_.resize(ports_.outputs.size());
+  source_reports_.resize(request_.task().verified_source_indexes_size());
+  for (size_t index = 0; index < output_reports_.size(); ++index) {
+    parts.push_back(FailOnError(CommitOutput(index)));
+  }
+  for (size_t index = 0; index < source_reports_.size(); ++index) {
+    parts.push_back(FailOnError(VerifyKeptSource(index)));
+  }
   for (const proto::TaskFlow* flow : outgoing_flows_) parts.push_back(FailOnError(Send(*flow)));
   for (const proto::TaskFlow* flow : incoming_flows_) parts.push_back(FailOnError(Receive(*flow)));
   co_await WhenAll(std::move(parts));
   is_finished_ = true;
   progressed_.NotifyAll();
+}
 
-  ports_.senders.clear();
-  ports_.receivers.clear();
-  if (ports_.sources.empty() && ports_.outputs.empty()) co_return;
-  co_await context_.fold_pool->Run([this] {
-    ports_.sources.clear();
-    ports_.outputs.clear();
-  });
+// A job that hangs in the kernel never reports that its disk was taken out of service.
+Task<absl::Status> TaskRun::WatchDisks() {
+  while (!has_result()) {
+    if (co_await progressed_.WaitFor(kDiskCheckInterval)) continue;
+    for (const ScannedCopy& source : ports_.sources) {
+      CO_RETURN_IF_ERROR(source.disk.disk->queue().CheckAvailable());
+    }
+    for (const OutputFile& output : ports_.outputs) {
+      CO_RETURN_IF_ERROR(AttributeToDisk(output.disk().queue().CheckAvailable()));
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 void TaskRun::Fail(const absl::Status& status) {
@@ -168,53 +204,59 @@ Task<absl::Status> TaskRun::Receive(const proto::TaskFlow& flow) {
   co_return absl::OkStatus();
 }
 
-absl::Status TaskRun::OpenFiles() {
-  for (const proto::SourceCopy& source : request_.task().sources()) {
-    ASSIGN_OR_RETURN(PieceReader reader, OpenSource(context_.store, source));
-    ports_.sources.push_back(std::move(reader));
+absl::Status TaskRun::FindFiles() {
+  const proto::NodeTask& task = request_.task();
+  for (const proto::SourceCopy& source : task.sources()) {
+    const bool is_verified =
+        std::ranges::count(task.verified_source_indexes(), ports_.sources.size()) > 0;
+    ASSIGN_OR_RETURN(ScannedCopy copy,
+                     ScannedCopy::Create(context_.disks, io_class_, source, is_verified));
+    ports_.sources.push_back(std::move(copy));
   }
-  for (const proto::OutputCopy& output : request_.task().outputs()) {
-    ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(output.copy_id()));
-    ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(output.block_id()));
-    auto writer =
-        context_.store.CreatePiece(copy_id, block_id, output.length(), SpaceClass::kMaintenance);
-    RETURN_IF_ERROR(AttributeToDisk(writer.status()));
-    ports_.outputs.push_back(*std::move(writer));
+  for (const proto::OutputCopy& output : task.outputs()) {
+    ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(context_.disks, io_class_, output));
+    ports_.outputs.push_back(std::move(file));
   }
   return absl::OkStatus();
 }
 
-Task<absl::Status> TaskRun::ProduceOutputs() {
-  const proto::NodeTask& task = request_.task();
-  if (task.steps().empty() && task.outputs().empty()) co_return absl::OkStatus();
-  CO_RETURN_IF_ERROR(co_await context_.fold_pool->Run([this] { return OpenFiles(); }));
+Task<void> TaskRun::RunSteps() {
   std::vector<Task<void>> steps;
-  for (const proto::TaskStep& step : task.steps()) steps.push_back(FailOnError(RunStep(step)));
-  co_await WhenAll(std::move(steps));
-  for (const std::unique_ptr<PieceWriter>& writer : ports_.outputs) {
-    CO_RETURN_IF_ERROR(ports_.status);
-    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.write_pool.Run([&] {
-      return CommitOutput(context_.store, *writer);
-    }));
-    output_reports_.push_back(std::move(report));
+  for (const proto::TaskStep& step : request_.task().steps()) {
+    steps.push_back(FailOnError(RunStep(step)));
   }
-  co_return absl::OkStatus();
+  co_await WhenAll(std::move(steps));
+  steps_ended_.Set();
 }
 
 Task<absl::Status> TaskRun::RunStep(const proto::TaskStep& step) {
-  StepRunner runner(step, ports_, *context_.fold_pool, sizes_.segment_bytes);
+  StepRunner runner(context_.executors.task, step, ports_, sizes_.segment_bytes);
   co_return co_await runner.Run();
 }
 
-Task<absl::Status> TaskRun::VerifySources() {
-  for (const uint32_t index : request_.task().verified_source_indexes()) {
-    CO_RETURN_IF_ERROR(ports_.status);
-    const proto::SourceCopy& source = request_.task().sources(static_cast<int>(index));
-    CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await context_.scan_pool->Run([&] {
-      return VerifySource(context_.store, source);
-    }));
-    source_reports_.push_back(std::move(report));
-  }
+Task<absl::Status> TaskRun::CommitOutput(size_t index) {
+  co_await steps_ended_.Wait();
+  CO_RETURN_IF_ERROR(ports_.status);
+  CO_ASSIGN_OR_RETURN(output_reports_[index], co_await ports_.outputs[index].Commit());
+  co_return absl::OkStatus();
+}
+
+bool TaskRun::IsFoldedFromStart(uint32_t source_index) const {
+  return std::ranges::any_of(request_.task().steps(), [&](const proto::TaskStep& step) {
+    return step.offset() == 0 && std::ranges::any_of(step.inputs(), [&](const auto& input) {
+             return input.has_source_index() && input.source_index() == source_index;
+           });
+  });
+}
+
+Task<absl::Status> TaskRun::VerifyKeptSource(size_t index) {
+  const uint32_t source_index = request_.task().verified_source_indexes(static_cast<int>(index));
+  // What a step reads is digested on the way.
+  if (IsFoldedFromStart(source_index)) co_await steps_ended_.Wait();
+  CO_RETURN_IF_ERROR(ports_.status);
+  const uint32_t crc32c = request_.task().sources(static_cast<int>(source_index)).crc32c();
+  CO_ASSIGN_OR_RETURN(source_reports_[index],
+                      co_await VerifySource(ports_.sources[source_index], crc32c));
   co_return absl::OkStatus();
 }
 

@@ -12,6 +12,10 @@
 
 namespace stripeline {
 
+constexpr IoClass GetIoClass(TaskClass task_class) {
+  return task_class == TaskClass::kArchival ? IoClass::kArchival : IoClass::kRepair;
+}
+
 struct TaskBufferSizes {
   uint64_t segment_bytes = 0;  // Of all rows of a step.
   uint64_t queue_bytes = 0;    // Of each flow.
@@ -32,7 +36,8 @@ class TaskRun {
   // Returns an upper bound of the memory that `task` needs, whatever the length of its pieces.
   static uint64_t EstimateMemoryBytes(const proto::NodeTask& task, TaskBufferSizes sizes);
 
-  // Runs the flows, steps and verifications. Returns when all have ended and the files are closed.
+  // Runs the flows, steps and verifications. Returns when all have ended and unfinished files are
+  // removed.
   Task<void> Run();
 
   // Resets every socket before it returns, and makes Run end. The first error is kept.
@@ -53,14 +58,19 @@ class TaskRun {
 
  private:
   void AddSender(const proto::TaskFlow& flow, TaskClass task_class);
-  absl::Status OpenFiles();
+  absl::Status FindFiles();
+  bool IsFoldedFromStart(uint32_t source_index) const;
 
+  Task<void> RunParts();
+  Task<absl::Status> WatchDisks();
   Task<void> FailOnError(Task<absl::Status> work);
   Task<absl::Status> Send(const proto::TaskFlow& flow);
   Task<absl::Status> Receive(const proto::TaskFlow& flow);
-  Task<absl::Status> ProduceOutputs();
+  Task<void> RunSteps();
+  Task<absl::Status> CommitOutput(size_t index);
   Task<absl::Status> RunStep(const proto::TaskStep& step);
-  Task<absl::Status> VerifySources();
+  // `index` is into NodeTask::verified_source_indexes.
+  Task<absl::Status> VerifyKeptSource(size_t index);
 
   bool has_result() const { return is_finished_ || !ports_.status.ok(); }
   proto::RunTaskResponse MakeResponse() const;
@@ -68,6 +78,7 @@ class TaskRun {
   NodeContext& context_;
   const proto::RunTaskRequest request_;
   const uint64_t incarnation_;
+  const IoClass io_class_;
   const TaskBufferSizes sizes_;
   const ConnectionOwners connections_;
   std::vector<const proto::TaskFlow*> incoming_flows_;
@@ -76,6 +87,7 @@ class TaskRun {
 
   size_t sent_flow_count_ = 0;
   bool is_finished_ = false;
+  Event steps_ended_;
   std::vector<proto::CopyReport> output_reports_;
   std::vector<proto::CopyReport> source_reports_;
   Condition progressed_;

@@ -82,13 +82,15 @@ class TaskServiceTest : public testing::Test {
   void ExpectNothingLeft() {
     WaitUntil([&] { return cluster_.context(kReceiver).metrics.running_tasks.Value() == 0; });
     EXPECT_TRUE(std::filesystem::is_empty(cluster_.GetDirectory(kReceiver) / "incoming"));
-    EXPECT_EQ(cluster_.context(kReceiver).store.GetUsage()->free_bytes, kCapacityBytes);
+    EXPECT_EQ(
+        cluster_.disk(kReceiver).store().GetUsage().GetAvailableBytes(SpaceClass::kMaintenance),
+        kCapacityBytes);
   }
 
   double GetSentBytes() { return cluster_.context(kSender).metrics.archival.sent_bytes.Value(); }
   CopyId source_id() const { return bindings_.inputs[0].copy_ids[0]; }
-  std::filesystem::path GetSourcePath() const {
-    return cluster_.GetDirectory(kSender) / "pieces" / source_id().ToHex();
+  std::filesystem::path GetSourcePath() {
+    return cluster_.disk(kSender).store().GetPiecePath(source_id());
   }
 
   NodeCluster cluster_{2, {.task_memory_bytes = kTaskMemoryBytes}, kCapacityBytes};
@@ -213,9 +215,11 @@ TEST_F(TaskServiceTest, AnAbsentSourceIsNamedByTasksAndByVerification) {
 }
 
 TEST_F(TaskServiceTest, AFullDiskIsNamed) {
-  const auto reservation = cluster_.context(kReceiver)
-                               .store.CreatePiece({1, 1}, {1, 1}, kCapacityBytes - 8 * kMiB)
-                               .value();
+  const auto reservation =
+      cluster_.disk(kReceiver)
+          .store()
+          .CreatePiece({1, 1}, {1, 1}, kCapacityBytes - 8 * kMiB, SpaceClass::kMaintenance)
+          .value();
   responses_ = cluster_.Run(cluster_.RunTasks(requests_));
   EXPECT_TRUE(WaitForFailure(kReceiver).disk_full());
 }

@@ -1,50 +1,75 @@
 #pragma once
 
+// Blocking file operations. On a thread of a DiskQueue, each system call is a request of that
+// queue.
+//
+// Errors name the path. A full disk is ResourceExhausted, an absent file NotFound, and a lack of
+// descriptors or memory Unavailable. Every other error is DataLoss, because file systems report
+// damage under many numbers, such as EIO, EUCLEAN, EBADMSG and ELOOP.
+
+#include <sys/statvfs.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
 namespace stripeline {
 
-// Converts errno. A full disk is ResourceExhausted, an absent file NotFound, and a lack of
-// descriptors or memory Unavailable. Every other error is DataLoss, because file systems report
-// damage under many numbers, such as EIO, EUCLEAN, EBADMSG and ELOOP.
-absl::Status MakeFileError(const char* operation, const std::filesystem::path& path);
-
-// An open file or directory. Calls block and may run concurrently. Errors name the path and have
-// the codes of MakeFileError.
+// An open file or directory. Const calls may run concurrently.
 class File {
  public:
   // `flags` are those of open(2). A new file is readable by its owner only.
   static absl::StatusOr<File> Open(std::filesystem::path path, int flags);
 
+  // Makes ReadRange read the disk, and leave nothing in the page cache.
+  void BypassPageCache();
+
+  // Returns the range, cut at the end of the file, as a part of `buffer`.
+  absl::StatusOr<std::span<char>> ReadRange(uint64_t offset, uint64_t length,
+                                            std::string& buffer) const;
   // Fills `buffer`, or returns DataLoss if the file ends first.
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const;
+  // On a thread of a DiskQueue, long writes go to the disk at once, so that Sync stays short.
   absl::Status WriteAt(uint64_t offset, std::string_view bytes) const;
   absl::StatusOr<uint64_t> GetSize() const;
 
-  // Starts writing a range to the disk, so that a later Sync has less to wait for.
-  void StartWriteback(uint64_t offset, uint64_t length) const;
   absl::Status Sync() const;
-
-  // Evicts the synced pages from the page cache, so that the next read comes from the disk.
+  // Evicts the synced pages from the page cache.
   void DropCachedPages() const;
 
   int descriptor() const { return descriptor_.get(); }
   const std::filesystem::path& path() const { return path_; }
 
  private:
+  enum class CacheMode : uint8_t { kCached, kDirect, kEvicted };
+
   explicit File(std::filesystem::path path) : path_(std::move(path)) {}
 
-  absl::Status MakeError(const char* operation) const { return MakeFileError(operation, path_); }
+  // Returns the number of bytes read, which is less only at the end of the file.
+  absl::StatusOr<uint64_t> ReadUpTo(uint64_t offset, std::span<char> buffer) const;
 
   FileDescriptor descriptor_;
   std::filesystem::path path_;
+  CacheMode cache_mode_ = CacheMode::kCached;
 };
+
+absl::StatusOr<uint64_t> GetFileSize(const std::filesystem::path& path);
+absl::StatusOr<struct statvfs> GetFileSystemAttributes(const std::filesystem::path& path);
+// Returns the names in inode order, in which the disk reads their attributes fastest.
+absl::StatusOr<std::vector<std::string>> ListFileNames(const std::filesystem::path& directory);
+
+// An existing directory is no error.
+absl::Status MakeDirectory(const std::filesystem::path& path);
+absl::Status SyncFile(const std::filesystem::path& path);
+absl::Status RenameFile(const std::filesystem::path& from, const std::filesystem::path& to);
+// Returns whether it removed a file. A damaged inode, which no retry would remove, is only logged.
+absl::StatusOr<bool> RemoveFile(const std::filesystem::path& path);
 
 }  // namespace stripeline

@@ -1,7 +1,6 @@
 #include "store/piece_assembler.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -32,11 +31,7 @@ absl::Status ValidatePart(const PiecePart& part) {
       kMaxPiecePartBytes, kMaxPieceBytes, part.offset, size, length));
 }
 
-absl::Status CheckSamePiece(const PieceInfo& existing, const PieceInfo& requested) {
-  if (existing.block_id == requested.block_id && existing.length == requested.length &&
-      existing.crc32c == requested.crc32c) {
-    return absl::OkStatus();
-  }
+absl::Status MakeConflictError(const PieceInfo& existing, const PieceInfo& requested) {
   return absl::AlreadyExistsError(
       absl::StrFormat("WritePart: the copy has other contents: existing {%s} requested {%s}",
                       FormatPieceInfo(existing), FormatPieceInfo(requested)));
@@ -48,12 +43,10 @@ struct PieceAssembler::Assembly {
   TimePoint last_part_at;  // Guarded by the assembler's mutex.
 
   std::mutex mutex;
-  PieceInfo piece;
   // Null before the first part, after an error and at the end.
   std::unique_ptr<PieceWriter> writer;
   std::vector<bool> has_chunk;
   uint64_t missing_chunk_count = 0;
-  std::optional<uint32_t> crc32c;
 };
 
 absl::StatusOr<bool> PieceAssembler::WritePart(const PiecePart& part, TimePoint now) {
@@ -91,32 +84,32 @@ absl::StatusOr<bool> PieceAssembler::AddPart(Assembly& assembly, const PiecePart
       return true;
     }
     ASSIGN_OR_RETURN(assembly.writer, std::move(writer));
-    assembly.piece = piece;
     assembly.missing_chunk_count = CountChunks(piece.length);
     assembly.has_chunk.assign(assembly.missing_chunk_count, false);
   }
-  assembly.piece.crc32c = piece.crc32c;
-  RETURN_IF_ERROR(CheckSamePiece(assembly.piece, piece));
-  RETURN_IF_ERROR(assembly.writer->WriteChunks(part.offset, part.bytes, part.checksums));
+  if (assembly.writer->info() != piece) return MakeConflictError(assembly.writer->info(), piece);
+  RETURN_IF_ERROR(VerifyChunkChecksums(piece.block_id, part.offset, part.bytes, part.checksums));
+  RETURN_IF_ERROR(assembly.writer->WritePayload(part.offset, part.bytes));
 
   const uint64_t end_chunk = CountChunks(part.offset + part.bytes.size());
   for (uint64_t chunk = part.offset / kChunkBytes; chunk < end_chunk; ++chunk) {
     if (!assembly.has_chunk[chunk]) --assembly.missing_chunk_count;
     assembly.has_chunk[chunk] = true;
   }
-  if (EndsPiece(part)) assembly.crc32c = piece.crc32c;
-  if (assembly.missing_chunk_count > 0 || !assembly.crc32c) return false;
-  RETURN_IF_ERROR(assembly.writer->Commit(*assembly.crc32c));
+  if (assembly.missing_chunk_count > 0) return false;
+  RETURN_IF_ERROR(assembly.writer->Commit());
   return true;
 }
 
 // Answers a part that was repeated after its copy was finished.
 absl::Status PieceAssembler::ConfirmStored(const PiecePart& part) const {
   ASSIGN_OR_RETURN(const PieceReader stored, store_.OpenPiece(part.piece.copy_id));
-  PieceInfo requested = part.piece;
-  if (!EndsPiece(part)) requested.crc32c = stored.info().crc32c;
-  RETURN_IF_ERROR(CheckSamePiece(stored.info(), requested));
-  return store_.SyncPieceDirectory();
+  if (stored.info() != part.piece) return MakeConflictError(stored.info(), part.piece);
+  ChunkBuffer buffer;
+  ASSIGN_OR_RETURN(const std::string_view bytes,
+                   stored.ReadVerified(part.offset, part.bytes.size(), buffer));
+  if (bytes != part.bytes) return MakeConflictError(stored.info(), part.piece);
+  return store_.SyncPieceEntry(part.piece.copy_id);
 }
 
 void PieceAssembler::DropIdle(TimePoint cutoff) {

@@ -14,7 +14,7 @@
 
 namespace stripeline {
 
-// Whole chunks of a new copy. `piece.crc32c` is read only from the part that ends the piece.
+// Whole chunks of a new copy.
 struct PiecePart {
   PieceInfo piece;
   uint64_t offset = 0;

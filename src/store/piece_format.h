@@ -1,48 +1,75 @@
 #pragma once
 
-// The layout of a piece file: payload, chunk checksums, footer. See docs/on-disk-format.md.
+// The layout of a piece file: a header, then one cell for each chunk of the payload. A cell is two
+// checksum slots and the chunk. An append that continues a chunk uses the slot that the last sync
+// did not, so no synced byte ever changes. See docs/on-disk-format.md.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/saturating.h"
 #include "base/status.h"
 #include "coding/checksum.h"
 
 namespace stripeline {
 
-inline constexpr uint32_t kPieceFormatVersion = 1;
-inline constexpr uint64_t kPieceFooterBytes = 60;
+inline constexpr uint32_t kPieceFormatVersion = 2;
+inline constexpr uint64_t kPieceHeaderBytes = 48;
+inline constexpr uint64_t kSlotBytes = 6;
+inline constexpr uint64_t kCellSlotsBytes = 2 * kSlotBytes;
+inline constexpr uint64_t kCellBytes = kCellSlotsBytes + kChunkBytes;
 
-// The contents of a footer.
+// A copy, or the prefix of it that a block record describes.
 struct PieceInfo {
   CopyId copy_id;
   BlockId block_id;
   uint64_t length = 0;
-  uint32_t crc32c = 0;
 
   bool operator==(const PieceInfo&) const = default;
 };
 
-// Returns the file offset of the checksum of the chunk at the aligned `payload_offset`.
-constexpr uint64_t GetChecksumOffset(uint64_t length, uint64_t payload_offset) {
-  return length + payload_offset / kChunkBytes * kChunkChecksumBytes;
-}
-
-constexpr uint64_t GetFooterOffset(uint64_t length) {
-  return GetChecksumOffset(length, AlignUpToChunk(length));
+// Returns the file offset of the cell that holds `payload_offset`.
+constexpr uint64_t GetCellOffset(uint64_t payload_offset) {
+  return kPieceHeaderBytes + (payload_offset / kChunkBytes * kCellBytes);
 }
 
 constexpr uint64_t GetPieceFileSize(uint64_t length) {
-  return GetFooterOffset(length) + kPieceFooterBytes;
+  return kPieceHeaderBytes + length + (CountChunks(length) * kCellSlotsBytes);
 }
 
-std::string EncodePieceFooter(const PieceInfo& info);
+// Returns the payload length of a file of `file_size` bytes.
+constexpr uint64_t GetStoredLength(uint64_t file_size) {
+  const uint64_t bytes = SubtractSaturating(file_size, kPieceHeaderBytes);
+  return (bytes / kCellBytes * kChunkBytes) +
+         SubtractSaturating(bytes % kCellBytes, kCellSlotsBytes);
+}
 
-// Decodes the last kPieceFooterBytes of a file of `file_size` bytes. Returns DataLoss if they are
-// damaged, do not fit the size or are of another format version.
-absl::StatusOr<PieceInfo> DecodePieceFooter(std::string_view bytes, uint64_t file_size);
+std::string EncodePieceHeader(CopyId copy_id, BlockId block_id);
+
+// Returns the block that the start of a file names. Returns DataLoss if the header is damaged, of
+// another format version or of a copy other than `copy_id`.
+absl::StatusOr<BlockId> DecodePieceHeader(std::string_view bytes, CopyId copy_id);
+
+// Appends the cells of `bytes`, which starts at the chunk-aligned `offset` of the block. Each uses
+// its first slot.
+void AppendCells(BlockId block_id, uint64_t offset, std::string_view bytes, std::string& cells);
+
+// Makes slot `slot_index` of `cell` cover all of the cell's payload, which starts at `offset`.
+void FillSlot(BlockId block_id, uint64_t offset, size_t slot_index, std::string& cell);
+
+// A prefix of a cell's payload and its checksum, as views of the cell.
+struct StoredChunk {
+  std::string_view bytes;
+  std::string_view checksum;
+};
+
+// Returns a chunk of at least `min_length` bytes, or nullopt if no slot covers that many. The
+// caller still has to verify it.
+std::optional<StoredChunk> DecodeCell(BlockId block_id, uint64_t offset, std::string_view cell,
+                                      uint64_t min_length);
 
 // Returns the fields of `info` as "name=value" pairs.
 std::string FormatPieceInfo(const PieceInfo& info);

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/status.h"
-#include "coding/fingerprint.h"
 #include "store/file.h"
 #include "store/piece_format.h"
 
@@ -17,35 +18,40 @@ struct ChunkBuffer {
   std::string checksums;
 };
 
-// A finished piece file with a valid footer. Calls block and may run concurrently. The file stays
-// readable after it is deleted.
+// An open piece file of either format version. Const calls block and may run concurrently. The file
+// stays readable after it is deleted.
 class PieceReader {
  public:
-  // Returns DataLoss if the footer is damaged or names a copy other than `copy_id`.
+  // Reads the header. Returns DataLoss if it is damaged or names a copy other than `copy_id`.
   static absl::StatusOr<PieceReader> Open(File file, CopyId copy_id);
+  // Reads nothing. A file that is shorter or of another block fails when it is read.
+  static PieceReader OpenAs(File file, const PieceInfo& info);
+  static absl::StatusOr<PieceReader> OpenVersion1(File file, CopyId copy_id);
 
+  // The length may exceed the block's, since bytes are appended before they are committed.
   const PieceInfo& info() const { return info_; }
 
-  // Reads the chunks that overlap the range, up to the end of the piece, without verifying them.
+  // Reads the chunks that overlap the range, in one access, without verifying them. The last one
+  // may end anywhere after the range. Returns DataLoss if the piece ends before the range.
   absl::Status ReadChunks(uint64_t offset, uint64_t length, ChunkBuffer& buffer) const;
 
-  // Returns the range, which must lie within the piece, as a view of `buffer`. Returns DataLoss if
-  // it does not match its write-time checksums.
+  // Returns the range as a view of `buffer`. Returns DataLoss if it does not match its write-time
+  // checksums.
   absl::StatusOr<std::string_view> ReadVerified(uint64_t offset, uint64_t length,
                                                 ChunkBuffer& buffer) const;
 
-  // Reads the whole piece from the disk, not from the page cache, checks every checksum and returns
-  // its digests.
-  absl::StatusOr<PieceDigester> Verify() const;
-
  private:
-  PieceReader(File file, const PieceInfo& info) : file_(std::move(file)), info_(info) {}
+  PieceReader(File file, const PieceInfo& info, bool is_version_1)
+      : file_(std::move(file)), info_(info), is_version_1_(is_version_1) {}
+
+  // `begin` is chunk-aligned.
+  absl::Status ReadCells(uint64_t begin, uint64_t end, ChunkBuffer& buffer) const;
+  absl::Status ReadVersion1Chunks(uint64_t begin, uint64_t end, ChunkBuffer& buffer) const;
+  absl::Status MakeTruncationError(uint64_t offset) const;
 
   File file_;
   PieceInfo info_;
+  bool is_version_1_;
 };
-
-// The size of the reads that go through a whole piece.
-inline constexpr uint64_t kScanBytes = 32 * kChunkBytes;
 
 }  // namespace stripeline

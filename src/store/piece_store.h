@@ -2,8 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -13,29 +16,20 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "store/file.h"
+#include "store/disk_space.h"
 #include "store/piece_reader.h"
 #include "store/piece_writer.h"
 #include "store/recent_set.h"
 
 namespace stripeline {
 
-// Customer writes fail first. The rest of a disk is the reserve, with which archival, compaction
-// and repair free space again.
-enum class SpaceClass : uint8_t { kCustomer, kMaintenance };
+enum class CachePolicy : uint8_t { kUse, kBypass };
 
-struct StoreUsage {
-  uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;     // Finished copies, rounded up to file system blocks.
-  uint64_t free_bytes = 0;     // What new copies of any class may still take.
-  uint64_t reserve_bytes = 0;  // What SpaceClass::kMaintenance may take in addition.
-  uint64_t piece_count = 0;
-};
-
-// Stores one node's immutable, checksummed pieces, one file per copy. The directory is the only
-// index, so memory does not grow with the number of pieces.
+// Stores one disk's checksummed pieces, one file per copy. The directories are the only index, so
+// memory does not grow with the number of pieces.
 //
-// Thread-safe; every call blocks on the disk. The store must outlive its writers.
+// Thread-safe. Every call but GetUsage blocks on the disk, and none holds a lock while it does. The
+// store must outlive its writers.
 class PieceStore {
  public:
   // Creates the directories, removes unfinished copies and counts the used space. Never removes a
@@ -43,56 +37,76 @@ class PieceStore {
   static absl::StatusOr<std::unique_ptr<PieceStore>> Open(const std::filesystem::path& directory,
                                                           std::optional<uint64_t> capacity_bytes);
 
-  // Returns NotFound if the copy is absent, or DataLoss if its footer is damaged.
+  // Reads which block the copy holds. Returns NotFound if it is absent, or DataLoss.
   absl::StatusOr<PieceReader> OpenPiece(CopyId copy_id) const;
 
-  // As above, and returns DataLoss unless the footer equals `expected`.
-  absl::StatusOr<PieceReader> OpenPiece(const PieceInfo& expected) const;
+  // Opens a copy whose block and least length are known, without an access to the disk.
+  absl::StatusOr<PieceReader> OpenPiece(const PieceInfo& expected, CachePolicy cache_policy) const;
 
   // Reserves space for a new copy. Returns ResourceExhausted if there is none, AlreadyExists if the
   // copy exists or is being written, and FailedPrecondition if it was deleted recently.
   absl::StatusOr<std::unique_ptr<PieceWriter>> CreatePiece(CopyId copy_id, BlockId block_id,
                                                            uint64_t length, SpaceClass space_class);
 
-  // Removes tombstoned copies and logs each with `cause`. Returns OK only after the removals are
-  // synced. Absent copies are no error, nor is a damaged inode that cannot be removed. A writer of
-  // one of them can no longer commit.
+  // Removes tombstoned copies and logs each with `cause`. Absent copies are no error. A writer of
+  // one of them can no longer commit or append. The removals are not synced: a file that a power
+  // loss brings back is unknown to `meta`, and the reconcile at the next start finds it.
   absl::Status DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause);
 
-  // Makes every copy that is visible now durable. After one failure, this and every commit and
-  // delete fail until the store is opened again.
-  absl::Status SyncPieceDirectory() const;
+  // Makes a visible copy durable. After one failure, this and every commit fail until the store is
+  // opened again.
+  absl::Status SyncPieceEntry(CopyId copy_id) const;
 
   absl::StatusOr<bool> ContainsPiece(CopyId copy_id) const;
-  // Returns all finished copies, sorted.
-  absl::StatusOr<std::vector<CopyId>> ListPieces() const;
-  absl::StatusOr<StoreUsage> GetUsage() const;
+  // Returns the first `limit` finished copies after `start_after`, sorted.
+  absl::StatusOr<std::vector<CopyId>> ListPieces(
+      std::optional<CopyId> start_after = std::nullopt,
+      size_t limit = std::numeric_limits<size_t>::max()) const;
+
+  // Other users of the file system are seen as of the last write or RefreshUsage.
+  StoreUsage GetUsage() const;
+  absl::Status RefreshUsage();
+
+  // Returns where a copy of the current format is.
+  std::filesystem::path GetPiecePath(CopyId copy_id) const;
 
  private:
+  friend class PieceAppender;
   friend class PieceWriter;
 
-  PieceStore(File pieces, File incoming, std::optional<uint64_t> capacity_bytes);
+  static constexpr size_t kSubdirectoryCount = 256;
 
-  absl::Status CountUsedSpace();
-  absl::StatusOr<std::optional<uint64_t>> GetStoredBytes(CopyId copy_id) const;
+  struct StoredFile {
+    std::filesystem::path path;
+    uint64_t allocated_bytes = 0;
+    absl::Status damage;  // Why the attributes are unreadable.
+  };
+
+  PieceStore(const std::filesystem::path& directory, std::optional<uint64_t> capacity_bytes);
+
+  absl::Status Load();
+  std::filesystem::path GetSubdirectory(size_t index) const;
+  std::optional<StoredFile> FindFile(CopyId copy_id) const;
+  absl::StatusOr<PieceReader> OpenReader(CopyId copy_id, const PieceInfo* expected,
+                                         CachePolicy cache_policy) const;
   absl::Status DeletePiece(CopyId copy_id, std::string_view cause);
-  // These two require `mutex_`.
-  absl::StatusOr<StoreUsage> GetUsageLocked() const;
-  absl::Status CheckNotDeleted(CopyId copy_id) const;
+  absl::Status SyncDirectoryOrStop(const std::filesystem::path& directory) const;
+  // Requires `mutex_`.
+  absl::Status CheckWritable(CopyId copy_id, uint64_t bytes, SpaceClass space_class) const;
 
   absl::Status ReserveIncoming(const PieceInfo& info, SpaceClass space_class);
-  absl::Status PublishIncoming(const PieceInfo& info);
-  void ReleaseIncoming(const PieceInfo& info);
+  absl::Status PublishIncoming(CopyId copy_id);
+  void ReleaseIncoming(CopyId copy_id, bool has_file);
+  absl::Status ReserveGrowth(const PieceInfo& info, uint64_t added_length);
 
-  const File pieces_;
-  const File incoming_;
-  const std::optional<uint64_t> capacity_bytes_;
+  const std::filesystem::path pieces_;
+  const std::filesystem::path incoming_;
+  // Whether each subdirectory exists and its entry is synced.
+  std::array<std::atomic<bool>, kSubdirectoryCount> has_subdirectory_{};
 
   mutable std::mutex mutex_;
   mutable absl::Status directory_sync_status_;
-  uint64_t used_bytes_ = 0;
-  uint64_t reserved_bytes_ = 0;
-  uint64_t piece_count_ = 0;
+  DiskSpace space_;
   // The space that each unfinished copy has reserved.
   absl::flat_hash_map<CopyId, uint64_t> reservations_;
   // A write that arrives later than this memory reaches leaves a file that `meta` does not know,

@@ -1,13 +1,15 @@
 #include "store/piece_store.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/endian/buffers.hpp>
 #include <fstream>
+#include <random>
 
 #include "config/files.h"
 #include "store/piece_assembler.h"
+#include "store/piece_scanner.h"
 #include "tests/support/test_data.h"
 
 namespace stripeline {
@@ -33,7 +35,7 @@ class PieceStoreTest : public testing::Test {
   absl::StatusOr<bool> WritePart(uint64_t offset, uint64_t size, CopyId copy_id = kCopy) {
     const std::string_view bytes = std::string_view(contents_).substr(offset, size);
     return assembler_->WritePart(
-        {.piece = {copy_id, kBlock, contents_.size(), ComputeCrc32c(contents_)},
+        {.piece = {copy_id, kBlock, contents_.size()},
          .offset = offset,
          .bytes = bytes,
          .checksums = ComputeChunkChecksums(kBlock, AlignDownToChunk(offset), bytes)},
@@ -45,11 +47,15 @@ class PieceStoreTest : public testing::Test {
   }
 
   absl::Status Verify() const {
-    ASSIGN_OR_RETURN(const PieceReader reader, store_->OpenPiece(kCopy));
-    return reader.Verify().status();
+    PieceScanner scanner(*store_, {kCopy, kBlock, contents_.size()}, /*needs_digests=*/true);
+    for (bool is_complete = false; !is_complete;) {
+      ASSIGN_OR_RETURN(is_complete, scanner.DigestMore(kChunkBytes));
+    }
+    EXPECT_EQ(scanner.digests().GetFingerprint(), ComputeFingerprint(contents_));
+    return absl::OkStatus();
   }
 
-  fs::path GetPiecePath() const { return directory_.path() / "pieces" / kCopy.ToHex(); }
+  fs::path GetPiecePath() const { return store_->GetPiecePath(kCopy); }
   bool HasUnfinishedFiles() const { return !fs::is_empty(directory_.path() / "incoming"); }
 
   TemporaryDirectory directory_;
@@ -62,11 +68,54 @@ TEST_F(PieceStoreTest, FileHasTheDocumentedLayout) {
   contents_ = "123456789";
   ASSERT_TRUE(WriteAll().value());
   const std::string file = ReadWholeFile(GetPiecePath(), kChunkBytes).value();
-  ASSERT_EQ(file.size(), 9 + 4 + 60);
-  EXPECT_EQ(file.substr(0, 9), contents_);
-  EXPECT_EQ(EncodeHex(file.substr(13, 48)),
-            kCopy.ToHex() + kBlock.ToHex() + "0900000000000000" + "839206e3" + "01000000");
-  EXPECT_EQ(file.substr(65), "STRPLINE");
+  EXPECT_EQ(directory_.path() / "pieces" / "00" / kCopy.ToHex(), GetPiecePath());
+  EXPECT_EQ(file.substr(0, 8), "STRPLINE");
+  EXPECT_EQ(EncodeHex(file.substr(8, 36)), "02000000" + kCopy.ToHex() + kBlock.ToHex());
+  EXPECT_EQ(EncodeHex(file.substr(48, 12)),
+            "0900" + EncodeHex(ComputeChunkChecksums(kBlock, 0, contents_)) + "000000000000");
+  EXPECT_EQ(file.substr(60), contents_);
+}
+
+TEST_F(PieceStoreTest, ReadsListsAndDeletesAFileOfVersion1) {
+  contents_ = "123456789";
+  const std::string footer = kCopy.ToBytes() + kBlock.ToBytes() +
+                             std::string("\x09\0\0\0\0\0\0\0\x83\x92\x06\xe3\x01\0\0\0", 16);
+  const boost::endian::little_uint32_buf_t footer_crc32c(ComputeCrc32c(footer));
+  std::ofstream(directory_.path() / "pieces" / kCopy.ToHex())
+      << contents_ << ComputeChunkChecksums(kBlock, 0, contents_) << footer
+      << std::string_view(reinterpret_cast<const char*>(footer_crc32c.data()), 4) << "STRPLINE";
+  Reopen();
+  EXPECT_TRUE(Verify().ok());
+  EXPECT_TRUE(WriteAll().value());
+  EXPECT_THAT(store_->ListPieces().value(), testing::ElementsAre(kCopy));
+  ASSERT_TRUE(store_->DeletePieces({&kCopy, 1}, "test").ok());
+  EXPECT_EQ(store_->GetUsage().used_bytes, 0);
+  EXPECT_TRUE(absl::IsNotFound(Verify()));
+}
+
+TEST_F(PieceStoreTest, ListsPagesAcrossSubdirectories) {
+  contents_ = "1";
+  const std::vector<CopyId> ids = {{1, 1}, {1, 2}, {uint64_t{7} << 56, 1}, {~uint64_t{0}, 1}};
+  for (const CopyId copy_id : ids) ASSERT_TRUE(WriteAll(copy_id).value());
+  EXPECT_EQ(store_->ListPieces().value(), ids);
+  EXPECT_THAT(store_->ListPieces(ids[0], 2).value(), testing::ElementsAre(ids[1], ids[2]));
+}
+
+TEST_F(PieceStoreTest, WritesUnalignedRangesInAnyOrder) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges = {{0, 10},   {10, 20},     {30, 4066},
+                                                       {4096, 1}, {4097, 4100}, {8197, 95}};
+  for (int round = 0; round < 50; ++round) {
+    std::ranges::shuffle(ranges, std::mt19937(round));
+    fs::remove(GetPiecePath());
+    Reopen();
+    const auto writer =
+        store_->CreatePiece(kCopy, kBlock, contents_.size(), SpaceClass::kMaintenance).value();
+    for (const auto& [offset, size] : ranges) {
+      ASSERT_TRUE(writer->WritePayload(offset, contents_.substr(offset, size)).ok());
+    }
+    ASSERT_TRUE(writer->Commit().ok());
+    ASSERT_TRUE(Verify().ok());
+  }
 }
 
 TEST_F(PieceStoreTest, PartsMayArriveOutOfOrderAndRepeatedly) {
@@ -98,20 +147,20 @@ TEST_F(PieceStoreTest, RejectsMisalignedOrDamagedParts) {
 
 TEST_F(PieceStoreTest, NeverOverwritesAFinishedCopy) {
   ASSERT_TRUE(WriteAll().value());
-  const PieceInfo original = store_->OpenPiece(kCopy)->info();
   contents_[0] ^= 1;
   EXPECT_TRUE(absl::IsAlreadyExists(WriteAll().status()));
-  EXPECT_TRUE(store_->OpenPiece(original).ok());
+  contents_[0] ^= 1;
+  EXPECT_TRUE(Verify().ok());
 }
 
 TEST_F(PieceStoreTest, DetectsAFlippedBitInEveryRegionAndAnyTruncation) {
   ASSERT_TRUE(WriteAll().value());
   const std::string original = ReadWholeFile(GetPiecePath(), kCapacityBytes).value();
-  std::vector<size_t> offsets = {0, kChunkBytes};
-  for (size_t offset = contents_.size() - 1; offset < original.size(); ++offset) {
-    offsets.push_back(offset);
-  }
-  for (const size_t offset : offsets) {
+  for (size_t offset = 0; offset < original.size(); ++offset) {
+    const size_t cell_position = (offset - kPieceHeaderBytes) % kCellBytes;
+    const bool is_in_unused_slot = offset >= kPieceHeaderBytes && cell_position / kSlotBytes == 1;
+    const bool is_inside_chunk = offset > 100 && cell_position > 20 && cell_position < kChunkBytes;
+    if (is_in_unused_slot || (is_inside_chunk && offset + 1 < original.size())) continue;
     std::string damaged = original;
     damaged[offset] ^= 2;
     std::ofstream(GetPiecePath()) << damaged;
@@ -131,12 +180,12 @@ TEST_F(PieceStoreTest, RejectsAFileOfAnotherCopy) {
 TEST_F(PieceStoreTest, RestartRemovesOnlyUnfinishedFiles) {
   ASSERT_TRUE(WriteAll().value());
   const CopyId truncated(7, 8);
-  std::ofstream(directory_.path() / "pieces" / truncated.ToHex()).flush();
+  std::ofstream(store_->GetPiecePath(truncated)).flush();
   std::ofstream(directory_.path() / "incoming" / CopyId(5, 6).ToHex()) << "partial";
   Reopen();
   EXPECT_FALSE(HasUnfinishedFiles());
   EXPECT_THAT(store_->ListPieces().value(), testing::ElementsAre(kCopy, truncated));
-  EXPECT_EQ(store_->GetUsage()->used_bytes, 3 * kChunkBytes);
+  EXPECT_EQ(store_->GetUsage().used_bytes, 3 * kChunkBytes);
 }
 
 TEST_F(PieceStoreTest, DeleteStopsWritesInProgressAndLateOnes) {
@@ -148,25 +197,17 @@ TEST_F(PieceStoreTest, DeleteStopsWritesInProgressAndLateOnes) {
   EXPECT_FALSE(HasUnfinishedFiles());
 }
 
-// Returns the descriptor with which this process has `path` open, or -1.
-int FindDescriptor(const fs::path& path) {
-  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
-    std::error_code ignored;
-    if (fs::equivalent(entry.path(), path, ignored)) return std::stoi(entry.path().filename());
-  }
-  return -1;
-}
-
 TEST_F(PieceStoreTest, RetryDoesNotConfirmACopyWhoseDirectorySyncFailed) {
-  // An O_PATH descriptor works for rename and stat, and fails fsync.
-  const fs::path path = directory_.path() / "pieces";
-  const int descriptor = FindDescriptor(path);
-  ASSERT_EQ(dup2(File::Open(path, O_PATH)->descriptor(), descriptor), descriptor);
-  EXPECT_FALSE(WriteAll().ok());
-  ASSERT_TRUE(fs::exists(GetPiecePath()));
+  ASSERT_TRUE(WriteAll().value());
+  // /dev/null stands in for a subdirectory that can be opened and fails fsync.
+  const CopyId unsyncable(uint64_t{1} << 56, 1);
+  const fs::path subdirectory = store_->GetPiecePath(unsyncable).parent_path();
+  fs::create_symlink("/dev/null", subdirectory);
+  EXPECT_FALSE(store_->SyncPieceEntry(unsyncable).ok());
 
-  ASSERT_EQ(dup2(File::Open(path, O_RDONLY)->descriptor(), descriptor), descriptor);
+  fs::remove(subdirectory);
   EXPECT_FALSE(WriteAll().ok());
+  EXPECT_FALSE(WriteAll({5, 6}).ok());
 }
 
 TEST_F(PieceStoreTest, SpaceIsReservedAndReturned) {
@@ -175,11 +216,11 @@ TEST_F(PieceStoreTest, SpaceIsReservedAndReturned) {
   EXPECT_TRUE(absl::IsResourceExhausted(WriteAll().status()));
   assembler_->DropIdle(TimePoint() + 1s);
   EXPECT_TRUE(WriteAll().value());
-  EXPECT_EQ(store_->GetUsage()->free_bytes, 5 * kChunkBytes - kReserveBytes);
+  EXPECT_EQ(store_->GetUsage().free_bytes, 5 * kChunkBytes - kReserveBytes);
   ASSERT_TRUE(store_->DeletePieces({&kCopy, 1}, "test").ok());
   ASSERT_TRUE(store_->DeletePieces({&kCopy, 1}, "test").ok());
-  EXPECT_EQ(store_->GetUsage()->free_bytes, kCapacityBytes - kReserveBytes);
-  EXPECT_EQ(store_->GetUsage()->piece_count, 0);
+  EXPECT_EQ(store_->GetUsage().free_bytes, kCapacityBytes - kReserveBytes);
+  EXPECT_EQ(store_->GetUsage().piece_count, 0);
 }
 
 TEST_F(PieceStoreTest, OnlyMaintenanceTakesTheReserve) {
@@ -191,7 +232,7 @@ TEST_F(PieceStoreTest, OnlyMaintenanceTakesTheReserve) {
   EXPECT_TRUE(absl::IsResourceExhausted(create(1, SpaceClass::kCustomer)));
   EXPECT_TRUE(create(kChunkBytes, SpaceClass::kMaintenance).ok());
   EXPECT_TRUE(absl::IsResourceExhausted(create(2 * kChunkBytes, SpaceClass::kMaintenance)));
-  EXPECT_EQ(store_->GetUsage()->reserve_bytes, kReserveBytes);
+  EXPECT_EQ(store_->GetUsage().reserve_bytes, kReserveBytes);
 }
 
 TEST_F(PieceStoreTest, AnyErrorOnAFileIsDamageAndStopsNothingElse) {

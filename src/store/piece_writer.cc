@@ -1,65 +1,56 @@
 #include "store/piece_writer.h"
 
 #include <algorithm>
-#include <string>
 #include <utility>
 
-#include "base/units.h"
-#include "store/piece_reader.h"
 #include "store/piece_store.h"
 
 namespace stripeline {
-namespace {
 
-// A longer piece is written back while it arrives. That overlaps the disk with the network, and
-// keeps its sync from flooding the disk's queue ahead of customer reads.
-constexpr uint64_t kEarlyWritebackBytes = kMiB;
+PieceWriter::PieceWriter(PieceStore& store, File file, const PieceInfo& info,
+                         SpaceClass space_class)
+    : store_(store), file_(std::move(file)), info_(info), space_class_(space_class) {}
 
-}  // namespace
+PieceWriter::~PieceWriter() { store_.ReleaseIncoming(info_.copy_id, /*has_file=*/!is_published_); }
 
-PieceWriter::PieceWriter(PieceStore& store, File file, const PieceInfo& info)
-    : store_(store), file_(std::move(file)), info_(info) {}
-
-PieceWriter::~PieceWriter() { store_.ReleaseIncoming(info_); }
-
-absl::Status PieceWriter::WritePayload(uint64_t offset, std::string_view bytes) const {
+absl::Status PieceWriter::WritePayload(uint64_t offset, std::string_view bytes) {
   STRIPELINE_CHECK(offset <= info_.length && bytes.size() <= info_.length - offset);
-  RETURN_IF_ERROR(file_.WriteAt(offset, bytes));
-  const uint64_t first_unit = offset / kEarlyWritebackBytes;
-  const uint64_t end_unit = (offset + bytes.size()) / kEarlyWritebackBytes;
-  if (info_.length > kEarlyWritebackBytes && end_unit > first_unit) {
-    file_.StartWriteback(first_unit * kEarlyWritebackBytes,
-                         (end_unit - first_unit) * kEarlyWritebackBytes);
-  }
-  return absl::OkStatus();
+  const uint64_t end = offset + bytes.size();
+  // The whole chunks are [whole_begin, whole_end). A partial one may lie on either side.
+  const uint64_t whole_begin = std::min(AlignUpToChunk(offset), end);
+  const uint64_t whole_end =
+      std::max(end == info_.length ? end : AlignDownToChunk(end), whole_begin);
+  std::string cells;
+  const bool has_head = AddToPartialChunk(offset, bytes.substr(0, whole_begin - offset), cells);
+  const uint64_t first_offset = has_head ? AlignDownToChunk(offset) : whole_begin;
+  if (first_offset == 0) cells.insert(0, EncodePieceHeader(info_.copy_id, info_.block_id));
+  AppendCells(info_.block_id, whole_begin,
+              bytes.substr(whole_begin - offset, whole_end - whole_begin), cells);
+  AddToPartialChunk(whole_end, bytes.substr(whole_end - offset), cells);
+  return file_.WriteAt(first_offset == 0 ? 0 : GetCellOffset(first_offset), cells);
 }
 
-absl::Status PieceWriter::WriteChunks(uint64_t offset, std::string_view bytes,
-                                      std::string_view checksums) const {
-  RETURN_IF_ERROR(VerifyChunkChecksums(info_.block_id, offset, bytes, checksums));
-  RETURN_IF_ERROR(WritePayload(offset, bytes));
-  return file_.WriteAt(GetChecksumOffset(info_.length, offset), checksums);
+bool PieceWriter::AddToPartialChunk(uint64_t offset, std::string_view part, std::string& cells) {
+  if (part.empty()) return false;
+  const uint64_t chunk_offset = AlignDownToChunk(offset);
+  PartialChunk& chunk = partial_chunks_[chunk_offset];
+  chunk.bytes.resize(std::min(kChunkBytes, info_.length - chunk_offset));
+  std::ranges::copy(part, &chunk.bytes[offset - chunk_offset]);
+  chunk.written_byte_count += part.size();
+  if (chunk.written_byte_count < chunk.bytes.size()) return false;
+  AppendCells(info_.block_id, chunk_offset, chunk.bytes, cells);
+  partial_chunks_.erase(chunk_offset);
+  return true;
 }
 
-absl::Status PieceWriter::Commit(uint32_t crc32c) {
-  info_.crc32c = crc32c;
-  RETURN_IF_ERROR(file_.WriteAt(GetFooterOffset(info_.length), EncodePieceFooter(info_)));
+absl::Status PieceWriter::Commit() {
+  STRIPELINE_CHECK(partial_chunks_.empty());
+  if (info_.length == 0) RETURN_IF_ERROR(WritePayload(0, {}));
   RETURN_IF_ERROR(file_.Sync());
-  return store_.PublishIncoming(info_);
-}
-
-absl::Status PieceWriter::ChecksumAndCommit() {
-  uint32_t crc32c = 0;
-  std::string bytes;
-  std::string checksums;
-  for (uint64_t offset = 0; offset < info_.length; offset += kScanBytes) {
-    bytes.resize(std::min(kScanBytes, info_.length - offset));
-    RETURN_IF_ERROR(file_.ReadAt(offset, bytes));
-    crc32c = ExtendCrc32c(crc32c, bytes);
-    checksums += ComputeChunkChecksums(info_.block_id, offset, bytes);
-  }
-  RETURN_IF_ERROR(file_.WriteAt(GetChecksumOffset(info_.length, 0), checksums));
-  return Commit(crc32c);
+  if (space_class_ == SpaceClass::kMaintenance) file_.DropCachedPages();
+  RETURN_IF_ERROR(store_.PublishIncoming(info_.copy_id));
+  is_published_ = true;
+  return store_.SyncPieceEntry(info_.copy_id);
 }
 
 }  // namespace stripeline

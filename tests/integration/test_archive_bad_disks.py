@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from stripeline_lab.piece_file import read_payload
 from support.archival import (
     BLOCK_SIZE,
     BUCKET,
@@ -25,7 +26,7 @@ def find_replicas(cluster: Cluster, objects: dict[str, bytes]) -> dict[str, list
     keys = {contents: key for key, contents in objects.items()}
     replicas: dict[str, list[Path]] = {key: [] for key in objects}
     for path in list_copy_files(cluster):
-        replicas[keys[path.read_bytes()[:BLOCK_SIZE]]].append(path)
+        replicas[keys[read_payload(path, None)[1]]].append(path)
     assert all(len(paths) == 3 for paths in replicas.values())
     return replicas
 
@@ -52,7 +53,7 @@ def test_only_intact_replicas_are_encoded_and_kept(cluster, damage) -> None:
     assert status["archived_blocks"] == 30 and status["failed_attempts"] > 0, status
     stripes = list_stripes(cluster)
     for piece in (piece for stripe in stripes for piece in stripe["pieces"][:10]):
-        assert Path(piece["file"]).read_bytes()[:BLOCK_SIZE] == objects[piece["key"]]
+        assert read_payload(Path(piece["file"]), None)[1] == objects[piece["key"]]
     verify_archived_cluster(cluster, objects)
     cluster.stop(*(piece["node"] for piece in stripes[0]["pieces"][:4]))
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
@@ -104,7 +105,7 @@ def limit_capacity(cluster: Cluster, used_fraction: float) -> None:
     cluster.stop()
     config = cluster.config_path.read_text()
     for node in nodes:
-        files = Path(node["data_directory"]).glob("pieces/*")
+        files = Path(node["data_directory"]).glob("pieces/*/*")
         capacity = int(sum(path.stat().st_blocks * 512 for path in files) / used_fraction)
         config, count = re.subn(
             rf"^name = .{node['name']}.$", rf"\g<0>\ncapacity = {capacity}", config, flags=re.M

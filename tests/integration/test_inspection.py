@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from stripeline_lab.piece_file import read_payload
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.storage import (
@@ -56,7 +57,7 @@ def test_stripe_show_names_the_files_that_hold_the_objects(loaded) -> None:
     stripe = list_stripes(cluster)[0]
     assert cluster.run_json("stripe", "show", stripe["id"]) == stripe
     for piece in stripe["pieces"][:10]:
-        assert Path(piece["file"]).read_bytes()[: piece["length"]] == objects[piece["key"]]
+        assert read_payload(Path(piece["file"]), None)[1] == objects[piece["key"]]
     assert stripe["pieces"][13]["file"] in cluster.run("stripe", "show", stripe["id"]).stdout
     assert stripe["id"] in cluster.run("stripe", "list").stdout
 
@@ -83,7 +84,7 @@ def test_fsck_finds_corrupt_missing_and_orphan_files_and_has_them_fixed(loaded) 
     pieces = list_stripes(cluster)[0]["pieces"]
     flip_byte(pieces[10]["file"])
     os.unlink(pieces[3]["file"])
-    orphan = Path(pieces[0]["file"]).with_name("ab" * 16)
+    orphan = Path(pieces[0]["file"]).with_name(pieces[0]["id"][:2] + "ab" * 15)
     shutil.copy(pieces[0]["file"], orphan)
 
     expected_counts = {"corrupt_copy": 1, "missing_copy": 1, "orphan_file": 1}

@@ -27,7 +27,7 @@ class LoadedCluster:
         return Path(self.cluster.get_process(node)["data_directory"])
 
     def list_pieces(self, node: str = NODE) -> set[Path]:
-        return set((self.get_directory(node) / "pieces").iterdir())
+        return set(self.get_directory(node).glob("pieces/*/*"))
 
     def count_pieces(self) -> int:
         nodes = self.cluster.list_processes("node")

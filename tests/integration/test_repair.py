@@ -5,6 +5,7 @@ import re
 import shutil
 from pathlib import Path
 
+from stripeline_lab.piece_file import read_payload
 from support.archival import wait_for_stripes_in_flight
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
@@ -69,7 +70,7 @@ def test_wiped_and_rolled_back_nodes_are_repaired(cluster: Cluster, tmp_path: Pa
     objects = load_cluster(cluster, stripe_count=6, replicated_count=40)
     wait_until_settled(cluster)
     lost_files = list_piece_files(cluster, "r0n0") + list_piece_files(cluster, "r1n0")
-    assert lost_files and list((tmp_path / "old_disk").glob("pieces/*"))
+    assert lost_files and list((tmp_path / "old_disk").glob("pieces/*/*"))
 
     cluster.stop("r0n0", "r1n0")
     shutil.rmtree(cluster.directory / "r0n0")
@@ -134,7 +135,7 @@ def test_every_piece_of_unequal_length_is_rebuilt_from_rebuilt_pieces(cluster: C
 
     def read_payloads() -> list[bytes]:
         pieces = list_stripes(cluster)[0]["pieces"]
-        return [Path(piece["file"]).read_bytes()[: piece["length"]] for piece in pieces]
+        return [read_payload(Path(piece["file"]), None)[1] for piece in pieces]
 
     expected_payloads = read_payloads()
     for indexes in ([0], [1, 10, 5, 13], [2, 3, 4], [6, 7, 8, 9], [11, 12]):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from stripeline_lab.piece_file import read_payload
 from support.archival import run_job, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
@@ -28,9 +29,8 @@ def find_copies(cluster: Cluster) -> dict[bytes, dict[str, Path]]:
     """Maps the first bytes of each stored block to its files, by node name."""
     copies: dict[bytes, dict[str, Path]] = collections.defaultdict(dict)
     for node in cluster.list_processes("node"):
-        for path in Path(node["data_directory"]).glob("pieces/*"):
-            with path.open("rb") as file:
-                copies[file.read(PREFIX_BYTES)][node["name"]] = path
+        for path in Path(node["data_directory"]).glob("pieces/*/*"):
+            copies[read_payload(path, PREFIX_BYTES)[1]][node["name"]] = path
     return copies
 
 
@@ -162,7 +162,7 @@ def test_large_write_survives_two_nodes_failing_mid_block(create_cluster) -> Non
         assert connection.makefile().readline() == "HTTP/1.1 200 OK\n"
     files = find_copies(cluster)[contents[:PREFIX_BYTES]]
     assert len(files) == 3 and not {stopped, paused} & set(files)
-    assert all(path.read_bytes().startswith(contents) for path in files.values())
+    assert all(read_payload(path, None)[1] == contents for path in files.values())
     assert read_object(s3, bucket, "key") == contents
 
 

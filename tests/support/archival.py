@@ -80,7 +80,7 @@ def list_copy_files(cluster: Cluster) -> set[Path]:
     return {
         path
         for node in cluster.list_processes("node")
-        for pattern in ("pieces/*", "incoming/*")
+        for pattern in ("pieces/*/*", "incoming/*")
         for path in Path(node["data_directory"]).glob(pattern)
     }
 

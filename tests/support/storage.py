@@ -30,7 +30,7 @@ def get_space(cluster: Cluster) -> dict[str, int]:
 
 
 def list_piece_files(cluster: Cluster, node: str = "*") -> list[Path]:
-    return list(cluster.directory.glob(f"{node}/pieces/*"))
+    return list(cluster.directory.glob(f"{node}/pieces/**/{'?' * 32}"))
 
 
 def run_fsck(cluster: Cluster, *arguments: str) -> Record:

@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from stripeline_lab import piece_file
 from support.archival import list_copy_files
 from support.cluster import Cluster
 from support.storage import Record, list_records, list_stripes
@@ -40,7 +41,7 @@ def encode_parity(data_pieces: list[bytes], piece_index: int) -> bytes:
 
 def read_payload(copy: Record, length: int) -> bytes | None:
     path = Path(copy["file"])
-    return path.read_bytes()[:length] if path.exists() else None
+    return piece_file.read_payload(path, length)[1] if path.exists() else None
 
 
 def check_replicas(block: Record) -> list[str]:

@@ -1,0 +1,103 @@
+#include "node/append_service.h"
+
+#include <utility>
+
+#include "coding/piece_limits.h"
+
+namespace stripeline {
+namespace {
+
+// Each holds a file descriptor.
+constexpr size_t kMaxOpenCopyCount = 16'384;
+constexpr Duration kIdleTimeout = 10min;
+
+absl::Status MakeNotOpenError(CopyId copy_id, uint64_t offset) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "AppendPiece: the copy is not open at offset=%d: copy_id=%s", offset, copy_id.ToHex()));
+}
+
+// Returns the synced length. Blocks.
+absl::StatusOr<uint64_t> ApplyAppend(PieceStore& store, CopyId copy_id,
+                                     const proto::AppendPieceRequest& request,
+                                     std::string_view bytes,
+                                     std::unique_ptr<PieceAppender>& appender) {
+  ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(request.block_id()));
+  if (bytes.empty() || bytes.size() > kMaxPiecePartBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "AppendPiece: expected 1 to %d bytes: payload_bytes=%d", kMaxPiecePartBytes, bytes.size()));
+  }
+  if (const uint32_t crc32c = ComputeCrc32c(bytes); crc32c != request.crc32c()) {
+    return absl::DataLossError(
+        absl::StrFormat("AppendPiece: checksum mismatch: expected_crc32c=%#x actual_crc32c=%#x",
+                        request.crc32c(), crc32c));
+  }
+  if (!appender) {
+    ASSIGN_OR_RETURN(appender, PieceAppender::Create(store, copy_id, block_id, bytes));
+    return appender->synced_length();
+  }
+  if (appender->info() != PieceInfo{copy_id, block_id, request.offset()}) {
+    return MakeNotOpenError(copy_id, request.offset());
+  }
+  RETURN_IF_ERROR(appender->Append(bytes));
+  if (!request.defer_sync() || request.is_last()) RETURN_IF_ERROR(appender->Sync());
+  return appender->synced_length();
+}
+
+}  // namespace
+
+Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
+    proto::AppendPieceRequest request, ServerCall& call) {
+  const std::string_view bytes = call.request_payload;
+  context_.metrics.customer.received_bytes.Increment(static_cast<double>(bytes.size()));
+  CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OpenCopy> copy,
+                      FindOrOpenCopy(copy_id, request.offset(), bytes.size()));
+  copy->last_append_time = Clock::now();
+  const Semaphore::Permit turn = co_await copy->turn.Acquire();
+  CO_RETURN_IF_ERROR(copy->status);
+
+  proto::AppendPieceResponse response;
+  response.set_incarnation(context_.incarnation);
+  response.set_disk_index(copy->disk.index);
+  Disk& disk = *copy->disk.disk;
+  const absl::StatusOr<uint64_t> synced_length = co_await disk.Run(IoClass::kCustomerWrite, [&] {
+    return ApplyAppend(disk.store(), copy_id, request, bytes, *copy->appender);
+  });
+  if (!synced_length.ok() || request.is_last()) {
+    copy->status = MakeNotOpenError(copy_id, request.offset() + bytes.size());
+    open_copies_.erase(copy_id);
+  }
+  CO_RETURN_IF_ERROR(synced_length.status());
+  response.set_synced_length(*synced_length);
+  co_return response;
+}
+
+absl::StatusOr<std::shared_ptr<AppendService::OpenCopy>> AppendService::FindOrOpenCopy(
+    CopyId copy_id, uint64_t offset, uint64_t byte_count) {
+  if (const auto entry = open_copies_.find(copy_id); entry != open_copies_.end()) {
+    return entry->second;
+  }
+  if (offset > 0) return MakeNotOpenError(copy_id, offset);
+  if (open_copies_.size() >= kMaxOpenCopyCount) {
+    return absl::UnavailableError(
+        absl::StrCat("AppendPiece: too many open copies: limit=", kMaxOpenCopyCount));
+  }
+  const auto copy = std::make_shared<OpenCopy>();
+  ASSIGN_OR_RETURN(copy->disk,
+                   context_.disks.ChooseDisk(copy_id, byte_count, SpaceClass::kCustomer));
+  copy->appender =
+      copy->disk.disk->MakeResident<std::unique_ptr<PieceAppender>>(IoClass::kCustomerWrite);
+  return open_copies_[copy_id] = copy;
+}
+
+void AppendService::CloseCopies(std::span<const CopyId> copy_ids) {
+  for (const CopyId copy_id : copy_ids) open_copies_.erase(copy_id);
+}
+
+void AppendService::CloseIdleCopies(TimePoint now) {
+  absl::erase_if(open_copies_, [&](const auto& entry) {
+    return now - entry.second->last_append_time > kIdleTimeout;
+  });
+}
+
+}  // namespace stripeline

@@ -1,0 +1,98 @@
+#include "node/output_stream.h"
+
+#include <utility>
+
+#include "node/copy_report.h"
+#include "node/task_failure.h"
+
+namespace stripeline {
+
+absl::StatusOr<OutputFile> OutputFile::Create(DiskSet& disks, IoClass io_class,
+                                              const proto::OutputCopy& output) {
+  STRIPELINE_CHECK(IsBackground(io_class));
+  PieceInfo info{.length = output.length()};
+  ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(output.copy_id()));
+  ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(output.block_id()));
+  absl::StatusOr<IndexedDisk> disk =
+      disks.ChooseDisk(info.copy_id, info.length, SpaceClass::kMaintenance);
+  RETURN_IF_ERROR(AttributeToDisk(disk.status()));
+  return OutputFile(*std::move(disk), io_class, info);
+}
+
+OutputFile::OutputFile(IndexedDisk disk, IoClass io_class, const PieceInfo& info)
+    : disk_(std::move(disk)),
+      io_class_(io_class),
+      info_(info),
+      writer_(disk_.disk->MakeResident<Writer>(
+          io_class, absl::UnavailableError("the output file is not open"))) {}
+
+Task<absl::Status> OutputFile::Open() {
+  co_return AttributeToDisk(co_await disk().Run(io_class_, [&] {
+    *writer_ = disk().store().CreatePiece(info_.copy_id, info_.block_id, info_.length,
+                                          SpaceClass::kMaintenance);
+    return writer_->status();
+  }));
+}
+
+Task<absl::Status> OutputFile::Write(uint64_t offset, std::string_view bytes) {
+  co_return AttributeToDisk(co_await disk().Run(io_class_, [&] {
+    return writer_->ok() ? (**writer_)->WritePayload(offset, bytes) : writer_->status();
+  }));
+}
+
+Task<absl::StatusOr<proto::CopyReport>> OutputFile::Commit() {
+  CO_RETURN_IF_ERROR(AttributeToDisk(co_await disk().Run(
+      io_class_, [&] { return writer_->ok() ? (**writer_)->Commit() : writer_->status(); })));
+  absl::StatusOr<proto::CopyReport> report =
+      co_await ReportCopy(ScannedCopy::Create(disk_, io_class_, info_, /*needs_digests=*/true));
+  // An absent file was deleted, which says nothing about the disk.
+  if (absl::IsDataLoss(report.status())) co_return AttributeToDisk(report.status());
+  co_return report;
+}
+
+Task<void> OutputFile::Close() {
+  // If the disk refuses the job, the last owner of the writer removes the file.
+  (co_await disk().Run(io_class_, [&] {
+    *writer_ = absl::CancelledError();
+    return absl::OkStatus();
+  })).IgnoreError();
+}
+
+OutputStream::OutputStream(Executor executor, OutputFile file, uint64_t offset, uint64_t length,
+                           uint64_t segment_bytes)
+    : executor_(std::move(executor)),
+      file_(std::move(file)),
+      run_offset_(offset),
+      end_offset_(offset + length),
+      segment_bytes_(segment_bytes) {}
+
+Task<absl::Status> OutputStream::WriteSegment(std::string_view segment) {
+  if (run_offset_ == end_offset_) co_return absl::OkStatus();
+  if (!current_) {
+    current_ = std::make_shared<Run>();
+    current_->size = file_.disk().ReserveRun(end_offset_ - run_offset_, segment_bytes_);
+    current_->bytes.reserve(*current_->size);
+  }
+  current_->bytes.append(segment.substr(0, *current_->size - current_->bytes.size()));
+  if (current_->bytes.size() < *current_->size) co_return absl::OkStatus();
+
+  CO_RETURN_IF_ERROR(co_await WaitForPreviousRun());
+  previous_ = std::move(current_);
+  SpawnNow(executor_, WriteRun(file_, run_offset_, previous_));
+  run_offset_ += *previous_->size;
+  co_return run_offset_ == end_offset_ ? co_await WaitForPreviousRun() : absl::OkStatus();
+}
+
+Task<absl::Status> OutputStream::WaitForPreviousRun() {
+  const std::shared_ptr<Run> run = std::move(previous_);
+  if (!run) co_return absl::OkStatus();
+  co_await run->finished.Wait();
+  co_return run->status;
+}
+
+Task<void> OutputStream::WriteRun(OutputFile file, uint64_t offset, std::shared_ptr<Run> run) {
+  run->status = co_await file.Write(offset, run->bytes);
+  run->finished.Set();
+}
+
+}  // namespace stripeline

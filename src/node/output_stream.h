@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/async.h"
+#include "node/disk_set.h"
+#include "proto/node.pb.h"
+
+namespace stripeline {
+
+// A copy that background work creates, in the disk's reserve if need be. Its jobs run in the order
+// of the calls, so writes need not wait for Open. Errors are attributed to the disk.
+class OutputFile {
+ public:
+  static absl::StatusOr<OutputFile> Create(DiskSet& disks, IoClass io_class,
+                                           const proto::OutputCopy& output);
+
+  Task<absl::Status> Open();
+  Task<absl::Status> Write(uint64_t offset, std::string_view bytes);
+  // Commits the copy and reports what the disk then holds.
+  Task<absl::StatusOr<proto::CopyReport>> Commit();
+  // Removes the file if it is unfinished.
+  Task<void> Close();
+
+  Disk& disk() const { return *disk_.disk; }
+  uint64_t length() const { return info_.length; }
+
+ private:
+  using Writer = absl::StatusOr<std::unique_ptr<PieceWriter>>;
+
+  OutputFile(IndexedDisk disk, IoClass io_class, const PieceInfo& info);
+
+  IndexedDisk disk_;
+  IoClass io_class_;
+  PieceInfo info_;
+  std::shared_ptr<Writer> writer_;  // Used only in jobs.
+};
+
+// Collects the segments of a range into runs of the size that suits the disk, and writes one run
+// while it collects the next. Used from one event loop.
+class OutputStream {
+ public:
+  OutputStream(Executor executor, OutputFile file, uint64_t offset, uint64_t length,
+               uint64_t segment_bytes);
+
+  // Takes the next segment, cut at the end of the range. The last one returns when all is written.
+  Task<absl::Status> WriteSegment(std::string_view segment);
+
+ private:
+  struct Run {
+    Disk::RunReservation size;
+    std::string bytes;
+    absl::Status status;
+    Event finished;
+  };
+
+  static Task<void> WriteRun(OutputFile file, uint64_t offset, std::shared_ptr<Run> run);
+  Task<absl::Status> WaitForPreviousRun();
+
+  Executor executor_;
+  OutputFile file_;
+  uint64_t run_offset_;
+  uint64_t end_offset_;
+  uint64_t segment_bytes_;
+  std::shared_ptr<Run> current_;
+  std::shared_ptr<Run> previous_;
+};
+
+}  // namespace stripeline

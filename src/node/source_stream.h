@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "net/async.h"
+#include "node/copy_report.h"
+
+namespace stripeline {
+
+// Reads a range of a copy in runs of the size that suits its disk, one run ahead of a consumer that
+// takes it segment by segment. Used from one event loop.
+class SourceStream {
+ public:
+  // Starts the first read.
+  SourceStream(Executor executor, ScannedCopy copy, uint64_t offset, uint64_t length,
+               uint64_t segment_bytes);
+
+  // Returns the next segment, verified, until the next call. It is short or empty at the end of the
+  // range. Errors name the copy.
+  Task<absl::StatusOr<std::string_view>> ReadSegment();
+
+ private:
+  struct Run {
+    Disk::RunReservation size;
+    ChunkBuffer buffer;
+    absl::StatusOr<std::string_view> bytes;  // Not consumed yet.
+    Event finished;
+  };
+
+  static Task<void> ReadRun(ScannedCopy copy, uint64_t offset, std::shared_ptr<Run> run);
+  void StartNextRun();
+
+  Executor executor_;
+  ScannedCopy copy_;
+  uint64_t next_offset_;
+  uint64_t end_offset_;
+  uint64_t segment_bytes_;
+  std::shared_ptr<Run> current_;
+  std::shared_ptr<Run> next_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,229 @@
+#include "store/disk_queue.h"
+
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <memory>
+#include <utility>
+
+namespace stripeline {
+namespace {
+
+struct ThreadLabel {
+  const char* name;
+  int io_priority_level;  // Best effort, from 0 down to 7.
+};
+
+// By IoClass. The kernel's scheduler, and tools that trace I/O, tell the classes apart by these.
+constexpr std::array<ThreadLabel, kIoClassCount> kThreadLabels = {{{"disk-control", 7},
+                                                                   {"disk-read", 0},
+                                                                   {"disk-write", 2},
+                                                                   {"disk-repair", 4},
+                                                                   {"disk-archival", 6},
+                                                                   {"disk-scrub", 7}}};
+
+void LabelThread(const ThreadLabel& label) {
+  pthread_setname_np(pthread_self(), label.name);
+  // From <linux/ioprio.h>, which is not valid C++.
+  constexpr int kWhoProcess = 1;
+  constexpr int kBestEffortClass = 2 << 13;
+  syscall(SYS_ioprio_set, kWhoProcess, 0, kBestEffortClass | label.io_priority_level);
+}
+
+// A probe does not wait for a listing.
+constexpr int kControlThreadCount = 2;
+// One bad sector fails few reads in a row, since its copy is reported and then avoided.
+constexpr int kMaxFailedReadCount = 16;
+
+thread_local DiskQueue* current_queue = nullptr;
+thread_local IoClass current_class = IoClass::kControl;
+
+}  // namespace
+
+DiskQueue::DiskQueue(const DiskQueueOptions& options)
+    : scheduler_(options.declared_speed, options.archival_share) {
+  STRIPELINE_CHECK(options.archival_share > 0);
+  const std::array<int, kIoClassCount> thread_counts = {
+      kControlThreadCount, options.read_threads, options.write_threads, 1, 1, 1};
+  for (size_t index = 0; index < kIoClassCount; ++index) {
+    for (int count = 0; count < thread_counts[index]; ++count) {
+      threads_.emplace_back([this, index, prepare_thread = options.prepare_thread] {
+        const auto io_class = static_cast<IoClass>(index);
+        LabelThread(kThreadLabels[index]);
+        if (prepare_thread) prepare_thread(io_class);
+        RunJobs(io_class);
+      });
+    }
+  }
+}
+
+void DiskQueue::Stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  scheduler_changed_.notify_all();
+  for (Lane& lane : lanes_) lane.has_job.notify_all();
+  threads_.clear();
+}
+
+Task<absl::Status> DiskQueue::Execute(IoClass io_class, std::function<void()> function) {
+  const Executor executor = co_await asio::this_coro::executor;
+  absl::Status result;
+  const auto submit = [&](auto handler) {
+    auto resume = std::make_shared<decltype(handler)>(std::move(handler));
+    const auto run = [&function, &result, executor, resume](const absl::Status& refusal) {
+      result = refusal;
+      if (refusal.ok()) function();
+      asio::post(executor, std::move(*resume));
+    };
+    Submit(io_class, {.run = run, .is_refusable = io_class != IoClass::kControl});
+  };
+  co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(submit, asio::use_awaitable);
+  co_return result;
+}
+
+void DiskQueue::Post(IoClass io_class, std::function<void()> function) {
+  Submit(io_class, {.run = [function = std::move(function)](const absl::Status&) { function(); }});
+}
+
+void DiskQueue::Submit(IoClass io_class, Job job) {
+  std::unique_lock lock(mutex_);
+  const absl::Status refusal = job.is_refusable ? availability_ : absl::OkStatus();
+  if (!refusal.ok() || is_stopping_) {
+    lock.unlock();
+    job.run(refusal);
+    return;
+  }
+  Lane& lane = lanes_[static_cast<size_t>(io_class)];
+  lane.jobs.push_back(std::move(job));
+  scheduler_.AddJob(io_class);
+  lock.unlock();
+  lane.has_job.notify_one();
+}
+
+void DiskQueue::RunJobs(IoClass io_class) {
+  current_queue = this;
+  current_class = io_class;
+  Lane& lane = lanes_[static_cast<size_t>(io_class)];
+  std::unique_lock lock(mutex_);
+  while (true) {
+    lane.has_job.wait(lock, [&] { return is_stopping_ || !lane.jobs.empty(); });
+    if (lane.jobs.empty()) return;
+    {
+      const Job job = std::move(lane.jobs.front());
+      lane.jobs.pop_front();
+      lock.unlock();
+      job.run(absl::OkStatus());
+    }
+    lock.lock();
+    scheduler_.RemoveJob(io_class);
+    if (IsBackground(io_class)) scheduler_changed_.notify_all();
+  }
+}
+
+absl::Status DiskQueue::RunRequest(DiskRequest request, absl::FunctionRef<absl::Status()> call) {
+  if (current_queue == nullptr) return call();
+  request.io_class = current_class;
+  current_queue->StartRequest(request);
+  absl::Status status = call();
+  current_queue->FinishRequest(request, status);
+  return status;
+}
+
+DiskSpeed DiskQueue::GetCurrentSpeed() {
+  return current_queue == nullptr ? DiskSpeed{} : current_queue->GetSpeed();
+}
+
+bool DiskQueue::IsQueueThread() { return current_queue != nullptr; }
+
+void DiskQueue::StartRequest(DiskRequest& request) {
+  std::unique_lock lock(mutex_);
+  TimePoint now = Clock::now();
+  scheduler_.Add(request, now);
+  for (; !is_stopping_; now = Clock::now()) {
+    const TimePoint start_time = scheduler_.GetStartTime(request, now);
+    if (start_time <= now) break;
+    scheduler_changed_.wait_until(lock, start_time);
+  }
+  scheduler_.Start(request, now);
+  // On flash, the next in line may start beside it.
+  if (now > request.arrival_time) scheduler_changed_.notify_all();
+}
+
+void DiskQueue::FinishRequest(const DiskRequest& request, const absl::Status& status) {
+  const TimePoint now = Clock::now();
+  {
+    const std::scoped_lock lock(mutex_);
+    scheduler_.Finish(request, status.ok(), now);
+    const bool is_update = request.operation >= DiskOperation::kWrite;
+    if (absl::IsDataLoss(status)) {
+      if (is_update || ++failed_read_count_ >= kMaxFailedReadCount) fault_.Update(status);
+    } else if (status.ok() && request.operation != DiskOperation::kLookup) {
+      failed_read_count_ = 0;
+    }
+  }
+  if (request.operation != DiskOperation::kLookup) scheduler_changed_.notify_all();
+}
+
+void DiskQueue::SetUnavailable(const absl::Status& status) {
+  std::vector<Job> refused_jobs;
+  {
+    const std::scoped_lock lock(mutex_);
+    availability_ = status;
+    if (status.ok()) return;
+    for (size_t index = 0; index < kIoClassCount; ++index) {
+      for (Job& job : std::exchange(lanes_[index].jobs, {})) {
+        if (job.is_refusable) {
+          scheduler_.RemoveJob(static_cast<IoClass>(index));
+          refused_jobs.push_back(std::move(job));
+        } else {
+          lanes_[index].jobs.push_back(std::move(job));
+        }
+      }
+    }
+  }
+  for (const Job& job : refused_jobs) job.run(status);
+}
+
+absl::Status DiskQueue::CheckAvailable() const {
+  const std::scoped_lock lock(mutex_);
+  return availability_;
+}
+
+absl::Status DiskQueue::GetFault() const {
+  const std::scoped_lock lock(mutex_);
+  return fault_;
+}
+
+void DiskQueue::ClearFault() {
+  const std::scoped_lock lock(mutex_);
+  fault_ = absl::OkStatus();
+  failed_read_count_ = 0;
+}
+
+DiskSpeed DiskQueue::GetSpeed() const {
+  const std::scoped_lock lock(mutex_);
+  return scheduler_.speed();
+}
+
+Duration DiskQueue::GetStallTime() const {
+  const std::scoped_lock lock(mutex_);
+  return scheduler_.GetStallTime(Clock::now());
+}
+
+Duration DiskQueue::GetBusyTime(IoClass io_class) const {
+  const std::scoped_lock lock(mutex_);
+  return scheduler_.GetBusyTime(io_class);
+}
+
+Duration DiskQueue::EstimateReadWait() const {
+  const std::scoped_lock lock(mutex_);
+  return scheduler_.EstimateReadWait(Clock::now());
+}
+
+}  // namespace stripeline

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <type_traits>
+#include <vector>
+
+#include "base/status.h"
+#include "net/task.h"
+#include "store/disk_scheduler.h"
+
+namespace stripeline {
+
+struct DiskQueueOptions {
+  std::optional<DiskSpeed> declared_speed;  // Measured if absent.
+  double archival_share = 1;                // Of the disk's time; positive.
+  int read_threads = 4;
+  int write_threads = 6;
+  // Called first on each thread, to set its CPU priority.
+  std::function<void(IoClass)> prepare_thread;
+};
+
+// The threads of one disk. A job is a blocking function of one IoClass. Each system call that it
+// makes through store/file.h waits for the DiskScheduler, so a long job delays a customer read by
+// one request at most. A background class has one thread, and so runs its jobs in order.
+//
+// Thread-safe. No method waits for the disk, except Stop.
+class DiskQueue {
+ public:
+  explicit DiskQueue(const DiskQueueOptions& options);
+  ~DiskQueue() { Stop(); }
+
+  // Runs `function`, which returns a Status or StatusOr, and resumes the caller on its event loop.
+  template <std::invocable Function, typename Result = std::invoke_result_t<Function>>
+  Task<Result> Run(IoClass io_class, Function function) {
+    std::optional<Result> result;
+    const absl::Status refusal = co_await Execute(io_class, [&] { result.emplace(function()); });
+    if (!result) co_return refusal;
+    co_return *std::move(result);
+  }
+
+  // Runs `function` later, even if the disk is unavailable.
+  void Post(IoClass io_class, std::function<void()> function);
+
+  // Makes queued and new jobs return `status`, except those of kControl. OK ends that. A job that
+  // has started runs to its end, however long the kernel keeps it.
+  void SetUnavailable(const absl::Status& status);
+  absl::Status CheckAvailable() const;
+
+  // Returns the error, if the disk has failed to write, or failed all of its recent reads.
+  absl::Status GetFault() const;
+  void ClearFault();
+  // These are DiskScheduler's.
+  DiskSpeed GetSpeed() const;
+  Duration GetStallTime() const;
+  Duration GetBusyTime(IoClass io_class) const;
+  Duration EstimateReadWait() const;
+
+  // Finishes all jobs without delays and ends the threads. Later jobs run on their caller's thread.
+  void Stop();
+
+  // For store/file.cc. Runs `call`, which makes one system call, as `request` of the calling
+  // thread's queue and class, or at once on any other thread.
+  static absl::Status RunRequest(DiskRequest request, absl::FunctionRef<absl::Status()> call);
+  // Returns the speed of the calling thread's disk; unknown on any other thread.
+  static DiskSpeed GetCurrentSpeed();
+  static bool IsQueueThread();
+
+ private:
+  struct Job {
+    // Gets the reason if it is refused.
+    std::function<void(const absl::Status&)> run;
+    bool is_refusable = false;
+  };
+
+  struct Lane {
+    std::deque<Job> jobs;
+    std::condition_variable has_job;
+  };
+
+  Task<absl::Status> Execute(IoClass io_class, std::function<void()> function);
+  void Submit(IoClass io_class, Job job);
+  void RunJobs(IoClass io_class);
+  void StartRequest(DiskRequest& request);
+  void FinishRequest(const DiskRequest& request, const absl::Status& status);
+
+  mutable std::mutex mutex_;
+  DiskScheduler scheduler_;
+  std::condition_variable scheduler_changed_;
+  std::array<Lane, kIoClassCount> lanes_;
+  absl::Status availability_;
+  absl::Status fault_;
+  int failed_read_count_ = 0;  // Since the last successful read.
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace stripeline

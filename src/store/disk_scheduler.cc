@@ -1,0 +1,144 @@
+#include "store/disk_scheduler.h"
+
+#include <algorithm>
+
+namespace stripeline {
+namespace {
+
+// Archival may be ahead of its share by what it earns in this time: 6% of a 5 s window.
+constexpr Duration kShareBurstTime = 300ms;
+
+// The floor: a waiting class gets one part in this many of the disk's time. By IoClass.
+constexpr std::array<int, kIoClassCount> kFloorDivisors = {0, 0, 2, 4, 10, 20};
+
+bool IsNeverDelayed(const DiskRequest& request) {
+  return request.io_class <= IoClass::kCustomerRead || request.operation == DiskOperation::kLookup;
+}
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(std::optional<DiskSpeed> declared_speed, double archival_share)
+    : meter_(declared_speed), archival_share_(archival_share) {}
+
+void DiskScheduler::Add(DiskRequest& request, TimePoint now) {
+  request.arrival_time = now;
+  if (request.operation != DiskOperation::kLookup) {
+    request.expected_time = speed().EstimateTime(request.bytes, /*is_sequential=*/false);
+  }
+  waiting_.push_back(&request);
+}
+
+TimePoint DiskScheduler::GetStartTime(const DiskRequest& request, TimePoint now) const {
+  if (IsNeverDelayed(request)) return now;
+  if (const TimePoint share_time = GetShareTime(request); now < share_time) return share_time;
+  if (const TimePoint overdue_time = GetOverdueTime(request); now < overdue_time) {
+    return IsOccupied(IoClass::kControl) || MustYield(request, now) ? overdue_time : now;
+  }
+  return IsBackground(request.io_class) && IsOccupied(IoClass::kRepair) ? TimePoint::max() : now;
+}
+
+TimePoint DiskScheduler::GetShareTime(const DiskRequest& request) const {
+  if (request.io_class != IoClass::kArchival) return request.arrival_time;
+  return std::max(request.arrival_time,
+                  std::max(measured_paid_time_, declared_paid_time_) - kShareBurstTime);
+}
+
+TimePoint DiskScheduler::GetOverdueTime(const DiskRequest& request) const {
+  return std::max(GetShareTime(request), GetState(request.io_class).last_start_time) +
+         (kFloorDivisors[static_cast<size_t>(request.io_class)] * request.expected_time);
+}
+
+// Counts the requests of `highest_class` and of those below it.
+bool DiskScheduler::IsOccupied(IoClass highest_class) const {
+  Duration time{};
+  for (const DiskRequest* request : in_flight_) {
+    if (request->io_class >= highest_class) time += request->expected_time;
+  }
+  return time >= kMaxOverlapTime;
+}
+
+bool DiskScheduler::MustYield(const DiskRequest& request, TimePoint now) const {
+  // Without seeks there is nothing to gain from idling the disk for a job of a higher class.
+  if (speed().access_time >= kMaxOverlapTime) {
+    for (const IoClass other : {IoClass::kRepair, IoClass::kArchival}) {
+      if (other < request.io_class && GetState(other).job_count > 0) return true;
+    }
+  }
+  bool is_earlier = true;
+  for (const DiskRequest* other : waiting_) {
+    is_earlier &= other != &request;
+    if (other == &request || now < GetShareTime(*other)) continue;
+    if (other->io_class < request.io_class || GetOverdueTime(*other) <= now ||
+        (is_earlier && other->io_class == request.io_class)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void DiskScheduler::Start(DiskRequest& request, TimePoint now) {
+  std::erase(waiting_, &request);
+  request.start_time = now;
+  if (request.operation != DiskOperation::kLookup) {
+    request.started_on_idle_disk = std::ranges::all_of(in_flight_, [](const DiskRequest* other) {
+      return other->operation == DiskOperation::kLookup;
+    });
+    request.is_sequential = request.bytes > 0 && request.descriptor == head_descriptor_ &&
+                            request.offset == head_offset_;
+    request.expected_time = speed().EstimateTime(request.bytes, request.is_sequential);
+    head_descriptor_ = request.descriptor;
+    head_offset_ = request.offset + request.bytes;
+    GetState(request.io_class).last_start_time = now;
+  }
+  in_flight_.push_back(&request);
+}
+
+void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimePoint now) {
+  std::erase(in_flight_, &request);
+  if (request.operation == DiskOperation::kLookup) return;
+  // Overlapping requests share the time, so the classes never add up to more than has passed.
+  GetState(request.io_class).busy_time += now - std::max(request.start_time, last_finish_time_);
+  last_finish_time_ = now;
+  const Duration time = now - request.start_time;
+  if (request.io_class == IoClass::kArchival) ChargeArchival(request, time);
+  const bool is_uncached = request.operation == DiskOperation::kUncachedRead;
+  if (has_succeeded && request.started_on_idle_disk &&
+      (is_uncached || request.operation == DiskOperation::kRead)) {
+    meter_.RecordRead(request.bytes, request.is_sequential, is_uncached, time);
+  }
+}
+
+// The measured time covers a disk that is slower than declared. The declared time covers one that
+// answers at once and pays later, from a write cache or a provider's burst credit.
+void DiskScheduler::ChargeArchival(const DiskRequest& request, Duration time) {
+  const auto charge = [&](TimePoint& paid_time, Duration cost) {
+    paid_time =
+        std::max(paid_time, request.start_time) + FromSeconds(ToSeconds(cost) / archival_share_);
+  };
+  charge(measured_paid_time_, time);
+  if (const std::optional<DiskSpeed>& declared = meter_.declared()) {
+    charge(declared_paid_time_, declared->EstimateTime(request.bytes, request.is_sequential));
+  }
+}
+
+Duration DiskScheduler::EstimateReadWait(TimePoint now) const {
+  if (speed().access_time < kMaxOverlapTime) return {};
+  Duration work{};
+  Duration elapsed{};
+  size_t queued_read_count = GetState(IoClass::kCustomerRead).job_count;
+  for (const DiskRequest* request : in_flight_) {
+    if (request->operation == DiskOperation::kLookup) continue;
+    work += request->expected_time;
+    elapsed = std::max(elapsed, now - std::max(request->start_time, last_finish_time_));
+    if (request->io_class == IoClass::kCustomerRead && queued_read_count > 0) --queued_read_count;
+  }
+  // A request that is late is expected to go on for half as long again.
+  return std::max(work - elapsed, elapsed / 2) +
+         (static_cast<int>(queued_read_count) * speed().access_time);
+}
+
+Duration DiskScheduler::GetStallTime(TimePoint now) const {
+  return in_flight_.empty() ? Duration::zero() : now - in_flight_.front()->start_time;
+}
+
+}  // namespace stripeline

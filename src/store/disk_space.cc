@@ -1,0 +1,41 @@
+#include "store/disk_space.h"
+
+#include <algorithm>
+
+#include "base/saturating.h"
+#include "base/units.h"
+
+namespace stripeline {
+namespace {
+
+// The reserve is a fraction of the capacity, up to a limit.
+constexpr uint64_t kReserveDivisor = 10;
+constexpr uint64_t kMaxReserveBytes = 4 * kGiB;
+// No copy takes the end of a file system, which a voter, the logs and directories may need.
+constexpr uint64_t kUnusedSpaceDivisor = 20;
+constexpr uint64_t kMaxUnusedSpaceBytes = kGiB;
+
+uint64_t GetReserveBytes(uint64_t capacity_bytes) {
+  return std::min(capacity_bytes / kReserveDivisor, kMaxReserveBytes);
+}
+
+}  // namespace
+
+StoreUsage DiskSpace::GetUsage() const {
+  const uint64_t file_system_bytes = file_system.f_blocks * file_system.f_frsize;
+  const uint64_t capacity = capacity_bytes.value_or(file_system_bytes);
+  const uint64_t capacity_left = SubtractSaturating(capacity, used_bytes + incoming_bytes);
+  const uint64_t file_system_left = SubtractSaturating(
+      file_system.f_bavail * file_system.f_frsize,
+      std::min(file_system_bytes / kUnusedSpaceDivisor, kMaxUnusedSpaceBytes) + incoming_bytes);
+  const uint64_t free_bytes =
+      std::min(SubtractSaturating(capacity_left, GetReserveBytes(capacity)),
+               SubtractSaturating(file_system_left, GetReserveBytes(file_system_bytes)));
+  return {.capacity_bytes = capacity,
+          .used_bytes = used_bytes,
+          .free_bytes = free_bytes,
+          .reserve_bytes = std::min(capacity_left, file_system_left) - free_bytes,
+          .piece_count = piece_count};
+}
+
+}  // namespace stripeline
