@@ -40,6 +40,7 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
     ("model", "bounds"),
     [
         ("commit", "DEFAULT_BOUNDS"),
+        ("packing", "DEFAULT_BOUNDS"),
         ("guard", "LAST_GENERATION=2"),
         ("guard", "MAX_DAMAGED_DISKS=1"),
         ("guard", "LAST_GENERATION=2 REQUIRE_ALL_VOTERS"),
