@@ -125,7 +125,7 @@ Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
   pass_selected_bytes_ = counters_.archived_bytes();
   skipped_.clear();
   SelectionLoader loader(services_.meta, selection_, record_.started_ms(),
-                         record_.last_write_sequence());
+                         record_.last_write_sequence(), SelectionLoader::Purpose::kJob);
   PreparedRun next;
   size_t segment_blocks = kFirstSegmentBlocks;
   co_await PrepareRun(loader, segment_blocks, next);

@@ -48,7 +48,8 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
                                                          std::optional<Duration> window) {
   const TimePoint request_time = Clock::now();
   CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
-  SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0);
+  SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0,
+                         SelectionLoader::Purpose::kForecast);
   CO_ASSIGN_OR_RETURN(Segment segment,
                       co_await loader.LoadSegment(std::numeric_limits<BlockIndex>::max()));
   if (segment.blocks.empty()) co_return MakeResponse(segment, {}, window);

@@ -1,6 +1,6 @@
 #include "archiver/selection.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <string>
@@ -10,6 +10,7 @@
 #include "planning/strategy.h"
 #include "protocol/archival/job_state.h"
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/limits.h"
 #include "striping/stripe_policy.h"
 
 namespace stripeline {
@@ -102,8 +103,8 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
 }
 
 SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection,
-                                 int64_t started_ms, uint64_t last_write_sequence)
-    : meta_(meta), selection_(std::move(selection)) {
+                                 int64_t started_ms, uint64_t last_write_sequence, Purpose purpose)
+    : meta_(meta), selection_(std::move(selection)), purpose_(purpose) {
   request_.set_written_before_unix_ms(GetCutoff(started_ms, selection_.older_than_ms()));
   request_.set_last_read_before_unix_ms(GetCutoff(started_ms, selection_.unread_for_ms()));
   request_.set_bucket(selection_.bucket());
@@ -119,15 +120,60 @@ Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_coun
     CO_RETURN_IF_ERROR(co_await LoadDictatedStripe(stripe, segment));
     is_finished_ = true;
   }
+  if (!selection_.prefix().empty() && !prefix_block_ids_) {
+    CO_RETURN_IF_ERROR(co_await LoadPrefixBlockIds());
+  }
   while (!is_finished_ && segment.blocks.size() < min_block_count_) {
     CO_RETURN_IF_ERROR(co_await LoadPage(segment));
   }
   co_return segment;
 }
 
+Task<absl::Status> SelectionLoader::LoadPrefixBlockIds() {
+  proto::ListPackedBlocksRequest request;
+  request.set_bucket(selection_.bucket());
+  request.set_prefix(selection_.prefix());
+  prefix_block_ids_.emplace();
+  do {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await CallUntilAnswered(meta_, request));
+    prefix_block_ids_->insert(page.block_ids().begin(), page.block_ids().end());
+    request.set_page_token(page.next_page_token());
+  } while (!request.page_token().empty());
+  co_return absl::OkStatus();
+}
+
+bool SelectionLoader::IsSelected(const proto::BlockRecord& record) const {
+  const int64_t cutoff_ms = request_.written_before_unix_ms();
+  return !record.block_id().empty() && IsArchivable(record) &&
+         (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms) &&
+         (!prefix_block_ids_ || !record.is_packed() ||
+          prefix_block_ids_->contains(record.block_id()));
+}
+
+Task<absl::Status> SelectionLoader::SealOpenBlocks(std::vector<proto::BlockRecord*> records) {
+  std::erase_if(records, [&](auto* record) { return !record->is_open() || !IsSelected(*record); });
+  while (purpose_ == Purpose::kJob && !records.empty()) {
+    proto::SealBlocksRequest request;
+    absl::flat_hash_map<std::string, proto::BlockRecord*> records_by_id;
+    for (; !records.empty() && request.block_ids_size() < kMaxGroupCommitCount;
+         records.pop_back()) {
+      request.add_block_ids(records.back()->block_id());
+      records_by_id[records.back()->block_id()] = records.back();
+      records.back()->Clear();
+    }
+    CO_ASSIGN_OR_RETURN(const auto sealed, co_await CallUntilAnswered(meta_, std::move(request)));
+    for (const auto& record : sealed.blocks()) *records_by_id.at(record.block_id()) = record;
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
-  CO_ASSIGN_OR_RETURN(const auto page, co_await CallUntilAnswered(meta_, request_));
+  CO_ASSIGN_OR_RETURN(auto page, co_await CallUntilAnswered(meta_, request_));
+  std::vector<proto::BlockRecord*> records;
+  for (proto::ColdBlock& cold : *page.mutable_blocks()) records.push_back(cold.mutable_block());
+  CO_RETURN_IF_ERROR(co_await SealOpenBlocks(std::move(records)));
   for (const proto::ColdBlock& cold : page.blocks()) {
+    if (!IsSelected(cold.block())) continue;
     CO_RETURN_IF_ERROR(AppendBlock(cold.block(), cold.read_bytes_per_second(), segment));
   }
   if (page.recently_read_block_count() > 0) {
@@ -150,12 +196,12 @@ Task<absl::Status> SelectionLoader::LoadDictatedStripe(const proto::DictatedStri
                                                        Segment& segment) {
   proto::LookupBlocksRequest request;
   *request.mutable_block_ids() = stripe.block_ids();
-  CO_ASSIGN_OR_RETURN(const auto found, co_await CallUntilAnswered(meta_, std::move(request)));
+  CO_ASSIGN_OR_RETURN(auto found, co_await CallUntilAnswered(meta_, std::move(request)));
+  auto& records = *found.mutable_blocks();
+  CO_RETURN_IF_ERROR(
+      co_await SealOpenBlocks(std::vector(records.pointer_begin(), records.pointer_end())));
 
-  const int64_t cutoff_ms = request_.written_before_unix_ms();
-  const auto is_cold = [&](const proto::BlockRecord& record) {
-    return IsArchivable(record) && (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms);
-  };
+  const auto is_cold = [&](const proto::BlockRecord& record) { return IsSelected(record); };
   if (std::ranges::count_if(found.blocks(), is_cold) == kStripeBlockCount) {
     auto& members = segment.dictated_stripes.emplace_back();
     for (size_t index = 0; const proto::BlockRecord& record : found.blocks()) {
@@ -165,7 +211,7 @@ Task<absl::Status> SelectionLoader::LoadDictatedStripe(const proto::DictatedStri
     co_return absl::OkStatus();
   }
   for (const proto::BlockRecord& record : found.blocks()) {
-    if (!IsArchivable(record)) continue;
+    if (record.block_id().empty() || !IsArchivable(record)) continue;
     SkipBlocks({.reason = "incomplete-stripe",
                 .detail = "a block of the listed stripe is deleted, archived or too recent: "
                           "first_block_id=" +

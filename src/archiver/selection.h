@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "archiver/block_table.h"
@@ -41,10 +45,13 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
 // Waits through its outages.
 class SelectionLoader {
  public:
+  // A job seals the open blocks that it selects. A forecast changes nothing.
+  enum class Purpose : uint8_t { kJob, kForecast };
+
   // Ages count back from `started_ms`. No block newer than `last_write_sequence` is listed; 0
   // stands for the newest block at the time of the first request.
   SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection, int64_t started_ms,
-                  uint64_t last_write_sequence);
+                  uint64_t last_write_sequence, Purpose purpose);
 
   // Returns the next blocks: all of them, or at least `min_block_count`.
   Task<absl::StatusOr<Segment>> LoadSegment(size_t min_block_count);
@@ -55,12 +62,20 @@ class SelectionLoader {
   uint64_t last_write_sequence() const { return request_.through_write_sequence(); }
 
  private:
+  Task<absl::Status> LoadPrefixBlockIds();
+  bool IsSelected(const proto::BlockRecord& record) const;
+  // Replaces the open ones of `records` by their sealed form, or by an empty record if they are
+  // gone.
+  Task<absl::Status> SealOpenBlocks(std::vector<proto::BlockRecord*> records);
   Task<absl::Status> LoadPage(Segment& segment);
   Task<absl::Status> LoadDictatedStripe(const proto::DictatedStripe& stripe, Segment& segment);
 
   MetaClient& meta_;
   proto::ArchiveSelection selection_;
+  const Purpose purpose_;
   proto::SelectColdBlocksRequest request_;
+  // With a prefix: the packed blocks that hold one of its objects.
+  std::optional<absl::flat_hash_set<std::string>> prefix_block_ids_;
   size_t min_block_count_ = 0;
   bool is_finished_ = false;
 };

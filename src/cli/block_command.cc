@@ -24,7 +24,8 @@ json DescribeObject(const std::string& bucket, const proto::ObjectRecord& object
   for (const proto::Extent& extent : object.extents()) {
     extents.push_back({{"block", EncodeHex(extent.block_id())},
                        {"offset", extent.offset()},
-                       {"length", extent.length()}});
+                       {"length", extent.length()},
+                       {"header_length", extent.header_length()}});
   }
   return {{"bucket", bucket},
           {"key", object.key()},

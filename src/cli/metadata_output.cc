@@ -73,6 +73,9 @@ json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
           {"stripe", IsStriped(block) ? json(EncodeHex(block.stripe_id())) : json()},
           {"index", IsStriped(block) ? json(block.piece_index()) : json()},
           {"deleted", block.deleted()},
+          {"deleted_bytes", GetDeletedBytes(block)},
+          {"packed", block.is_packed()},
+          {"open", block.is_open()},
           {"bucket", block.bucket()},
           {"key", block.key()},
           {"copies", std::move(copies)}};

@@ -44,8 +44,7 @@ void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
                          "space", "Cluster-wide counts and payload bytes, as known to this member");
   context.update_metrics = [&family, &store, update_others = std::move(context.update_metrics)] {
     update_others();
-    const auto space = metadata::Reader(*store.GetLocalSnapshot())
-                           .GetOrDefault<proto::SpaceCounters>(metadata::kSpaceKey);
+    const auto space = metadata::Reader(*store.GetLocalSnapshot()).GetSpace();
     const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
     for (int index = 0; index < type.field_count(); ++index) {
       const auto* field = type.field(index);

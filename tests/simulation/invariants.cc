@@ -209,7 +209,7 @@ void Invariants::CheckElection(uint64_t epoch) {
 
 std::string Invariants::FindUnfinishedWork() const {
   const Reader state = world_.meta->state();
-  const auto space = state.GetOrDefault<proto::SpaceCounters>(metadata::kSpaceKey);
+  const auto space = state.GetSpace();
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
               space.pending_copy_count() >
           0 ||

@@ -8,6 +8,8 @@
 #include <set>
 #include <string>
 
+#include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/object_codec.h"
 #include "protocol/metadata/reader.h"
 
 namespace stripeline::metadata {
@@ -26,7 +28,7 @@ class ConsistencyChecker {
       CheckStripe(stripe);
     }
     for (const auto& copy : state_.List<proto::CopyRecord>(MakeKey(Table::kCopy))) CheckCopy(copy);
-    Expect(owned_block_ids_.empty(), "an object refers to a block that is absent or deleted");
+    Expect(owned_ranges_.empty(), "an object refers to a block that is absent or deleted");
     Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
     for (const Table table :
          {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe}) {
@@ -50,8 +52,25 @@ class ConsistencyChecker {
     expected_keys_[table].insert(MakeKey(table, parts...));
   }
 
-  void AddOwner(const std::string& block_id) {
-    Expect(owned_block_ids_.insert(block_id).second, "a block has two owners");
+  void AddOwner(const proto::Extent& extent) {
+    owned_ranges_[extent.block_id()].emplace(extent.offset() - extent.header_length(),
+                                             extent.offset() + extent.length());
+  }
+
+  // Every byte of a data block has one owner or counts as deleted.
+  void CheckOwnedBytes(const proto::BlockRecord& block) {
+    const auto entry = owned_ranges_.extract(block.block_id());
+    Expect(static_cast<bool>(entry), "a block has no owner");
+    if (!entry) return;
+    uint64_t offset = 0;
+    uint64_t owned_bytes = 0;
+    for (const auto& [begin, end] : entry.mapped()) {
+      Expect(begin >= offset, "a block's byte has two owners");
+      owned_bytes += end - begin;
+      offset = end;
+    }
+    Expect(offset <= block.length() && owned_bytes + block.deleted_bytes() == block.length(),
+           "a block's length is not its owned and its deleted bytes");
   }
 
   void Count(const char* counter, uint64_t amount) {
@@ -59,24 +78,31 @@ class ConsistencyChecker {
   }
 
   void CheckOwners() {
-    for (const auto& object : state_.List<proto::ObjectRecord>(MakeKey(Table::kObject))) {
+    state_.store().ScanPrefix(MakeKey(Table::kObject), [&](auto key, std::string_view value) {
+      const proto::ObjectRecord object = DecodeObject(key, value);
       Count("object_count", 1);
       Count("object_bytes", object.size());
-      for (const proto::Extent& extent : object.extents()) AddOwner(extent.block_id());
-    }
+      for (const proto::Extent& extent : object.extents()) AddOwner(extent);
+      return true;
+    });
     for (const auto& part : state_.List<proto::PartRecord>(MakeKey(Table::kPart))) {
-      for (const proto::Extent& extent : part.extents()) AddOwner(extent.block_id());
+      for (const proto::Extent& extent : part.extents()) AddOwner(extent);
     }
     for (const auto& release : state_.List<proto::ReleaseRecord>(MakeKey(Table::kRelease))) {
-      for (const std::string& block_id : release.block_ids()) AddOwner(block_id);
+      for (const std::string& block_id : release.block_ids()) {
+        owned_ranges_[block_id].emplace(0, state_.GetBlock(block_id).length());
+      }
+      for (const proto::Extent& frame : release.frames()) AddOwner(frame);
     }
   }
 
   void CheckBlock(const proto::BlockRecord& block) {
     const bool is_parity = block.piece_index() >= 10;
-    if (!is_parity && !block.deleted()) {
-      Expect(owned_block_ids_.erase(block.block_id()) == 1, "a block has no owner");
-    }
+    if (!is_parity && !block.deleted()) CheckOwnedBytes(block);
+    Expect(!block.is_open() ||
+               (IsArchivable(block) && CountBlockCopies(block, proto::COPY_LIVE) == 3 &&
+                state_.Contains(MakeKey(Table::kOperation, block.block_id()))),
+           "an open block is archived, degraded or never to be sealed");
     if (block.stripe_id().empty()) {
       if (block.deleted()) {
         Expect(state_.Contains(MakeKey(Table::kPin, block.block_id())),
@@ -91,7 +117,7 @@ class ConsistencyChecker {
       Expect(stripe && stripe->block_ids(static_cast<int>(block.piece_index())) == block.block_id(),
              "a piece is not in its stripe");
       Count(is_parity ? "parity_bytes" : "archived_bytes", block.length());
-      if (block.deleted()) Count("deleted_archived_bytes", block.length());
+      Count("deleted_archived_bytes", GetDeletedBytes(block));
     }
     for (const proto::BlockCopy& copy : block.copies()) {
       unindexed_copies_[{copy.node_id(), copy.copy_id()}] = {block.block_id(), copy.state()};
@@ -109,7 +135,7 @@ class ConsistencyChecker {
     for (const std::string& block_id : stripe.block_ids()) {
       const auto piece = state_.FindBlock(block_id);
       Expect(piece && piece->stripe_id() == stripe.stripe_id(), "a stripe lacks a piece");
-      if (piece && piece->deleted()) deleted_bytes += piece->length();
+      if (piece) deleted_bytes += GetDeletedBytes(*piece);
     }
     Expect(deleted_bytes == stripe.deleted_bytes(), "wrong deleted_bytes");
     if (deleted_bytes > 0) ExpectKey(Table::kSparseStripe, stripe.stripe_id());
@@ -134,7 +160,8 @@ class ConsistencyChecker {
     Expect(entry && entry.mapped() == std::pair(copy.block_id(), copy.state()),
            "the copy index disagrees with a block");
     if (copy.state() == proto::COPY_LIVE) {
-      Count("live_copy_bytes", copy.length());
+      const auto block = state_.FindBlock(copy.block_id());
+      Count("live_copy_bytes", block && block->is_open() ? block->length() : copy.length());
     } else if (copy.state() == proto::COPY_SPARE) {
       Count("spare_copy_count", 1);
       Count("spare_copy_bytes", copy.length());
@@ -156,7 +183,7 @@ class ConsistencyChecker {
   }
 
   void CheckCounters() {
-    const auto space = state_.GetOrDefault<proto::SpaceCounters>(kSpaceKey);
+    const auto space = state_.GetSpace();
     for (int index = 0; index < proto::SpaceCounters::descriptor()->field_count(); ++index) {
       const auto* field = proto::SpaceCounters::descriptor()->field(index);
       Expect(
@@ -173,7 +200,8 @@ class ConsistencyChecker {
 
   Reader state_;
   std::string inconsistency_;
-  std::set<std::string> owned_block_ids_;
+  // Begin and end offsets, by block ID.
+  std::map<std::string, std::multiset<std::pair<uint64_t, uint64_t>>> owned_ranges_;
   // The block and state of each copy, by node and copy ID.
   std::map<std::pair<NodeId, std::string>, std::pair<std::string, proto::CopyState>>
       unindexed_copies_;

@@ -15,6 +15,11 @@ inline constexpr int kLiveReplicaCount = 3;
 
 inline bool IsStriped(const proto::BlockRecord& block) { return !block.stripe_id().empty(); }
 
+// Returns the bytes of `block` that no object uses.
+inline uint64_t GetDeletedBytes(const proto::BlockRecord& block) {
+  return block.deleted() ? block.length() : block.deleted_bytes();
+}
+
 // Returns whether `block` is a replicated block of an existing object.
 inline bool IsArchivable(const proto::BlockRecord& block) {
   return !IsStriped(block) && !block.deleted();

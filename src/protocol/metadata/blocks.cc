@@ -1,7 +1,5 @@
 #include "protocol/metadata/blocks.h"
 
-#include <algorithm>
-
 #include "coding/reed_solomon.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/colocated_blocks.h"
@@ -11,9 +9,6 @@ namespace {
 
 using Space = proto::SpaceCounters;
 
-// Bounds the size of a transaction: releasing one block may erase a whole stripe.
-constexpr size_t kMaxReleasedBlocks = 256;
-
 // Adds the block to the space counters (sign = 1) or removes it from them (sign = -1).
 void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(block.length());
@@ -22,7 +17,8 @@ void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sig
     state.AddSpace(Space::kReplicatedBytesFieldNumber, bytes);
   } else if (block.piece_index() < kDataPieceCount) {
     state.AddSpace(Space::kArchivedBytesFieldNumber, bytes);
-    if (block.deleted()) state.AddSpace(Space::kDeletedArchivedBytesFieldNumber, bytes);
+    state.AddSpace(Space::kDeletedArchivedBytesFieldNumber,
+                   sign * static_cast<int64_t>(GetDeletedBytes(block)));
   } else {
     state.AddSpace(Space::kParityBytesFieldNumber, bytes);
   }
@@ -56,9 +52,11 @@ void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
       state.PutTombstone(MakeCopyRecord(before, copy), cause);
     }
   }
+  // Appends leave the index alone, so the seal brings its lengths up to date.
+  const bool is_sealing = before.is_open() && !after.is_open();
   for (proto::BlockCopy& copy : *after.mutable_copies()) {
     const proto::BlockCopy* old_copy = FindBlockCopy(before, copy.node_id(), copy.copy_id());
-    if (old_copy != nullptr && old_copy->state() == copy.state() &&
+    if (!is_sealing && old_copy != nullptr && old_copy->state() == copy.state() &&
         old_copy->disk_index() == copy.disk_index()) {
       continue;
     }
@@ -105,18 +103,15 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
   if (!after.block_id().empty()) CountBlock(state, after, 1);
 }
 
-void MarkBlockDeleted(Transaction& state, const proto::BlockRecord& block) {
-  proto::BlockRecord deleted = block;
-  deleted.set_deleted(true);
-  deleted.clear_bucket();
-  deleted.clear_key();
-  UpdateBlock(state, block, deleted, proto::TOMBSTONE_OBJECT_DELETED);
+void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
+  UpdateIndexes(state, before, after, cause);
+  state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
 
-void ReleaseStripedBlock(Transaction& state, const proto::BlockRecord& block) {
-  MarkBlockDeleted(state, block);
-  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, block.stripe_id()));
-  stripe.set_deleted_bytes(stripe.deleted_bytes() + block.length());
+void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64_t length) {
+  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+  stripe.set_deleted_bytes(stripe.deleted_bytes() + length);
   // Blocks are never empty, so equal byte counts mean that all ten are deleted.
   if (stripe.deleted_bytes() < stripe.data_bytes()) {
     PutStripe(state, stripe);
@@ -131,15 +126,29 @@ void ReleaseStripedBlock(Transaction& state, const proto::BlockRecord& block) {
 }  // namespace
 
 void InsertBlock(Transaction& state, proto::BlockRecord& block) {
-  UpdateBlock(state, proto::BlockRecord::default_instance(), block,
-              proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+  GrowBlock(state, proto::BlockRecord::default_instance(), block);
 }
 
 void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                  proto::TombstoneCause cause) {
+  after.set_is_open(false);
   after.set_version(before.version() + 1);
-  UpdateIndexes(state, before, after, cause);
-  state.Put(MakeKey(Table::kBlock, after.block_id()), after);
+  StoreBlock(state, before, after, cause);
+}
+
+void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after) {
+  after.set_version(before.version() + 1);
+  StoreBlock(state, before, after);
+}
+
+std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id) {
+  std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+  if (block && block->is_open()) {
+    const proto::BlockRecord before = *block;
+    block->set_is_open(false);
+    StoreBlock(state, before, *block);
+  }
+  return block;
 }
 
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause) {
@@ -169,26 +178,22 @@ void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_i
   UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
 }
 
-void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids) {
-  const size_t immediate_count = std::min(block_ids.size(), kMaxReleasedBlocks);
-  for (const std::string& block_id : block_ids.first(immediate_count)) {
-    const std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
-    if (!block) continue;  // An object that fsck reports as broken can still be deleted.
-    if (IsStriped(*block)) {
-      ReleaseStripedBlock(state, *block);
-    } else if (state.Contains(MakeKey(Table::kPin, block_id))) {
-      MarkBlockDeleted(state, *block);
-    } else {
-      EraseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
-    }
+void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t /*offset*/,
+                  uint64_t length) {
+  proto::BlockRecord after = block;
+  after.set_deleted_bytes(block.deleted_bytes() + length);
+  if (after.deleted_bytes() < block.length()) {
+    // The version stays, so that a stream of deletes does not abort every repair of the block.
+    StoreBlock(state, block, after);
+  } else if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
+    after.set_deleted(true);
+    after.clear_bucket();
+    after.clear_key();
+    UpdateBlock(state, block, after, proto::TOMBSTONE_OBJECT_DELETED);
+  } else {
+    EraseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
   }
-  for (size_t begin = immediate_count; begin < block_ids.size(); begin += kMaxReleasedBlocks) {
-    const auto chunk =
-        block_ids.subspan(begin, std::min(kMaxReleasedBlocks, block_ids.size() - begin));
-    proto::ReleaseRecord record;
-    record.mutable_block_ids()->Add(chunk.begin(), chunk.end());
-    state.Put(MakeKey(Table::kRelease, chunk.front()), record);
-  }
+  if (IsStriped(block)) ReleaseStripeBytes(state, block.stripe_id(), length);
 }
 
 }  // namespace stripeline::metadata

@@ -3,7 +3,7 @@
 // The only code that writes block records. It keeps the copy index, the queues and the counters
 // consistent with them.
 
-#include <span>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,10 +14,16 @@ namespace stripeline::metadata {
 // Stores a new block.
 void InsertBlock(Transaction& state, proto::BlockRecord& block);
 
-// Replaces `before` by `after` and raises its version. Copies that are only in `before` are
-// tombstoned for `cause`.
+// Replaces `before` by `after`, which it seals, and raises its version. Copies that are only in
+// `before` are tombstoned for `cause`.
 void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                  proto::TombstoneCause cause);
+
+// As UpdateBlock, for an append to an open block, which stays open.
+void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after);
+
+// Ends the growth of a block, and returns its record if there is one.
+std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id);
 
 // Removes a block and tombstones all of its copies.
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
@@ -31,9 +37,10 @@ void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);
 // Marks a live or spare copy DAMAGED. Ignores any other copy.
 void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id);
 
-// Releases blocks that no object or part uses any more. A striped block stays until its stripe is
-// retired and a pinned one until its attempt ends; any other is erased. Beyond a bounded number,
-// the work is left in the release queue for CollectGarbage.
-void ReleaseBlocks(Transaction& state, std::span<const std::string> block_ids);
+// Counts the bytes [offset, offset + length) of a data block, which no object uses any more, as
+// deleted. A block without other bytes stays until its stripe is retired or its attempt ends, and
+// is otherwise erased.
+void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
+                  uint64_t length);
 
 }  // namespace stripeline::metadata

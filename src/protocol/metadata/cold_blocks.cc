@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
@@ -22,12 +23,19 @@ double GetDecayedReadRate(const proto::BlockReadRecord& reads, int64_t unix_ms) 
          std::exp(-std::max(0.0, ToSeconds(age)) / kReadRateWindowSeconds);
 }
 
+bool IsTooRecent(const proto::SelectColdBlocksRequest& request, int64_t written_at_unix_ms) {
+  return request.written_before_unix_ms() != 0 &&
+         written_at_unix_ms > request.written_before_unix_ms();
+}
+
 void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& request,
                int64_t last_report_unix_ms, const std::string& block_id,
                proto::SelectColdBlocksResponse& response) {
   proto::BlockRecord block = state.GetBlock(block_id);
   if (!request.bucket().empty() && block.bucket() != request.bucket()) return;
-  if (!block.key().starts_with(request.prefix())) return;
+  if (!block.is_packed() && !block.key().starts_with(request.prefix())) return;
+  // The index has the time of a packed block's first append, and the block that of its last.
+  if (IsTooRecent(request, block.written_at_unix_ms())) return;
   const auto reads =
       state.GetOrDefault<proto::BlockReadRecord>(MakeKey(Table::kBlockReads, block_id));
   if (request.last_read_before_unix_ms() != 0 &&
@@ -64,6 +72,22 @@ absl::StatusOr<proto::MetaAck> ReportReads(Transaction& state,
   return proto::MetaAck();
 }
 
+absl::StatusOr<proto::ListPackedBlocksResponse> ListPackedBlocks(
+    const Reader& state, const proto::ListPackedBlocksRequest& request) {
+  proto::ListPackedBlocksResponse response;
+  std::set<std::string> block_ids;
+  response.set_next_page_token(
+      state.ScanPage(MakeObjectKey(request.bucket(), request.prefix()), request.page_token(),
+                     request.limit(), [&](std::string_view, std::string_view value) {
+                       const auto object = ParseRecord<proto::ObjectRecord>(value);
+                       for (const proto::Extent& extent : object.extents()) {
+                         if (extent.header_length() != 0) block_ids.insert(extent.block_id());
+                       }
+                     }));
+  response.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
+  return response;
+}
+
 absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
     const Reader& state, const proto::SelectColdBlocksRequest& request) {
   const auto cursors = state.GetOrDefault<proto::CursorRecord>(kCursorKey);
@@ -88,8 +112,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
         }
         response.set_next_after_write_sequence(DecodeKeyInteger<uint64_t>(key.substr(1)));
         const auto entry = ParseRecord<proto::UnarchivedRecord>(value);
-        if (request.written_before_unix_ms() != 0 &&
-            entry.written_at_unix_ms() > request.written_before_unix_ms()) {
+        if (IsTooRecent(request, entry.written_at_unix_ms())) {
           return ++recent_run_length < kMaxRecentRunLength;
         }
         recent_run_length = 0;

@@ -4,6 +4,7 @@
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
+#include "protocol/metadata/releases.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -49,6 +50,9 @@ bool ExpireOperations(Transaction& state) {
     if (work_count > kMaxCollectedKeys && work_count > 1 + operation.copy_count()) return true;
     cursors.set_first_expiry_unix_ms(GetKeyTime(key));
     if (is_finished) {
+      // A packed block has the ID of the write that created it. This seals it when it is old,
+      // whether or not its gateway is still there.
+      if (operation.archiver_epoch() == 0) SealBlock(state, operation.operation_id());
       state.Delete(key);
       state.Delete(MakeKey(Table::kOperation, operation.operation_id()));
     } else {
@@ -71,22 +75,13 @@ bool ForgetResults(Transaction& state) {
   return keys.size() == kMaxCollectedKeys;
 }
 
-bool ReleaseQueuedBlocks(Transaction& state) {
-  const auto records = state.List<proto::ReleaseRecord>(MakeKey(Table::kRelease), 1);
-  if (records.empty()) return false;
-  const auto& block_ids = records.front().block_ids();
-  state.Delete(MakeKey(Table::kRelease, block_ids[0]));
-  ReleaseBlocks(state, std::vector(block_ids.begin(), block_ids.end()));
-  return true;
-}
-
 }  // namespace
 
 absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
-                        !ForgetResults(state) && !ReleaseQueuedBlocks(state));
+                        !ForgetResults(state) && !ReleaseQueuedExtents(state));
   return response;
 }
 

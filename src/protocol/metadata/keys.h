@@ -11,7 +11,7 @@
 namespace stripeline::metadata {
 
 // Stored in the cluster record. A build refuses a store of a later version.
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // The first byte of a key. Integers in keys are big-endian, so they sort numerically.
 enum class Table : char {
@@ -20,7 +20,7 @@ enum class Table : char {
   kObject = 'o',        // bucket, NUL, key -> ObjectRecord
   kUpload = 'U',        // bucket, NUL, key, NUL, upload ID -> UploadRecord
   kPart = 'P',          // upload ID, part number -> PartRecord
-  kRelease = 'z',       // first block ID -> ReleaseRecord
+  kRelease = 'z',       // first block ID, offset if packed -> ReleaseRecord
   kBlock = 'b',         // block ID -> BlockRecord
   kBlockReads = 'r',    // block ID -> BlockReadRecord
   kUnarchived = 'u',    // write sequence -> UnarchivedRecord
@@ -97,6 +97,11 @@ inline std::string MakeUploadKey(std::string_view bucket, std::string_view key,
 inline constexpr std::string_view kClusterKey = "Mcluster";
 inline constexpr std::string_view kCursorKey = "Mcursors";
 inline constexpr std::string_view kLeaseKey = "Mlease";
-inline constexpr std::string_view kSpaceKey = "Mspace";
+
+// The space counters are the sum of several records; see Reader::GetSpace.
+inline constexpr uint8_t kSpaceShardCount = 16;
+inline std::string MakeSpaceKey(uint8_t shard_index) {
+  return shard_index == 0 ? "Mspace" : MakeKey(Table::kSingleton, "space", shard_index);
+}
 
 }  // namespace stripeline::metadata

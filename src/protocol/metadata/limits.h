@@ -10,6 +10,7 @@ namespace stripeline {
 inline constexpr uint64_t kMaxKeyBytes = 1024;
 inline constexpr uint32_t kMaxPartCount = 10'000;
 inline constexpr uint64_t kMaxBlocksPerWrite = 4096;
+inline constexpr int kMaxGroupCommitCount = 1000;  // Of appends, of writes and of seals.
 inline constexpr uint32_t kMaxListEntryCount = 1000;
 inline constexpr uint32_t kMaxDeleteKeyCount = 1000;
 

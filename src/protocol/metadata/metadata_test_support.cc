@@ -44,9 +44,7 @@ absl::StatusOr<std::string> MetadataTest::Run(const proto::MetaRequest& request)
   return response;
 }
 
-proto::SpaceCounters MetadataTest::GetSpace() const {
-  return state().GetOrDefault<proto::SpaceCounters>(kSpaceKey);
-}
+proto::SpaceCounters MetadataTest::GetSpace() const { return state().GetSpace(); }
 
 void MetadataTest::CollectAllGarbage() {
   while (!Call(proto::CollectGarbageRequest()).finished() && !HasFailure()) {

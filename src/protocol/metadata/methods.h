@@ -33,6 +33,9 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ListBuckets,       ListBucketsResponse,      kQuery)       \
   X(OpenWrite,         MetaAck,                  kTransaction) \
   X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \
+  X(CommitAppends,     CommitAppendsResponse,    kRecorded)    \
+  X(SealBlocks,        LookupBlocksResponse,     kTransaction) \
+  X(ListPackedBlocks,  ListPackedBlocksResponse, kScan)        \
   X(AbortWrite,        AbortWriteResponse,       kTransaction) \
   X(UpdateObject,      ObjectChangeResponse,     kRecorded)    \
   X(DeleteObjects,     ObjectChangeResponse,     kRecorded)    \

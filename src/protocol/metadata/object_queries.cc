@@ -6,6 +6,7 @@
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/limits.h"
+#include "protocol/metadata/object_codec.h"
 #include "protocol/metadata/objects.h"
 
 namespace stripeline::metadata {
@@ -82,16 +83,17 @@ std::string_view FindCommonPrefix(const Listing& listing, std::string_view key) 
 }
 
 // Seeks past each common prefix, so the cost depends on the page and not on the keys under it.
-ListingPage ScanListing(const Reader& state, const Listing& listing,
-                        absl::FunctionRef<void(std::string_view value)> add_entry) {
+ListingPage ScanListing(
+    const Reader& state, const Listing& listing,
+    absl::FunctionRef<void(std::string_view store_key, std::string_view value)> add_entry) {
   ListingPage page;
   uint32_t remaining_count = std::min(listing.max_count, kMaxListEntryCount);
   if (remaining_count == 0) return page;
   const std::string end = GetPrefixEnd(listing.table_prefix + listing.prefix);
   std::string next_begin = std::max(listing.begin, listing.table_prefix + listing.prefix);
 
-  const auto visit = [&](std::string_view key, std::string_view value) {
-    key.remove_prefix(listing.table_prefix.size());
+  const auto visit = [&](std::string_view store_key, std::string_view value) {
+    std::string_view key = store_key.substr(listing.table_prefix.size());
     key.remove_suffix(listing.suffix_length);
     const std::string common_prefix(FindCommonPrefix(listing, key));
     if (common_prefix.empty() || common_prefix > listing.after_key) {
@@ -100,7 +102,7 @@ ListingPage ScanListing(const Reader& state, const Listing& listing,
       --remaining_count;
       page.last_name = common_prefix.empty() ? key : common_prefix;
       if (common_prefix.empty()) {
-        add_entry(value);
+        add_entry(store_key, value);
         return true;
       }
       page.common_prefixes.push_back(common_prefix);
@@ -175,8 +177,8 @@ absl::StatusOr<proto::ListObjectsResponse> ListObjects(const Reader& state,
       .max_count = request.max_keys(),
   };
   proto::ListObjectsResponse response;
-  ListingPage page = ScanListing(state, listing, [&](std::string_view value) {
-    const auto object = ParseRecord<proto::ObjectRecord>(value);
+  ListingPage page = ScanListing(state, listing, [&](std::string_view key, std::string_view value) {
+    const proto::ObjectRecord object = DecodeObject(key, value);
     proto::ListedObject& listed = *response.add_objects();
     listed.set_key(object.key());
     listed.set_size(object.size());
@@ -206,7 +208,7 @@ absl::StatusOr<proto::ListUploadsResponse> ListUploads(const Reader& state,
       .max_count = request.max_uploads(),
   };
   proto::ListUploadsResponse response;
-  ListingPage page = ScanListing(state, listing, [&](std::string_view value) {
+  ListingPage page = ScanListing(state, listing, [&](std::string_view, std::string_view value) {
     *response.add_uploads() = ParseRecord<proto::UploadRecord>(value);
   });
   SetListingPage(page, response);
@@ -244,11 +246,11 @@ absl::StatusOr<proto::ListPartsResponse> ListParts(const Reader& state,
 absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
                                                        const proto::DumpObjectsRequest& request) {
   proto::DumpObjectsResponse response;
-  response.set_next_page_token(
-      state.ScanPage(MakeObjectKey(request.bucket(), ""), request.page_token(), request.limit(),
-                     [&](std::string_view, std::string_view value) {
-                       *response.add_objects() = ParseRecord<proto::ObjectRecord>(value);
-                     }));
+  response.set_next_page_token(state.ScanPage(MakeObjectKey(request.bucket(), ""),
+                                              request.page_token(), request.limit(),
+                                              [&](std::string_view key, std::string_view value) {
+                                                *response.add_objects() = DecodeObject(key, value);
+                                              }));
   return response;
 }
 

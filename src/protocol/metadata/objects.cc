@@ -2,9 +2,9 @@
 
 #include "protocol/metadata/objects.h"
 
-#include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/limits.h"
+#include "protocol/metadata/object_codec.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -17,6 +17,12 @@ void CountObject(Transaction& state, const proto::ObjectRecord& object, int64_t 
   state.AddSpace(proto::SpaceCounters::kObjectCountFieldNumber, sign);
   state.AddSpace(proto::SpaceCounters::kObjectBytesFieldNumber,
                  sign * static_cast<int64_t>(object.size()));
+}
+
+void StoreObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
+  object.set_modified_at_unix_ms(state.now_unix_ms());
+  std::string key = MakeObjectKey(bucket, object.key());
+  state.PutBytes(std::move(key), EncodeObject(std::move(object)));
 }
 
 }  // namespace
@@ -38,7 +44,10 @@ std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_v
                                               std::string_view key) {
   // Such a name would alias a key of another bucket.
   if (bucket.find(kSeparator) != std::string_view::npos) return std::nullopt;
-  return state.Find<proto::ObjectRecord>(MakeObjectKey(bucket, key));
+  const std::string store_key = MakeObjectKey(bucket, key);
+  const std::optional<std::string> value = state.store().Get(store_key);
+  if (!value) return std::nullopt;
+  return DecodeObject(store_key, *value);
 }
 
 proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondition,
@@ -50,20 +59,15 @@ proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondi
   return matches ? proto::OBJECT_OK : proto::OBJECT_PRECONDITION_FAILED;
 }
 
-void AppendBlockIds(const Extents& extents, std::vector<std::string>& block_ids) {
-  for (const proto::Extent& extent : extents) block_ids.push_back(extent.block_id());
-}
-
 void ReplaceObject(Transaction& state, std::string_view bucket,
-                   const std::optional<proto::ObjectRecord>& old_object,
-                   proto::ObjectRecord& object, std::vector<std::string>& released_block_ids) {
+                   const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
+                   Extents& released) {
   if (old_object) {
     CountObject(state, *old_object, -1);
-    AppendBlockIds(old_object->extents(), released_block_ids);
+    released.MergeFrom(old_object->extents());
   }
-  object.set_modified_at_unix_ms(state.now_unix_ms());
   CountObject(state, object, 1);
-  state.Put(MakeObjectKey(bucket, object.key()), object);
+  StoreObject(state, bucket, std::move(object));
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
@@ -91,13 +95,13 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
       !state.List<proto::ObjectRecord>(MakeObjectKey(bucket, ""), 1).empty()) {
     return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
   }
-  std::vector<std::string> released_block_ids;
+  Extents released;
   for (const proto::UploadRecord& upload : uploads) {
     for (const auto& part : RemoveUpload(state, bucket, upload.key(), upload.upload_id())) {
-      AppendBlockIds(part.extents(), released_block_ids);
+      released.MergeFrom(part.extents());
     }
   }
-  ReleaseBlocks(state, released_block_ids);
+  ReleaseExtents(state, released);
   state.Delete(MakeKey(Table::kBucket, bucket));
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }
@@ -112,8 +116,7 @@ absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
   const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
   if (outcome == proto::OBJECT_OK) {
     *object->mutable_attributes() = request.attributes();
-    object->set_modified_at_unix_ms(state.now_unix_ms());
-    state.Put(MakeObjectKey(request.bucket(), request.key()), *object);
+    StoreObject(state, request.bucket(), *std::move(object));
   }
   return MakeChangeResponse(state, outcome);
 }
@@ -132,13 +135,13 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
     objects.emplace(key, *std::move(object));
   }
-  std::vector<std::string> released_block_ids;
+  Extents released;
   for (const auto& [key, object] : objects) {
     CountObject(state, object, -1);
-    AppendBlockIds(object.extents(), released_block_ids);
+    released.MergeFrom(object.extents());
     state.Delete(MakeObjectKey(request.bucket(), key));
   }
-  ReleaseBlocks(state, released_block_ids);
+  ReleaseExtents(state, released);
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }
 

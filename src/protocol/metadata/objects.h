@@ -7,11 +7,10 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/metadata/releases.h"
 #include "protocol/metadata/transaction.h"
 
 namespace stripeline::metadata {
-
-using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 
 proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
                                                proto::ObjectOutcome outcome);
@@ -29,14 +28,12 @@ proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondi
 proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
                                        std::string_view key, std::string_view upload_id);
 
-void AppendBlockIds(const Extents& extents, std::vector<std::string>& block_ids);
-
-// Stores `object` and appends the blocks of `old_object` to `released_block_ids`.
+// Stores `object` and appends the extents of `old_object` to `released`.
 void ReplaceObject(Transaction& state, std::string_view bucket,
-                   const std::optional<proto::ObjectRecord>& old_object,
-                   proto::ObjectRecord& object, std::vector<std::string>& released_block_ids);
+                   const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
+                   Extents& released);
 
-// Removes an upload and returns its parts, whose blocks the caller must use or release.
+// Removes an upload and returns its parts, whose extents the caller must use or release.
 std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
                                             std::string_view key, std::string_view upload_id);
 

@@ -56,6 +56,19 @@ proto::StripeDetail Reader::GetStripeDetail(proto::StripeRecord stripe) const {
   return detail;
 }
 
+proto::SpaceCounters Reader::GetSpace() const {
+  proto::SpaceCounters space;
+  const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
+  for (uint8_t shard_index = 0; shard_index < kSpaceShardCount; ++shard_index) {
+    const auto shard = GetOrDefault<proto::SpaceCounters>(MakeSpaceKey(shard_index));
+    for (int index = 0; index < type.field_count(); ++index) {
+      AddToSpaceCounter(space, type.field(index)->number(),
+                        proto::SpaceCounters::GetReflection()->GetInt64(shard, type.field(index)));
+    }
+  }
+  return space;
+}
+
 bool Reader::AreDeletesFrozen() const { return Contains(kDeletesFrozenKey); }
 
 absl::Status Reader::CheckEpoch(uint64_t epoch) const {
@@ -67,6 +80,12 @@ absl::Status Reader::CheckEpoch(uint64_t epoch) const {
 
 void AddImplicitDisk(proto::NodeRecord& node) {
   if (node.disks().empty()) node.add_disks()->set_path(node.declaration().data_directory());
+}
+
+void AddToSpaceCounter(proto::SpaceCounters& space, int field_number, int64_t delta) {
+  const google::protobuf::Reflection& reflection = *proto::SpaceCounters::GetReflection();
+  const auto* field = proto::SpaceCounters::descriptor()->FindFieldByNumber(field_number);
+  reflection.SetInt64(&space, field, reflection.GetInt64(space, field) + delta);
 }
 
 uint32_t ClampPageLimit(uint32_t limit) {

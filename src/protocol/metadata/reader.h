@@ -95,6 +95,7 @@ class Reader {
   // Returns InvalidArgument for an unknown node.
   absl::StatusOr<proto::NodeRecord> GetNode(NodeId node_id) const;
   proto::StripeDetail GetStripeDetail(proto::StripeRecord stripe) const;
+  proto::SpaceCounters GetSpace() const;
   bool AreDeletesFrozen() const;
   // Returns PermissionDenied unless `epoch` is that of the current lease.
   absl::Status CheckEpoch(uint64_t epoch) const;
@@ -105,6 +106,9 @@ class Reader {
 
 // Adds the record of its one disk to a node that version 0.1.0 stored.
 void AddImplicitDisk(proto::NodeRecord& node);
+
+// Adds `delta` to a field of `space`, such as kObjectCountFieldNumber.
+void AddToSpaceCounter(proto::SpaceCounters& space, int field_number, int64_t delta);
 
 // Returns `limit`, or kMaxPageEntries if it is 0 or larger.
 uint32_t ClampPageLimit(uint32_t limit);

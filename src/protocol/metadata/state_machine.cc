@@ -129,7 +129,7 @@ proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_t
     view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
   }
   *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
-  *view.mutable_space() = state.GetOrDefault<proto::SpaceCounters>(kSpaceKey);
+  *view.mutable_space() = state.GetSpace();
   if (view.cluster().topology_version() == known_topology_version) return view;
   for (auto& rack : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
     *view.add_racks() = std::move(rack);

@@ -159,9 +159,7 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
     stripe.add_block_ids(pieces[index].block_id());
     if (index < kDataPieceCount) {
       stripe.set_data_bytes(stripe.data_bytes() + pieces[index].length());
-      if (pieces[index].deleted()) {
-        stripe.set_deleted_bytes(stripe.deleted_bytes() + pieces[index].length());
-      }
+      stripe.set_deleted_bytes(stripe.deleted_bytes() + GetDeletedBytes(pieces[index]));
       UpdateBlock(state, data_blocks[index], pieces[index], proto::TOMBSTONE_CAUSE_UNSPECIFIED);
     } else {
       InsertBlock(state, pieces[index]);

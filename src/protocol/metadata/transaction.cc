@@ -69,13 +69,12 @@ void Transaction::Finish() {
 }
 
 void Transaction::WriteSpaceCounters() {
-  auto space = GetOrDefault<proto::SpaceCounters>(kSpaceKey);
-  const google::protobuf::Reflection& reflection = *proto::SpaceCounters::GetReflection();
+  const std::string key = MakeSpaceKey(space_shard_index_);
+  auto space = GetOrDefault<proto::SpaceCounters>(key);
   for (const auto& [field_number, delta] : space_deltas_) {
-    const auto* field = proto::SpaceCounters::descriptor()->FindFieldByNumber(field_number);
-    reflection.SetInt64(&space, field, reflection.GetInt64(space, field) + delta);
+    AddToSpaceCounter(space, field_number, delta);
   }
-  Put(kSpaceKey, space);
+  Put(key, space);
 }
 
 }  // namespace stripeline::metadata

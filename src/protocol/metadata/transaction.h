@@ -60,6 +60,11 @@ class Transaction : public Reader {
   // Adds `delta` to a field of the space counters, such as kObjectCountFieldNumber.
   void AddSpace(int field_number, int64_t delta) { space_deltas_[field_number] += delta; }
 
+  // Makes the counters of this transaction go to a shard that depends on its request ID.
+  void SpreadSpaceCounters() {
+    space_shard_index_ = static_cast<uint8_t>(request_id_.back()) % kSpaceShardCount;
+  }
+
   // Returns the counters of a job. Changes are dropped if there is no such job.
   proto::JobCounters& GetJobCounters(const std::string& job_id);
 
@@ -88,6 +93,7 @@ class Transaction : public Reader {
   std::string request_id_;
   std::optional<proto::CursorRecord> cursors_;
   absl::flat_hash_map<int, int64_t> space_deltas_;
+  uint8_t space_shard_index_ = 0;
   std::map<std::string, proto::JobCounters> job_counters_;
   bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> tombstones_;

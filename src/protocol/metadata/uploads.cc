@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/limits.h"
 #include "protocol/metadata/objects.h"
@@ -51,16 +50,16 @@ proto::ObjectOutcome PublishUpload(Transaction& state,
   outcome = CheckPrecondition(request.precondition(), old_object);
   if (outcome != proto::OBJECT_OK) return outcome;
 
-  std::vector<std::string> released_block_ids;
+  Extents released;
   for (const auto& part :
        RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
     if (!std::ranges::binary_search(object->parts(), part.part_number(), {},
                                     &proto::ObjectPart::part_number)) {
-      AppendBlockIds(part.extents(), released_block_ids);
+      released.MergeFrom(part.extents());
     }
   }
-  ReplaceObject(state, request.bucket(), old_object, *object, released_block_ids);
-  ReleaseBlocks(state, released_block_ids);
+  ReplaceObject(state, request.bucket(), old_object, *std::move(object), released);
+  ReleaseExtents(state, released);
   return proto::OBJECT_OK;
 }
 
@@ -111,12 +110,12 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
   const proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
   if (outcome == proto::OBJECT_OK) {
-    std::vector<std::string> released_block_ids;
+    Extents released;
     for (const auto& part :
          RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
-      AppendBlockIds(part.extents(), released_block_ids);
+      released.MergeFrom(part.extents());
     }
-    ReleaseBlocks(state, released_block_ids);
+    ReleaseExtents(state, released);
   }
   return MakeChangeResponse(state, outcome);
 }
