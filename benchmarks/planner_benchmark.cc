@@ -28,12 +28,12 @@ double GetSecondsSince(std::chrono::steady_clock::time_point start) {
 void PrintAssignment(const Workload& workload, const Batch& batch, StripePolicy policy) {
   const Topology& topology = workload.topology;
   const std::span<const Block> blocks = workload.cold_blocks;
-  const bool is_dictated = policy != StripePolicy::kLocality;
-  const double bound_s = is_dictated ? ComputeDictatedUplinkBound(topology, blocks, batch.stripes)
-                                     : ComputeLocalityUplinkBound(topology, blocks);
+  const bool is_fixed = policy != StripePolicy::kLocality;
+  const double bound_s = is_fixed ? ComputeFixedStripeUplinkBound(topology, blocks, batch.stripes)
+                                  : ComputeLocalityUplinkBound(topology, blocks);
   absl::PrintF("makespan_s=%.2f uplink_bound_s=%.2f ratio=%.3f", batch.solution.makespan_s, bound_s,
                batch.solution.makespan_s / bound_s);
-  if (is_dictated) {
+  if (is_fixed) {
     absl::PrintF(" node_link_bound_s=%.2f", ComputeNodeLinkBound(topology, blocks, batch.stripes));
   }
   const auto get_seconds = [&](LinkId link) {

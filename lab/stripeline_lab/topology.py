@@ -102,6 +102,7 @@ def format_topology(
     document: dict[str, Any] = {
         "cluster": {
             "placement": scenario.data.placement,
+            "link_aware": scenario.data.is_link_aware,
             "copysets_per_node": scenario.data.copysets_per_node,
             "placement_seed": scenario.seed,
             "max_block_size": str(

@@ -25,7 +25,9 @@ ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
     spdlog::error("Using the shares from startup: {}", loaded.status().ToString());
   }
   const ClusterConfig& config = loaded.ok() ? *loaded : startup_config;
-  ConfiguredShares shares{.link_share = config.link_share, .repair_share = config.repair_share};
+  ConfiguredShares shares{.link_share = config.link_share,
+                          .repair_share = config.repair_share,
+                          .disk_share = config.disk_share};
   for (const RackConfig& rack : config.racks) {
     shares.rack_shares[rack.name] = rack.link_share.value_or(config.link_share);
   }

@@ -19,14 +19,13 @@ namespace {
 // A page is parsed on the event loop, which it should hold for a few milliseconds at most.
 constexpr uint32_t kBlocksPerPage = 4000;
 
-absl::Status ValidateDictatedStripes(const proto::ArchiveSelection& selection) {
-  if (selection.stripes_size() > kMaxDictatedStripes) {
+absl::Status ValidateListedStripes(const proto::ArchiveSelection& selection) {
+  if (selection.stripes_size() > kMaxListedStripes) {
     return absl::InvalidArgumentError(absl::StrFormat("too many stripes: stripe_count=%d limit=%d",
-                                                      selection.stripes_size(),
-                                                      kMaxDictatedStripes));
+                                                      selection.stripes_size(), kMaxListedStripes));
   }
   absl::flat_hash_set<BlockId> listed_ids;
-  for (const proto::DictatedStripe& stripe : selection.stripes()) {
+  for (const proto::ListedStripe& stripe : selection.stripes()) {
     if (stripe.block_ids_size() != kStripeBlockCount) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "a stripe needs %d blocks: block_count=%d", kStripeBlockCount, stripe.block_ids_size()));
@@ -76,19 +75,19 @@ absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelecti
   if (selection.strategy().empty()) selection.set_strategy(GetStrategyName(Strategy::kAuto));
   RETURN_IF_ERROR(ParseStrategy(selection.strategy()).status());
 
-  const bool is_dictated = !selection.stripes().empty();
+  const bool has_stripe_list = !selection.stripes().empty();
   if (selection.stripe_policy().empty()) {
-    selection.set_stripe_policy(is_dictated ? GetStripePolicyName(StripePolicy::kList)
-                                            : config.stripe_policy);
+    selection.set_stripe_policy(has_stripe_list ? GetStripePolicyName(StripePolicy::kList)
+                                                : config.stripe_policy);
   }
   ASSIGN_OR_RETURN(const StripePolicy policy, ParseStripePolicy(selection.stripe_policy()));
-  if ((policy == StripePolicy::kList) != is_dictated) {
+  if ((policy == StripePolicy::kList) != has_stripe_list) {
     return absl::InvalidArgumentError(
         absl::StrFormat("a stripe list and the policy \"list\" require each other: "
                         "stripe_policy=%s stripe_count=%d",
                         selection.stripe_policy(), selection.stripes_size()));
   }
-  RETURN_IF_ERROR(ValidateDictatedStripes(selection));
+  RETURN_IF_ERROR(ValidateListedStripes(selection));
   return selection;
 }
 
@@ -98,7 +97,7 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
                     .striping = {.policy = ParseStripePolicy(selection.stripe_policy()).value(),
                                  .seed = seed,
                                  .max_pieces_per_rack = config.max_pieces_per_rack,
-                                 .listed_stripes = segment.dictated_stripes}},
+                                 .listed_stripes = segment.listed_stripes}},
           .concurrency_factor = config.concurrency_factor};
 }
 
@@ -116,8 +115,8 @@ SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selec
 Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_count) {
   min_block_count_ = min_block_count;
   Segment segment;
-  for (const proto::DictatedStripe& stripe : selection_.stripes()) {
-    CO_RETURN_IF_ERROR(co_await LoadDictatedStripe(stripe, segment));
+  for (const proto::ListedStripe& stripe : selection_.stripes()) {
+    CO_RETURN_IF_ERROR(co_await LoadListedStripe(stripe, segment));
     is_finished_ = true;
   }
   if (!selection_.prefix().empty() && !prefix_block_ids_) {
@@ -192,8 +191,8 @@ Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> SelectionLoader::LoadDictatedStripe(const proto::DictatedStripe& stripe,
-                                                       Segment& segment) {
+Task<absl::Status> SelectionLoader::LoadListedStripe(const proto::ListedStripe& stripe,
+                                                     Segment& segment) {
   proto::LookupBlocksRequest request;
   *request.mutable_block_ids() = stripe.block_ids();
   CO_ASSIGN_OR_RETURN(auto found, co_await CallUntilAnswered(meta_, std::move(request)));
@@ -203,7 +202,7 @@ Task<absl::Status> SelectionLoader::LoadDictatedStripe(const proto::DictatedStri
 
   const auto is_cold = [&](const proto::BlockRecord& record) { return IsSelected(record); };
   if (std::ranges::count_if(found.blocks(), is_cold) == kStripeBlockCount) {
-    auto& members = segment.dictated_stripes.emplace_back();
+    auto& members = segment.listed_stripes.emplace_back();
     for (size_t index = 0; const proto::BlockRecord& record : found.blocks()) {
       members[index++] = static_cast<BlockIndex>(segment.blocks.size());
       CO_RETURN_IF_ERROR(AppendBlock(record, 0, segment));

@@ -18,7 +18,7 @@
 namespace stripeline {
 
 // Bounds the size of a job's record.
-inline constexpr int kMaxDictatedStripes = 10'000;
+inline constexpr int kMaxListedStripes = 10'000;
 
 // Returns `selection` with the default strategy and stripe policy filled in, or InvalidArgument
 // with the field and the cause.
@@ -29,7 +29,7 @@ absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelecti
 struct Segment {
   BlockTable table;
   std::vector<Block> blocks;
-  std::vector<std::array<BlockIndex, kStripeBlockCount>> dictated_stripes;
+  std::vector<std::array<BlockIndex, kStripeBlockCount>> listed_stripes;
   // Blocks that are old enough and yet not among `blocks`.
   std::vector<SkipSummary> skipped;
   // Of `blocks` and `skipped`.
@@ -68,7 +68,7 @@ class SelectionLoader {
   // gone.
   Task<absl::Status> SealOpenBlocks(std::vector<proto::BlockRecord*> records);
   Task<absl::Status> LoadPage(Segment& segment);
-  Task<absl::Status> LoadDictatedStripe(const proto::DictatedStripe& stripe, Segment& segment);
+  Task<absl::Status> LoadListedStripe(const proto::ListedStripe& stripe, Segment& segment);
 
   MetaClient& meta_;
   proto::ArchiveSelection selection_;

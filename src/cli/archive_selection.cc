@@ -72,7 +72,7 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
   MetaClient meta(context.executor, context.tls, context.config);
   absl::flat_hash_map<std::string, int> first_lines;
   for (const ListedStripe& listed : stripes) {
-    proto::DictatedStripe& stripe = *selection.add_stripes();
+    proto::ListedStripe& stripe = *selection.add_stripes();
     for (const std::string& name : listed.block_names) {
       const std::string location =
           absl::StrFormat("%s:%d: \"%s\"", flags.stripes_from, listed.line_number, name);

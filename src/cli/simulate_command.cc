@@ -18,6 +18,9 @@ struct SimulateOptions {
   std::string strategy = "auto";
   std::string report_path;
   std::string placement_path;
+  std::string batch_size;
+  std::string window;
+  std::string read_rate;
   std::optional<uint64_t> seed;
   bool is_json = false;
 };
@@ -42,6 +45,11 @@ void PrintSummary(const nlohmann::json& report) {
       FormatByteSize(report["cold_bytes"].get<double>()), FormatDuration(FromSeconds(elapsed_s)),
       FormatDuration(FromSeconds(report["bound_s"].get<double>())),
       report["crossings_per_stripe"].get<double>());
+  if (report.contains("disk_bound_s")) {
+    std::cout << absl::StrFormat("Disk bound %s, %.2f bytes read per byte archived\n",
+                                 FormatDuration(FromSeconds(report["disk_bound_s"].get<double>())),
+                                 report["disk_read_ratio"].get<double>());
+  }
   if (!report["bottleneck_links"].empty()) {
     std::cout << "Most loaded link: " << report["bottleneck_links"][0].get<std::string>() << '\n';
   }
@@ -62,9 +70,22 @@ absl::Status WritePlacement(const Scenario& scenario, const std::string& path) {
   return WriteFileAtomically(path, text);
 }
 
+absl::StatusOr<Scenario> LoadInput(const SimulateOptions& options) {
+  if (options.batch_size.empty()) return LoadScenario(options.scenario_path);
+  ASSIGN_OR_RETURN(const uint64_t batch_bytes, ParseByteSize(options.batch_size));
+  if (batch_bytes == 0) return absl::InvalidArgumentError("--batch-size must be above zero");
+  return LoadTopologyScenario(options.scenario_path, batch_bytes);
+}
+
 absl::Status Simulate(const SimulateOptions& options) {
   ASSIGN_OR_RETURN(const Strategy strategy, ParseStrategy(options.strategy));
-  ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_path));
+  ASSIGN_OR_RETURN(Scenario scenario, LoadInput(options));
+  if (!options.window.empty()) {
+    ASSIGN_OR_RETURN(scenario.archive.window, ParseDuration(options.window));
+  }
+  if (!options.read_rate.empty()) {
+    ASSIGN_OR_RETURN(scenario.reads.rate, ParseRate(options.read_rate));
+  }
   scenario.seed = options.seed.value_or(scenario.seed);
   if (!options.placement_path.empty()) {
     RETURN_IF_ERROR(WritePlacement(scenario, options.placement_path));
@@ -82,7 +103,15 @@ absl::Status Simulate(const SimulateOptions& options) {
 void DefineSimulate(CLI::App& root) {
   CLI::App* command = root.add_subcommand("simulate", "Run a scenario in the flow-level model");
   const auto options = std::make_shared<SimulateOptions>();
-  command->add_option("scenario", options->scenario_path, "Scenario file")->required();
+  command
+      ->add_option("scenario", options->scenario_path,
+                   "Scenario file, or with --batch-size a topology file")
+      ->required();
+  command->add_option("--batch-size", options->batch_size,
+                      "Bytes to archive on the cluster of a topology file, such as 1.2PB");
+  command->add_option("--window", options->window, "Replaces the window, such as 6h");
+  command->add_option("--read-rate", options->read_rate,
+                      "Replaces the customers' total read rate, such as 10GB/s");
   command->add_option("--strategy", options->strategy,
                       "auto, central, chain-naive, archpipe, ear or central-priced");
   command->add_option("--report", options->report_path, "File for the JSON report");

@@ -12,6 +12,7 @@ inline absl::StatusOr<PlacementOptions> GetPlacementOptions(const ClusterConfig&
   return PlacementOptions{.policy = policy,
                           .copysets_per_node = config.copysets_per_node,
                           .copyset_seed = config.placement_seed.value_or(0),
+                          .is_link_aware = config.is_placement_link_aware,
                           .declared_rack_count = config.racks.size()};
 }
 

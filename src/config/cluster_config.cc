@@ -46,6 +46,7 @@ void ReadClusterTable(const TomlTable& table, ClusterConfig& config) {
   if (auto value = table.Find("copysets_per_node")) {
     config.copysets_per_node = static_cast<int>(value->AsInteger(1, 1000));
   }
+  if (auto value = table.Find("link_aware")) config.is_placement_link_aware = value->AsBool();
   if (auto value = table.Find("placement_seed")) {
     config.placement_seed = value->AsInteger(0, std::numeric_limits<int64_t>::max());
   }

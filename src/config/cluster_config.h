@@ -58,6 +58,7 @@ struct ClusterConfig {
 
   // [cluster]
   std::string placement = "three-rack";
+  bool is_placement_link_aware = true;
   int copysets_per_node = 4;
   std::optional<uint64_t> placement_seed;
   uint64_t max_block_size = 64 * kMiB;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/cluster_view.h"
+#include "client/node_disks.h"
 #include "scheduling/read_notice_budget.h"
 
 namespace stripeline {
@@ -18,6 +19,9 @@ constexpr Duration kMinSettleTimeout = 2500ms;
 constexpr Duration kJoinInterval = 1s;
 constexpr Duration kMaxSettleTimeout = 30s;
 constexpr Duration kLoadRefreshInterval = 500ms;
+// Measured disk speeds vary all the time, and each change of the topology refreshes every budget.
+constexpr Duration kDiskRefreshInterval = 2s;
+constexpr double kMinDiskRateChange = 1.25;
 constexpr double kNewLoadSampleWeight = 0.25;
 constexpr double kMaxAverageToSampleRatio = 2;
 
@@ -67,7 +71,25 @@ void NodeDirectory::Refresh(const proto::ClusterView& view, const Topology& view
     RefreshLoads(view);
     has_changed = true;
   }
+  if (now >= next_disk_refresh_ && RefreshDisks(view)) {
+    next_disk_refresh_ = now + kDiskRefreshInterval;
+    RebuildTopology();
+  }
   if (has_changed) ++state_revision_;
+}
+
+bool NodeDirectory::RefreshDisks(const proto::ClusterView& view) {
+  bool has_changed = false;
+  for (NodeId node = 0; node < std::min<size_t>(disks_.size(), view.statuses_size()); ++node) {
+    const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
+    if (!status.reported()) continue;
+    const NodeDisks disks = SumServingDisks(status.load());
+    const auto [low_rate, high_rate] = std::minmax(disks.rate, disks_[node].rate);
+    if (high_rate <= kMinDiskRateChange * low_rate) continue;
+    disks_[node] = disks;
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 void NodeDirectory::SetShareOverrides(ShareOverrides overrides) {
@@ -97,6 +119,7 @@ void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology
   // The version also grows when a node restarts with the same declaration.
   if (HaveSameDeclarations(view_topology, declared_topology_)) return;
   declared_topology_ = view_topology;
+  disks_.resize(view_topology.node_count());
   known_sessions_.resize(view_topology.node_count());
   customer_rates_.resize(view_topology.link_id_limit());
   repair_rates_.resize(view_topology.link_id_limit());
@@ -120,6 +143,7 @@ void NodeDirectory::RebuildTopology() {
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     const bool is_known = node < topology_.node_count();
     topology.SetNodeState(node, is_known ? topology_.node_state(node) : NodeState{.alive = false});
+    topology.SetNodeDisks(node, disks_[node]);
   }
   topology_ = std::move(topology);
   leases_->SetReadNoticeRates(ComputeReadNoticeRates(topology_));

@@ -91,10 +91,14 @@ class NodeDirectory {
   // Returns whether a node became alive or stopped being alive.
   bool RefreshNodes(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
   bool ComputeIsSettled(bool are_all_nodes_up, TimePoint now);
+  // Returns whether the speed of any node's disks has changed.
+  bool RefreshDisks(const proto::ClusterView& view);
   void RefreshLoads(const proto::ClusterView& view);
 
   std::shared_ptr<NodeLeases> leases_;
   ConfiguredShares configured_shares_;
+  std::vector<NodeDisks> disks_;  // By NodeId.
+  TimePoint next_disk_refresh_;
   std::optional<TimePoint> leading_since_;
   TimePoint last_node_join_;
   bool is_settled_ = false;

@@ -40,6 +40,7 @@ absl::StatusOr<std::vector<std::string>> ListScopes(const proto::SetShareRequest
 }  // namespace
 
 void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology) {
+  STRIPELINE_CHECK(topology.SetDiskShare(shares.disk_share).ok());
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     const RackSpec& spec = topology.rack(rack);
     const auto entry = shares.rack_shares.find(spec.name);

@@ -6,7 +6,7 @@
 
 #include "node/node_cluster_test_support.h"
 #include "placement/random.h"
-#include "planning/random_plan.h"
+#include "tests/support/random_plan.h"
 #include "tests/support/reference_encoder.h"
 
 namespace stripeline {

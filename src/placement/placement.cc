@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <tuple>
 
@@ -16,6 +17,11 @@ constexpr std::array kPolicyNames = {"three-rack", "two-rack", "copyset", "any-n
 
 // Weighted draws that may be rejected before a linear scan takes over.
 constexpr int kMaxDrawCount = 32;
+
+// A rack is slow below this fraction of the median uplink rate.
+constexpr double kSlowRackFraction = 0.6;
+// Placements that are drawn to estimate how many blocks would be only in slow racks.
+constexpr uint64_t kCalibrationDrawCount = 16384;
 
 bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId node) {
   return CountNodesInRack(topology, nodes, topology.rack_of(node)) > 0;
@@ -60,7 +66,8 @@ ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& o
     : topology_(&topology),
       options_(options),
       replicas_per_rack_(GetReplicasPerRack(topology, options)),
-      rack_nodes_(topology.rack_count()) {
+      rack_nodes_(topology.rack_count()),
+      is_slow_rack_(topology.rack_count()) {
   std::vector<NodeId> nodes(topology.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return std::tie(topology.node(node).name); });
@@ -72,7 +79,46 @@ ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& o
       AppendWeight(candidates->cumulative_weights, weight);
     }
   }
+  if (options.is_link_aware) FindSlowRacks();
   if (options.policy == PlacementPolicy::kCopyset) BuildCopysets();
+  if (slow_nodes_.nodes.empty() || !copysets_.empty()) return;
+  std::array<double, kReplicaCount + 1> block_counts{};  // By the replicas in slow racks.
+  for (uint64_t seed = 0; seed < kCalibrationDrawCount; ++seed) {
+    Request request{.random = SeededRandom(seed), .ignores_states = true};
+    const ReplicaNodes replicas = DrawReplicas(request);
+    if (replicas.back() != kNoNode) ++block_counts[CountSlowNodes(replicas)];
+  }
+  slow_gain_probability_ = block_counts.back() / std::max(block_counts.front(), 1.0);
+}
+
+// The slow racks have at most half of the weight, so the others have room for a replica of each
+// block.
+void ReplicaPlacer::FindSlowRacks() {
+  const auto get_rate = [&](NodeId node) {
+    return topology_->rack(topology_->rack_of(node)).uplink_rate;
+  };
+  std::map<double, double> weights_by_rate;
+  for (const NodeId node : all_nodes_.nodes) {
+    weights_by_rate[get_rate(node)] += topology_->node(node).placement_weight;
+  }
+  double median_rate = 0;
+  double lower_weight = 0;
+  for (const auto& [rate, weight] : weights_by_rate) {
+    if (2 * lower_weight <= all_nodes_.cumulative_weights.back()) median_rate = rate;
+    lower_weight += weight;
+  }
+  for (const NodeId node : all_nodes_.nodes) {
+    const bool is_slow = get_rate(node) < kSlowRackFraction * median_rate;
+    is_slow_rack_[topology_->rack_of(node)] = is_slow;
+    WeightedNodes& candidates = is_slow ? slow_nodes_ : fast_nodes_;
+    candidates.nodes.push_back(node);
+    AppendWeight(candidates.cumulative_weights, topology_->node(node).placement_weight);
+  }
+}
+
+size_t ReplicaPlacer::CountSlowNodes(std::span<const NodeId> nodes) const {
+  return std::ranges::count_if(
+      nodes, [&](NodeId node) { return is_slow_rack_[topology_->rack_of(node)]; });
 }
 
 // Cuts one random permutation of the nodes into triples for each of `copysets_per_node`.
@@ -87,8 +133,10 @@ void ReplicaPlacer::BuildCopysets() {
       double weight = 0;
       for (size_t index = nodes.size(); index-- > 0 && count < kReplicaCount;) {
         if (SharesRack(*topology_, std::span(copyset).first(count), nodes[index])) continue;
+        copyset[count] = nodes[index];
+        if (CountSlowNodes(std::span(copyset).first(count + 1)) == kReplicaCount) continue;
         weight += topology_->node(nodes[index]).placement_weight;
-        copyset[count++] = nodes[index];
+        ++count;
         nodes.erase(nodes.begin() + static_cast<ptrdiff_t>(index));
       }
       if (count < kReplicaCount) break;
@@ -102,10 +150,24 @@ absl::StatusOr<ReplicaNodes> ReplicaPlacer::ChooseReplicas(uint64_t seed, uint64
                                                            std::span<const NodeId> excluded) const {
   Request request{.random = SeededRandom(seed), .length = length, .excluded = excluded};
   if (const ReplicaNodes* copyset = DrawCopyset(request)) return *copyset;
-  ReplicaNodes replicas{};
+  ReplicaNodes replicas = DrawReplicas(request);
+  if (replicas.back() == kNoNode) return MakeExhaustedError(request);
+  if (slow_nodes_.nodes.empty()) return replicas;
+  // Under every policy, the first replica may be alone in its rack.
+  const size_t slow_count = CountSlowNodes(replicas);
+  if (slow_count == kReplicaCount ||
+      (slow_count == 0 && request.random.DrawFraction() < slow_gain_probability_)) {
+    const NodeId node = DrawNode(request, slow_count == 0 ? slow_nodes_ : fast_nodes_, replicas, 1);
+    if (node != kNoNode) replicas.front() = node;
+  }
+  return replicas;
+}
+
+ReplicaNodes ReplicaPlacer::DrawReplicas(Request& request) const {
+  ReplicaNodes replicas = {kNoNode, kNoNode, kNoNode};
   for (size_t count = 0; count < kReplicaCount; ++count) {
     replicas[count] = DrawNextNode(request, std::span(replicas).first(count));
-    if (replicas[count] == kNoNode) return MakeExhaustedError(request);
+    if (replicas[count] == kNoNode) break;
   }
   return replicas;
 }
@@ -119,13 +181,17 @@ absl::StatusOr<NodeId> ReplicaPlacer::ChooseReplacement(uint64_t seed, uint64_t 
     RETURN_IF_ERROR(topology_->CheckNode(holder));
     if (holder != kNoNode) known_holders.push_back(holder);
   }
-  const NodeId node = DrawNextNode(request, known_holders);
+  NodeId node = kNoNode;
+  if (CountSlowNodes(known_holders) == kReplicaCount - 1 && known_holders.size() < kReplicaCount) {
+    node = DrawNode(request, fast_nodes_, known_holders, 1);
+  }
+  if (node == kNoNode) node = DrawNextNode(request, known_holders);
   if (node == kNoNode) return MakeExhaustedError(request);
   return node;
 }
 
 bool ReplicaPlacer::IsEligible(const Request& request, NodeId node) const {
-  return topology_->CanStore(node, request.length) &&
+  return (request.ignores_states || topology_->CanStore(node, request.length)) &&
          !absl::c_linear_search(request.excluded, node);
 }
 

@@ -31,6 +31,9 @@ struct PlacementOptions {
   PlacementPolicy policy = PlacementPolicy::kThreeRack;
   int copysets_per_node = 4;
   uint64_t copyset_seed = 0;
+  // Keeps a replica of each block outside the slow racks: those whose uplink is much slower than
+  // that of the median replica. Each rack still receives its weight.
+  bool is_link_aware = false;
   // Racks that the configuration declares. The topology lacks those whose nodes never registered.
   size_t declared_rack_count = 0;
 };
@@ -77,6 +80,7 @@ class ReplicaPlacer {
     SeededRandom random;
     uint64_t length = 0;
     std::span<const NodeId> excluded;
+    bool ignores_states = false;
   };
 
   // Nodes in name order with their cumulative weights.
@@ -85,7 +89,11 @@ class ReplicaPlacer {
     std::vector<double> cumulative_weights;
   };
 
+  void FindSlowRacks();
   void BuildCopysets();
+  size_t CountSlowNodes(std::span<const NodeId> nodes) const;
+  // As ChooseReplicas(), without regard to link rates. The last node is kNoNode on failure.
+  ReplicaNodes DrawReplicas(Request& request) const;
   bool IsEligible(const Request& request, NodeId node) const;
   const ReplicaNodes* DrawCopyset(Request& request) const;
   NodeId DrawNextNode(Request& request, std::span<const NodeId> holders) const;
@@ -98,6 +106,11 @@ class ReplicaPlacer {
   size_t replicas_per_rack_;
   WeightedNodes all_nodes_;
   std::vector<WeightedNodes> rack_nodes_;
+  std::vector<bool> is_slow_rack_;
+  WeightedNodes slow_nodes_;
+  WeightedNodes fast_nodes_;
+  // For each block that loses a replica in a slow rack, one that has none there gains one.
+  double slow_gain_probability_ = 0;
   std::vector<ReplicaNodes> copysets_;
   std::vector<double> copyset_cumulative_weights_;
 };

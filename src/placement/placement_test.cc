@@ -93,6 +93,32 @@ TEST(PlacementTest, CountsRacksWhoseNodesHaveNotRegistered) {
   EXPECT_FALSE(ReplicaPlacer(topology, {.declared_rack_count = 3}).ChooseReplicas(1, 1).ok());
 }
 
+TEST(PlacementTest, LinkAwareKeepsAReplicaOutsideSlowRacksAndFillsRacksEvenly) {
+  constexpr uint64_t kBlockCount = 100'000;
+  constexpr RackId kFastRackCount = 6;
+  const Topology topology =
+      BuildTopology(
+          {{.count = kFastRackCount, .nodes_per_rack = 4, .node_rate = 1, .uplink_rate = 10},
+           {.count = 4, .nodes_per_rack = 4, .node_rate = 1, .uplink_rate = 1}})
+          .value();
+  const auto is_slow = [&](NodeId node) { return topology.rack_of(node) >= kFastRackCount; };
+  for (const PlacementPolicy policy : {PlacementPolicy::kThreeRack, PlacementPolicy::kTwoRack,
+                                       PlacementPolicy::kAnyNode, PlacementPolicy::kCopyset}) {
+    const ReplicaPlacer placer(topology, {.policy = policy, .is_link_aware = true});
+    double slow_count = 0;
+    for (uint64_t seed = 0; seed < kBlockCount; ++seed) {
+      const ReplicaNodes nodes = placer.ChooseReplicas(seed, 1).value();
+      ASSERT_FALSE(std::ranges::all_of(nodes, is_slow));
+      ASSERT_LE(CountMaxNodesInRack(topology, nodes), placer.replicas_per_rack());
+      slow_count += static_cast<double>(std::ranges::count_if(nodes, is_slow));
+      ASSERT_FALSE(is_slow(placer.ChooseReplacement(seed, 1, std::array{24U, 28U}).value()));
+    }
+    // Only moving the replicas of slow-only blocks would give 0.356 with two racks.
+    EXPECT_NEAR(slow_count / (kReplicaCount * kBlockCount), 0.4,
+                policy == PlacementPolicy::kCopyset ? 0.02 : 0.005);
+  }
+}
+
 TEST(PlacementTest, FollowsWeightsInAnyRegistrationOrder) {
   const auto count_first_replicas = [](const std::vector<std::string>& names) {
     Topology topology;

@@ -22,6 +22,9 @@ constexpr double kMinPeakFraction = 0.5;
 // In a stripe that is less full than this, two chains must not import blocks: their sources are
 // usually hops of the other chain, so short feeds would keep their grants to the end.
 constexpr double kMinFillForImports = 0.9;
+// Reading each block once doubles the crossings or more, so it is tried only if the other reads are
+// this much of a route's cost.
+constexpr double kMinRepeatedReadFraction = 0.4;
 constexpr int kRangeSplitAttemptCount = 8;
 
 // Chains before their pieces are placed.
@@ -189,6 +192,31 @@ bool CanOverrun(const StripeProblem& problem) {
   });
 }
 
+// Returns the part of the plan's cost that reading every block once would save at most.
+double GetRepeatedReadCost(const StripeProblem& problem, const Plan& plan) {
+  if (problem.topology().total_cap(LinkKind::kDisk) == 0) return 0;
+  double cost = 0;
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    const NodeId node = plan.kept[input].node;
+    const size_t read_count = plan.chains.size() + (IsReadInFull(plan, input, node) ? 0 : 1);
+    cost += static_cast<double>((read_count - 1) * problem.length(input)) *
+            problem.costs().GetDiskPrice(node);
+  }
+  return cost;
+}
+
+// Chooses the kept replicas first and folds those, wherever they are.
+void TrySingleReadChain(StripeProblem& problem, PlanSelection& selection) {
+  const absl::StatusOr<Plan> placement = PlacePieces(problem, {});
+  if (!placement.ok()) return;
+  ChainRequest request{.end = problem.max_length()};
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    const KeptReplica& kept = placement->kept[input];
+    request.sources[input] = kept.is_move() ? kept.move_source : kept.node;
+  }
+  selection.TryChains({BuildChain(problem, request).chain});
+}
+
 void TryParallelChains(StripeProblem& problem, PlanSelection& selection) {
   selection.TryChains(BuildRowChains(problem));
   for (int attempt = 0; attempt < kRangeSplitAttemptCount; ++attempt) {
@@ -207,7 +235,9 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
   ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(route.chains)));
   const bool is_peak_bound = costs.peak_weight() >= kMinParallelPeakWeight &&
                              route.peak_cost > kMinPeakFraction * route.byte_cost;
-  if (!is_peak_bound && !CanOverrun(problem)) return plan;
+  const bool is_disk_bound =
+      GetRepeatedReadCost(problem, plan) > kMinRepeatedReadFraction * route.byte_cost;
+  if (!is_peak_bound && !is_disk_bound && !CanOverrun(problem)) return plan;
 
   PlanSelection selection(problem, std::move(plan));
   // A route's cost leaves out moves, the peak on the uplinks of feeds, and grants that stay unused.
@@ -217,6 +247,7 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
           BuildOneCoreRoute(problem, MakeRackRequest(problem, rack, kAllRows)).chains);
     }
   }
+  if (is_disk_bound) TrySingleReadChain(problem, selection);
   if (is_peak_bound) TryParallelChains(problem, selection);
   return selection.TakePlan();
 }

@@ -35,7 +35,7 @@ TEST_F(BatchTest, BoundsMatchTheirDefinitions) {
   const std::array stripes = {StripeGroup{.blocks = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}}};
   EXPECT_DOUBLE_EQ(ComputeLocalityUplinkBound(topology_, blocks_),
                    0.3 * kBlockLength / (0.4 * kFastCap));
-  EXPECT_DOUBLE_EQ(ComputeDictatedUplinkBound(topology_, blocks_, stripes),
+  EXPECT_DOUBLE_EQ(ComputeFixedStripeUplinkBound(topology_, blocks_, stripes),
                    4 * kBlockLength / cap_sum);
   EXPECT_DOUBLE_EQ(ComputeNodeLinkBound(topology_, blocks_, stripes),
                    kBlockLength / (20 * kFastCap));

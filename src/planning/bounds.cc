@@ -86,14 +86,20 @@ double ComputeLocalityUplinkBound(const Topology& topology, std::span<const Bloc
   return bound_s;
 }
 
-double ComputeDictatedUplinkBound(const Topology& topology, std::span<const Block> blocks,
-                                  std::span<const StripeGroup> stripes) {
+double ComputeFixedStripeUplinkBound(const Topology& topology, std::span<const Block> blocks,
+                                     std::span<const StripeGroup> stripes) {
   double cap_sum = 0;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     cap_sum += topology.link_cap(GetUplinkOut(rack));
   }
   return SumSentBytes(blocks, stripes, [&](NodeId node) { return topology.rack_of(node); }) /
          cap_sum;
+}
+
+double ComputeDiskBound(const Topology& topology, uint64_t archived_bytes) {
+  const double cap_sum = topology.total_cap(LinkKind::kDisk);
+  if (cap_sum == 0) return 0;
+  return static_cast<double>(archived_bytes) * kStripePieceCount / kStripeBlockCount / cap_sum;
 }
 
 double ComputeNodeLinkBound(const Topology& topology, std::span<const Block> blocks,

@@ -57,6 +57,7 @@ class SectionBuilder {
       Source& source = FindOrAddSource(request.sources[input]);
       source.inputs |= 1U << input;
       source.bytes += input_bytes_[input];
+      result.byte_cost += input_bytes_[input] * costs_.GetDiskPrice(source.node);
       source.may_be_hop |= HasBit(request.hop_inputs, input);
     }
     if (is_last) max_bytes = static_cast<double>(request.end - request.begin);

@@ -14,8 +14,10 @@ constexpr double kMaxBusyPeakWeight = 0.02;
 
 double CostModel::ComputeReferencePrice() const {
   if (!link_aware_) return 1;
-  return 1 /
-         (topology().total_cap(LinkKind::kUplinkOut) + topology().total_cap(LinkKind::kUplinkIn));
+  const double disk_cap = topology().total_cap(LinkKind::kDisk);
+  return std::max(
+      1 / (topology().total_cap(LinkKind::kUplinkOut) + topology().total_cap(LinkKind::kUplinkIn)),
+      disk_cap > 0 ? 1 / disk_cap : 0);
 }
 
 double CostModel::ComputeTransferPrice() const {

@@ -27,6 +27,14 @@ class CostModel {
     return IsUplink(link) ? 1 : kBlindNodePrice;
   }
 
+  // Returns the price of reading or writing a byte of a typical block, accesses included.
+  double GetDiskPrice(NodeId node) const {
+    const double price = GetPrice(GetDiskLink(node));
+    if (price == 0 || block_length_ == 0) return price;
+    const uint64_t load = topology().GetDiskLoad(node, static_cast<uint64_t>(block_length_), 0);
+    return price * static_cast<double>(load) / block_length_;
+  }
+
   double GetSecondsPerByte(LinkId link) const {
     return link_aware_ ? 1 / topology().link_cap(link) : 0;
   }
@@ -67,8 +75,8 @@ class CostModel {
     return 1 - (static_cast<double>(free_bytes) / static_cast<double>(state.capacity_bytes));
   }
 
-  // Returns the price that every uplink would have if all were bottlenecks: the unit in which
-  // preferences that are not transfers are weighed against transfers.
+  // Returns the price that every uplink would have if all were bottlenecks, or every disk if that
+  // is higher: the unit in which preferences that are not transfers are weighed against transfers.
   double ComputeReferencePrice() const;
 
   // Returns a surcharge on each byte that a chain sends between nodes. It is near zero unless the

@@ -62,7 +62,8 @@ void DestinationChooser::SetChains(const Plan& plan) {
 // With a `length` of zero, leaves out what the node receives as a hop.
 double DestinationChooser::GetNodePrice(NodeId node, uint64_t length) const {
   const LinkId link = GetNodeInLink(node);
-  double price = costs_->GetPriceWithPeak(link) + costs_->GetPrice(GetDiskLink(node)) +
+  double price = costs_->GetPriceWithPeak(link) +
+                 (kDiskPassesPerNewCopy * costs_->GetDiskPrice(node)) +
                  (kDiskUsageWeight * reference_price_ * costs_->GetDiskUsage(node));
   if (length == 0) return price;
   for (const auto& [hop_node, bytes] : hop_bytes_) {

@@ -31,6 +31,9 @@ class PieceOccupancy {
   absl::InlinedVector<RackId, kStripeParityCount> parity_racks_;
 };
 
+// A new copy is written, and read back to be verified.
+inline constexpr double kDiskPassesPerNewCopy = 2;
+
 struct PricedNode {
   NodeId node = kNoNode;
   double price = 0;  // Per byte.

@@ -62,6 +62,7 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
                   out_bytes * costs.GetSecondsPerByte(GetNodeOutLink(encoder->node))});
     const double cost = candidate.import_cost + SumCosts(problem, local_feeds, prices) +
                         (in_bytes * costs.GetPrice(in_link)) +
+                        (problem.SumLengths(encoder->inputs) * costs.GetDiskPrice(encoder->node)) +
                         (out_bytes * (costs.GetPrice(GetNodeOutLink(encoder->node)) + exit_price)) +
                         costs.GetPeakCost(peak_s);
     if (candidate.encoder == nullptr || cost < candidate.total_cost) {

@@ -14,6 +14,8 @@ namespace {
 // node than its fastest holder.
 constexpr double kSlowReadCost = 1000;
 constexpr double kFullDiskCost = 100;
+// Verifying a kept replica that no fold reads, however idle its disk is.
+constexpr double kMinSecondReadCost = 90;
 constexpr int64_t kCrowdingCost = 20;
 constexpr int64_t kTieCost = 8;
 // However cheap the links are, only read speed is worth a transfer, never the preferences above.
@@ -136,12 +138,19 @@ class PiecePlacer {
                                             length);
     PieceMatcher::Options options = {
         {.cost = static_cast<int64_t>(std::max(remote_cost, kMinRemoteParityCost))}};
-    if (topology().CanStore(last_hop, length)) options.push_back({.node = last_hop, .rack = rack});
+    if (topology().CanStore(last_hop, length)) {
+      const double price = kDiskPassesPerNewCopy * costs_.GetDiskPrice(last_hop);
+      options.push_back({.node = last_hop,
+                         .rack = rack,
+                         .cost = static_cast<int64_t>(ConvertPrice(price, length))});
+    }
 
     for (const auto& [node, price] : problem_.destinations().ListNodes(rack, length, occupancy_)) {
       if (node == last_hop || options.size() == kMaxParityOptionCount) continue;
+      const double disk_price = kDiskPassesPerNewCopy * costs_.GetDiskPrice(node);
       const double cost =
-          std::min(ConvertPrice(send_price + price, length), kMaxNeighborParityCost);
+          std::min(ConvertPrice(send_price + price - disk_price, length), kMaxNeighborParityCost) +
+          ConvertPrice(disk_price, length);
       options.push_back({.node = node, .rack = rack, .cost = 1 + static_cast<int64_t>(cost)});
     }
     return options;
@@ -151,6 +160,14 @@ class PiecePlacer {
     return **std::ranges::max_element(problem_.holders_of(input), {}, [&](const Holder* holder) {
       return costs_.GetReadRate(holder->node);
     });
+  }
+
+  double GetVerificationCost(size_t input, NodeId node) const {
+    if (!costs_.link_aware() || topology().node(node).disks.rate == kUnlimitedRate ||
+        IsReadInFull(plan_, input, node)) {
+      return 0;
+    }
+    return kMinSecondReadCost + ConvertPrice(costs_.GetDiskPrice(node), problem_.length(input));
   }
 
   PieceMatcher::Options ListKeptOptions(size_t input) {
@@ -167,14 +184,17 @@ class PiecePlacer {
       const double rate = costs_.GetReadRate(holder->node);
       const double weight = read_weights_.GetWeight(problem_.block(input), rate);
       const double cost = std::min(kSlowReadCost * weight * (1 - (rate / best_rate)), kMaxCost) +
-                          (kFullDiskCost * costs_.GetDiskUsage(holder->node));
+                          (kFullDiskCost * costs_.GetDiskUsage(holder->node)) +
+                          GetVerificationCost(input, holder->node);
       options.push_back({.node = holder->node,
                          .rack = holder->rack,
                          .cost = static_cast<int64_t>(cost) +
                                  static_cast<int64_t>(problem_.random().DrawIndex(kTieCost))});
     }
     const uint64_t length = problem_.length(input);
-    const double local_cost = kMinMoveCost + ConvertPrice(2 * fastest.send_price, length);
+    const double local_cost =
+        kMinMoveCost +
+        ConvertPrice((2 * fastest.send_price) + costs_.GetDiskPrice(fastest.node), length);
     const double remote_cost = kMinMoveCost + ConvertPrice(exit_price + typical_price, length);
     options.push_back({.rack = fastest.rack, .cost = static_cast<int64_t>(local_cost)});
     options.push_back(

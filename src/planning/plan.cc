@@ -29,6 +29,19 @@ std::string FormatChain(const Chain& chain, const Topology& topology) {
 
 }  // namespace
 
+bool IsReadInFull(const Plan& plan, size_t input, NodeId node) {
+  const auto reads_input = [&](const Hop& hop) {
+    return (hop.node == node && HasBit(hop.local_inputs, input)) ||
+           std::ranges::any_of(hop.feeds, [&](const Feed& feed) {
+             return feed.input == input && feed.source == node;
+           });
+  };
+  const uint64_t length = plan.inputs[input].length;
+  return std::ranges::any_of(plan.chains, [&](const Chain& chain) {
+    return chain.ClipLength(length) == length && std::ranges::any_of(chain.hops, reads_input);
+  });
+}
+
 PlanShape GetPlanShape(const Plan& plan) {
   PlanShape shape;
   for (const Chain& chain : plan.chains) {

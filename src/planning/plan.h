@@ -86,6 +86,10 @@ struct Plan {
   absl::InlinedVector<KeptReplica, kStripeBlockCount> kept;  // kEncode only: one per input.
 };
 
+// Returns whether `node` reads all of `input` for a fold or a feed. That read also verifies the
+// replica, if it is kept.
+bool IsReadInFull(const Plan& plan, size_t input, NodeId node);
+
 // Counts over all chains of a plan.
 struct PlanShape {
   int chain_count = 0;

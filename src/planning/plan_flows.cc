@@ -65,24 +65,37 @@ void VisitFlows(const Plan& plan, const Visitor& visit) {
   }
 }
 
-// Calls `visit(NodeId, bytes)` for each read and write.
+// Creating, syncing and renaming a file.
+constexpr int kAccessesPerNewCopy = 3;
+// Deleting a block's spare replicas. They are charged to the kept replica's node, which gives the
+// right total and keeps their nodes out of the plan.
+constexpr int kAccessesPerReclaim = kReplicaCount - 1;
+
+// Calls `visit(NodeId, bytes, further accesses)` for each read and write.
 template <typename Visitor>
 void VisitDiskAccesses(const Plan& plan, const Visitor& visit) {
   for (const Chain& chain : plan.chains) {
     for (const Hop& hop : chain.hops) {
       for (uint32_t mask = hop.local_inputs; mask != 0; mask &= mask - 1) {
-        visit(hop.node, chain.ClipLength(plan.inputs[std::countr_zero(mask)].length));
+        visit(hop.node, chain.ClipLength(plan.inputs[std::countr_zero(mask)].length), 0);
       }
       for (const Feed& feed : hop.feeds) {
-        visit(feed.source, chain.ClipLength(plan.inputs[feed.input].length));
+        visit(feed.source, chain.ClipLength(plan.inputs[feed.input].length), 0);
       }
     }
   }
-  for (const PlanOutput& output : plan.outputs) visit(output.node, output.length);
+  const auto visit_new_copy = [&](NodeId node, uint64_t length) {
+    visit(node, length, kAccessesPerNewCopy);
+    visit(node, length, 0);
+  };
+  for (const PlanOutput& output : plan.outputs) visit_new_copy(output.node, output.length);
   for (size_t index = 0; index < plan.kept.size(); ++index) {
     const KeptReplica& kept = plan.kept[index];
-    visit(kept.node, plan.inputs[index].length);
-    if (kept.is_move()) visit(kept.move_source, plan.inputs[index].length);
+    const uint64_t length = plan.inputs[index].length;
+    const NodeId reader = kept.is_move() ? kept.move_source : kept.node;
+    const bool is_folded = !kept.is_move() && IsReadInFull(plan, index, reader);
+    visit(reader, is_folded ? 0 : length, kAccessesPerReclaim);
+    if (kept.is_move()) visit_new_copy(kept.node, length);
   }
 }
 
@@ -98,8 +111,10 @@ std::vector<LinkBytes> SumLinkBytes(const Plan& plan, std::span<const Flow> flow
     topology.VisitPath(flow.source, flow.destination,
                        [&](LinkId link) { loads.push_back({.link = link, .bytes = flow.bytes}); });
   }
-  VisitDiskAccesses(plan, [&](NodeId node, uint64_t bytes) {
-    if (bytes > 0) loads.push_back({.link = GetDiskLink(node), .bytes = bytes});
+  VisitDiskAccesses(plan, [&](NodeId node, uint64_t bytes, int access_count) {
+    if (const uint64_t load = topology.GetDiskLoad(node, bytes, access_count); load > 0) {
+      loads.push_back({.link = GetDiskLink(node), .bytes = load});
+    }
   });
   std::ranges::sort(loads, {}, &LinkBytes::link);
   size_t count = 0;
@@ -136,6 +151,14 @@ std::vector<LinkBytes> ComputeGrantedLinkBytes(const Plan& plan, const Topology&
     flow.bytes = static_cast<uint64_t>(factor * static_cast<double>(flow.bytes));
   }
   return SumLinkBytes(plan, granted_flows, topology);
+}
+
+uint64_t ComputeDiskReadBytes(const Plan& plan) {
+  uint64_t read_bytes = 0;
+  VisitDiskAccesses(plan, [&](NodeId, uint64_t bytes, int access_count) {
+    if (access_count != kAccessesPerNewCopy) read_bytes += bytes;
+  });
+  return read_bytes;
 }
 
 uint64_t ComputeCrossRackBytes(const Plan& plan, const Topology& topology) {

@@ -33,13 +33,17 @@ struct Flow {
 // deliveries; then the moves. Omits transfers of zero bytes and deliveries of a hop to itself.
 std::vector<Flow> ListFlows(const Plan& plan);
 
-// Returns the payload bytes of a valid plan on each link that it uses, in LinkId order. A disk
-// counts the reads of folds, feeds and moves, the writes, and the verification of kept replicas.
+// Returns the payload bytes of a valid plan on each link that it uses, in LinkId order. Disks
+// count in Topology::GetDiskLoad(): the reads of folds, feeds and moves, the writes, and the
+// verification of new copies and of kept replicas that are not read anyway.
 std::vector<LinkBytes> ComputeLinkBytes(const Plan& plan, const Topology& topology);
 
 // The same for the bytes that its grants could carry until they are released, which is more for a
 // short flow whose sender has a longer one. See flow_pace.h.
 std::vector<LinkBytes> ComputeGrantedLinkBytes(const Plan& plan, const Topology& topology);
+
+// Returns the payload bytes that a valid plan reads from disks.
+uint64_t ComputeDiskReadBytes(const Plan& plan);
 
 // Returns the payload bytes that a valid plan sends between racks.
 uint64_t ComputeCrossRackBytes(const Plan& plan, const Topology& topology);

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "planning/planner_test_support.h"
-#include "planning/random_plan.h"
+#include "tests/support/random_plan.h"
 
 namespace stripeline {
 namespace {

@@ -31,8 +31,7 @@ const Holder* StripeProblem::AddReplica(size_t input, NodeId node) {
   if (holder == holders_.end()) {
     holder = &holders_.emplace_back(Holder{.node = node, .rack = rack});
     holder->rack_index = static_cast<uint8_t>(holder_rack - racks_.begin());
-    holder->send_price =
-        costs_.GetPrice(GetDiskLink(node)) + costs_.GetPriceWithPeak(GetNodeOutLink(node));
+    holder->send_price = costs_.GetDiskPrice(node) + costs_.GetPriceWithPeak(GetNodeOutLink(node));
     holder->exit_price = holder->send_price + costs_.GetPriceWithPeak(GetUplinkOut(rack));
   }
   holder->inputs |= 1U << input;

@@ -346,6 +346,7 @@ void FlowModel::Commit(Attempt& attempt) {
   const absl::Status placement =
       ValidateStripePlacement(piece_nodes, topology_, max_pieces_per_rack_);
   if (!placement.ok()) result_.promise_violations.emplace_back(placement.message());
+  result_.disk_read_bytes += ComputeDiskReadBytes(plan);
   result_.elapsed = now_ + kReclaimLatency;
   if (window_ && result_.elapsed <= *window_) result_.archived_bytes_in_window += archived_bytes;
   engine_->CommitAttempt(admission.attempt);
@@ -362,6 +363,12 @@ void FlowModel::AddFreeBytes(NodeId node, int64_t bytes) {
   }
   free_bytes += bytes;
   ReportNodeState(node);
+}
+
+void FlowModel::SetNodeDisks(NodeId node, const NodeDisks& disks) {
+  topology_.SetNodeDisks(node, disks);
+  engine_->UpdateTopology(topology_);
+  for (NodeId other = 0; other < nodes_.size(); ++other) ReportNodeState(other);
 }
 
 void FlowModel::ReportNodeState(NodeId node) {

@@ -25,6 +25,7 @@ struct ModelResult {
   Duration elapsed{};  // Until the last spare replica is gone.
   uint64_t archived_bytes_in_window = 0;
   uint64_t cross_rack_bytes = 0;  // Payload of all attempts; failed ones in part.
+  uint64_t disk_read_bytes = 0;   // Of the committed attempts.
   uint64_t parity_bytes = 0;
   uint64_t freed_bytes = 0;
   double cap_peak_ratio = 0;
@@ -62,11 +63,15 @@ class FlowModel {
   // Commits wait until another member leads.
   void FailOverMeta();
   void DeleteBlock(BlockIndex index);
+  // The engine learns of these at once, as it does from the node's next heartbeat.
+  void SetNodeDisks(NodeId node, const NodeDisks& disks);
+  void UpdateBlock(BlockIndex index, const Block& block) { engine_->UpdateBlock(index, block); }
   // Returns the nodes by the archival rate on their links, highest first.
   std::vector<NodeId> ListNodesByLoad() const;
 
   Duration now() const { return now_; }
   const Topology& topology() const { return topology_; }
+  std::span<const Block> blocks() const { return engine_->blocks(); }
   size_t block_count() const { return engine_->blocks().size(); }
 
  private:

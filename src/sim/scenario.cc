@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <ratio>
 
 #include "base/units.h"
 #include "config/toml_reader.h"
@@ -16,11 +17,15 @@ constexpr double kMaxNumber = 1e9;
 constexpr double kMaxZipfExponent = 10;
 constexpr double kMinFactor = 1e-6;
 constexpr uint64_t kMaxBlockBytes = kGiB;
+constexpr int64_t kMaxDisksPerNode = 100;
+constexpr double kBytesPerMegabyte = 1e6;
 
 // In the order of FaultKind and FaultTargetType.
-constexpr std::array<std::string_view, 8> kFaultKindNames = {
-    "kill", "pause", "partition", "wipe", "rollback", "corrupt", "disk-full", "slow-link"};
-constexpr std::array<std::string_view, 4> kTargetTypeNames = {"node", "rack", "meta", "archiver"};
+constexpr std::array<std::string_view, 11> kFaultKindNames = {
+    "kill",      "pause",     "partition", "wipe",      "rollback", "corrupt",
+    "disk-full", "slow-link", "disk-fail", "disk-hang", "disk-slow"};
+constexpr std::array<std::string_view, 5> kTargetTypeNames = {"node", "rack", "meta", "archiver",
+                                                              "disk"};
 
 double ReadNumber(const TomlTable& table, std::string_view key, double maximum, double fallback) {
   const std::optional<TomlValue> value = table.Find(key);
@@ -75,6 +80,13 @@ RackKind ReadRackKind(const TomlTable& table) {
   kind.uplink_rate = ReadLinkRate(table.Get("uplink_mbit_s"));
   if (auto value = table.Find("link_share")) kind.link_share = value->AsShare();
   kind.disk_used_fraction = ReadNumber(table, "disk_used_fraction", 1, kind.disk_used_fraction);
+  if (auto value = table.Find("disks_per_node"))
+    kind.disks_per_node = ReadCount(*value, kMaxDisksPerNode);
+  if (table.Find("disk_access_ms") || table.Find("disk_mbyte_s")) {
+    kind.disk_access_s = table.Get("disk_access_ms").AsNumber(0, kMaxNumber) / std::milli::den;
+    kind.disk_rate =
+        table.Get("disk_mbyte_s").AsNumber(kMinMegabits, kMaxNumber) * kBytesPerMegabyte;
+  }
   return kind;
 }
 
@@ -82,7 +94,18 @@ ScenarioData ReadData(const TomlTable& table) {
   ScenarioData data;
   data.cold_bytes = table.Get("cold_size").AsByteSize();
   if (auto value = table.Find("hot_size")) data.hot_bytes = value->AsByteSize();
-  data.block_sizes = ReadSizeRanges(table.Get("block_sizes"));
+  if (auto sizes = table.Find("object_sizes")) {
+    data.object_sizes = ReadSizeRanges(*sizes);
+    if (auto value = table.Find("max_block_size")) {
+      data.max_block_bytes = value->AsByteSize();
+      if (data.max_block_bytes == 0 || data.max_block_bytes > kMaxBlockBytes)
+        value->Fail("expected a size from 1B to 1GiB");
+    }
+    if (auto value = table.Find("block_sizes")) value->Fail("excludes object_sizes");
+  } else {
+    data.block_sizes = ReadSizeRanges(table.Get("block_sizes"));
+  }
+  if (auto value = table.Find("link_aware")) data.is_link_aware = value->AsBool();
   data.placement =
       table.Get("placement").AsChoice({"two-rack", "three-rack", "copyset", "any-node"});
   if (auto value = table.Find("copysets_per_node")) data.copysets_per_node = ReadCount(*value);
@@ -97,6 +120,7 @@ ScenarioData ReadData(const TomlTable& table) {
 ScenarioArchive ReadArchive(const TomlTable& table) {
   ScenarioArchive archive;
   if (auto value = table.Find("link_share")) archive.link_share = value->AsShare();
+  if (auto value = table.Find("disk_share")) archive.disk_share = value->AsShare();
   if (auto value = table.Find("stripe_policy")) {
     archive.stripe_policy = value->AsChoice({"locality", "sequential", "random"});
   }
@@ -132,8 +156,8 @@ void ReadFaultTarget(const TomlValue& value, ScenarioFault& fault) {
   const size_t separator = target.find(':');
   const auto* type = std::ranges::find(kTargetTypeNames, target.substr(0, separator));
   if (separator == std::string::npos || type == kTargetTypeNames.end()) {
-    value.Fail(absl::StrCat("expected node:, rack:, meta: or archiver: and a name: actual=\"",
-                            target, "\""));
+    value.Fail(absl::StrCat(
+        "expected node:, rack:, disk:, meta: or archiver: and a name: actual=\"", target, "\""));
     return;
   }
   fault.target_type = static_cast<FaultTargetType>(type - kTargetTypeNames.begin());
@@ -142,6 +166,10 @@ void ReadFaultTarget(const TomlValue& value, ScenarioFault& fault) {
                           fault.target_type == FaultTargetType::kArchiver;
   if (is_on_core && fault.target_name != "leader" && fault.target_name != "any") {
     value.Fail(absl::StrCat("expected leader or any: actual=\"", fault.target_name, "\""));
+  }
+  if ((fault.target_type == FaultTargetType::kDisk) != (fault.kind >= FaultKind::kDiskFail)) {
+    value.Fail(
+        "disk-fail, disk-hang and disk-slow need a disk: target, and no other kind takes one");
   }
 }
 
@@ -156,7 +184,7 @@ ScenarioFault ReadFault(const TomlTable& table) {
   ReadFaultTarget(table.Get("target"), fault);
   if (auto value = table.Find("count")) fault.count = ReadCount(*value);
   if (auto value = table.Find("duration_s")) fault.duration = ReadSeconds(*value);
-  if (fault.kind == FaultKind::kSlowLink) {
+  if (fault.kind == FaultKind::kSlowLink || fault.kind == FaultKind::kDiskSlow) {
     fault.factor = table.Get("factor").AsNumber(kMinFactor, 1);
   }
   if (fault.kind == FaultKind::kPartition) {

@@ -9,6 +9,8 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "base/units.h"
+#include "topology/topology.h"
 
 namespace stripeline {
 
@@ -20,6 +22,9 @@ struct RackKind {
   double uplink_rate = 0;
   std::optional<double> link_share;
   double disk_used_fraction = 0.5;
+  uint32_t disks_per_node = 1;
+  double disk_access_s = 0;
+  double disk_rate = kUnlimitedRate;  // Of one disk.
 };
 
 // Sizes drawn log-uniformly from [min_bytes, max_bytes], chosen with `weight` by count.
@@ -32,8 +37,12 @@ struct SizeRange {
 struct ScenarioData {
   uint64_t cold_bytes = 0;
   uint64_t hot_bytes = 0;
+  // One of the two lists is empty. Objects are packed into blocks of up to `max_block_bytes`.
   std::vector<SizeRange> block_sizes;
+  std::vector<SizeRange> object_sizes;
+  uint64_t max_block_bytes = 64 * kMiB;
   std::string placement;
+  bool is_link_aware = false;
   uint32_t copysets_per_node = 4;
   double node_skew = 0;
   double rack_skew = 0;
@@ -41,7 +50,8 @@ struct ScenarioData {
 };
 
 struct ScenarioArchive {
-  double link_share = 0.3;
+  double link_share = kDefaultLinkShare;
+  double disk_share = kDefaultDiskShare;
   std::string stripe_policy = "locality";
   uint32_t max_pieces_per_rack = 4;
   std::optional<Duration> window;
@@ -76,9 +86,12 @@ enum class FaultKind : uint8_t {
   kCorrupt,
   kDiskFull,
   kSlowLink,
+  kDiskFail,
+  kDiskHang,
+  kDiskSlow,
 };
 
-enum class FaultTargetType : uint8_t { kNode, kRack, kMeta, kArchiver };
+enum class FaultTargetType : uint8_t { kNode, kRack, kMeta, kArchiver, kDisk };
 
 struct ScenarioFault {
   Duration start{};
@@ -96,6 +109,7 @@ struct Scenario {
   std::string name;
   uint64_t seed = 1;
   std::vector<RackKind> racks;
+  std::optional<Topology> topology;  // In place of `racks`: an operator's cluster.
   ScenarioData data;
   ScenarioArchive archive;
   ScenarioReads reads;
@@ -106,6 +120,11 @@ struct Scenario {
 // Both return InvalidArgument with the file, line and cause for an unknown key or a bad value.
 absl::StatusOr<Scenario> LoadScenario(const std::filesystem::path& path);
 absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view source_name);
+
+// Returns the scenario of archiving `batch_bytes` of full blocks on the cluster of a topology file,
+// with its placement and shares. Disks count only if the file declares their speed.
+absl::StatusOr<Scenario> LoadTopologyScenario(const std::filesystem::path& path,
+                                              uint64_t batch_bytes);
 
 std::string_view GetFaultKindName(FaultKind kind);
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "placement/random.h"
+#include "sim/disk_faults.h"
 
 namespace stripeline {
 namespace {
@@ -49,7 +50,8 @@ void SetFaultActive(const ScenarioFault& fault, uint32_t target, bool is_active,
   }
 }
 
-FiredFault FireFault(const ScenarioFault& fault, uint64_t seed, FlowModel& model) {
+FiredFault FireFault(const Scenario& scenario, const ScenarioFault& fault, uint64_t seed,
+                     FlowModel& model) {
   FiredFault fired = {.time = fault.start, .kind = fault.kind};
   if (fault.target_type == FaultTargetType::kArchiver) {
     model.FailOverArchiver();
@@ -65,10 +67,15 @@ FiredFault FireFault(const ScenarioFault& fault, uint64_t seed, FlowModel& model
     fired.targets.push_back(fault.target_type == FaultTargetType::kRack
                                 ? model.topology().rack(target).name
                                 : model.topology().node(target).name);
-    SetFaultActive(fault, target, true, model);
-    if (!fault.duration) continue;
-    model.Schedule(fault.start + *fault.duration,
-                   [&fault, target, &model] { SetFaultActive(fault, target, false, model); });
+    std::function<void()> undo = [&fault, target, &model] {
+      SetFaultActive(fault, target, false, model);
+    };
+    if (fault.target_type == FaultTargetType::kDisk) {
+      undo = StartDiskFault(scenario, fault, target, model);
+    } else {
+      SetFaultActive(fault, target, true, model);
+    }
+    if (fault.duration) model.Schedule(fault.start + *fault.duration, std::move(undo));
   }
   return fired;
 }
@@ -116,14 +123,14 @@ absl::Status ScheduleScenarioEvents(const Scenario& scenario, const std::vector<
   SeededRandom random(scenario.seed);
   for (const ScenarioFault& fault : scenario.faults) {
     const uint64_t seed = random.DrawBits();
-    const bool is_in_rack =
-        fault.target_type == FaultTargetType::kNode || fault.target_type == FaultTargetType::kRack;
+    const bool is_in_rack = fault.target_type != FaultTargetType::kMeta &&
+                            fault.target_type != FaultTargetType::kArchiver;
     if (is_in_rack && ChooseTargets(fault, model, seed).empty()) {
       return absl::InvalidArgumentError(
           absl::StrCat("a fault names an unknown node or rack: target=", fault.target_name));
     }
-    model.Schedule(fault.start, [&fault, seed, &model, &fired_faults] {
-      fired_faults.push_back(FireFault(fault, seed, model));
+    model.Schedule(fault.start, [&scenario, &fault, seed, &model, &fired_faults] {
+      fired_faults.push_back(FireFault(scenario, fault, seed, model));
     });
   }
   const auto schedule_load_change = [&](Duration time) {

@@ -19,12 +19,11 @@ absl::StatusOr<json> ComputeBounds(const Workload& workload, const StripingOptio
   if (striping.policy == StripePolicy::kLocality) {
     return json{{"bound_s", ComputeLocalityUplinkBound(topology, workload.cold_blocks)}};
   }
-  ASSIGN_OR_RETURN(const Striping dictated,
+  ASSIGN_OR_RETURN(const Striping fixed,
                    BuildStripes(topology, topology.GetLinkCaps(), workload.cold_blocks, striping));
   return json{
-      {"bound_s", ComputeDictatedUplinkBound(topology, workload.cold_blocks, dictated.stripes)},
-      {"node_link_bound_s",
-       ComputeNodeLinkBound(topology, workload.cold_blocks, dictated.stripes)}};
+      {"bound_s", ComputeFixedStripeUplinkBound(topology, workload.cold_blocks, fixed.stripes)},
+      {"node_link_bound_s", ComputeNodeLinkBound(topology, workload.cold_blocks, fixed.stripes)}};
 }
 
 void AddRunFields(const ModelResult& result, json& report) {
@@ -69,6 +68,13 @@ void AddUplinkUse(const ModelResult& result, const Topology& topology, json& rep
   }
 }
 
+void AddDiskFields(const ModelResult& result, const Topology& topology, json& report) {
+  const uint64_t archived_bytes = std::max<uint64_t>(result.progress.archived_bytes, 1);
+  report["disk_read_ratio"] =
+      static_cast<double>(result.disk_read_bytes) / static_cast<double>(archived_bytes);
+  report["disk_bound_s"] = ComputeDiskBound(topology, archived_bytes);
+}
+
 void AddWindowFields(const Forecast& forecast, json& report) {
   report["window_met"] = forecast.is_window_met;
   report["archived_bytes_at_window_end"] =
@@ -104,6 +110,7 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
 
   ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
   ASSIGN_OR_RETURN(json report, ComputeBounds(workload, striping));
+  const Topology initial_topology = workload.topology;
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(workload.topology), std::move(workload.cold_blocks),
                                      {}, options));
@@ -120,6 +127,8 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   report["faults_fired"] = FormatFaults(fired_faults);
   AddRunFields(result, report);
   AddUplinkUse(result, model->topology(), report);
+  if (initial_topology.total_cap(LinkKind::kDisk) > 0)
+    AddDiskFields(result, initial_topology, report);
   if (scenario.archive.window) AddWindowFields(forecast, report);
   return report;
 }

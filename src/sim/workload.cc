@@ -13,6 +13,7 @@ namespace stripeline {
 namespace {
 
 constexpr size_t kMaxBlockCount = 1'000'000'000;
+constexpr size_t kBlockLengthSampleSize = 1000;
 constexpr double kMinDiskUsedFraction = 1e-3;
 
 // Returns the kind of each rack, in file order.
@@ -54,6 +55,7 @@ std::vector<double> DrawRackWeights(const ScenarioData& data,
 }
 
 absl::StatusOr<Topology> BuildScenarioTopology(const Scenario& scenario) {
+  if (scenario.topology) return *scenario.topology;
   const std::vector<const RackKind*> racks = ListRacks(scenario);
   size_t node_count = 0;
   for (const RackKind* kind : racks) node_count += kind->nodes_per_rack;
@@ -70,12 +72,17 @@ absl::StatusOr<Topology> BuildScenarioTopology(const Scenario& scenario) {
         topology.AddRack({.name = name,
                           .uplink_rate = kind->uplink_rate,
                           .link_share = kind->link_share.value_or(scenario.archive.link_share)}));
+    NodeDisks disks;
+    if (kind->disk_rate != kUnlimitedRate) {
+      disks = NodeDisks::FromEqualDisks(kind->disks_per_node, kind->disk_access_s, kind->disk_rate);
+    }
     for (uint32_t index = 0; index < kind->nodes_per_rack; ++index) {
       const double weight = rack_weights[rack] * node_weights[topology.node_count()];
       RETURN_IF_ERROR(topology
                           .AddNode({.name = absl::StrCat(name, "n", index),
                                     .rack = rack,
                                     .link_rate = kind->node_rate,
+                                    .disks = disks,
                                     .placement_weight = weight})
                           .status());
     }
@@ -98,10 +105,36 @@ uint64_t DrawSize(const std::vector<SizeRange>& ranges, SeededRandom& random) {
   return static_cast<uint64_t>(min_bytes * std::pow(ratio, random.DrawFraction()));
 }
 
+// Returns the lengths of the blocks that a sample of the objects gives, each as often as it occurs.
+// An object of at least the packed size has blocks of its own; the rest fills packed blocks.
+std::vector<uint32_t> SampleBlockLengths(const ScenarioData& data, SeededRandom& random) {
+  const uint64_t packed_bytes = data.max_block_bytes;
+  std::vector<uint32_t> lengths;
+  uint64_t small_bytes = 0;
+  while (lengths.size() < kBlockLengthSampleSize) {
+    for (uint64_t bytes = DrawSize(data.object_sizes, random); bytes > 0;) {
+      const uint64_t length = std::min(bytes, data.max_block_bytes);
+      bytes -= length;
+      if (length >= packed_bytes) {
+        lengths.push_back(length);
+      } else if (small_bytes += length; small_bytes >= packed_bytes) {
+        small_bytes -= packed_bytes;
+        lengths.push_back(packed_bytes);
+      }
+    }
+  }
+  return lengths;
+}
+
 absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
                                                    const Topology& topology) {
   const ScenarioData& data = scenario.data;
-  const uint64_t max_size = std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes;
+  SeededRandom random(MixBits(scenario.seed));
+  std::vector<uint32_t> lengths;
+  if (data.block_sizes.empty()) lengths = SampleBlockLengths(data, random);
+  const uint64_t max_size =
+      lengths.empty() ? std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes
+                      : std::ranges::max(lengths);
   if (data.cold_bytes / max_size > kMaxBlockCount) {
     return absl::InvalidArgumentError(
         absl::StrCat("GenerateWorkload: too many blocks: cold_size=", data.cold_bytes,
@@ -111,12 +144,13 @@ absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
   const ReplicaPlacer placer(topology,
                              {.policy = policy,
                               .copysets_per_node = static_cast<int>(data.copysets_per_node),
-                              .copyset_seed = scenario.seed});
-  SeededRandom random(MixBits(scenario.seed));
+                              .copyset_seed = scenario.seed,
+                              .is_link_aware = data.is_link_aware});
   std::vector<Block> blocks;
   blocks.reserve((data.cold_bytes / max_size) + 1);
   for (uint64_t bytes = 0; bytes < data.cold_bytes && blocks.size() < kMaxBlockCount;) {
-    const uint64_t length = DrawSize(data.block_sizes, random);
+    const uint64_t length = lengths.empty() ? DrawSize(data.block_sizes, random)
+                                            : lengths[random.DrawIndex(lengths.size())];
     ASSIGN_OR_RETURN(const ReplicaNodes holders, placer.ChooseReplicas(random.DrawBits(), length));
     blocks.push_back({.length = static_cast<uint32_t>(length), .holders = holders});
     bytes += length;
@@ -199,10 +233,11 @@ void AssignDiskSpace(const Scenario& scenario, Workload& workload) {
 absl::StatusOr<Workload> GenerateWorkload(const Scenario& scenario) {
   Workload workload;
   ASSIGN_OR_RETURN(workload.topology, BuildScenarioTopology(scenario));
+  RETURN_IF_ERROR(workload.topology.SetDiskShare(scenario.archive.disk_share));
   ASSIGN_OR_RETURN(workload.cold_blocks, PlaceColdBlocks(scenario, workload.topology));
   AssignReadRates(scenario.reads, workload.cold_blocks);
   EstimateCustomerLoad(scenario, workload);
-  AssignDiskSpace(scenario, workload);
+  if (!scenario.topology) AssignDiskSpace(scenario, workload);
   return workload;
 }
 

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "striping/core_racks.h"
-#include "striping/stripe_dealer.h"
+#include "striping/stripe_forming.h"
 
 namespace stripeline {
 namespace {
@@ -130,14 +130,14 @@ class PartnerAssignment {
     if (!IsSlowerForReads(input_, cores.partner, cores.source)) {
       AppendBlocks(supply.fillers, chosen);
       AppendBlocks(supply.optional, chosen);
-      return DealStripes(input_, cores, std::span(chosen).first(block_count));
+      return FormRoundRobinStripes(input_, cores, std::span(chosen).first(block_count));
     }
     // Optional blocks take the free slots, which spares a later slow partner some stripes.
     AppendBlocks(supply.optional, chosen);
     const size_t chosen_count = std::max({required_count, stripe_count * slot_count,
                                           block_count - std::min(block_count, filler_count)});
     chosen.resize(std::min({chosen_count, chosen.size(), block_count}));
-    return GatherStripes(input_, cores, stripe_count, chosen, supply.fillers);
+    return FormColocatedStripes(input_, cores, stripe_count, chosen, supply.fillers);
   }
 
   const LocalityInput& input_;
@@ -153,13 +153,13 @@ std::vector<StripeGroup> FormOneCoreStripes(const LocalityInput& input, RackId s
   const CoreRacks cores{.source = source};
   const size_t stripe_count = band.size() / kStripeBlockCount;
   band = band.first(stripe_count * kStripeBlockCount);
-  if (!input.has_slow_nodes(source)) return DealStripes(input, cores, band);
+  if (!input.has_slow_nodes(source)) return FormRoundRobinStripes(input, cores, band);
   std::vector<BlockIndex> core_bound;
   std::vector<BlockIndex> others;
   for (const BlockIndex index : band) {
     (DescribeBlock(input, cores, index).is_core_bound ? core_bound : others).push_back(index);
   }
-  return GatherStripes(input, cores, stripe_count, core_bound, others);
+  return FormColocatedStripes(input, cores, stripe_count, core_bound, others);
 }
 
 void RunRound(const LocalityInput& input, RackId source, const Round& round,

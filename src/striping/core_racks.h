@@ -13,7 +13,7 @@ struct CoreRacks {
   RackId partner = kNoRack;  // kNoRack if there is one core rack.
 
   bool Contains(RackId rack) const { return rack == source || rack == partner; }
-  // Returns the rack in which GatherStripes() shortens the chain.
+  // Returns the rack in which FormColocatedStripes() shortens the chain.
   RackId GetGatherRack() const { return partner != kNoRack ? partner : source; }
 };
 

@@ -80,12 +80,12 @@ absl::StatusOr<NodeId> Topology::AddNode(NodeSpec spec) {
                         spec.name, spec.placement_weight));
   }
   RETURN_IF_ERROR(CheckRate(spec.link_rate, "link_rate", spec.name));
-  RETURN_IF_ERROR(CheckRate(spec.disk_rate, "disk_rate", spec.name));
+  RETURN_IF_ERROR(CheckRate(spec.disks.rate, "disk_rate", spec.name));
   const auto node = static_cast<NodeId>(nodes_.size());
   const double share = racks_[spec.rack].link_share;
   AddLink(GetNodeOutLink(node), spec.link_rate, share);
   AddLink(GetNodeInLink(node), spec.link_rate, share);
-  AddLink(GetDiskLink(node), spec.disk_rate, share);
+  AddLink(GetDiskLink(node), spec.disks.rate, disk_share_);
   node_ids_.emplace(spec.name, node);
   node_states_.emplace_back();
   node_racks_.push_back(spec.rack);
@@ -110,7 +110,21 @@ void Topology::ApplyShare(LinkId link, double share) {
   link_shares_[link] = share;
   const double cap = link_rates_[link] * share;
   const double old_cap = std::exchange(link_caps_[link], cap);
-  if (cap != kUnlimitedRate) total_caps_[static_cast<size_t>(GetLinkKind(link))] += cap - old_cap;
+  const auto get_finite = [](double value) { return value == kUnlimitedRate ? 0 : value; };
+  total_caps_[static_cast<size_t>(GetLinkKind(link))] += get_finite(cap) - get_finite(old_cap);
+}
+
+void Topology::SetNodeDisks(NodeId node, const NodeDisks& disks) {
+  nodes_[node].disks = disks;
+  link_rates_[GetDiskLink(node)] = disks.rate;
+  ApplyShare(GetDiskLink(node), link_shares_[GetDiskLink(node)]);
+}
+
+absl::Status Topology::SetDiskShare(double share) {
+  RETURN_IF_ERROR(CheckShare(share, "the disks"));
+  disk_share_ = share;
+  for (NodeId node = 0; node < node_count(); ++node) ApplyShare(GetDiskLink(node), share);
+  return absl::OkStatus();
 }
 
 absl::Status Topology::SetLinkShare(LinkId link, double share) {
@@ -127,7 +141,6 @@ absl::Status Topology::SetRackShare(RackId rack, double share) {
   for (const NodeId node : rack_nodes_[rack]) {
     ApplyShare(GetNodeOutLink(node), share);
     ApplyShare(GetNodeInLink(node), share);
-    ApplyShare(GetDiskLink(node), share);
   }
   return absl::OkStatus();
 }
@@ -182,7 +195,8 @@ absl::StatusOr<Topology> BuildTopology(const std::vector<RackGroup>& groups) {
       for (int node_index = 0; node_index < group.nodes_per_rack; ++node_index) {
         const NodeSpec spec{.name = absl::StrCat(rack_name, "n", node_index),
                             .rack = rack,
-                            .link_rate = group.node_rate};
+                            .link_rate = group.node_rate,
+                            .disks = group.disks};
         RETURN_IF_ERROR(topology.AddNode(spec).status());
       }
     }

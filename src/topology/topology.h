@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -21,9 +22,12 @@ inline constexpr RackId kNoRack = std::numeric_limits<RackId>::max();
 inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 inline constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
 inline constexpr double kDefaultLinkShare = 0.3;
+inline constexpr double kDefaultDiskShare = 0.5;
+// Background work transfers for this many access times before it turns to another file.
+inline constexpr int kAccessTimesPerRun = 8;
 
-// A link is one direction of a node link or rack uplink, or a node's disk. "Out" is the direction
-// away from the node or rack.
+// A link is one direction of a node link or rack uplink, or all disks of a node. "Out" is the
+// direction away from the node or rack.
 enum class LinkKind : uint8_t { kNodeOut, kNodeIn, kDisk, kUplinkOut, kUplinkIn };
 inline constexpr uint32_t kLinkKindCount = 5;
 
@@ -61,11 +65,22 @@ struct RackSpec {
   double link_share = kDefaultLinkShare;  // Of the uplink and of the links of the rack's nodes.
 };
 
+// The serving disks of a node, as one resource: the node chooses the disk of each new copy.
+struct NodeDisks {
+  double rate = kUnlimitedRate;  // The sum of their transfer rates; unlimited if unknown.
+  double access_bytes = 0;       // What one of them could transfer in the time of an access.
+
+  static NodeDisks FromEqualDisks(size_t count, double access_s, double bytes_per_s) {
+    return {.rate = static_cast<double>(count) * bytes_per_s,
+            .access_bytes = access_s * bytes_per_s};
+  }
+};
+
 struct NodeSpec {
   std::string name;
   RackId rack = kNoRack;
   double link_rate = 0;
-  double disk_rate = kUnlimitedRate;
+  NodeDisks disks;
   double placement_weight = 1.0;  // Relative probability of receiving a new replica.
 };
 
@@ -87,11 +102,15 @@ class Topology {
 
   void SetNodeState(NodeId node, const NodeState& state) { node_states_[node] = state; }
 
-  // Set the archival share of one link, of a rack's uplink and nodes, or of every link. Return
-  // InvalidArgument for a share outside (0, 1].
+  // `disks.rate` must be above zero.
+  void SetNodeDisks(NodeId node, const NodeDisks& disks);
+
+  // Set the archival share of one link, of a rack's uplink and node links, of every network link,
+  // or of every disk's time. Return InvalidArgument for a share outside (0, 1].
   absl::Status SetLinkShare(LinkId link, double share);
   absl::Status SetRackShare(RackId rack, double share);
   absl::Status SetClusterShare(double share);
+  absl::Status SetDiskShare(double share);
 
   size_t rack_count() const { return racks_.size(); }
   size_t node_count() const { return nodes_.size(); }
@@ -113,6 +132,16 @@ class Topology {
   // Returns the rate at which a client outside the rack can read from `node`.
   double GetReadRate(NodeId node) const {
     return std::min(link_rate(GetNodeOutLink(node)), link_rate(GetUplinkOut(rack_of(node))));
+  }
+
+  // Returns the disk time of one background read or write of `bytes` and of `access_count` further
+  // accesses, as the bytes that the node's disks could transfer in that time.
+  uint64_t GetDiskLoad(NodeId node, uint64_t bytes, int access_count) const {
+    const double access_bytes = nodes_[node].disks.access_bytes;
+    if (access_bytes == 0) return bytes;
+    const auto length = static_cast<double>(bytes);
+    const double run_count = std::ceil(length / (kAccessTimesPerRun * access_bytes));
+    return static_cast<uint64_t>(length + ((run_count + access_count) * access_bytes));
   }
 
   // Every link, and the size of an array indexed by LinkId.
@@ -165,6 +194,7 @@ class Topology {
   std::vector<double> link_shares_;
   std::vector<double> link_caps_;
   std::array<double, kLinkKindCount> total_caps_{};
+  double disk_share_ = kDefaultDiskShare;
 };
 
 // Identical racks, as in a scenario file.
@@ -174,6 +204,7 @@ struct RackGroup {
   double node_rate = 0;
   double uplink_rate = 0;
   double link_share = kDefaultLinkShare;
+  NodeDisks disks;
 };
 
 // Returns a topology with racks r0, r1, ... in the order of `groups` and nodes r0n0, r0n1, ...

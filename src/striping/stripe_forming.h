@@ -14,14 +14,15 @@ namespace stripeline {
 
 // Distributes `indexes`, a multiple of ten, round-robin so that blocks that would be kept on the
 // same node or rack are in different stripes.
-std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks& cores,
-                                     std::span<const BlockIndex> indexes);
+std::vector<StripeGroup> FormRoundRobinStripes(const LocalityInput& input, const CoreRacks& cores,
+                                               std::span<const BlockIndex> indexes);
 
 // Forms `stripe_count` stripes that each lie on few nodes of the gather rack, which spares its node
 // links. Spreads all of `required` evenly over the stripes, and completes them with some of
 // `fillers`, of which there must be enough.
-std::vector<StripeGroup> GatherStripes(const LocalityInput& input, const CoreRacks& cores,
-                                       size_t stripe_count, std::span<const BlockIndex> required,
-                                       std::span<const BlockIndex> fillers);
+std::vector<StripeGroup> FormColocatedStripes(const LocalityInput& input, const CoreRacks& cores,
+                                              size_t stripe_count,
+                                              std::span<const BlockIndex> required,
+                                              std::span<const BlockIndex> fillers);
 
 }  // namespace stripeline

@@ -1,4 +1,4 @@
-#include "planning/random_plan.h"
+#pragma once
 
 #include <algorithm>
 #include <array>
@@ -10,12 +10,12 @@
 #include "planning/stripe_problem.h"
 
 namespace stripeline {
-namespace {
+namespace random_plan {
 
-constexpr size_t kMaxRangeCount = 3;
-constexpr double kMoveProbability = 0.1;
+inline constexpr size_t kMaxRangeCount = 3;
+inline constexpr double kMoveProbability = 0.1;
 
-std::vector<Hop> DrawHops(StripeProblem& problem) {
+inline std::vector<Hop> DrawHops(StripeProblem& problem) {
   SeededRandom& random = problem.random();
   std::array<uint8_t, kStripeBlockCount> inputs{};
   std::iota(inputs.begin(), inputs.end(), 0);
@@ -40,7 +40,7 @@ std::vector<Hop> DrawHops(StripeProblem& problem) {
   return hops;
 }
 
-void DrawChainsForRows(StripeProblem& problem, RowMask rows, std::vector<Chain>& chains) {
+inline void DrawChainsForRows(StripeProblem& problem, RowMask rows, std::vector<Chain>& chains) {
   const uint64_t length = problem.max_length();
   uint64_t begin = 0;
   for (size_t count = 1 + problem.random().DrawIndex(kMaxRangeCount); count > 0; --count) {
@@ -52,7 +52,7 @@ void DrawChainsForRows(StripeProblem& problem, RowMask rows, std::vector<Chain>&
   }
 }
 
-void DrawMoves(StripeProblem& problem, Plan& plan) {
+inline void DrawMoves(StripeProblem& problem, Plan& plan) {
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
     if (problem.random().DrawFraction() >= kMoveProbability) continue;
     PieceOccupancy others(problem.topology());
@@ -69,10 +69,13 @@ void DrawMoves(StripeProblem& problem, Plan& plan) {
   }
 }
 
-}  // namespace
+}  // namespace random_plan
 
-absl::StatusOr<Plan> GenerateRandomPlan(const Topology& topology, const StripeBlocks& blocks,
-                                        uint64_t seed) {
+// Returns a valid kEncode plan for `blocks` drawn from the whole plan format: row subsets, byte
+// ranges with unaligned boundaries, any hop order, feeds and moves. For property tests of code that
+// consumes plans. Returns the errors of PlanStripe().
+inline absl::StatusOr<Plan> GenerateRandomPlan(const Topology& topology, const StripeBlocks& blocks,
+                                               uint64_t seed) {
   const PlanningContext context{.topology = &topology};
   StripeProblem problem(blocks, context, false, seed);
   RETURN_IF_ERROR(problem.CheckReadable());
@@ -83,10 +86,10 @@ absl::StatusOr<Plan> GenerateRandomPlan(const Topology& topology, const StripeBl
   }
   std::vector<Chain> chains;
   for (const RowMask rows : row_sets) {
-    if (rows != 0) DrawChainsForRows(problem, rows, chains);
+    if (rows != 0) random_plan::DrawChainsForRows(problem, rows, chains);
   }
   ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(chains)));
-  DrawMoves(problem, plan);
+  random_plan::DrawMoves(problem, plan);
   return plan;
 }
 

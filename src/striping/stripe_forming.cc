@@ -1,4 +1,4 @@
-#include "striping/stripe_dealer.h"
+#include "striping/stripe_forming.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -70,8 +70,8 @@ class NodePool {
 
 }  // namespace
 
-std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks& cores,
-                                     std::span<const BlockIndex> indexes) {
+std::vector<StripeGroup> FormRoundRobinStripes(const LocalityInput& input, const CoreRacks& cores,
+                                               std::span<const BlockIndex> indexes) {
   std::vector<std::tuple<bool, RackId, NodeId, BlockIndex>> keys;
   keys.reserve(indexes.size());
   for (const BlockIndex index : indexes) {
@@ -88,9 +88,10 @@ std::vector<StripeGroup> DealStripes(const LocalityInput& input, const CoreRacks
   return stripes;
 }
 
-std::vector<StripeGroup> GatherStripes(const LocalityInput& input, const CoreRacks& cores,
-                                       size_t stripe_count, std::span<const BlockIndex> required,
-                                       std::span<const BlockIndex> fillers) {
+std::vector<StripeGroup> FormColocatedStripes(const LocalityInput& input, const CoreRacks& cores,
+                                              size_t stripe_count,
+                                              std::span<const BlockIndex> required,
+                                              std::span<const BlockIndex> fillers) {
   NodePool required_pool(input, cores, required);
   NodePool filler_pool(input, cores, fillers);
   std::vector<StripeGroup> stripes;
