@@ -10,6 +10,7 @@
 #include <CLI/CLI.hpp>
 
 #include "client/meta_client.h"
+#include "coding/fingerprint.h"
 #include "net/async.h"
 #include "store/piece_reader.h"
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
 #include "store/piece_assembler.h"
 #include "tests/support/test_data.h"
