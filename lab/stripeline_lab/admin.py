@@ -17,6 +17,11 @@ _REPLACE_TIMEOUT_S = 120
 class StripePiece(NamedTuple):
     node: str
     file_name: str
+    length: int  # The committed length. The file may be longer.
+
+    @property
+    def key(self) -> tuple[str, str]:
+        return self.node, self.file_name
 
 
 class Stripe(NamedTuple):
@@ -54,7 +59,9 @@ class ClusterAdmin:
             Stripe(
                 stripe["id"],
                 tuple(
-                    StripePiece(piece.get("node", ""), Path(piece.get("file", "")).name)
+                    StripePiece(
+                        piece.get("node", ""), Path(piece.get("file", "")).name, piece["length"]
+                    )
                     for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))
                 ),
                 stripe["compacting"],

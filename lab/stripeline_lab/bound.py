@@ -1,14 +1,43 @@
 """The uplink bound: the time that the batch needs with every uplink at its cap."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
+from .checks.coverage import Coverage
 from .dataset import Value
+from .errors import LabError
+from .inventory import StoredFile
 from .scenario import Scenario
 
 _THREE_RACK_WEIGHT = 0.2
 _OTHER_WEIGHT = 0.3
 _CROSSING_PARITY_COUNT = 3
+
+
+class PlacedBlock(NamedTuple):
+    size: int
+    racks: tuple[str, ...]  # Of each replica.
+
+
+def find_placed_blocks(
+    files: Iterable[StoredFile], values: Iterable[Value], racks: Mapping[str, str]
+) -> dict[tuple[str, str], PlacedBlock]:
+    """Returns the blocks that hold `values`, with the bytes of those as their size."""
+    coverage = Coverage(((file.block, file.node), file.fragments) for file in files)
+    sizes: Counter[tuple[str, str]] = Counter()
+    nodes = defaultdict(set)
+    for value, length, copies in coverage.list_segments(values):
+        if not copies:
+            raise LabError(f"key={value.key} was loaded, but no piece file holds its bytes")
+        for block, node in copies:
+            nodes[block].add(node)
+        # A repeated upload leaves a range in two blocks.
+        sizes[max(copies)[0]] += length
+    return {
+        block: PlacedBlock(sizes[block], tuple(racks[node] for node in block_nodes))
+        for block, block_nodes in nodes.items()
+    }
 
 
 def compute_rack_caps(scenario: Scenario) -> dict[str, float]:
@@ -18,15 +47,11 @@ def compute_rack_caps(scenario: Scenario) -> dict[str, float]:
     }
 
 
-def compute_locality_bound(
-    values: Iterable[Value], replica_racks: Mapping[int, Collection[str]], caps: Mapping[str, float]
-) -> float:
-    """`replica_racks` gives the distinct racks of each value's replicas, by tag."""
+def compute_locality_bound(blocks: Iterable[PlacedBlock], caps: Mapping[str, float]) -> float:
     weighted_bytes: dict[float, float] = dict.fromkeys(caps.values(), 0.0)
-    for value in values:
-        racks = replica_racks[value.tag]
-        weight = _THREE_RACK_WEIGHT if len(racks) >= 3 else _OTHER_WEIGHT
-        weighted_bytes[max(caps[rack] for rack in racks)] += weight * value.size
+    for size, racks in blocks:
+        weight = _THREE_RACK_WEIGHT if len(set(racks)) >= 3 else _OTHER_WEIGHT
+        weighted_bytes[max(caps[rack] for rack in racks)] += weight * size
     return max(
         sum(total for cap, total in weighted_bytes.items() if cap <= limit)
         / sum(cap for cap in caps.values() if cap <= limit)
@@ -35,16 +60,15 @@ def compute_locality_bound(
 
 
 def compute_dictated_bound(
-    stripes: Iterable[Sequence[Value]],
-    replica_racks: Mapping[int, Collection[str]],
+    stripes: Iterable[Sequence[PlacedBlock]],
     caps: Mapping[str, float],
 ) -> float:
     crossing_bytes = 0
     for members in stripes:
         bytes_by_rack: Counter[str] = Counter()
-        for value in members:
-            bytes_by_rack.update(dict.fromkeys(replica_racks[value.tag], value.size))
-        sizes = [value.size for value in members]
+        for block in members:
+            bytes_by_rack.update(dict.fromkeys(block.racks, block.size))
+        sizes = [block.size for block in members]
         crossing_bytes += (
             sum(sizes) - max(bytes_by_rack.values()) + _CROSSING_PARITY_COUNT * max(sizes)
         )

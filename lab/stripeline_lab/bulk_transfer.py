@@ -15,7 +15,7 @@ from .workers import get_process_count, map_in_processes
 T = TypeVar("T")
 
 FINAL_PHASE = "final"
-_MAX_REQUESTS_PER_PROCESS = 16
+_MAX_REQUESTS_PER_PROCESS = 64
 _MAX_BYTES_PER_PROCESS = 32 * MIB
 _ATTEMPT_COUNT = 10
 _RETRY_DELAY_S = 1.0

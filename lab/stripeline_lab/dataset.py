@@ -1,12 +1,10 @@
 """The objects of a scenario. Their bytes are regenerated from the seed and never stored.
 
-A value is identified by a 64-bit tag. Word `i` of the value is `tag * base[i]` modulo 2^64, where
-`base` is a fixed pseudo-random table with `base[0] = 1`. So a value starts with its own tag, a
-file on disk can be identified and verified without metadata, and any range costs one
-multiplication per word.
+A value is identified by an odd 64-bit tag. Word `i` of the value is `tag * (1 + i * STEP)` modulo
+2^64. So two consecutive words give both the tag and `i`, and any range of a value that is found on
+a disk can be identified and verified without metadata.
 """
 
-import functools
 import hashlib
 import math
 import random
@@ -14,17 +12,21 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-import numpy.typing as npt
 
 from .scenario import Scenario, SizeClass
 
 TAG_BYTES = 8
+IDENTIFYING_BYTES = 3 * TAG_BYTES - 1  # Any range of this length holds two whole words.
+_MODULUS = 2**64
+_STEP = 0x9E3779B97F4A7C15
+_STEP_INVERSE = pow(_STEP, -1, _MODULUS)
+_MAX_WORD_COUNT = 2**30
 COLD_BUCKET = "cold"
 HOT_BUCKET = "hot"
 
 
 class Value(NamedTuple):
-    """One version of one object. Every object is a single block."""
+    """One version of one object."""
 
     key: str  # "bucket/name"
     tag: int
@@ -59,18 +61,22 @@ def generate_content(tag: int, length: int, offset: int = 0) -> bytes:
     """Returns `length` bytes at `offset` of the value with `tag`."""
     first_word, skipped_bytes = divmod(offset, TAG_BYTES)
     end_word = math.ceil((offset + length) / TAG_BYTES)
-    words = _get_base_words(end_word.bit_length())[first_word:end_word] * np.uint64(tag)
+    words = np.arange(first_word, end_word, dtype=np.uint64)
+    words *= np.uint64(tag * _STEP % _MODULUS)
+    words += np.uint64(tag)
     return words.view(np.uint8)[skipped_bytes : skipped_bytes + length].tobytes()
 
 
-@functools.cache
-def _get_base_words(log2_count: int) -> npt.NDArray[np.uint64]:
-    """Returns 2^log2_count words. A shorter table is a prefix of a longer one."""
-    words = np.frombuffer(
-        hashlib.shake_128(b"stripeline-lab").digest(TAG_BYTES << log2_count), dtype=np.uint64
-    ).copy()
-    words[0] = 1
-    return words
+def identify_content(content: bytes) -> tuple[int, int] | None:
+    """Returns the tag and the offset of the range that starts with `content`, if there is one."""
+    for shift in range(min(TAG_BYTES, len(content) - 2 * TAG_BYTES + 1)):
+        word, next_word = decode_tag(content[shift:]), decode_tag(content[shift + TAG_BYTES :])
+        tag = (next_word - word) * _STEP_INVERSE % _MODULUS
+        if tag % 2 == 1:
+            index = (word - tag) * pow(next_word - word, -1, _MODULUS) % _MODULUS
+            if shift <= index * TAG_BYTES and index < _MAX_WORD_COUNT:
+                return tag, index * TAG_BYTES - shift
+    return None
 
 
 def draw_size(generator: random.Random, size_classes: Sequence[SizeClass]) -> int:

@@ -10,8 +10,9 @@ from pathlib import Path
 from .dataset import create_random
 from .disk_report import select_class, select_period, sum_service_time
 from .emulated_disk import NO_DELAY, EmulatedDisk, Requests
+from .inventory import corrupt_piece_file
 from .linux import mount_tmpfs, run_command
-from .piece_file import corrupt_piece_file, list_piece_files
+from .piece_file import list_piece_files
 from .scenario import Scenario
 from .topology import Host
 from .units import GIB, MIB

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .errors import LabError
-from .inventory import describe_file
+from .inventory import FileKey, StoredFile, describe_file
 from .linux import call_libc, raise_priority
 from .piece_file import is_piece_directory, is_piece_file, list_piece_files
 from .topology import get_disk_host
@@ -18,9 +18,9 @@ from .topology import get_disk_host
 # Kinds of events. INITIAL files existed before recording; LOST ones were removed by a fault.
 INITIAL, CREATED, DELETED, LOST = "initial", "created", "deleted", "lost"
 
-_IN_MOVED_FROM, _IN_MOVED_TO, _IN_CREATE, _IN_DELETE = 0x40, 0x80, 0x100, 0x200
+_IN_MODIFY, _IN_MOVED_FROM, _IN_MOVED_TO, _IN_CREATE, _IN_DELETE = 0x2, 0x40, 0x80, 0x100, 0x200
 _IN_Q_OVERFLOW = 0x4000
-_APPEARED_MASK = _IN_MOVED_TO | _IN_CREATE
+_WRITTEN_MASK = _IN_MOVED_TO | _IN_CREATE | _IN_MODIFY
 _REMOVED_MASK = _IN_MOVED_FROM | _IN_DELETE
 _EVENT_HEADER = struct.Struct("iIII")
 _READ_BYTES = 1 << 20
@@ -31,25 +31,36 @@ class FileEvent(NamedTuple):
     kind: str
     node: str
     name: str
-    tag: int
+
+    @property
+    def key(self) -> FileKey:
+        return self.node, self.name
+
+
+class FileLog(NamedTuple):
+    events: list[FileEvent]
+    files: dict[FileKey, StoredFile]  # Every file that ever existed, at its greatest length.
+
+    def list_initial_files(self) -> list[StoredFile]:
+        return [self.files[event.key] for event in self.events if event.kind == INITIAL]
 
 
 class FileEventRecorder:
     """One inotify instance watches all disks, so the kernel fixes the order of events."""
 
     def __init__(self, data_directories: Mapping[str, Path]) -> None:
-        self.events: list[FileEvent] = []
+        self.log = FileLog([], {})
         self.descriptor = call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
         self._data_directories = data_directories
         self._watches: dict[int, tuple[str, Path]] = {}
-        self._tags: dict[str, dict[str, int]] = {disk: {} for disk in data_directories}
+        self._names: dict[str, set[str]] = {disk: set() for disk in data_directories}
         for disk in data_directories:
             self.attach_disk(disk, INITIAL)
 
     def attach_disk(self, disk: str, kind: str = CREATED) -> None:
         """Starts watching a disk and records how it differs from the last known state."""
         paths = list_piece_files(self._data_directories[disk])
-        for name in self._tags[disk].keys() - {path.name for path in paths}:
+        for name in self._names[disk] - {path.name for path in paths}:
             self._record_removal(disk, name, LOST)
         self._watch_directory(disk, self._data_directories[disk], kind)
 
@@ -62,7 +73,7 @@ class FileEventRecorder:
 
     def _watch_directory(self, disk: str, directory: Path, kind: str) -> None:
         watch = call_libc(
-            "inotify_add_watch", self.descriptor, bytes(directory), _APPEARED_MASK | _REMOVED_MASK
+            "inotify_add_watch", self.descriptor, bytes(directory), _WRITTEN_MASK | _REMOVED_MASK
         )
         self._watches[watch] = (disk, directory)
         for path in directory.iterdir():
@@ -90,20 +101,26 @@ class FileEventRecorder:
         if watch not in self._watches:
             return
         disk, directory = self._watches[watch]
-        if mask & _APPEARED_MASK:
+        if mask & _WRITTEN_MASK:
             self._record_entry(disk, directory / name, CREATED)
         elif mask & _REMOVED_MASK:
             self._record_removal(disk, name, DELETED)
 
     def _record_file(self, disk: str, path: Path, kind: str) -> None:
-        if path.name not in self._tags[disk] and (file := describe_file(disk, path, False)):
-            self._tags[disk][path.name] = file.tag
-            self.events.append(FileEvent(time.time(), kind, file.node, path.name, file.tag))
+        key = (get_disk_host(disk), path.name)
+        earlier = self.log.files.get(key)
+        if (file := describe_file(disk, path, False, earlier)) is None:
+            return
+        if earlier is None or file.length > earlier.length:
+            self.log.files[key] = file
+        if path.name not in self._names[disk]:
+            self._names[disk].add(path.name)
+            self.log.events.append(FileEvent(time.time(), kind, *key))
 
     def _record_removal(self, disk: str, name: str, kind: str) -> None:
-        if name in self._tags[disk]:
-            tag = self._tags[disk].pop(name)
-            self.events.append(FileEvent(time.time(), kind, get_disk_host(disk), name, tag))
+        if name in self._names[disk]:
+            self._names[disk].remove(name)
+            self.log.events.append(FileEvent(time.time(), kind, get_disk_host(disk), name))
 
 
 def serve_file_events(data_directories: Mapping[str, Path], connection: Connection) -> None:
@@ -119,4 +136,4 @@ def serve_file_events(data_directories: Mapping[str, Path], connection: Connecti
                 recorder.attach_disk(disk)
             elif command == "detach":
                 recorder.detach_disk(disk)
-            connection.send(recorder.events if command == "list" else None)
+            connection.send(recorder.log if command == "list" else None)

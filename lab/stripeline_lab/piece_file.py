@@ -1,35 +1,21 @@
 """The lab's own reader of a node's piece files, written from docs/on-disk-format.md."""
 
 import os
-import random
 import re
 import struct
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
-
-from .dataset import TAG_BYTES
+from typing import Any, BinaryIO
 
 _MAGIC = b"STRPLINE"
-# Version 1 ends with: payload length, payload CRC32C, format version, footer CRC32C, magic.
-_FOOTER_END = struct.Struct("<QIII8s")
-# Version 2 is a header and then cells, each of checksum slots and a chunk of the payload.
-_HEADER_START = _MAGIC + struct.pack("<I", 2)
-_HEADER_BYTES = 48
+# Version 1 ends with: block ID, payload length, two checksums around the format version, magic.
+_FOOTER_END = struct.Struct("<16sQ4xI4x8s")
+# Version 2 is a header (magic, format version, copy ID, block ID, checksum) and then cells, each
+# of checksum slots and a chunk of the payload.
+_HEADER = struct.Struct("<8sI16x16s4x")
 _SLOT_BYTES = 12
 _CHUNK_BYTES = 4096
 _FILE_NAME = re.compile("[0-9a-f]{32}")
 _SUBDIRECTORY_NAME = re.compile("[0-9a-f]{2}")
-
-
-class _Layout(NamedTuple):
-    """Where a file's payload is: in chunks from `start` on, each after `gap` other bytes."""
-
-    length: int  # 0 if the file is damaged.
-    start: int = 0
-    gap: int = 0
-
-    def get_file_offset(self, offset: int) -> int:
-        return self.start + offset + (offset // _CHUNK_BYTES + 1) * self.gap
 
 
 def is_piece_directory(path: Path, data_directory: Path) -> bool:
@@ -54,41 +40,55 @@ def list_unfinished_files(data_directory: Path) -> list[Path]:
     return list(data_directory.glob("incoming/*"))
 
 
-def _read_layout(file: BinaryIO) -> _Layout:
-    size = os.fstat(file.fileno()).st_size
-    if size >= _HEADER_BYTES and os.pread(file.fileno(), len(_HEADER_START), 0) == _HEADER_START:
-        cell_count, rest = divmod(size - _HEADER_BYTES, _SLOT_BYTES + _CHUNK_BYTES)
-        length = cell_count * _CHUNK_BYTES + max(rest - _SLOT_BYTES, 0)
-        return _Layout(length, _HEADER_BYTES, _SLOT_BYTES)
-    footer_offset = size - _FOOTER_END.size
-    if footer_offset < 0:
-        return _Layout(0)
-    length, _, version, _, magic = _FOOTER_END.unpack(
-        os.pread(file.fileno(), _FOOTER_END.size, footer_offset)
-    )
-    return _Layout(length if (version, magic) == (1, _MAGIC) and length <= footer_offset else 0)
+class PieceFile:
+    """The payload of an open file. It is empty if the file is damaged or has no header yet."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._descriptor = file.fileno()
+        self.block_id, self.length = b"", 0
+        self._start = self._slot_bytes = 0
+        size = os.fstat(self._descriptor).st_size
+        if size >= _HEADER.size:
+            magic, version, block_id = self._unpack(_HEADER, 0)
+            if (magic, version) == (_MAGIC, 2):
+                cell_count, rest = divmod(size - _HEADER.size, _SLOT_BYTES + _CHUNK_BYTES)
+                self.length = cell_count * _CHUNK_BYTES + max(rest - _SLOT_BYTES, 0)
+                self.block_id, self._start, self._slot_bytes = block_id, _HEADER.size, _SLOT_BYTES
+                return
+        if size >= _FOOTER_END.size:
+            block_id, length, version, magic = self._unpack(_FOOTER_END, size - _FOOTER_END.size)
+            if (magic, version) == (_MAGIC, 1) and length < size:
+                self.block_id, self.length = block_id, length
+
+    def read(self, position: int, max_length: int) -> bytes:
+        end_position = min(position + max_length, self.length)
+        if end_position <= position:
+            return b""
+        start, end = self._get_file_offset(position), self._get_file_offset(end_position - 1) + 1
+        content = memoryview(os.pread(self._descriptor, end - start, start))
+        first_length = _CHUNK_BYTES - position % _CHUNK_BYTES
+        starts = range(
+            first_length + self._slot_bytes, end - start, self._slot_bytes + _CHUNK_BYTES
+        )
+        return b"".join(
+            [content[:first_length], *(content[index : index + _CHUNK_BYTES] for index in starts)]
+        )
+
+    def invert_byte(self, position: int) -> None:
+        inverse = bytes([self.read(position, 1)[0] ^ 0xFF])
+        os.pwrite(self._descriptor, inverse, self._get_file_offset(position))
+
+    def _get_file_offset(self, position: int) -> int:
+        return self._start + position + (position // _CHUNK_BYTES + 1) * self._slot_bytes
+
+    def _unpack(self, layout: struct.Struct, offset: int) -> tuple[Any, ...]:
+        # A node may truncate the file at any time.
+        content = os.pread(self._descriptor, layout.size, offset)
+        return layout.unpack(content.ljust(layout.size, b"\0"))
 
 
 def read_payload(path: Path, max_bytes: int | None) -> tuple[int, bytes]:
     """Returns the payload's length and its first `max_bytes` bytes, or all of them."""
     with path.open("rb") as file:
-        layout = _read_layout(file)
-        length = min(layout.length, max_bytes or layout.length)
-        content = memoryview(file.read(layout.get_file_offset(length - 1) + 1 if length else 0))
-    starts = range(layout.get_file_offset(0), len(content), layout.gap + _CHUNK_BYTES)
-    return layout.length, b"".join(content[start : start + _CHUNK_BYTES] for start in starts)
-
-
-def corrupt_piece_file(path: Path, generator: random.Random) -> bool:
-    """Inverts one payload byte after the tag. Returns False if the file is gone or too short."""
-    try:
-        with path.open("r+b") as file:
-            layout = _read_layout(file)
-            if layout.length <= TAG_BYTES:
-                return False
-            offset = layout.get_file_offset(generator.randrange(TAG_BYTES, layout.length))
-            original = os.pread(file.fileno(), 1, offset)
-            os.pwrite(file.fileno(), bytes([original[0] ^ 0xFF]), offset)
-            return True
-    except FileNotFoundError:
-        return False
+        piece = PieceFile(file)
+        return piece.length, piece.read(0, max_bytes or piece.length)

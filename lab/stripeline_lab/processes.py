@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -92,14 +93,35 @@ class ClusterProcesses:
             if process.poll() is not None
         ]
 
+    def measure_cpu_times(self) -> dict[subprocess.Popen[bytes], float]:
+        """Returns the CPU seconds of each running process."""
+        times = {}
+        for process in list(self._running.values()):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Killed just now.
+                ticks = sum(map(int, _read_stat_fields(Path(f"/proc/{process.pid}"))[11:13]))
+                times[process] = ticks / os.sysconf("SC_CLK_TCK")
+        return times
+
+    def sum_cpu_times_since(
+        self, earlier_times: Mapping[subprocess.Popen[bytes], float]
+    ) -> dict[str, float]:
+        """Returns CPU seconds by role. A process that was killed meanwhile does not count."""
+        times = self.measure_cpu_times()
+        totals: dict[str, float] = defaultdict(float)
+        for name, process in list(self._running.items()):
+            if process in times:
+                totals[self._hosts[name].role] += times[process] - earlier_times.get(process, 0)
+        return totals
+
     def measure_resources(self) -> dict[str, Any]:
         """Returns, by role, the CPU time and the largest peak RSS of the running processes."""
-        usage: dict[str, Any] = {}
+        usage: dict[str, Any] = {
+            role: {"cpu_s": round(seconds, 2), "max_rss_bytes": 0}
+            for role, seconds in self.sum_cpu_times_since({}).items()
+        }
         for name, process in self._running.items():
             if process.poll() is None:
-                totals = usage.setdefault(self._hosts[name].role, {"cpu_s": 0, "max_rss_bytes": 0})
-                ticks = sum(map(int, _read_stat_fields(Path(f"/proc/{process.pid}"))[11:13]))
-                totals["cpu_s"] = round(totals["cpu_s"] + ticks / os.sysconf("SC_CLK_TCK"), 2)
+                totals = usage[self._hosts[name].role]
                 status = Path(f"/proc/{process.pid}/status").read_text()
                 peak_bytes = int(status.partition("VmHWM:")[2].split()[0]) * 1024
                 totals["max_rss_bytes"] = max(totals["max_rss_bytes"], peak_bytes)

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,26 +11,31 @@ from typing import Any
 import numpy as np
 
 from .admin import Stripe
-from .bound import compute_dictated_bound, compute_locality_bound, compute_rack_caps
+from .bound import PlacedBlock, compute_dictated_bound, compute_locality_bound, compute_rack_caps
 from .checks import Violation
 from .checks.cap import ShareChange, check_cap, sum_windows
+from .checks.coverage import Coverage
 from .checks.final_state import FinalState
 from .checks.reed_solomon import DATA_COUNT
-from .checks.survival import check_survival, compute_live_intervals, resolve_stripe_tags
-from .dataset import Dataset, Value
+from .checks.survival import ResolvedStripe, check_survival, compute_live_intervals, resolve_stripes
+from .dataset import Dataset
 from .disk_report import summarize_disks
 from .emulated_disk import Requests
+from .errors import LabError
 from .faults import FiredFault
-from .file_events import CREATED, INITIAL, FileEvent
+from .file_events import CREATED, INITIAL, FileLog
 from .history import Operation
+from .resource_bound import compute_resource_bound
 from .scenario import Scenario
 from .traffic import ARCHIVAL, INTERVAL_S, INTERVALS_PER_S, Traffic
 from .verification import check_clients, summarize_checks, summarize_latency
 from .workload import ARCHIVAL_PHASE, WARM_UP_PHASE, get_burst_factor
 
+_PHASES = ("before", ARCHIVAL_PHASE, "after")
 _BOTTLENECK_COUNT = 10
 _RECOVERED_FRACTION = 0.9
 _BASELINE_S = 3
+_DETECTION_S = 5
 _DIP_HORIZON_S = 4  # Longer than a grant's lease, after which a lost archiver shows.
 
 
@@ -52,12 +57,14 @@ class Observations:
     job: Job
     history: Sequence[Operation]
     traffic: Traffic
-    file_events: Sequence[FileEvent]
+    file_log: FileLog
+    loaded_blocks: Mapping[tuple[str, str], PlacedBlock]  # The cold ones.
     stripes_seen: Collection[Stripe]
     final_state: FinalState
     fired_faults: Sequence[FiredFault]
     corrupted_files: Collection[str]
     crashes: Sequence[str]
+    job_cpu_s: Mapping[str, float]  # By role.
     disk_requests: Mapping[str, Requests]
 
 
@@ -74,15 +81,11 @@ def list_link_caps(scenario: Scenario, traffic: Traffic) -> list[float]:
 
 def build_report(run: Observations) -> dict[str, Any]:
     scenario, job, traffic = run.scenario, run.job, run.traffic
-    stripe_tags = resolve_stripe_tags(run.stripes_seen, run.file_events)
-    archived_tags = {tag for tags in stripe_tags for tag in tags[:DATA_COUNT]}
-    archived_values = [value for value in run.dataset.cold if value.tag in archived_tags]
-    archived_bytes = sum(value.size for value in archived_values)
-    stored_bytes = sum(
-        value.size for members in run.final_state.stripe_members for value in members
-    )
-    elapsed_s = _find_reclaim_time(run, archived_values) - job.start_time
-    bound_s = _compute_bound(run)
+    stripes = resolve_stripes(run.stripes_seen, run.file_log.files)
+    archived = Coverage((True, stripe.fragments) for stripe in stripes)
+    archived_bytes = archived.count_bytes(run.dataset.cold)
+    elapsed_s = _find_reclaim_time(run, stripes) - job.start_time
+    bound_s = _compute_bound(run, stripes)
     crossing_bytes = int(traffic.archival_payload_bytes[traffic.list_uplink_indexes("out")].sum())
     cap = check_cap(traffic, scenario.archive.link_share, job.share_changes, job.start_time)
     violations = [
@@ -90,8 +93,8 @@ def build_report(run: Observations) -> dict[str, Any]:
         *cap.violations,
         *run.final_state.violations,
         *check_survival(
-            run.file_events,
-            stripe_tags,
+            run.file_log,
+            stripes,
             compute_live_intervals(run.dataset.list_values(), run.history),
             get_node_racks(scenario),
             run.corrupted_files,
@@ -107,6 +110,7 @@ def build_report(run: Observations) -> dict[str, Any]:
         "elapsed_s": round(elapsed_s, 3),
         "bound_s": round(bound_s, 3),
         "bound_ratio": _divide(elapsed_s, bound_s),
+        "resource_bound_s": _compute_resource_bound(run),
         "command_elapsed_s": round(job.end_time - job.start_time, 3),
         "job_failure": job.failure,
         "bottleneck_links": list(link_loads),
@@ -114,7 +118,14 @@ def build_report(run: Observations) -> dict[str, Any]:
         "crossings_per_stripe": _divide(DATA_COUNT * crossing_bytes, archived_bytes),
         "cap_peak_ratio": math.ceil(cap.peak_ratio * 1e4) / 1e4,
         "cap_peak_link": cap.peak_link,
-        "footprint_ratio": _divide(run.final_state.archived_allocated_bytes, stored_bytes),
+        "footprint_ratio": _divide(
+            run.final_state.archived_allocated_bytes, run.final_state.archived_bytes
+        ),
+        "live_footprint_ratio": _divide(
+            run.final_state.archived_allocated_bytes, run.final_state.live_archived_bytes
+        ),
+        "cold_object_count": len(run.dataset.cold),
+        "cold_block_count": len(run.loaded_blocks),
         **summarize_disks(
             scenario,
             run.disk_requests,
@@ -122,13 +133,19 @@ def build_report(run: Observations) -> dict[str, Any]:
             (job.start_time, job.start_time + elapsed_s),
             [
                 operation.start_time
-                for operation in _list_reads(run, "before") or _list_reads(run, WARM_UP_PHASE)
+                for operation in _list_requests(run, "get", "before")
+                or _list_requests(run, "get", WARM_UP_PHASE)
             ],
         ),
         "unrepaired_files": run.final_state.unrepaired_file_count,
         "max_stripes_in_flight": job.status.get("max_stripes_in_flight"),
         "plan_shapes": job.status.get("plan_shapes"),
+        "aborted_attempts": job.status.get("failed_attempts"),
+        "cpu_s_per_gb": {
+            role: _divide(seconds, archived_bytes / 1e9) for role, seconds in run.job_cpu_s.items()
+        },
         **_summarize_reads(run),
+        "puts": {phase: summarize_latency(_list_requests(run, "put", phase)) for phase in _PHASES},
         "faults_fired": [_describe_fault(run, fault) for fault in run.fired_faults],
         **summarize_checks(run.history, violations),
         "start_time": job.start_time,
@@ -148,36 +165,48 @@ def _divide(numerator: float, denominator: float) -> float | None:
     return round(numerator / denominator, 4) if denominator else None
 
 
-def _find_reclaim_time(run: Observations, archived_values: Sequence[Value]) -> float:
-    """Returns when the last archived value was first down to one file, else the command's end."""
-    file_counts: Counter[int] = Counter()
-    reclaim_times: dict[int, float] = {}
-    for event in run.file_events:
+def _list_data_blocks(run: Observations, stripe: ResolvedStripe) -> list[tuple[str, str]]:
+    return [run.file_log.files[keys[0]].block for keys in stripe.pieces[:DATA_COUNT] if keys]
+
+
+def _find_reclaim_time(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:
+    """Returns when the last archived block was first down to one file, else the command's end."""
+    file_counts: Counter[tuple[str, str]] = Counter()
+    reclaim_times: dict[tuple[str, str], float] = {}
+    for event in run.file_log.events:
+        block = run.file_log.files[event.key].block
         if event.kind in (INITIAL, CREATED):
-            file_counts[event.tag] += 1
+            file_counts[block] += 1
             continue
-        file_counts[event.tag] -= 1
-        if file_counts[event.tag] <= 1:
-            reclaim_times.setdefault(event.tag, event.time)
+        file_counts[block] -= 1
+        if file_counts[block] <= 1:
+            reclaim_times.setdefault(block, event.time)
     if run.job.failure:
         return run.job.end_time
+    blocks = {block for stripe in stripes for block in _list_data_blocks(run, stripe)}
     return max(
-        (reclaim_times.get(value.tag, run.job.end_time) for value in archived_values),
+        (reclaim_times.get(block, run.job.end_time) for block in blocks & run.loaded_blocks.keys()),
         default=run.job.end_time,
     )
 
 
-def _compute_bound(run: Observations) -> float:
-    racks = get_node_racks(run.scenario)
-    replica_racks = defaultdict(set)
-    loaded_tags = {value.tag for value in run.dataset.list_values()}
-    for event in run.file_events:
-        if event.kind == INITIAL or (event.kind == CREATED and event.tag not in loaded_tags):
-            replica_racks[event.tag].add(racks[event.node])
+def _compute_bound(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:
     caps = compute_rack_caps(run.scenario)
     if run.scenario.archive.stripe_policy == "locality":
-        return compute_locality_bound(run.dataset.cold, replica_racks, caps)
-    return compute_dictated_bound(run.final_state.stripe_members, replica_racks, caps)
+        return compute_locality_bound(run.loaded_blocks.values(), caps)
+    members = [
+        [run.loaded_blocks[block] for block in blocks if block in run.loaded_blocks]
+        for blocks in (_list_data_blocks(run, stripe) for stripe in stripes)
+    ]
+    return compute_dictated_bound(filter(None, members), caps)
+
+
+def _compute_resource_bound(run: Observations) -> float | None:
+    """Returns None without GLPK, or if the blocks cannot form stripes."""
+    try:
+        return round(compute_resource_bound(run.scenario, list(run.loaded_blocks.values())), 3)
+    except (LabError, FileNotFoundError):
+        return None
 
 
 def _compute_link_loads(run: Observations, elapsed_s: float) -> dict[str, float]:
@@ -190,16 +219,16 @@ def _compute_link_loads(run: Observations, elapsed_s: float) -> dict[str, float]
     }
 
 
-def _list_reads(run: Observations, phase: str) -> list[Operation]:
+def _list_requests(run: Observations, kind: str, phase: str) -> list[Operation]:
     return [
         operation
         for operation in run.history
-        if operation.kind == "get" and operation.phase == phase
+        if operation.kind == kind and operation.phase == phase
     ]
 
 
 def _summarize_reads(run: Observations) -> dict[str, Any]:
-    reads = {phase: _list_reads(run, phase) for phase in ("before", ARCHIVAL_PHASE, "after")}
+    reads = {phase: _list_requests(run, "get", phase) for phase in _PHASES}
     details = {phase: summarize_latency(operations) for phase, operations in reads.items()}
     for phase, operations in reads.items():
         if not operations or not run.scenario.reads:
@@ -223,6 +252,16 @@ def _summarize_reads(run: Observations) -> dict[str, Any]:
 
 def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
     end_time = fault.end_time or run.job.end_time
+
+    def summarize_requests(kind: str, start_time: float) -> dict[str, Any]:
+        return summarize_latency(
+            [
+                operation
+                for operation in _list_requests(run, kind, ARCHIVAL_PHASE)
+                if start_time <= operation.scheduled_time < end_time
+            ]
+        )
+
     return {
         "kind": fault.kind,
         "targets": fault.targets,
@@ -230,13 +269,9 @@ def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
         "undone_at_s": fault.end_time and round(fault.end_time - run.job.start_time, 2),
         "stripes_in_flight": fault.stripes_in_flight,
         "recovery_s": measure_recovery(run.traffic, fault.start_time),
-        "reads": summarize_latency(
-            [
-                operation
-                for operation in _list_reads(run, ARCHIVAL_PHASE)
-                if fault.start_time <= operation.scheduled_time < end_time
-            ]
-        ),
+        "reads": summarize_requests("get", fault.start_time),
+        "puts": summarize_requests("put", fault.start_time),
+        "puts_after_5_s": summarize_requests("put", fault.start_time + _DETECTION_S),
     }
 
 

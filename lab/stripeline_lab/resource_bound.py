@@ -8,8 +8,8 @@ counted as fractions of the batch.
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
-from typing import NamedTuple
 
+from .bound import PlacedBlock
 from .checks.reed_solomon import DATA_COUNT, PARITY_COUNT
 from .dataset import compute_mean_size
 from .errors import LabError
@@ -17,16 +17,11 @@ from .linear_program import LinearProgram
 from .scenario import Rack, Scenario
 
 _GROUP_COUNT = 7
-# The least that leaves a set of racks for each byte that exists only there, by the number of
-# racks that hold it. The first two need recombination (journal/recombination.md).
-_OUTFLOW_WEIGHTS = {1: 0.25, 2: 0.25, 3: 0.2}
+# The least that leaves a set of racks for each byte that exists only there. With replicas in
+# fewer than three racks, it takes recombination (journal/recombination.md).
+_OUTFLOW_WEIGHT = 0.2
 
 _Term = tuple[Hashable, float]
-
-
-class PlacedBlock(NamedTuple):
-    size: int
-    racks: tuple[str, ...]  # Of each replica.
 
 
 def _group_racks(racks: Sequence[Rack], blocks: Sequence[PlacedBlock]) -> list[list[Rack]]:
@@ -141,8 +136,9 @@ class _BoundProgram:
         # The holders of a block share its outflow in any way.
         for group in block_type:
             add_variable((("encoded", block_type), 1), (("outflow", group), -1))
-        weight = _OUTFLOW_WEIGHTS[len(block_type)]
-        self._program.minimums["encoded", block_type] = weight * self._fractions[block_type]
+        self._program.minimums["encoded", block_type] = (
+            _OUTFLOW_WEIGHT * self._fractions[block_type]
+        )
         self._program.minimums["at most", block_type] = -self._fractions[block_type] * (1 + 1e-9)
 
     def _list_rack_terms(

@@ -13,13 +13,14 @@ from typing import Any
 import numpy as np
 
 from .admin import ClusterAdmin
+from .bound import PlacedBlock, find_placed_blocks
 from .bulk_transfer import load_dataset
 from .checks.final_state import FinalState, FinalStateChecker
 from .dataset import COLD_BUCKET, create_dataset
 from .disks import Disks, choose_storage
 from .errors import LabError
 from .faults import FaultInjector, Testbed, list_disks_to_emulate, list_possible_disks, plan_faults
-from .file_events import serve_file_events
+from .file_events import FileLog, serve_file_events
 from .history import Operation
 from .inventory import InventoryScanner
 from .job import JobRunner, StripeCollector
@@ -101,6 +102,7 @@ class LabRun:
                 if host.role == "gateway"
             ]
         )
+        self._job_cpu_s: dict[str, float] = {}
         self._stripe_collector = StripeCollector(self._admin)
         self._processes = ClusterProcesses(
             self._admin, self._hosts, self._network.namespaces, options.output_directory / "logs"
@@ -113,6 +115,7 @@ class LabRun:
         self._disks.apply_used_fractions()
         self._network.add_shapers()
         testbed = self._start_recorders()
+        loaded_blocks = self._find_loaded_blocks(testbed.file_event_worker.call(("list", None)))
         injector = FaultInjector(testbed, self._planned_faults, self._scenario.seed)
         clients = self._start_clients(injector)
         forecast = self._request_forecast() if self._options.has_forecast else None
@@ -134,7 +137,7 @@ class LabRun:
             history,
         )
         traffic: Traffic = testbed.traffic_worker.call("finish")
-        file_events = testbed.file_event_worker.call(("list", None))
+        file_log: FileLog = testbed.file_event_worker.call(("list", None))
         resources = self._processes.measure_resources()
         if not self._options.is_quick:
             _LOGGER.info("reading every object back")
@@ -142,7 +145,7 @@ class LabRun:
 
         output_directory = self._options.output_directory
         write_records(output_directory / "history.jsonl", history)
-        write_records(output_directory / "file_events.jsonl", file_events)
+        write_records(output_directory / "file_events.jsonl", file_log.events)
         if disk_requests := self._disks.list_requests():
             np.savez(output_directory / "disk_requests.npz", **disk_requests)
         traffic.write_series(
@@ -159,12 +162,14 @@ class LabRun:
                     job,
                     history,
                     traffic,
-                    file_events,
+                    file_log,
+                    loaded_blocks,
                     self._stripe_collector.stripes_seen,
                     final_state,
                     injector.fired_faults,
                     injector.corrupted_files,
                     self._processes.list_crashes(),
+                    self._job_cpu_s,
                     disk_requests,
                 )
             )
@@ -218,10 +223,6 @@ class LabRun:
             "file event recorder", functools.partial(serve_file_events, self._node_directories)
         )
         traffic_worker.call("recent")  # It answers only once it records.
-        stored_tags = {event.tag for event in file_event_worker.call(("list", None))}
-        for value in self._dataset.list_values():
-            if value.tag not in stored_tags:
-                raise LabError(f"key={value.key} was loaded, but no piece file holds its bytes")
         return Testbed(
             self._hosts,
             self._admin,
@@ -231,6 +232,18 @@ class LabRun:
             traffic_worker,
             file_event_worker,
         )
+
+    def _find_loaded_blocks(self, log: FileLog) -> dict[tuple[str, str], PlacedBlock]:
+        files, racks = log.list_initial_files(), get_node_racks(self._scenario)
+        if not self._scenario.data.is_packed:
+            sizes = {value.tag: value.size for value in self._dataset.list_values()}
+            for file in files:
+                if [sizes.get(fragment.tag) for fragment in file.fragments] != [file.length]:
+                    raise LabError(
+                        f"block_sizes needs one object per block: disk={file.disk} "
+                        f"file={file.name} length={file.length} objects={len(file.fragments)}"
+                    )
+        return find_placed_blocks(files, self._dataset.cold, racks)
 
     def _serve_clients(self, connection: Connection) -> None:
         os.sched_setaffinity(0, self._client_cpus)
@@ -265,6 +278,7 @@ class LabRun:
 
         _LOGGER.info("archiving: strategy=%s", options.strategy)
         clients.call(Phase(ARCHIVAL_PHASE))
+        cpu_times = self._processes.measure_cpu_times()
         runner = JobRunner(self._admin, self._list_job_arguments(), options.output_directory)
         injector.start_schedule(runner.start_time)
         # Only deletes lead to compaction, which retires stripes before the final listing.
@@ -274,6 +288,7 @@ class LabRun:
             else contextlib.nullcontext()
         ):
             job = runner.wait_for_job(options.job_timeout_s, options.share_schedule)
+            self._job_cpu_s = self._processes.sum_cpu_times_since(cpu_times)
             _LOGGER.info(
                 "the job ended after %.1f s %s", job.end_time - job.start_time, job.failure
             )

@@ -98,22 +98,24 @@ def format_topology(
     omitted_keys: Collection[str] = (),
 ) -> str:
     """Returns the input of `stripeline init`, with `overrides` such as "archive.pacing=false"."""
-    largest_block = max(size_class.maximum for size_class in scenario.data.object_sizes)
+    largest_object = max(size_class.maximum for size_class in scenario.data.object_sizes)
+    max_block_size = (
+        scenario.data.max_block_size
+        if scenario.data.is_packed
+        else max(largest_object, _DEFAULT_MAX_BLOCK_SIZE)
+    )
     document: dict[str, Any] = {
         "cluster": {
             "placement": scenario.data.placement,
             "link_aware": scenario.data.is_link_aware,
             "copysets_per_node": scenario.data.copysets_per_node,
             "placement_seed": scenario.seed,
-            "max_block_size": str(
-                scenario.data.max_block_size or max(largest_block, _DEFAULT_MAX_BLOCK_SIZE)
-            ),
+            "max_block_size": max_block_size and str(max_block_size),
+            "pack_objects": scenario.data.is_packed,
         },
         "archive": {
             "link_share": scenario.archive.link_share,
-            "disk_share": scenario.archive.disk_share
-            if any(rack.disk_model for rack in scenario.racks)
-            else None,
+            "disk_share": scenario.archive.disk_share,
             "stripe_policy": scenario.archive.stripe_policy,
             "max_pieces_per_rack": scenario.archive.max_pieces_per_rack,
         },

@@ -16,7 +16,7 @@ from stripeline_lab.workers import Worker
 
 PAYLOAD_BYTES = 3_000_000
 RACKS = [
-    Rack(f"r{index}", (f"r{index}n0", f"r{index}n1"), 125e6, 6.25e6, None, None)
+    Rack(f"r{index}", (f"r{index}n0", f"r{index}n1"), 125e6, 6.25e6, None, None, 1, None)
     for index in range(2)
 ]
 HOSTS = [

@@ -1,6 +1,7 @@
 """The checker passes a correct archival and catches each planted violation."""
 
 import ctypes
+import math
 import random
 import struct
 from collections.abc import Iterable
@@ -17,95 +18,146 @@ from stripeline_lab.checks.reed_solomon import encode_parities
 from stripeline_lab.checks.survival import (
     check_survival,
     compute_live_intervals,
-    resolve_stripe_tags,
+    resolve_stripes,
 )
-from stripeline_lab.dataset import create_value, generate_content
+from stripeline_lab.dataset import Value, create_value, generate_content
 from stripeline_lab.file_events import FileEventRecorder
 from stripeline_lab.history import ABSENT, Operation
-from stripeline_lab.inventory import InventoryScanner
-from stripeline_lab.piece_file import corrupt_piece_file
+from stripeline_lab.inventory import InventoryScanner, corrupt_piece_file
 from stripeline_lab.topology import Link
 from stripeline_lab.traffic import ARCHIVAL, CUSTOMER, Traffic
 
 RACKS = {f"r{rack}n{node}": f"r{rack}" for rack in range(7) for node in range(6)}
+MAGIC = b"STRPLINE"
 PARITY_NODES = ("r0n5", "r1n5", "r2n5", "r3n5")
 
 
-class ScriptedArchival:
-    """Real piece files of ten values, archived step by step while file events are recorded."""
+def format_version_1(block_id: bytes, payload: bytes) -> bytes:
+    return payload + bytes(20) + struct.pack("<16sQIII8s", block_id, len(payload), 0, 1, 0, MAGIC)
 
-    def __init__(self, root: Path) -> None:
+
+def format_version_2(block_id: bytes, payload: bytes) -> bytes:
+    cells = [bytes(12) + payload[start : start + 4096] for start in range(0, len(payload), 4096)]
+    return b"".join([struct.pack("<8sI16x16s4x", MAGIC, 2, block_id), *cells])
+
+
+def format_frame(value: Value, start: int = 0, end: int | None = None) -> bytes:
+    content = generate_content(value.tag, value.size)[start:end]
+    bucket, _, key = value.key.encode().partition(b"/")
+    header = struct.pack("<4sIQ8xQ12xHH", b"SLF1", len(content), start, value.tag, 4, len(key))
+    return header + bucket + key + bytes(4) + content
+
+
+class ScriptedArchival:
+    """Real piece files of ten blocks, archived step by step while file events are recorded.
+
+    A packed block holds a small value, and the ends of two values that it shares with others.
+    """
+
+    def __init__(self, root: Path, is_packed: bool) -> None:
         self.directories = {node: root / node for node in RACKS}
         for directory in self.directories.values():
             (directory / "pieces").mkdir(parents=True)
             (directory / "incoming").mkdir()
-        self.file_count = 0
+        self.format_file = format_version_2 if is_packed else format_version_1
+        self.paths: dict[StripePiece, Path] = {}
         self.values = [
-            create_value(1, f"cold/{index}", 0, 1000 + 63 * index) for index in range(10)
+            create_value(1, f"cold/{index}", 0, 5000 + 63 * index)
+            for index in range(20 if is_packed else 10)
         ]
         self.blocks = [generate_content(value.tag, value.size) for value in self.values]
-        self.replicas = [
-            [
-                self.write_piece(f"r{(index + copy) % 7}n{index // 7 + 2 * bool(copy)}", block)
-                for copy in range(3)
+        if is_packed:
+            # The cuts include ranges too short to identify.
+            cuts = [1, 7, 22, 23, 999, 4096, -1, -15, -22, -23]
+            shared = self.values[10:]
+            self.blocks = [
+                format_frame(shared[index - 1], start=cuts[index - 1] % shared[index - 1].size)
+                + format_frame(self.values[index])
+                + format_frame(shared[index], end=cuts[index])
+                for index in range(10)
             ]
+        self.replicas = [
+            self.write_block(
+                block, [f"r{(index + copy) % 7}n{index // 7 + 2 * bool(copy)}" for copy in range(3)]
+            )
             for index, block in enumerate(self.blocks)
         ]
         self.stripes: list[Stripe] = []
+        self.retired_stripes: list[Stripe] = []
         self.history: list[Operation] = []
         self.recorder = FileEventRecorder(self.directories)
 
-    def get_path(self, piece: StripePiece) -> Path:
-        return self.directories[piece.node] / "pieces" / piece.file_name
+    def write_block(self, payload: bytes, nodes: Iterable[str]) -> list[StripePiece]:
+        content = self.format_file(len(self.paths).to_bytes(16, "big"), payload)
+        pieces = []
+        for node in nodes:
+            piece = StripePiece(node, f"{len(self.paths):032x}", len(payload))
+            subdirectory = "00" if self.format_file is format_version_2 else ""
+            self.paths[piece] = self.directories[node] / "pieces" / subdirectory / piece.file_name
+            self.paths[piece].parent.mkdir(exist_ok=True)
+            path = self.directories[node] / "incoming" / piece.file_name
+            path.write_bytes(content)
+            path.rename(self.paths[piece])
+            pieces.append(piece)
+        return pieces
 
-    def write_piece(self, node: str, payload: bytes) -> StripePiece:
-        self.file_count += 1
-        piece = StripePiece(node, f"{self.file_count:032x}")
-        path = self.directories[node] / "incoming" / piece.file_name
-        path.write_bytes(
-            payload + bytes(36) + struct.pack("<QIII8s", len(payload), 0, 1, 0, b"STRPLINE")
-        )
-        path.rename(self.get_path(piece))
-        return piece
+    def append_bytes(self, pieces: Iterable[StripePiece], block: bytes, content: bytes) -> None:
+        old_size = len(format_version_2(bytes(16), block))
+        for piece in pieces:
+            with self.paths[piece].open("ab") as file:
+                file.write(format_version_2(bytes(16), block + content)[old_size:])
+
+    def put_value(self) -> Value:
+        value = create_value(1, "cold/new", 0, 3000)
+        self.history.append(Operation("put", *value, 1, 1, 2))
+        return value
+
+    def delete_values(self, values: Iterable[Value]) -> None:
+        self.history += [Operation("delete", value.key, ABSENT, 0, 1, 1, 2) for value in values]
 
     def delete_pieces(self, pieces: Iterable[StripePiece]) -> None:
         self.recorder.drain_events()
         for piece in pieces:
-            self.get_path(piece).unlink()
+            self.paths[piece].unlink()
 
     def commit_stripe(
         self, parity_nodes: Iterable[str] = PARITY_NODES, parities: list[bytes] | None = None
     ) -> None:
-        parity_pieces = map(
-            self.write_piece, parity_nodes, parities or encode_parities(self.blocks)
-        )
+        parity_pieces = [
+            self.write_block(parity, [node])[0]
+            for node, parity in zip(parity_nodes, parities or encode_parities(self.blocks))
+        ]
         self.stripes.append(Stripe("s", (*(copies[0] for copies in self.replicas), *parity_pieces)))
 
     def delete_spares(self) -> None:
         self.delete_pieces(
-            spare
-            for copies in self.replicas
-            for spare in copies[1:]
-            if self.get_path(spare).exists()
+            spare for copies in self.replicas for spare in copies[1:] if self.paths[spare].exists()
         )
+
+    def shorten_blocks(self, kept_values: list[Value]) -> None:
+        """Each holder writes a new block with one frame, as compaction does."""
+        self.blocks = [format_frame(value) for value in kept_values]
+        self.replicas = [
+            self.write_block(block, [copies[0].node])
+            for block, copies in zip(self.blocks, self.replicas)
+        ]
+
+    def retire_stripe(self) -> None:
+        self.retired_stripes.append(self.stripes.pop(0))
+        self.delete_pieces(self.retired_stripes[-1].pieces)
 
     def run_checks(self) -> set[str]:
         self.recorder.drain_events()
-        events = self.recorder.events
-        values = {value.tag: value for value in self.values}
-        deleted_keys = {operation.key for operation in self.history}
-        current_tags = {value.tag for value in self.values if value.key not in deleted_keys}
+        log = self.recorder.log
+        live_intervals = compute_live_intervals(self.values, self.history)
+        values = {value.tag: value for value in live_intervals}
+        current_tags = {value.tag for value, (_, end) in live_intervals.items() if end == math.inf}
         state = FinalStateChecker(values, current_tags, RACKS, 4).check_disks(
             self.stripes, InventoryScanner(self.directories).scan_disks()
         )
+        stripes = resolve_stripes(self.stripes + self.retired_stripes, log.files)
         return get_check_names(
-            state.violations
-            + check_survival(
-                events,
-                resolve_stripe_tags(self.stripes, events),
-                compute_live_intervals(self.values, self.history),
-                RACKS,
-            )
+            state.violations + check_survival(log, stripes, live_intervals, RACKS)
         )
 
 
@@ -113,9 +165,14 @@ def get_check_names(violations: Iterable[Violation]) -> set[str]:
     return {violation.check for violation in violations}
 
 
+@pytest.fixture(params=["dedicated", "packed"])
+def archival(tmp_path: Path, request: pytest.FixtureRequest) -> ScriptedArchival:
+    return ScriptedArchival(tmp_path, request.param == "packed")
+
+
 @pytest.fixture
-def archival(tmp_path: Path) -> ScriptedArchival:
-    return ScriptedArchival(tmp_path)
+def packed(tmp_path: Path) -> ScriptedArchival:
+    return ScriptedArchival(tmp_path, is_packed=True)
 
 
 def test_correct_archival_passes(archival: ScriptedArchival) -> None:
@@ -182,7 +239,7 @@ def test_unfinished_file_is_an_orphan(archival: ScriptedArchival) -> None:
 def test_corrupt_kept_replica_is_caught(archival: ScriptedArchival) -> None:
     archival.commit_stripe()
     archival.delete_spares()
-    assert corrupt_piece_file(archival.get_path(archival.replicas[3][0]), random.Random(1))
+    assert corrupt_piece_file(archival.paths[archival.replicas[3][0]], random.Random(1))
     assert archival.run_checks() == {"stored-bytes"}
 
 
@@ -192,14 +249,81 @@ def test_unpinned_pieces_of_deleted_objects_endanger_the_others(
 ) -> None:
     archival.commit_stripe()
     archival.delete_spares()
-    archival.history = [
-        Operation("delete", value.key, ABSENT, 0, 1, 1, 2)
-        for value in archival.values[:unpinned_count]
-    ]
+    # Those blocks' own values, and the ones that they share with their neighbors.
+    archival.delete_values(
+        archival.values[:unpinned_count]
+        + archival.values[10 : 10 + unpinned_count]
+        + archival.values[19:]
+    )
     archival.delete_pieces(copies[0] for copies in archival.replicas[:unpinned_count])
     assert archival.run_checks() == {"missing-piece"} | (
         {"two-loss-survival"} if is_fatal else set()
     )
+
+
+def test_second_block_with_the_same_values_is_an_orphan(archival: ScriptedArchival) -> None:
+    archival.write_block(archival.blocks[4], PARITY_NODES[:3])
+    assert archival.run_checks() == {"orphan"}
+
+
+def test_object_in_several_blocks_without_frames_needs_every_one(
+    archival: ScriptedArchival,
+) -> None:
+    content = generate_content(*archival.put_value()[1:])
+    for part in (content[:1001], content[1001:2995]):
+        archival.write_block(part, PARITY_NODES[:3])
+    assert archival.run_checks() == {"missing-replica"}
+    archival.write_block(content[2995:], PARITY_NODES[:3])
+    assert archival.run_checks() == set()
+
+
+@pytest.mark.parametrize("copy_count, expected_checks", [(3, set()), (2, {"missing-replica"})])
+def test_acknowledged_append_must_be_on_three_nodes(
+    packed: ScriptedArchival, copy_count: int, expected_checks: set[str]
+) -> None:
+    frame = format_frame(packed.put_value())
+    packed.append_bytes(packed.replicas[0][:copy_count], packed.blocks[0], frame)
+    assert packed.run_checks() == expected_checks
+
+
+def test_bytes_after_the_committed_length_are_ignored(packed: ScriptedArchival) -> None:
+    frame = format_frame(create_value(1, "cold/never-acknowledged", 0, 3000))
+    packed.append_bytes(packed.replicas[0][:1], packed.blocks[0], frame + frame[:2000])
+    assert packed.run_checks() == set()
+    packed.commit_stripe()
+    packed.delete_spares()
+    assert packed.run_checks() == set()
+
+
+def test_stripe_does_not_protect_a_value_after_the_committed_length(
+    packed: ScriptedArchival,
+) -> None:
+    packed.append_bytes(packed.replicas[0], packed.blocks[0], format_frame(packed.put_value()))
+    packed.commit_stripe()
+    packed.delete_spares()
+    assert packed.run_checks() == {"early-delete", "two-loss-survival", "missing-replica"}
+
+
+@pytest.mark.parametrize(
+    "deleted_count, is_retired_first, expected_checks",
+    [
+        (10, False, set()),
+        (10, True, {"two-loss-survival"}),
+        (9, False, {"two-loss-survival", "missing-replica"}),
+    ],
+    ids=["correct", "old-stripe-deleted-first", "live-value-dropped"],
+)
+def test_compaction_must_protect_every_live_value_throughout(
+    packed: ScriptedArchival, deleted_count: int, is_retired_first: bool, expected_checks: set[str]
+) -> None:
+    packed.commit_stripe()
+    packed.delete_spares()
+    packed.delete_values(packed.values[10 : 10 + deleted_count])
+    packed.shorten_blocks(packed.values[:10])
+    steps = [packed.commit_stripe, packed.retire_stripe]
+    for run_step in reversed(steps) if is_retired_first else steps:
+        run_step()
+    assert packed.run_checks() == expected_checks
 
 
 def test_reference_encoder_matches_isa_l() -> None:

@@ -7,9 +7,10 @@ from typing import Any
 
 import pytest
 
+from stripeline_lab.bound import PlacedBlock
 from stripeline_lab.cluster_generator import generate_cluster_scenario
 from stripeline_lab.errors import LabError
-from stripeline_lab.resource_bound import PlacedBlock, compute_resource_bound
+from stripeline_lab.resource_bound import compute_resource_bound
 from stripeline_lab.scenario import load_scenario
 from stripeline_lab.toml_table import format_toml
 from support.lab import run_lab

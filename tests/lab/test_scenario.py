@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from stripeline_lab.bound import compute_dictated_bound, compute_locality_bound
+from stripeline_lab.bound import PlacedBlock, compute_dictated_bound, compute_locality_bound
 from stripeline_lab.commands.generate_command import generate_scenario
-from stripeline_lab.dataset import Value, create_dataset, decode_tag, generate_content
+from stripeline_lab.dataset import create_dataset, decode_tag, generate_content, identify_content
 from stripeline_lab.errors import LabError
 from stripeline_lab.faults import plan_faults
 from stripeline_lab.scenario import FAULT_ROLES, load_scenario
@@ -109,22 +109,25 @@ def test_any_range_equals_the_slice_of_the_value() -> None:
     assert (len(content), decode_tag(content)) == (70_001, tag)
     for offset, length in [(0, 1), (3, 5), (7, 9), (4093, 65_908)]:
         assert generate_content(tag, length, offset) == content[offset : offset + length]
+    for offset in [*range(20), 69_000]:
+        assert identify_content(content[offset : offset + 23]) == (tag, offset)
+    assert identify_content(bytes(23)) is identify_content(bytes(range(23))) is None
 
 
 CAPS = {"slow1": 1.0, "slow2": 1.0, "fast": 100.0}
 
 
 def test_locality_bound_is_set_by_blocks_that_exist_only_in_slow_racks() -> None:
-    values = [Value("a", 1, 1000), Value("b", 3, 1000)]
-    assert compute_locality_bound(
-        values, {1: ["slow1", "slow2"], 3: list(CAPS)}, CAPS
-    ) == pytest.approx(0.3 * 1000 / 2)
-    assert compute_locality_bound(
-        values, {1: ["slow1", "fast"], 3: list(CAPS)}, CAPS
-    ) == pytest.approx((0.3 + 0.2) * 1000 / 102)
+    exclusive = PlacedBlock(1000, ("slow1", "slow2", "slow2"))
+    shared, spread = PlacedBlock(1000, ("slow1", "fast", "fast")), PlacedBlock(1000, tuple(CAPS))
+    assert compute_locality_bound([exclusive, spread], CAPS) == pytest.approx(0.3 * 1000 / 2)
+    assert compute_locality_bound([shared, spread], CAPS) == pytest.approx((0.3 + 0.2) * 1000 / 102)
 
 
 def test_dictated_bound_counts_missing_bytes_and_three_parities() -> None:
-    members = [Value("a", 1, 100), Value("b", 3, 300), Value("c", 5, 50)]
-    racks = {1: ["slow1", "fast"], 3: ["slow2", "fast"], 5: ["slow2"]}
-    assert compute_dictated_bound([members], racks, CAPS) == pytest.approx((50 + 3 * 300) / 102)
+    members = [
+        PlacedBlock(100, ("slow1", "fast")),
+        PlacedBlock(300, ("slow2", "fast")),
+        PlacedBlock(50, ("slow2",)),
+    ]
+    assert compute_dictated_bound([members], CAPS) == pytest.approx((50 + 3 * 300) / 102)

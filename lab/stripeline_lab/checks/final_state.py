@@ -3,23 +3,29 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from ..admin import Stripe
-from ..dataset import Value, generate_content
-from ..inventory import DIGEST_OF_VALUE, StoredFile, compute_digest
+from ..block_content import LITERAL, Fragment, rebuild_payload
+from ..dataset import Value
+from ..inventory import FileKey, StoredFile, compute_digest
 from ..workers import map_in_processes
 from . import Violation
+from .coverage import Coverage, list_committed_fragments
 from .reed_solomon import DATA_COUNT, PARITY_COUNT, PIECE_COUNT, encode_parities
 from .survival import REPLICA_COUNT
 
-_Members = tuple[Value, ...]
+# A stripe's data files, each with its committed length.
+_Members = tuple[tuple[StoredFile, int], ...]
 
 
 @dataclass
 class FinalState:
     violations: list[Violation] = field(default_factory=list)
-    stripe_members: list[_Members] = field(default_factory=list)
-    # Of the stripes' pieces and any other copies of their values.
+    # Of the values in the stripes, and of those among them that a key still holds.
+    archived_bytes: int = 0
+    live_archived_bytes: int = 0
+    # Of the stripes' pieces and any other copies of their blocks.
     archived_allocated_bytes: int = 0
     # Files that a fault corrupted or whose disk is down for good, and that are not yet replaced.
     unrepaired_file_count: int = 0
@@ -28,8 +34,22 @@ class FinalState:
         self.violations.append(Violation(check, detail))
 
 
+class _Piece(NamedTuple):
+    """A file that a stripe lists."""
+
+    file: StoredFile
+    length: int
+    is_compacting: bool
+
+    def list_fragments(self) -> list[Fragment]:
+        return list_committed_fragments(self.file, self.length)
+
+
 def _compute_parity_digests(members: _Members) -> list[str]:
-    blocks = [generate_content(value.tag, value.size) for value in members]
+    blocks = [
+        rebuild_payload(file.fragments, bytes.fromhex(file.framing))[:length]
+        for file, length in members
+    ]
     return [compute_digest(parity) for parity in encode_parities(blocks)]
 
 
@@ -47,34 +67,47 @@ class FinalStateChecker:
 
     def check_disks(self, stripes: Sequence[Stripe], files: Sequence[StoredFile]) -> FinalState:
         state = FinalState()
-        unclaimed_files = {(file.node, file.name): file for file in files}
-        complete_stripes = []
+        files_by_key = {file.key: file for file in files}
+        members = {}
         for stripe in stripes:
             self._check_placement(stripe, state)
-            if pieces := self._claim_pieces(stripe, unclaimed_files, state):
-                complete_stripes.append((stripe, pieces))
-                state.stripe_members.append(
-                    tuple(self.values[piece.tag] for piece in pieces[:DATA_COUNT])
+            if self._check_presence(stripe, files_by_key, state):
+                members[stripe] = tuple(
+                    (files_by_key[piece.key], piece.length) for piece in stripe.pieces[:DATA_COUNT]
                 )
-        new_members = [
-            members for members in state.stripe_members if members not in self._parity_digests
-        ]
+        new_members = [items for items in members.values() if items not in self._parity_digests]
         self._parity_digests.update(
             zip(new_members, map_in_processes(_compute_parity_digests, new_members))
         )
-        for (stripe, pieces), members in zip(complete_stripes, state.stripe_members):
-            self._check_stripe_content(stripe, pieces, members, state)
-        archived_tags = {
-            file.tag for file in files if (file.node, file.name) not in unclaimed_files
-        }
-        compacting_tags = {
-            piece.tag
-            for stripe, pieces in complete_stripes
-            if stripe.is_compacting
-            for piece in pieces
-        }
-        self._check_replicas(unclaimed_files.values(), archived_tags, compacting_tags, state)
+        for stripe, items in members.items():
+            parities = [files_by_key[piece.key] for piece in stripe.pieces[DATA_COUNT:]]
+            self._check_stripe_content(stripe, items, parities, state)
+        pieces = [
+            _Piece(files_by_key[piece.key], piece.length, stripe.is_compacting)
+            for stripe in stripes
+            for piece in stripe.pieces
+            if piece.key in files_by_key
+        ]
+        self._measure_stripes(pieces, files, state)
+        self._check_replicas(pieces, files, state)
         return state
+
+    def _list_current_values(self) -> list[Value]:
+        return [self.values[tag] for tag in self.current_tags]
+
+    def _measure_stripes(
+        self, pieces: Sequence[_Piece], files: Iterable[StoredFile], state: FinalState
+    ) -> None:
+        coverage = Coverage((True, piece.list_fragments()) for piece in pieces)
+        state.archived_bytes = coverage.count_bytes(self.values.values())
+        state.live_archived_bytes = coverage.count_bytes(self._list_current_values())
+        blocks = {piece.file.block for piece in pieces}
+        keys = {piece.file.key for piece in pieces}
+        state.archived_allocated_bytes = sum(
+            file.allocated_bytes
+            for file in files
+            if file.key in keys or (file.block in blocks and file.disk not in self.down_disks)
+        )
 
     def _check_placement(self, stripe: Stripe, state: FinalState) -> None:
         nodes = [piece.node for piece in stripe.pieces]
@@ -91,34 +124,47 @@ class FinalStateChecker:
                 f"{self.max_pieces_per_rack} in a rack, and the last four on distinct racks",
             )
 
-    def _claim_pieces(
-        self, stripe: Stripe, files: dict[tuple[str, str], StoredFile], state: FinalState
-    ) -> list[StoredFile] | None:
-        """Takes a stripe's files out of `files`. Returns None unless all are identified."""
-        pieces = []
+    def _is_written(self, fragment: Fragment) -> bool:
+        value = self.values.get(fragment.tag)
+        return fragment.offset == LITERAL or (
+            value is not None and fragment.offset + fragment.length <= value.size
+        )
+
+    def _check_presence(
+        self, stripe: Stripe, files: Mapping[FileKey, StoredFile], state: FinalState
+    ) -> bool:
+        """Returns whether all 14 files exist, and each data file holds only written values."""
+        present_count = 0
         for index, piece in enumerate(stripe.pieces):
-            file = files.pop(piece, None)
-            if file is None or (index < DATA_COUNT and file.tag not in self.values):
-                state.add_violation(
-                    "missing-piece",
-                    f"stripe={stripe.stripe_id} index={index} node={piece.node} "
-                    f"file={piece.file_name} {'holds no written value' if file else 'is absent'}",
-                )
+            if (file := files.get(piece.key)) is None:
+                cause = "is absent"
+            elif file.length < piece.length:
+                cause = f"is too short: length={file.length} expected={piece.length}"
+            elif index < DATA_COUNT and not (
+                (fragments := list_committed_fragments(file, piece.length))
+                and all(map(self._is_written, fragments))
+            ):
+                cause = "holds bytes of no written value"
             else:
-                pieces.append(file)
-        return pieces if len(pieces) == PIECE_COUNT else None
+                present_count += 1
+                continue
+            state.add_violation(
+                "missing-piece",
+                f"stripe={stripe.stripe_id} index={index} node={piece.node} "
+                f"file={piece.file_name} {cause}",
+            )
+        return present_count == PIECE_COUNT
 
     def _check_stripe_content(
-        self, stripe: Stripe, pieces: Sequence[StoredFile], members: _Members, state: FinalState
+        self, stripe: Stripe, members: _Members, parities: Sequence[StoredFile], state: FinalState
     ) -> None:
-        state.archived_allocated_bytes += sum(piece.allocated_bytes for piece in pieces)
-        for piece in pieces[:DATA_COUNT]:
-            self._check_value_file(piece, state)
-        for piece, digest in zip(pieces[DATA_COUNT:], self._parity_digests[members]):
-            if not self._count_if_unrepaired(piece, state) and piece.digest != digest:
+        for file, length in members:
+            self._check_data_file(file, list_committed_fragments(file, length), state)
+        for file, digest in zip(parities, self._parity_digests[members]):
+            if not self._count_if_unrepaired(file, state) and file.digest != digest:
                 state.add_violation(
                     "parity",
-                    f"stripe={stripe.stripe_id} node={piece.node} file={piece.name} "
+                    f"stripe={stripe.stripe_id} node={file.node} file={file.name} "
                     "differs from the parity of the original bytes",
                 )
 
@@ -128,48 +174,81 @@ class FinalStateChecker:
         )
         return file.name in self.corrupted_files
 
-    def _check_value_file(self, file: StoredFile, state: FinalState) -> None:
-        value = self.values[file.tag]
-        if not self._count_if_unrepaired(file, state) and (
-            file.digest != DIGEST_OF_VALUE or file.length != value.size
-        ):
-            state.add_violation(
-                "stored-bytes",
-                f"node={file.node} file={file.name} differs from "
-                f"key={value.key}: length={file.length} size={value.size}",
-            )
+    def _check_data_file(
+        self, file: StoredFile, fragments: Iterable[Fragment], state: FinalState
+    ) -> None:
+        if self._count_if_unrepaired(file, state):
+            return
+        for fragment in fragments:
+            if fragment in file.damaged_fragments or not self._is_written(fragment):
+                state.add_violation(
+                    "stored-bytes",
+                    f"node={file.node} file={file.name} differs from the written bytes: "
+                    f"{fragment} {self.values.get(fragment.tag)}",
+                )
 
     def _check_replicas(
-        self,
-        files: Iterable[StoredFile],
-        archived_tags: Collection[int],
-        compacting_tags: Collection[int],
-        state: FinalState,
+        self, pieces: Sequence[_Piece], files: Iterable[StoredFile], state: FinalState
     ) -> None:
-        """Checks the files outside stripes: three for each current value that is not archived."""
-        files_by_tag = defaultdict(list)
-        for file in files:
-            files_by_tag[file.tag].append(file)
-        for tag in files_by_tag.keys() | set(self.current_tags):
-            is_replicated = tag in self.current_tags and tag not in archived_tags
-            expected_count = REPLICA_COUNT if is_replicated else 0
-            reachable_files = [
-                file for file in files_by_tag[tag] if file.disk not in self.down_disks
-            ]
-            key = self.values[tag].key if tag in self.values else None
-            locations = [f"{file.node}/{file.name}" for file in files_by_tag[tag]]
-            if len(reachable_files) > expected_count:
-                state.add_violation(
-                    "unfinished-compaction" if tag in compacting_tags else "orphan",
-                    f"{key=} {expected_count=} files={locations}",
-                )
-            if len({file.node for file in files_by_tag[tag]}) < expected_count:
-                state.add_violation("missing-replica", f"{key=} files={locations}")
-            if tag in archived_tags:
-                state.archived_allocated_bytes += sum(
-                    file.allocated_bytes for file in reachable_files
-                )
-            if is_replicated:
-                is_repaired = len(reachable_files) >= REPLICA_COUNT
-                for file in reachable_files if is_repaired else files_by_tag[tag]:
-                    self._check_value_file(file, state)
+        """Checks the files outside stripes: three for each byte that is current and in none."""
+        piece_locations = {(piece.file.disk, piece.file.name) for piece in pieces}
+        others = [file for file in files if (file.disk, file.name) not in piece_locations]
+        # The containers are indexes: the pieces, then the other files.
+        coverage = Coverage(
+            enumerate(
+                [
+                    *(piece.list_fragments() for piece in pieces),
+                    *(file.fragments for file in others),
+                ]
+            )
+        )
+        needed_blocks = set()
+        compacting_blocks = {piece.file.block for piece in pieces if piece.is_compacting}
+        for value, _, indexes in coverage.list_segments(self._list_current_values()):
+            holders = [others[index - len(pieces)] for index in indexes if index >= len(pieces)]
+            if len(holders) < len(indexes):
+                if any(pieces[index].is_compacting for index in indexes if index < len(pieces)):
+                    compacting_blocks.update(file.block for file in holders)
+                continue
+            if len({file.node for file in holders}) < REPLICA_COUNT:
+                locations = [f"{file.disk}/{file.name}" for file in holders]
+                state.add_violation("missing-replica", f"key={value.key} files={locations}")
+            needed_blocks.update(_choose_needed_blocks(holders))
+        copies = defaultdict(list)
+        for file in others:
+            copies[file.block].append(file)
+        for block, block_files in copies.items():
+            expected_count = REPLICA_COUNT if block in needed_blocks else 0
+            self._check_copies(block_files, expected_count, block in compacting_blocks, state)
+
+    def _check_copies(
+        self, files: list[StoredFile], expected_count: int, is_compacting: bool, state: FinalState
+    ) -> None:
+        reachable_files = [file for file in files if file.disk not in self.down_disks]
+        if len(reachable_files) > expected_count:
+            tags = [fragment.tag for fragment in files[0].fragments]
+            key = next((self.values[tag].key for tag in tags if tag in self.values), None)
+            state.add_violation(
+                "unfinished-compaction" if is_compacting else "orphan",
+                f"{key=} {expected_count=} files={[f'{file.disk}/{file.name}' for file in files]}",
+            )
+        if expected_count:
+            for file in reachable_files if len(reachable_files) >= REPLICA_COUNT else files:
+                current = [item for item in file.fragments if item.tag in self.current_tags]
+                self._check_data_file(file, current, state)
+
+
+def _choose_needed_blocks(holders: Sequence[StoredFile]) -> list[tuple[str, str]]:
+    """Returns the blocks that may be the one in which a range of a value is committed.
+
+    An append that was repeated elsewhere leaves the range in a second packed block. Blocks with the
+    same values, though, are duplicates, and one is enough.
+    """
+    copy_counts = Counter(file.block for file in holders)
+    if len(copy_counts) == 1:
+        return list(copy_counts)
+    blocks_by_content = {
+        frozenset(fragment[1:] for fragment in file.fragments): file.block
+        for file in sorted(holders, key=lambda file: (copy_counts[file.block], file.block))
+    }
+    return list(blocks_by_content.values())

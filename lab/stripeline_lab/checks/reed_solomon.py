@@ -5,8 +5,6 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from ..dataset import TAG_BYTES, decode_tag
-
 DATA_COUNT = 10
 PARITY_COUNT = 4
 PIECE_COUNT = DATA_COUNT + PARITY_COUNT
@@ -45,9 +43,3 @@ def encode_parities(blocks: Sequence[bytes]) -> list[bytes]:
             parity[: len(block)] ^= np.frombuffer(term, np.uint8)
         parities.append(parity.tobytes())
     return parities
-
-
-def encode_parity_tags(data_tags: Sequence[int]) -> list[int]:
-    """Returns the first word of each parity of the values with `data_tags`."""
-    first_words = [tag.to_bytes(TAG_BYTES, "little") for tag in data_tags]
-    return [decode_tag(parity) for parity in encode_parities(first_words)]

@@ -8,14 +8,15 @@ import signal
 from pathlib import Path
 
 from ..admin import ClusterAdmin, read_cluster_file
-from ..bound import compute_locality_bound, compute_rack_caps
+from ..bound import compute_locality_bound, compute_rack_caps, find_placed_blocks
 from ..bulk_transfer import load_dataset
 from ..dataset import create_dataset
 from ..errors import LabError
 from ..history import Operation
-from ..inventory import InventoryScanner, StoredFile
+from ..inventory import InventoryScanner, StoredFile, parse_stored_file
 from ..records import read_records, write_records
 from ..report import write_report
+from ..topology import format_disk_name
 from ..verification import (
     check_clients,
     create_final_state_checker,
@@ -94,12 +95,12 @@ def _read_history(path: Path) -> list[Operation]:
 
 
 def _read_inventories(arguments: argparse.Namespace) -> list[StoredFile]:
-    return [file for path in arguments.inventory for file in read_records(path, StoredFile)]
+    return [file for path in arguments.inventory for file in read_records(path, parse_stored_file)]
 
 
-def _read_node_field(cluster_file: Path, field: str) -> dict[str, str]:
+def _read_node_racks(cluster_file: Path) -> dict[str, str]:
     return {
-        process["name"]: process[field]
+        process["name"]: process["rack"]
         for process in read_cluster_file(cluster_file)["processes"]
         if process["role"] == "node"
     }
@@ -142,9 +143,15 @@ def _summarize_phases(history: list[Operation]) -> dict[str, object]:
 
 
 def write_inventory(arguments: argparse.Namespace) -> int:
-    """Reads every piece of the nodes whose data directory is on this machine."""
-    directories = _read_node_field(arguments.cluster, "data_directory")
-    scanner = InventoryScanner({node: Path(directory) for node, directory in directories.items()})
+    """Reads every piece of the nodes whose disks are on this machine."""
+    scanner = InventoryScanner(
+        {
+            format_disk_name(process["name"], index): Path(directory)
+            for process in read_cluster_file(arguments.cluster)["processes"]
+            if process["role"] == "node"
+            for index, directory in enumerate(process.get("disks") or [process["data_directory"]])
+        }
+    )
     write_records(arguments.output, scanner.scan_disks())
     return 0
 
@@ -152,17 +159,12 @@ def write_inventory(arguments: argparse.Namespace) -> int:
 def print_bound(arguments: argparse.Namespace) -> int:
     """Prints bound_s for `locality` stripes, from the scenario's racks and the placement."""
     scenario = get_scenario(arguments)
-    racks = _read_node_field(arguments.cluster, "rack")
-    replica_racks: dict[int, set[str]] = {}
-    for file in _read_inventories(arguments):
-        replica_racks.setdefault(file.tag, set()).add(racks[file.node])
-    cold_values = create_dataset(scenario).cold
+    racks = _read_node_racks(arguments.cluster)
     caps = compute_rack_caps(scenario)
     if unknown_racks := set(racks.values()) - caps.keys():
         raise LabError(f"racks {sorted(unknown_racks)} are not in {arguments.scenario}")
-    if missing_keys := [value.key for value in cold_values if value.tag not in replica_racks]:
-        raise LabError(f"{len(missing_keys)} objects are in no inventory: key={missing_keys[0]}")
-    print(json.dumps({"bound_s": compute_locality_bound(cold_values, replica_racks, caps)}))
+    blocks = find_placed_blocks(_read_inventories(arguments), create_dataset(scenario).cold, racks)
+    print(json.dumps({"bound_s": compute_locality_bound(blocks.values(), caps)}))
     return 0
 
 
@@ -187,14 +189,12 @@ def check_cluster(arguments: argparse.Namespace) -> int:
         checker = create_final_state_checker(
             dataset,
             history,
-            _read_node_field(arguments.cluster, "rack"),
+            _read_node_racks(arguments.cluster),
             scenario.archive.max_pieces_per_rack,
         )
         state = checker.check_disks(stripes, _read_inventories(arguments))
         violations += state.violations
-        report["archived_bytes"] = sum(
-            value.size for members in state.stripe_members for value in members
-        )
+        report["archived_bytes"] = state.archived_bytes
         report["archived_allocated_bytes"] = state.archived_allocated_bytes
     write_report(arguments.report, report | summarize_checks(history, violations))
     if violations:

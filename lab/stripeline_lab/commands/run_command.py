@@ -42,6 +42,8 @@ _SUMMARY_KEYS = (
     "disk_accesses_per_read",
     "footprint_ratio",
     "max_stripes_in_flight",
+    "aborted_attempts",
+    "cpu_s_per_gb",
     "read_p99_ms",
     "read_errors",
     "wrong_reads",
@@ -102,10 +104,11 @@ def define_commands(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--omit",
         dest="omitted_keys",
-        action="append",
+        type=lambda text: text.split(","),
+        action="extend",
         default=[],
-        metavar="KEY",
-        help="leaves a key, such as disk_access_ms, out of the topology file; repeatable",
+        metavar="KEY,KEY",
+        help="leaves keys, such as disk_access_ms, out of the topology file",
     )
     parser.add_argument(
         "--no-pacing",

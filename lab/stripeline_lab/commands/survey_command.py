@@ -9,10 +9,11 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+from ..bound import PlacedBlock
 from ..cluster_generator import generate_cluster_scenario
 from ..errors import LabError
 from ..linux import run_command
-from ..resource_bound import PlacedBlock, compute_resource_bound
+from ..resource_bound import compute_resource_bound
 from ..scenario import Scenario, load_scenario
 from ..toml_table import format_toml
 from ..workers import map_in_processes
