@@ -34,8 +34,8 @@ Learners, leases, watches and member changes are not used: every restart forms a
 | A checkpoint is consistent while writes continue | Holds: it flushes, then adds the logs that are still needed. A torn large entry is completed when the copy is opened. |
 | A checkpoint's files are durable | Later release notes list an unsynced hard-linked log. The receiver writes its own copy with `O_DSYNC`, so that does not matter. |
 | `VerifyChecksum` covers a backup | It covers tables, not logs. The flush puts every earlier write into tables, and a restore also compares the position's hash. |
-| A failed read differs from an absent key | Holds for `Get` and for an iterator's status. Both end the process. |
-| A failed write can be retried | Not assumed. RocksDB turns read-only, so the process exits, also on a full disk. |
+| A failed read differs from an absent key | Holds for `Get`. **Wrong** for iterators: a scan ends with status OK at a table whose first block is corrupt, unless it sets `ignore_range_deletions`. See [metadata-host-faults.md](metadata-host-faults.md). |
+| A failed write can be retried | Not assumed. RocksDB turns read-only, so the process exits, or on a full disk restarts and waits. |
 | Range deletions are cheap | Only with few of them and `max_open_files = -1`. There are eight per retention period, and that is the default. |
 
 `track_and_verify_wals_in_manifest` is the option meant for missing logs. In 7.8 it can refuse to open an intact

@@ -64,8 +64,8 @@ absl::Status LoadBlockRecords(const ClusterConfig& config, const ProcessConfig& 
                               uint64_t record_count) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
   ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(config));
-  const metalog::DataDirectory directory(process.data_directory);
-  ASSIGN_OR_RETURN(const auto member, directory.Recover());
+  const metalog::DataDirectory directory(process.data_directory, process.name);
+  ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/""));
   ASSIGN_OR_RETURN(const auto database,
                    metalog::Database::Open(directory.GetDatabasePath(member), options,
                                            metalog::Database::OpenMode::kExisting));

@@ -91,7 +91,7 @@ class Workload {
 
 Task<absl::Status> RunWorkloadServer(RoleContext& context) {
   RpcServer server(context.executor, context.tls);
-  CO_ASSIGN_OR_RETURN(const auto store, OpenReplicatedStore(context, server));
+  CO_ASSIGN_OR_RETURN(const auto store, co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
   Workload workload(*store);
   CO_RETURN_IF_ERROR(ServePages(context.executor,

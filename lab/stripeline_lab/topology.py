@@ -130,6 +130,9 @@ def format_topology(
             for rack in scenario.racks
         ],
     }
+    if any(fault.kind == "rollback" for fault in scenario.faults):
+        # An old disk brings back deleted files, which must be gone by the final check.
+        document["meta"] = {"quarantine": "1s"}
     weights = compute_placement_weights(scenario)
     for host in list_hosts(scenario):
         directories = [str(disk_directories[disk]) for disk in host.list_disks()]

@@ -120,7 +120,7 @@ void DefineFsck(CLI::App& root) {
   command->add_flag("--quick", arguments->is_quick, "Check that files exist, without reading them");
   CLI::Option* read_only = command->add_flag(
       "--read-only", arguments->is_read_only,
-      "Do not queue bad copies for repair or orphans for deletion, and do not unfreeze deletes");
+      "Do not queue bad copies for repair or quarantine orphans, and do not unfreeze deletes");
   command
       ->add_flag(
           "--force-unfreeze", arguments->force_unfreeze,

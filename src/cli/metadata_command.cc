@@ -74,12 +74,14 @@ void PrintBackup(const pb::BackupRecord& backup, const std::string& summary, boo
   uint64_t size_bytes = 0;
   for (const pb::CheckpointFile& file : backup.files()) size_bytes += file.size_bytes();
   if (is_json) {
-    PrintJson({{"generation", backup.position().generation()},
+    PrintJson({{"cluster_id", backup.cluster_id()},
+               {"generation", backup.position().generation()},
                {"index", backup.position().index()},
                {"size_bytes", size_bytes}});
   } else {
-    std::cout << absl::StrFormat("%s: position=%s size_bytes=%d\n", summary,
-                                 metalog::FormatPosition(backup.position()), size_bytes);
+    std::cout << absl::StrFormat("%s: cluster_id=%s position=%s size_bytes=%d\n", summary,
+                                 backup.cluster_id(), metalog::FormatPosition(backup.position()),
+                                 size_bytes);
   }
 }
 
@@ -98,7 +100,8 @@ absl::Status RestoreBackup(const ClusterConfig& config, const std::string& direc
   if (process == nullptr || process->role != Role::kMeta || !process->is_voter) {
     return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
   }
-  ASSIGN_OR_RETURN(const pb::BackupRecord backup, metalog::RestoreBackup(directory, *process));
+  ASSIGN_OR_RETURN(const pb::BackupRecord backup,
+                   metalog::RestoreBackup(directory, config, *process));
   PrintBackup(backup, "Restored; start the voters and run `stripeline metadata force-recover`",
               is_json);
   return absl::OkStatus();

@@ -11,6 +11,7 @@
 #include "net/async.h"
 #include "net/rpc.h"
 #include "net/rpc_status.h"
+#include "protocol/history.h"
 
 namespace stripeline {
 namespace {
@@ -48,6 +49,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     std::vector<size_t> busy_members;
     std::optional<absl::StatusOr<std::string>> result;
     absl::Status last_error = absl::UnavailableError("no member has answered");
+    bool is_known_mark_lost = false;
     Condition rpc_finished;
   };
 
@@ -85,6 +87,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         "%s: no answer from the metadata service within %d ms: %s", call->request.method(),
         ToMilliseconds(timeout), call->last_error.message()));
   }
+
+  proto::HistoryMark& known_mark() { return known_mark_; }
 
  private:
   struct Member {
@@ -184,6 +188,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       }
     } else {
       if (NeedsWriter(call.kind)) writer_ = index;
+      UpdateKnownMark(call.request.known_mark(), *response, known_mark_);
+      call.is_known_mark_lost = response->is_known_mark_lost();
       call.result.emplace(std::move(*response->mutable_body()));
     }
   }
@@ -209,10 +215,18 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   size_t next_member_;
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
+  proto::HistoryMark known_mark_;
 };
 
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
     : router_(std::make_shared<Router>(executor, std::move(tls), config)) {}
+
+const proto::HistoryMark& MetaClient::known_mark() const { return router_->known_mark(); }
+
+void MetaClient::ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost) {
+  router_->known_mark() = std::move(mark);
+  on_mark_lost_ = std::move(on_lost);
+}
 
 Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
                                       google::protobuf::Message& response, MetaMethodKind kind,
@@ -235,7 +249,12 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
     call->request.set_request_id(RawId::Generate().ToBytes());
     call->request.set_issued_at_unix_ms(GetUnixMilliseconds());
   }
+  // The first request of a process is a query, and voters that have no writer need its mark too.
+  if (NeedsWriter(kind) || !IsClusterTimeSynchronized()) {
+    *call->request.mutable_known_mark() = known_mark();
+  }
   CO_ASSIGN_OR_RETURN(const std::string body, co_await router_->Run(call, timeout));
+  if (call->is_known_mark_lost) on_mark_lost_();
   if (!response.ParseFromString(body)) {
     co_return absl::InternalError(
         absl::StrCat(call->request.method(), ": malformed ", response.GetTypeName()));

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <functional>
 #include <memory>
 
 #include "base/clock.h"
@@ -60,10 +61,17 @@ class MetaClient {
     co_return absl::OkStatus();
   }
 
+  // The latest log entry that the writer has reported. Each call to the writer carries it, so that
+  // metadata that has gone back in time freezes deletes (protocol/history.h).
+  const proto::HistoryMark& known_mark() const;
+  // Continues from the `mark` of an earlier process. `on_lost` runs when a mark proves to be lost.
+  void ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost);
+
  private:
   class Router;
 
   std::shared_ptr<Router> router_;
+  std::function<void()> on_mark_lost_ = [] {};
 };
 
 }  // namespace stripeline

@@ -8,6 +8,7 @@
 
 #include "meta/clock_poller.h"
 #include "meta/meta_service.h"
+#include "metalog/options.h"
 #include "metalog/replicated_store.h"
 #include "net/metric_factory.h"
 #include "net/rpc.h"
@@ -59,9 +60,10 @@ void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
 Task<absl::Status> RunMeta(RoleContext& context) {
   RpcServer server(context.executor, context.tls);
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicatedStore> store,
-                      OpenReplicatedStore(context, server));
+                      co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
-  MetaService service(*store, metadata::kDefaultWriteTimeout);
+  CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+  MetaService service(*store, options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
   server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
     request_counters.Increment(request.method());

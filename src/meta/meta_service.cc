@@ -34,9 +34,9 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 }  // namespace
 
-MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
+MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration)
     : store_(store), scan_pool_(kScanThreadCount), query_pool_(kQueryThreadCount) {
-  environment_.write_timeout = write_timeout;
+  environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
   environment_.is_disk_serving = [this](NodeId node_id, DiskIndex disk_index) {
     return health_.IsDiskServing(node_id, disk_index);
@@ -46,19 +46,25 @@ MetaService::MetaService(ReplicatedStore& store, Duration write_timeout)
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request) {
   const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
   if (!kind) co_return absl::UnimplementedError("unknown metadata method " + request.method());
+  store_.NoteWitnessedMark(request.known_mark());
   if (!IsClusterTimeSynchronized()) {
     co_return absl::UnavailableError("has not reached three voters since it started");
   }
   proto::MetaResponse response;
   response.set_cluster_unix_ms(GetUnixMilliseconds());
-  Result result;
   if (IsReadOnly(*kind)) {
-    result = co_await RunQuery(request, *kind);
-  } else if (!UpdateWriterState()) {
+    CO_ASSIGN_OR_RETURN(*response.mutable_body(), co_await RunQuery(request, *kind));
+    co_return response;
+  }
+  if (!UpdateWriterState()) {
     response.set_redirect(true);
     response.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
     co_return response;
-  } else if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_lost, co_await store_.FreezeIfLost(request.known_mark()));
+  response.set_is_known_mark_lost(is_lost);
+  Result result;
+  if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
     result = co_await RecordHeartbeat(request);
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
     result = co_await GetClusterView(request);
@@ -66,12 +72,14 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
     result = co_await RunTransaction(request);
   }
   CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
+  *response.mutable_mark() = store_.GetHistoryMark();
   co_return response;
 }
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
                                                                       proto::MetaRequest request) {
   if (!AuthorizeNodeRequest(*store_.GetLocalSnapshot(), node_name, request).ok()) {
+    store_.NoteWitnessedMark(request.known_mark());
     // Only a current snapshot may refuse a node.
     CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
     CO_RETURN_IF_ERROR(AuthorizeNodeRequest(*snapshot, node_name, request));

@@ -16,7 +16,7 @@ namespace stripeline {
 // store's event loop; long queries run on a pool.
 class MetaService {
  public:
-  MetaService(ReplicatedStore& store, Duration write_timeout);
+  MetaService(ReplicatedStore& store, Duration quarantine_duration);
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
   // As Handle, for a peer that has only the certificate of the storage node `node_name`.

@@ -10,6 +10,7 @@
 #include "metalog/checkpoint_transfer.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
+#include "metalog/identity.h"
 #include "metalog/voter_calls.h"
 #include "net/process_lock.h"
 #include "store/file.h"
@@ -22,18 +23,21 @@ namespace fs = std::filesystem;
 constexpr const char* kBackupRecordName = "BACKUP";
 constexpr int kDownloadThreadCount = 4;
 
-// Checks every table of the database in `directory` and returns its position.
-absl::StatusOr<pb::Position> VerifyDatabase(const fs::path& directory, Database::OpenMode mode) {
+// Checks every table of the database in `directory` and returns its position and cluster.
+absl::StatusOr<pb::BackupRecord> VerifyDatabase(const fs::path& directory,
+                                                Database::OpenMode mode) {
   ASSIGN_OR_RETURN(const auto database, Database::Open(directory, MetalogOptions(), mode));
   RETURN_IF_ERROR(database->VerifyChecksums());
-  return database->GetSnapshot().position;
+  pb::BackupRecord record;
+  *record.mutable_position() = database->GetSnapshot().position;
+  record.set_cluster_id(ReadClusterId(*database));
+  return record;
 }
 
 absl::StatusOr<pb::BackupRecord> FinishBackup(const fs::path& directory) {
-  pb::BackupRecord record;
-  record.set_format_version(kFormatVersion);
-  ASSIGN_OR_RETURN(*record.mutable_position(),
+  ASSIGN_OR_RETURN(pb::BackupRecord record,
                    VerifyDatabase(directory, Database::OpenMode::kExisting));
+  record.set_format_version(kFormatVersion);
   ASSIGN_OR_RETURN(*record.mutable_files(), ListFiles(directory));
   RETURN_IF_ERROR(WriteFileAtomically(directory / kBackupRecordName, record.SerializeAsString()));
   return record;
@@ -91,28 +95,35 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
 }
 
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
+                                               const ClusterConfig& config,
                                                const ProcessConfig& process) {
   pb::BackupRecord backup;
   RETURN_IF_ERROR(AddContext(ReadRecordFile(backup_directory / kBackupRecordName, backup),
                              "not a complete backup"));
   RETURN_IF_ERROR(CheckFormatVersion(backup.format_version()));
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
-  const DataDirectory directory(process.data_directory);
-  ASSIGN_OR_RETURN(pb::MemberRecord record, directory.Recover());
+  const DataDirectory directory(process.data_directory, process.name);
+  const fs::path marker_path = GetMarkerPath(config, process.name);
+  ASSIGN_OR_RETURN(const std::string cluster_id, ReadMarker(marker_path));
+  ASSIGN_OR_RETURN(pb::MemberRecord record, directory.Recover(cluster_id));
   ASSIGN_OR_RETURN(
-      const pb::Position current,
+      const pb::BackupRecord current,
       VerifyDatabase(directory.GetDatabasePath(record), Database::OpenMode::kCreateIfMissing));
-  if (current.index() != 0) {
+  if (current.position().index() != 0) {
     return absl::FailedPreconditionError(
         absl::StrFormat("restore refused: %s holds metadata up to %s; move it away first",
-                        process.data_directory.string(), FormatPosition(current)));
+                        process.data_directory.string(), FormatPosition(current.position())));
   }
 
   const fs::path target = directory.MakeDatabasePath();
   RETURN_IF_ERROR(CopyFiles(backup, backup_directory, target));
-  ASSIGN_OR_RETURN(const pb::Position restored,
+  ASSIGN_OR_RETURN(const pb::BackupRecord restored,
                    VerifyDatabase(target, Database::OpenMode::kExisting));
-  RETURN_IF_ERROR(CheckChain(backup.position(), restored));
+  RETURN_IF_ERROR(CheckChain(backup.position(), restored.position()));
+  RETURN_IF_ERROR(AddContext(CheckClusterId("the backup", restored.cluster_id(), cluster_id),
+                             "restore refused by " + marker_path.string()));
+  backup.set_cluster_id(restored.cluster_id());
+  record.set_cluster_id(restored.cluster_id());
   record.set_database_directory(target.filename());
   record.set_has_joined(false);
   RETURN_IF_ERROR(directory.SaveRecord(record));

@@ -15,8 +15,10 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
                                                     std::filesystem::path output_directory);
 
 // Verifies the backup and copies it into the stopped replica `process`, whose database must be
-// empty. The guard does not count a restored disk, so using it takes a forced recovery. Blocks.
+// empty and whose machine must not have served another cluster. The guard does not count a restored
+// disk, so using it takes a forced recovery. Blocks.
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const std::filesystem::path& backup_directory,
+                                               const ClusterConfig& config,
                                                const ProcessConfig& process);
 
 }  // namespace stripeline::metalog

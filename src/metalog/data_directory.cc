@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "config/files.h"
+#include "metalog/identity.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -43,13 +44,19 @@ absl::Status ReadRecordFile(const fs::path& path, google::protobuf::Message& rec
       absl::StrFormat("%s is not a valid %s", path.string(), record.GetTypeName()));
 }
 
-absl::StatusOr<pb::MemberRecord> DataDirectory::Recover() const {
+absl::StatusOr<pb::MemberRecord> DataDirectory::Recover(const std::string& cluster_id) const {
   RETURN_IF_ERROR(CreateDirectories(root_));
   ASSIGN_OR_RETURN(std::vector<fs::path> databases, ListDirectory(root_));
   std::erase_if(databases, [](const fs::path& path) {
     return !path.filename().string().starts_with(kDatabasePrefix);
   });
   ASSIGN_OR_RETURN(pb::MemberRecord record, LoadOrCreateRecord(!databases.empty()));
+  RETURN_IF_ERROR(CheckClusterId(root_.string(), record.cluster_id(), cluster_id));
+  if (!record.member_name().empty() && record.member_name() != member_name_) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s belongs to another member: member_name=%s expected_member_name=%s",
+                        root_.string(), record.member_name(), member_name_));
+  }
   const fs::path current = GetDatabasePath(record);
   if (record.has_joined() && !fs::exists(current / "CURRENT")) {
     record.set_has_joined(false);
@@ -80,6 +87,7 @@ absl::StatusOr<pb::MemberRecord> DataDirectory::LoadOrCreateRecord(bool has_data
         GetRecordPath().string()));
   }
   record.set_format_version(kFormatVersion);
+  record.set_member_name(member_name_);
   record.set_database_directory(MakeDatabasePath().filename());
   RETURN_IF_ERROR(SaveRecord(record));
   return record;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -10,7 +11,7 @@
 namespace stripeline::metalog {
 
 // The files of one replica:
-//   MEMBER         a MemberRecord, which names the current database
+//   MEMBER         a MemberRecord, which names the owner and the current database
 //   database-<id>  the current database, or one that is being downloaded or deleted
 //   checkpoints/   checkpoints that other replicas are downloading
 //   diverged/      the last database that was replaced although it held unknown entries
@@ -18,10 +19,12 @@ namespace stripeline::metalog {
 // Every method that touches the disk blocks.
 class DataDirectory {
  public:
-  explicit DataDirectory(std::filesystem::path root) : root_(std::move(root)) {}
+  DataDirectory(std::filesystem::path root, std::string member_name)
+      : root_(std::move(root)), member_name_(std::move(member_name)) {}
 
-  // Returns the record, creating it for an empty directory, and deletes temporary files.
-  absl::StatusOr<pb::MemberRecord> Recover() const;
+  // Returns the record, creating it for an empty directory, and deletes temporary files. Changes
+  // nothing in a directory of another member, or of another cluster than `cluster_id`.
+  absl::StatusOr<pb::MemberRecord> Recover(const std::string& cluster_id) const;
 
   // Replaces MEMBER atomically and durably.
   absl::Status SaveRecord(const pb::MemberRecord& record) const;
@@ -32,6 +35,8 @@ class DataDirectory {
   std::filesystem::path GetDatabasePath(const pb::MemberRecord& record) const {
     return root_ / record.database_directory();
   }
+  const std::filesystem::path& root() const { return root_; }
+  const std::string& member_name() const { return member_name_; }
   std::filesystem::path GetRecordPath() const { return root_ / "MEMBER"; }
   std::filesystem::path GetCheckpointsPath() const { return root_ / "checkpoints"; }
   std::filesystem::path GetDivergedPath() const { return root_ / "diverged"; }
@@ -41,6 +46,7 @@ class DataDirectory {
   absl::StatusOr<pb::MemberRecord> LoadOrCreateRecord(bool has_database) const;
 
   std::filesystem::path root_;
+  std::string member_name_;
 };
 
 // Deletes `path` and its contents, if it exists.

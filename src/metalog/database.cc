@@ -9,6 +9,9 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+#include <cstdarg>
+#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <span>
@@ -26,6 +29,7 @@ constexpr size_t kDeletionWindowKeys = 100000;
 constexpr size_t kDeletionsPerWindow = 20000;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
+constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 // Smaller or more frequent flushes would multiply the compactions. See journal/metadata-guard.md.
 constexpr uint64_t kMinFlushBytes = 8 * kMiB;
 constexpr Duration kMinFlushInterval = 10s;
@@ -48,13 +52,31 @@ void ExitOnReadError(const rocksdb::Status& status) {
   std::_Exit(EXIT_FAILURE);
 }
 
-// Logs a failed write when it happens. A concurrent write can end the process in one of RocksDB's
-// assertions before the failed one has returned its status.
-class ErrorLogger final : public rocksdb::EventListener {
+std::atomic<void (*)()> handle_no_space = +[] { std::_Exit(EXIT_FAILURE); };
+
+// Handles a failed write when it happens. Otherwise one of RocksDB's assertions can end the process
+// before that write has returned its status.
+class ErrorListener final : public rocksdb::EventListener {
  public:
   bool ShouldBeNotifiedOnFileIO() override { return true; }
   void OnIOError(const rocksdb::IOErrorInfo& error) override {
     spdlog::error("metadata database I/O failed: {}", error.io_status.ToString());
+    if (error.io_status.IsNoSpace()) handle_no_space.load()();
+  }
+};
+
+// Replaces RocksDB's file LOG, which grows without limit and fails an assertion on a full disk.
+// Errors also arrive as statuses, so every message is a debug message.
+class ProcessLogger final : public rocksdb::Logger {
+ public:
+  void Logv(rocksdb::InfoLogLevel /*level*/, const char* format, va_list arguments) override {
+    Logv(format, arguments);
+  }
+  void Logv(const char* format, va_list arguments) override {
+    if (!spdlog::should_log(spdlog::level::debug)) return;
+    std::array<char, kKiB> text{};
+    if (std::vsnprintf(text.data(), text.size(), format, arguments) < 0) return;
+    spdlog::debug("RocksDB: {}", text.data());
   }
 };
 
@@ -110,6 +132,9 @@ class FamilyReader final : public KeyValueReader {
   void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override {
     if (!end.empty() && end <= begin) return;
     rocksdb::ReadOptions options = MakeReadOptions();
+    // Otherwise RocksDB 7.8 ends the scan with status OK at a table whose first block is corrupt
+    // (journal/dependency-assumptions.md). Only the log has range deletions, and it is not scanned.
+    options.ignore_range_deletions = true;
     const rocksdb::Slice upper_bound(end);
     if (!end.empty()) options.iterate_upper_bound = &upper_bound;
     const std::unique_ptr<rocksdb::Iterator> cursor(database_.NewIterator(options, &family_));
@@ -143,13 +168,15 @@ rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
   // during a write.
   options.unordered_write = true;
   options.allow_fallocate = false;
-  options.keep_log_file_num = 4;
+  options.info_log = std::make_shared<ProcessLogger>();
+  options.keep_log_file_num = 1;
+  options.max_manifest_file_size = kMaxManifestBytes;
   // Recovers a prefix of the log. The guard treats a shortened log like any other old disk.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   // Recovery does not notice a missing write-ahead log if a later one exists. Flushing both column
   // families together leaves only one (journal/dependency-assumptions.md).
   options.atomic_flush = true;
-  options.listeners.push_back(std::make_shared<ErrorLogger>());
+  options.listeners.push_back(std::make_shared<ErrorListener>());
   return options;
 }
 
@@ -203,6 +230,8 @@ Database::Database(std::filesystem::path directory, const MetalogOptions& option
 absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::path& directory,
                                                          const MetalogOptions& options,
                                                          OpenMode mode) {
+  std::error_code ignored;  // Earlier releases wrote this file.
+  std::filesystem::remove(directory / "LOG", ignored);
   rocksdb::DB* opened = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   RETURN_IF_ERROR(ToStatus(rocksdb::DB::Open(MakeDatabaseOptions(mode), directory,
@@ -220,6 +249,8 @@ absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::
   RETURN_IF_ERROR(database->Apply(database->ReadLog(database->position_.index() + 1, 0)).status());
   return database;
 }
+
+void Database::SetNoSpaceHandler(void (*handler)()) { handle_no_space = handler; }
 
 Database::~Database() {
   state_family_.reset();
@@ -305,15 +336,12 @@ absl::Status Database::FlushIfDue(TimePoint now) {
 
 std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_bytes) const {
   std::vector<std::string> entries;
+  const FamilyReader log(*rocksdb_, *log_family_);
   uint64_t total_bytes = 0;
-  FamilyReader(*rocksdb_, *log_family_)
-      .Scan(MakeEntryKey(first_index), GetPrefixEnd(kEntryKeyPrefix),
-            [&](std::string_view key, std::string_view value) {
-              if (key != MakeEntryKey(first_index + entries.size())) return false;
-              entries.emplace_back(value);
-              total_bytes += value.size();
-              return total_bytes < max_bytes;
-            });
+  while (std::optional<std::string> entry = log.Get(MakeEntryKey(first_index + entries.size()))) {
+    total_bytes += entries.emplace_back(*std::move(entry)).size();
+    if (total_bytes >= max_bytes) break;
+  }
   return entries;
 }
 

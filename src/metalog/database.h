@@ -41,6 +41,10 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
                                                         OpenMode mode);
   ~Database() override;
 
+  // Sets the function that ends the process, on any thread, when a write finds the disk full. The
+  // default one exits.
+  static void SetNoSpaceHandler(void (*handler)());
+
   std::optional<std::string> Get(std::string_view key) const override;
   void Scan(std::string_view begin, std::string_view end, ScanVisitor visitor) const override;
 

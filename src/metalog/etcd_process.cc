@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <boost/asio/ip/address.hpp>
 #include <csignal>
 
@@ -17,10 +19,11 @@
 namespace stripeline::metalog {
 namespace {
 
-constexpr const char* kEtcdProgram = "/usr/bin/etcd";
 constexpr Duration kStartTimeout = 10s;
 constexpr Duration kPollInterval = 3ms;
 constexpr int kExecFailureStatus = 127;
+
+std::atomic<pid_t> current_pid = 0;
 
 std::string MakeUrl(const Address& address, int port_offset) {
   return "https://" + address.WithPortOffset(port_offset).ToString();
@@ -34,7 +37,8 @@ Address GetListenAddress(Address address) {
   return address;
 }
 
-std::vector<std::string> MakeArguments(const ClusterConfig& config, const ProcessConfig& self,
+std::vector<std::string> MakeArguments(const std::string& program, const ClusterConfig& config,
+                                       const ProcessConfig& self,
                                        const std::vector<const ProcessConfig*>& members,
                                        const pb::Generation& generation,
                                        const std::filesystem::path& directory) {
@@ -44,7 +48,7 @@ std::vector<std::string> MakeArguments(const ClusterConfig& config, const Proces
       });
   const Address listen_address = GetListenAddress(self.address);
   std::vector<std::string> arguments = {
-      kEtcdProgram,
+      program,
       "--name=" + self.name,
       "--data-dir=" + directory.string(),
       "--initial-cluster=" + peers,
@@ -59,7 +63,6 @@ std::vector<std::string> MakeArguments(const ClusterConfig& config, const Proces
       "--initial-advertise-peer-urls=" + MakeUrl(self.address, kEtcdPeerPortOffset),
       // A peer's source address may differ from its host; its certificate is still required.
       "--experimental-peer-skip-client-san-verification",
-      "--enable-v2=false",
       "--enable-grpc-gateway=false",
       "--unsafe-no-fsync",
       "--pre-vote",
@@ -70,7 +73,6 @@ std::vector<std::string> MakeArguments(const ClusterConfig& config, const Proces
       "--max-wals=1",
       "--max-request-bytes=16777216",
       "--quota-backend-bytes=8589934592",
-      "--experimental-backend-bbolt-freelist-type=map",
       "--logger=zap",
       "--log-outputs=stderr",
       "--log-level=error",
@@ -110,17 +112,18 @@ EtcdProcess::~EtcdProcess() {
   if (pid_ != 0) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
 }
 
-Task<absl::Status> EtcdProcess::Start(const ClusterConfig& config, const ProcessConfig& self,
-                                      const pb::Generation& generation,
+Task<absl::Status> EtcdProcess::Start(std::string program, const ClusterConfig& config,
+                                      const ProcessConfig& self, const pb::Generation& generation,
                                       std::filesystem::path directory) {
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
   const std::filesystem::path log_path = directory.string() + ".log";
-  CO_RETURN_IF_ERROR(Launch(MakeArguments(config, self, members, generation, directory), log_path));
+  CO_RETURN_IF_ERROR(
+      Launch(MakeArguments(program, config, self, members, generation, directory), log_path));
   const TimePoint deadline = Clock::now() + kStartTimeout;
   while (!std::filesystem::exists(directory / "member/wal")) {
     if (!IsRunning() || Clock::now() > deadline) {
       co_return absl::InternalError(
-          absl::StrFormat("%s did not start; see %s", kEtcdProgram, log_path.string()));
+          absl::StrFormat("%s did not start; see %s", program, log_path.string()));
     }
     co_await Sleep(kPollInterval);
   }
@@ -131,8 +134,10 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
                                  const std::filesystem::path& log_path) {
   const std::vector<char*> pointers = MakeArgumentVector(arguments);
   // An own environment keeps ETCD_* and proxy variables out. One request is in flight at a time, so
-  // more scheduler threads only add wake-ups.
-  const std::array<const char*, 2> environment = {"GOMAXPROCS=2", nullptr};
+  // more scheduler threads only add wake-ups. Only etcd 3.4 has the freelist setting; later
+  // versions default to its value, and refuse an unknown flag but ignore an unknown variable.
+  const std::array<const char*, 3> environment = {
+      "GOMAXPROCS=2", "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map", nullptr};
 
   const pid_t parent = getpid();
   const pid_t child = fork();
@@ -145,21 +150,26 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
       dup2(log, STDERR_FILENO);
       SetTimeSlice(kDefaultTimeSlice);
       closefrom(STDERR_FILENO + 1);
-      execve(kEtcdProgram, pointers.data(), const_cast<char* const*>(environment.data()));
+      execve(pointers.front(), pointers.data(), const_cast<char* const*>(environment.data()));
     }
     _exit(kExecFailureStatus);
   }
-  pid_ = child;
+  current_pid = pid_ = child;
   return absl::OkStatus();
 }
 
 bool EtcdProcess::IsRunning() {
-  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) current_pid = pid_ = 0;
   return pid_ != 0;
 }
 
 void EtcdProcess::Kill() const {
   if (pid_ != 0) kill(pid_, SIGKILL);
+}
+
+void EtcdProcess::KillCurrent() {
+  const pid_t pid = current_pid.exchange(0);
+  if (pid != 0 && kill(pid, SIGKILL) == 0) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
 }
 
 Task<void> EtcdProcess::Stop() {

@@ -29,8 +29,9 @@ class EtcdProcess {
 
   // Starts the member `self` of `generation` in the empty `directory`, and returns once it listens
   // and has stopped probing its peers.
-  Task<absl::Status> Start(const ClusterConfig& config, const ProcessConfig& self,
-                           const pb::Generation& generation, std::filesystem::path directory);
+  Task<absl::Status> Start(std::string program, const ClusterConfig& config,
+                           const ProcessConfig& self, const pb::Generation& generation,
+                           std::filesystem::path directory);
 
   bool IsRunning();
 
@@ -39,6 +40,9 @@ class EtcdProcess {
 
   // Returns only after the process has exited.
   Task<void> Stop();
+
+  // Kills the member that this process started last and waits for its exit. Thread-safe.
+  static void KillCurrent();
 
  private:
   absl::Status Launch(const std::vector<std::string>& arguments,

@@ -35,6 +35,7 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
   Replica& replica = environment_.replica;
   pb::FetchLogRequest request;
   request.set_name(environment_.self.name);
+  request.set_cluster_id(replica.cluster_id());
   request.set_member_generation(replica.member_generation());
   *request.mutable_position() = replica.position();
   CO_ASSIGN_OR_RETURN(pb::FetchLogResponse response,

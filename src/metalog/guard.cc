@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "metalog/identity.h"
 #include "metalog/voter_calls.h"
 
 namespace stripeline::metalog {
@@ -88,6 +89,8 @@ pb::MemberStatus Guard::GetStatus() const {
   pb::MemberStatus status;
   status.set_name(environment_.self.name);
   status.set_incarnation(incarnation_);
+  status.set_cluster_id(replica.cluster_id());
+  status.set_lacks_witnessed_entry(replica.lacks_witnessed_entry());
   status.set_promised_generation(replica.promised_generation());
   status.set_wall_clock_unix_ms(ReadWallClockUnixMs());
   *status.mutable_position() = replica.position();
@@ -154,6 +157,10 @@ Task<void> Guard::DetectReplacement() {
 
 Task<void> Guard::ProbeAndPropose() {
   std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
+  if (const absl::Status status = CheckOwnCluster(voters); !status.ok()) {
+    environment_.Fail(status);
+    co_return;
+  }
   FindWriter(voters);
   const RecoveryMode mode = GetRecoveryMode(voters);
   const bool is_retry =
@@ -175,6 +182,13 @@ Task<void> Guard::ProbeAndPropose() {
   deferring_since_ = one_absent_since_ = TimePoint::max();
   const absl::StatusOr<pb::Generation> generation = co_await Propose(std::move(voters), mode);
   if (!generation.ok()) spdlog::warn("proposal failed: {}", generation.status().ToString());
+}
+
+absl::Status Guard::CheckOwnCluster(const std::vector<pb::MemberStatus>& voters) const {
+  return CheckClusterId(
+      absl::StrCat(environment_.self.data_directory.string(), " or ",
+                   GetMarkerPath(environment_.config, environment_.self.name).string()),
+      environment_.replica.cluster_id(), FindMajorityClusterId(voters));
 }
 
 void Guard::FindWriter(const std::vector<pb::MemberStatus>& voters) {
@@ -235,6 +249,8 @@ Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain() {
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
+  CO_RETURN_IF_ERROR(
+      CheckClusterId("the proposal", request.cluster_id(), environment_.replica.cluster_id()));
   if (std::ranges::count(request.incarnations(), incarnation_) == 0) {
     co_return absl::AbortedError(absl::StrCat(
         "Promise: this voter restarted after the probe for generation=", request.generation()));

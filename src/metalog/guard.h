@@ -40,6 +40,7 @@ class Guard {
   void SuperviseMembership();
   Task<void> DetectReplacement();
   Task<void> ProbeAndPropose();
+  absl::Status CheckOwnCluster(const std::vector<pb::MemberStatus>& voters) const;
   void FindWriter(const std::vector<pb::MemberStatus>& voters);
   bool ShouldDefer(const std::vector<pb::MemberStatus>& voters);
   RecoveryMode GetRecoveryMode(const std::vector<pb::MemberStatus>& voters);

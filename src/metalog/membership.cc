@@ -26,8 +26,9 @@ Task<absl::Status> Membership::Start(EtcdProcess& etcd) {
   co_await etcd.Stop();
   const std::filesystem::path directory = environment_.replica.directory().GetEtcdPath();
   CO_RETURN_IF_ERROR(co_await environment_.pool.Run([&] { return RemoveRecursively(directory); }));
-  CO_RETURN_IF_ERROR(
-      co_await etcd.Start(environment_.config, environment_.self, generation_, directory));
+  CO_RETURN_IF_ERROR(co_await etcd.Start(environment_.replica.options().etcd_program,
+                                         environment_.config, environment_.self, generation_,
+                                         directory));
   CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
                                              generation_.number(), environment_.pool));
   last_progress_ = Clock::now();

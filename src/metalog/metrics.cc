@@ -24,7 +24,8 @@ Metrics::Metrics(const MetricFactory& factory)
       member_count(factory.AddGauge("members", "Voters in this replica's generation, or 0")),
       synced_index(factory.AddGauge("synced_index", "Last log index synced here")),
       commit_index(factory.AddGauge("commit_index", "Last acknowledged log index served here")),
-      deletes_frozen(factory.AddGauge("deletes_frozen", "1 from a forced recovery until fsck")),
+      deletes_frozen(
+          factory.AddGauge("deletes_frozen", "1 from a recovery or rollback until fsck")),
       appended_entries(factory.AddCounter("entries_total", "Log entries appended as the writer")),
       appended_bytes(factory.AddCounter("entry_bytes_total", "Log bytes appended as the writer")),
       takeovers(factory.AddCounter("takeovers_total", "Times this replica became the writer")),

@@ -11,6 +11,8 @@ absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config) 
     options.absent_voter_timeout = value->AsDuration();
   }
   if (auto value = section.Find("require_all_voters")) options.require_all_voters = value->AsBool();
+  if (auto value = section.Find("quarantine")) options.quarantine_duration = value->AsDuration();
+  if (auto value = section.Find("etcd_program")) options.etcd_program = value->AsString();
   RETURN_IF_ERROR(section.Finish());
   return options;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -15,10 +16,14 @@ struct MetalogOptions {
   uint64_t cache_size_bytes = 1024 * kMiB;
   // How long four voters with data wait for the fifth, whose disk may be the only recent one.
   Duration absent_voter_timeout = 15s;
-  // Makes them wait forever, so that two rolled-back disks among the four lose no write. It is off
-  // because a cluster that restarts with one dead voter then needs an operator. Turn it on if the
-  // voters' disks are ever restored from snapshots (journal/metadata-guard.md).
+  // Makes them wait forever, so that two rolled-back disks among the four lose no write even if no
+  // client reports one. It is off because a cluster that restarts with one dead voter then needs an
+  // operator. Turn it on if voters may start while every node is down
+  // (journal/metadata-history.md).
   bool require_all_voters = false;
+  // How long a file that the metadata does not know stays on its disk. It covers a weekend.
+  Duration quarantine_duration = 72h;
+  std::string etcd_program = "/usr/bin/etcd";
 };
 
 absl::StatusOr<MetalogOptions> ParseMetalogOptions(const ClusterConfig& config);

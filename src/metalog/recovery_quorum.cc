@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/cluster_config.h"
+#include "metalog/identity.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -22,6 +23,10 @@ absl::Status CheckForcedQuorum(const std::vector<pb::MemberStatus>& voters) {
                       voters.size(), kCommitQuorum));
 }
 
+const pb::MemberStatus& GetMostRecent(const std::vector<pb::MemberStatus>& voters) {
+  return *std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
+}
+
 }  // namespace
 
 RecoveryMode GetModeAfterTimeout(const MetalogOptions& options) {
@@ -29,13 +34,22 @@ RecoveryMode GetModeAfterTimeout(const MetalogOptions& options) {
 }
 
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {
+  if (const auto common_id = GetCommonClusterId(voters); !common_id.ok()) {
+    return absl::UnavailableError(absl::StrCat(
+        common_id.status().message(), "; stop the voter that has the wrong data directory"));
+  }
   const auto verified_count = std::ranges::count_if(voters, &pb::MemberStatus::is_verified);
   const auto joined_count = std::ranges::count_if(voters, &pb::MemberStatus::has_joined);
   const auto pristine_count = std::ranges::count_if(voters, &pb::MemberStatus::is_pristine);
   if (verified_count >= kCommitQuorum || pristine_count == kMetaVoterCount ||
-      (voters.size() == kMetaVoterCount && joined_count >= kCommitQuorum) ||
-      (mode == RecoveryMode::kOneVoterAbsent && joined_count == kMetaVoterCount - 1)) {
+      (voters.size() == kMetaVoterCount && joined_count >= kCommitQuorum)) {
     return absl::OkStatus();
+  }
+  if (mode == RecoveryMode::kOneVoterAbsent && joined_count == kMetaVoterCount - 1) {
+    if (!GetMostRecent(voters).lacks_witnessed_entry()) return absl::OkStatus();
+    return absl::UnavailableError(
+        "no metadata recovery quorum: a client has seen acknowledged writes that the four "
+        "reachable voters lack. Start the fifth voter, or see `stripeline metadata force-recover`");
   }
   if (mode == RecoveryMode::kForced) return CheckForcedQuorum(voters);
   return absl::UnavailableError(absl::StrFormat(
@@ -48,8 +62,7 @@ absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, Re
 
 pb::Generation MakeGeneration(uint64_t number, const std::vector<pb::MemberStatus>& voters,
                               RecoveryMode mode) {
-  const pb::MemberStatus& source =
-      *std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
+  const pb::MemberStatus& source = GetMostRecent(voters);
   pb::Generation generation;
   generation.set_number(number);
   *generation.mutable_base() = source.position();

@@ -16,7 +16,8 @@ enum class RecoveryMode : uint8_t {
   // Every voter must answer, unless three are verified. Loses no acknowledged entry while at most
   // two disks are empty or rolled back.
   kAllVoters,
-  // Also accepts four voters that all have data. Loses none unless two of those are rolled back.
+  // Also accepts four voters that all have data. Loses none unless two of those are rolled back
+  // and no client reports a later entry.
   kOneVoterAbsent,
   // The operator accepts the loss of acknowledged writes: three voters, one with a log, suffice.
   kForced,

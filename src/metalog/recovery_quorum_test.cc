@@ -46,6 +46,34 @@ TEST(RecoveryQuorumTest, RefusesToForceWithoutAnyLog) {
   }
 }
 
+std::vector<pb::MemberStatus> MakeJoinedVoters(std::string_view cluster_ids) {
+  std::vector<pb::MemberStatus> voters;
+  for (const char cluster_id : cluster_ids) {
+    pb::MemberStatus& voter = voters.emplace_back();
+    voter.set_has_joined(true);
+    voter.mutable_position()->set_index(voters.size());
+    if (cluster_id != '-') voter.set_cluster_id(std::string(1, cluster_id));
+  }
+  return voters;
+}
+
+TEST(RecoveryQuorumTest, NeverMixesClusters) {
+  for (const RecoveryMode mode : {RecoveryMode::kAllVoters, RecoveryMode::kForced}) {
+    EXPECT_TRUE(CheckRecoveryQuorum(MakeJoinedVoters("-aa-a"), mode).ok());
+    EXPECT_FALSE(CheckRecoveryQuorum(MakeJoinedVoters("aaaab"), mode).ok());
+    EXPECT_FALSE(CheckRecoveryQuorum(MakeJoinedVoters("--a-b"), mode).ok());
+  }
+}
+
+TEST(RecoveryQuorumTest, WaitsForTheFifthVoterIfTheLatestLogLacksAWitnessedEntry) {
+  std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaaa");
+  voters.front().set_lacks_witnessed_entry(true);
+  EXPECT_TRUE(CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok());
+  voters.back().set_lacks_witnessed_entry(true);
+  EXPECT_FALSE(CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok());
+  EXPECT_TRUE(CheckRecoveryQuorum(voters, RecoveryMode::kForced).ok());
+}
+
 TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
   std::vector<pb::MemberStatus> voters;
   for (const auto& [generation, index] : {std::pair(1, 90), std::pair(2, 11), std::pair(2, 10)}) {

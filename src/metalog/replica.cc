@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "config/files.h"
+#include "metalog/identity.h"
+#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -12,9 +14,10 @@ namespace {
 constexpr size_t kMaxUncommittedSnapshots = 64;
 constexpr uint64_t kTrimsPerRetention = 8;
 
+// Keys that start with a NUL byte belong to the log itself.
 bool HasEntries(const KeyValueReader& reader) {
   bool has_entries = false;
-  reader.Scan("", "", [&](std::string_view /*key*/, std::string_view /*value*/) {
+  reader.Scan("\x01", "", [&](std::string_view /*key*/, std::string_view /*value*/) {
     has_entries = true;
     return false;
   });
@@ -37,10 +40,15 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
   RETURN_IF_ERROR(CreateDirectories(marker_path.parent_path()));
   std::unique_ptr<Replica> replica(
       new Replica(std::move(directory), std::move(marker_path), options, pool));
-  ASSIGN_OR_RETURN(replica->record_, replica->directory_.Recover());
+  ASSIGN_OR_RETURN(std::string cluster_id, ReadMarker(replica->marker_path_));
+  ASSIGN_OR_RETURN(replica->record_, replica->directory_.Recover(cluster_id));
+  if (cluster_id.empty()) cluster_id = replica->record_.cluster_id();
   ASSIGN_OR_RETURN(replica->database_,
                    Database::Open(replica->directory_.GetDatabasePath(replica->record_), options,
                                   Database::OpenMode::kCreateIfMissing));
+  const std::string stored_id = ReadClusterId(*replica->database_);
+  RETURN_IF_ERROR(CheckClusterId(replica->database_->directory().string(), stored_id, cluster_id));
+  replica->cluster_id_ = cluster_id.empty() ? stored_id : cluster_id;
   RETURN_IF_ERROR(replica->WriteMarkerIfDataExists());
   replica->has_marker_ = std::filesystem::exists(replica->marker_path_);
   PositionedSnapshot latest = replica->database_->GetSnapshot();
@@ -67,7 +75,10 @@ Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation, std::filesyst
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Database> database, co_await pool_.Run([&] {
     return Database::Open(path, options_, Database::OpenMode::kExisting);
   }));
-  const absl::Status verified = co_await pool_.Run([&] { return database->VerifyChecksums(); });
+  const absl::Status verified = co_await pool_.Run([&, cluster_id = cluster_id_] {
+    RETURN_IF_ERROR(database->VerifyChecksums());
+    return CheckClusterId("the checkpoint", ReadClusterId(*database), cluster_id);
+  });
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   PositionedSnapshot latest = database->GetSnapshot();
   // The checkpoint may predate the current generation: any newer state is progress.
@@ -75,7 +86,7 @@ Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation, std::filesyst
       latest.position.generation() != generation) {
     database->MarkObsolete();
     co_return absl::AbortedError(absl::StrFormat(
-        "checkpoint rejected: position=%s local_position=%s is_fenced=%d checksums=%s",
+        "checkpoint rejected: position=%s local_position=%s is_fenced=%d verification=%s",
         FormatPosition(latest.position), FormatPosition(position_), is_fenced(),
         verified.ToString()));
   }
@@ -114,6 +125,34 @@ absl::Status Replica::Join(uint64_t generation) {
   member_generation_ = generation;
   fence_deadline_ = {};
   return absl::OkStatus();
+}
+
+Task<absl::Status> Replica::RecordIdentityIfDue() {
+  if (is_identity_recorded_ || committed_index() == 0) co_return absl::OkStatus();
+  const std::string committed_id = ReadClusterId(*committed_.snapshot);
+  if (committed_id.empty()) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(CheckClusterId("the writer's log", committed_id, cluster_id_));
+  cluster_id_ = committed_id;
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  if (record_.cluster_id().empty() || record_.member_name().empty()) {
+    pb::MemberRecord record = record_;
+    record.set_cluster_id(committed_id);
+    record.set_member_name(directory_.member_name());
+    CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
+  }
+  is_identity_recorded_ = true;
+  co_return co_await pool_.Run([&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const std::string marked_id, ReadMarker(marker_path_));
+    return marked_id.empty() ? WriteFileAtomically(marker_path_, committed_id + "\n")
+                             : absl::OkStatus();
+  });
+}
+
+void Replica::NoteWitnessedMark(const proto::HistoryMark& mark) {
+  if (CheckClusterId("the mark", mark.cluster_id(), cluster_id_).ok() &&
+      GetMarkState(*latest_snapshot(), position_.index(), mark) == MarkState::kLost) {
+    lacks_witnessed_entry_ = true;
+  }
 }
 
 void Replica::NoteCommitted(const pb::LogIndex& index) {
@@ -173,6 +212,7 @@ Task<absl::Status> Replica::Publish(std::vector<PositionedSnapshot> snapshots) {
     member_index_ = MakeLogIndex(latest.generation(), latest.index());
   }
   position_ = latest;
+  lacks_witnessed_entry_ = false;
   std::ranges::move(snapshots, std::back_inserter(uncommitted_));
   AdvanceCommitted();
   while (uncommitted_.size() > kMaxUncommittedSnapshots) uncommitted_.pop_front();

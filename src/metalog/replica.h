@@ -10,6 +10,7 @@
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
 #include "net/async.h"
+#include "proto/meta.pb.h"
 
 namespace stripeline::metalog {
 
@@ -20,7 +21,7 @@ namespace stripeline::metalog {
 // failed or is corrupt, after which the process must exit.
 class Replica {
  public:
-  // `marker_path`, on another disk than `directory`, records that the cluster has stored data.
+  // `marker_path`, on another disk than `directory`, is as GetMarkerPath returns it.
   static absl::StatusOr<std::unique_ptr<Replica>> Open(DataDirectory directory,
                                                        std::filesystem::path marker_path,
                                                        const MetalogOptions& options,
@@ -41,6 +42,12 @@ class Replica {
   // Becomes a member of the generation that was promised, if its fence still holds.
   absl::Status Join(uint64_t generation);
   void Leave() { member_generation_ = 0; }
+
+  // Stores the member's name and the cluster ID once the ID is committed. Any error is fatal.
+  Task<absl::Status> RecordIdentityIfDue();
+
+  // Notes whether the log lacks `mark`, which a client has seen acknowledged.
+  void NoteWitnessedMark(const proto::HistoryMark& mark);
 
   // Records that three members have synced `index`. Ignores index zero.
   void NoteCommitted(const pb::LogIndex& index);
@@ -72,6 +79,8 @@ class Replica {
   uint64_t member_generation() const { return member_generation_; }
   bool is_fenced() const { return Clock::now() < fence_deadline_; }
   // See MemberStatus.
+  const std::string& cluster_id() const { return cluster_id_; }
+  bool lacks_witnessed_entry() const { return lacks_witnessed_entry_; }
   bool has_joined() const { return record_.has_joined(); }
   bool is_verified() const { return member_index_.generation() != 0; }
   bool is_pristine() const { return !has_marker_; }
@@ -98,6 +107,9 @@ class Replica {
   pb::Position position_;
   uint64_t log_bytes_at_trim_ = 0;
   bool has_marker_ = false;
+  std::string cluster_id_;
+  bool is_identity_recorded_ = false;
+  bool lacks_witnessed_entry_ = false;
   pb::LogIndex member_index_;
   uint64_t member_generation_ = 0;
   TimePoint fence_deadline_;

@@ -13,8 +13,9 @@ class ReplicaTest : public testing::Test {
 
   void Reopen() {
     replica_.reset();
-    auto opened = Replica::Open(DataDirectory(root_.path() / "data"), root_.path() / "joined/meta",
-                                {.log_retention_bytes = 4 * kKiB}, pool_);
+    auto opened =
+        Replica::Open(DataDirectory(root_.path() / "data", "meta"), root_.path() / "joined/meta",
+                      {.log_retention_bytes = 4 * kKiB}, pool_);
     ASSERT_EQ(opened.status(), absl::OkStatus());
     replica_ = *std::move(opened);
   }

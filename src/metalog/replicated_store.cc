@@ -4,11 +4,15 @@
 
 #include <utility>
 
+#include "base/ids.h"
 #include "metalog/checkpoint_transfer.h"
+#include "metalog/disk_space.h"
 #include "metalog/follower.h"
 #include "metalog/guard.h"
+#include "metalog/identity.h"
 #include "metalog/read_barrier.h"
 #include "net/role.h"
+#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -40,7 +44,12 @@ class EtcdStore final : public ReplicatedStore {
           if (const auto writer = guard_.GetLocalWriter()) writer->NoteFollowerProgress();
         }) {
     server.Register<pb::FetchLogRequest>(
-        [this](pb::FetchLogRequest request) -> Task<absl::StatusOr<pb::FetchLogResponse>> {
+        [this](pb::FetchLogRequest request,
+               ServerCall& call) -> Task<absl::StatusOr<pb::FetchLogResponse>> {
+          if (request.name() != call.peer->name) {
+            co_return absl::PermissionDeniedError(absl::StrCat(
+                "FetchLog: name=", request.name(), " with the certificate of ", call.peer->name));
+          }
           const std::shared_ptr<Writer> writer = guard_.GetLocalWriter();
           if (writer == nullptr) co_return MakeNotWriterError();
           co_return co_await writer->ServeFetch(std::move(request));
@@ -55,8 +64,12 @@ class EtcdStore final : public ReplicatedStore {
     Spawn(environment_.executor, guard_.Run());
     while (!co_await environment_.failed.WaitFor(kHousekeepingInterval)) {
       UpdateMetrics();
+      if (const absl::Status status = co_await replica_->RecordIdentityIfDue(); !status.ok()) {
+        environment_.Fail(status);
+      }
       co_await checkpoint_server_.RemoveExpired();
     }
+    RestartIfDiskIsFull(replica_->directory(), environment_.failure);
     co_return environment_.failure;
   }
 
@@ -78,6 +91,39 @@ class EtcdStore final : public ReplicatedStore {
 
   ReadSnapshot GetLocalSnapshot() override { return replica_->committed_snapshot(); }
 
+  proto::HistoryMark GetHistoryMark() override { return RefreshMark(); }
+
+  Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& mark) override {
+    if (!CheckClusterId("the mark", mark.cluster_id(), replica_->cluster_id()).ok() ||
+        (mark.branch_id() == RefreshMark().branch_id() && mark.index() <= mark_.index())) {
+      co_return false;
+    }
+    const auto get_state = [&] {
+      return GetMarkState(*replica_->committed_snapshot(), replica_->committed_index(), mark);
+    };
+    // Only a current snapshot proves a loss.
+    if (get_state() == MarkState::kLost) {
+      CO_RETURN_IF_ERROR((co_await GetLinearizableSnapshot()).status());
+    }
+    if (get_state() != MarkState::kLost) co_return get_state() == MarkState::kLossRecorded;
+    const auto record_loss = [mark,
+                              index = replica_->committed_index()](KeyValueTransaction& state) {
+      if (RecordLoss(state, index, mark, RawId::Generate().ToBytes())) {
+        spdlog::error(
+            "the metadata lacks acknowledged writes, so deletes are frozen until fsck passes: "
+            "branch_id={} witnessed_index={}",
+            EncodeHex(mark.branch_id()), mark.index());
+      }
+      return absl::OkStatus();
+    };
+    CO_RETURN_IF_ERROR(co_await Execute(record_loss, nullptr));
+    co_return true;
+  }
+
+  void NoteWitnessedMark(const proto::HistoryMark& mark) override {
+    if (mark.index() != 0 && !GetWriter()) replica_->NoteWitnessedMark(mark);
+  }
+
   std::optional<WriterInfo> GetWriter() const override {
     if (const auto writer = guard_.GetLocalWriter(); writer != nullptr && writer->is_elected()) {
       return MakeWriterInfo(writer->id());
@@ -96,6 +142,17 @@ class EtcdStore final : public ReplicatedStore {
   }
 
  private:
+  const proto::HistoryMark& RefreshMark() {
+    if (const ReadSnapshot& snapshot = replica_->committed_snapshot();
+        mark_snapshot_.lock() != snapshot) {
+      mark_snapshot_ = snapshot;
+      mark_.set_cluster_id(replica_->cluster_id());
+      mark_.set_branch_id(GetBranchId(*snapshot));
+      mark_.set_index(replica_->committed_index());
+    }
+    return mark_;
+  }
+
   WriterInfo MakeWriterInfo(const pb::WriterId& writer) const {
     // Both parts only grow, and a new tenure increases at least one.
     return {.name = writer.name(),
@@ -125,6 +182,8 @@ class EtcdStore final : public ReplicatedStore {
   Guard guard_;
   ReadBarrier read_barrier_;
   CheckpointServer checkpoint_server_;
+  proto::HistoryMark mark_;
+  std::weak_ptr<const KeyValueReader> mark_snapshot_;  // The one that `mark_` reflects.
 };
 
 }  // namespace
@@ -132,18 +191,25 @@ class EtcdStore final : public ReplicatedStore {
 
 namespace stripeline {
 
-absl::StatusOr<std::unique_ptr<ReplicatedStore>> OpenReplicatedStore(RoleContext& context,
-                                                                     RpcServer& server) {
-  ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+Task<absl::StatusOr<std::unique_ptr<ReplicatedStore>>> OpenReplicatedStore(RoleContext& context,
+                                                                           RpcServer& server) {
+  CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+  const metalog::DataDirectory directory(context.process.data_directory, context.process.name);
+  CO_RETURN_IF_ERROR(co_await metalog::WaitForDiskSpace(context, directory));
+  metalog::Database::SetNoSpaceHandler(metalog::RestartProcess);
   const TimePoint start = Clock::now();
   auto pool = std::make_unique<BlockingPool>(metalog::kPoolThreadCount);
-  ASSIGN_OR_RETURN(auto replica,
-                   metalog::Replica::Open(
-                       metalog::DataDirectory(context.process.data_directory),
-                       context.config.directory / "joined" / context.process.name, options, *pool));
+  auto replica = metalog::Replica::Open(
+      directory, metalog::GetMarkerPath(context.config, context.process.name), options, *pool);
+  if (!replica.ok()) {
+    metalog::RestartIfDiskIsFull(directory, replica.status());
+    co_return replica.status();
+  }
   spdlog::info("opened the metadata replica in {}: position={}",
-               FormatDuration(Clock::now() - start), metalog::FormatPosition(replica->position()));
-  return std::make_unique<metalog::EtcdStore>(context, server, std::move(pool), std::move(replica));
+               FormatDuration(Clock::now() - start),
+               metalog::FormatPosition((*replica)->position()));
+  co_return std::make_unique<metalog::EtcdStore>(context, server, std::move(pool),
+                                                 *std::move(replica));
 }
 
 }  // namespace stripeline

@@ -13,6 +13,7 @@
 
 #include "metalog/read_snapshot.h"
 #include "net/async.h"
+#include "proto/meta.pb.h"
 #include "protocol/key_value.h"
 
 namespace stripeline {
@@ -71,6 +72,16 @@ class ReplicatedStore {
   // stale or empty: use it for hints and metrics only.
   virtual ReadSnapshot GetLocalSnapshot() = 0;
 
+  // Returns the latest entry that this replica knows to be acknowledged. See protocol/history.h.
+  virtual proto::HistoryMark GetHistoryMark() = 0;
+
+  // On the writer: returns whether the metadata lacks the entry `mark`, which a client has seen. If
+  // so, deletes have been frozen for that loss when it returns. Fails as Execute does.
+  virtual Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& mark) = 0;
+
+  // Without a writer: keeps four voters from resuming from a log that lacks `mark`.
+  virtual void NoteWitnessedMark(const proto::HistoryMark& mark) = 0;
+
   // Returns nullopt while no writer is known.
   virtual std::optional<WriterInfo> GetWriter() const = 0;
 
@@ -79,8 +90,9 @@ class ReplicatedStore {
 };
 
 // Opens the replica of the `[[metas]]` entry that `context` names and registers the replica-to-
-// replica methods on `server`, which must listen on that entry's port.
-absl::StatusOr<std::unique_ptr<ReplicatedStore>> OpenReplicatedStore(RoleContext& context,
-                                                                     RpcServer& server);
+// replica methods on `server`, which must listen on that entry's port. Waits while the file
+// system is full.
+Task<absl::StatusOr<std::unique_ptr<ReplicatedStore>>> OpenReplicatedStore(RoleContext& context,
+                                                                           RpcServer& server);
 
 }  // namespace stripeline

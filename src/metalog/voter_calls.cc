@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "metalog/etcd_process.h"
+#include "metalog/identity.h"
 #include "net/async.h"
 
 namespace stripeline::metalog {
@@ -28,7 +29,9 @@ Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
   const std::vector<absl::Status> results = co_await WhenAll(std::move(calls));
   std::vector<pb::MemberStatus> statuses;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (results[index].ok()) statuses.push_back(std::move(responses[index]));
+    if (results[index].ok() && responses[index].name() == addresses[index].name) {
+      statuses.push_back(std::move(responses[index]));
+    }
   }
   co_return statuses;
 }
@@ -42,8 +45,9 @@ Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, Rpc
   }
   std::vector<pb::MemberStatus> voters =
       co_await CollectStatuses(client, addresses, pb::MemberStatusRequest(), kProbeTimeout);
+  const std::string cluster_id = FindMajorityClusterId(voters);
   std::erase_if(voters, [&](const pb::MemberStatus& voter) {
-    return config.FindProcess(voter.name()) == nullptr;
+    return !CheckClusterId(voter.name(), voter.cluster_id(), cluster_id).ok();
   });
   co_return voters;
 }
@@ -64,6 +68,7 @@ Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config,
                                                     uint64_t number) {
   pb::PromiseRequest request;
   request.set_generation(number);
+  request.set_cluster_id(GetCommonClusterId(voters).value_or(""));
   std::vector<Address> addresses;
   addresses.reserve(voters.size());
   for (const pb::MemberStatus& voter : voters) {

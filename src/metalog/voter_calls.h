@@ -11,6 +11,7 @@
 namespace stripeline::metalog {
 
 // Returns the status of each voter that answers within a short timeout, in configuration order.
+// Leaves out those of another cluster than the majority's.
 Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, RpcClient& client);
 
 // Asks the writers among `voters` to finish their entries in flight. Safety does not depend on it.

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "metalog/identity.h"
+#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -66,7 +68,9 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
   writer.set_name(environment.self.name);
   writer.set_generation(generation.number());
   writer.set_first_index(head_.position().index() + 1);
-  if (generation.is_forced() && tail.revision == 0) {
+  if (tail.revision != 0) return;
+  StartBranch(appending_writes_, head_.position().index(), RawId::Generate().ToBytes());
+  if (generation.is_forced()) {
     // The ID is random because generation numbers and log indexes repeat after a restore.
     appending_writes_.Put(std::string(kDeletesFrozenKey), RawId::Generate().ToBytes());
   }
@@ -178,6 +182,8 @@ Task<absl::Status> Writer::WaitForCapacity(bool is_bulk, TimePoint deadline) {
 absl::Status Writer::RunTransaction(const TransactionFunction& function) {
   if (open_batch_ == nullptr) open_batch_ = std::make_shared<Batch>();
   work_available_.NotifyAll();
+  // Not in the first entry: a new cluster must store no data before three voters have joined.
+  if (environment_.replica.cluster_id().empty()) EnsureClusterId(open_writes_);
   BufferedTransaction transaction(open_writes_);
   RETURN_IF_ERROR(function(transaction));
   const uint64_t size_bytes = GetSizeBytes(transaction.writes());
@@ -310,6 +316,8 @@ void Writer::CompleteBatches() {
 }
 
 Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogRequest request) {
+  CO_RETURN_IF_ERROR(
+      CheckClusterId(request.name(), request.cluster_id(), environment_.replica.cluster_id()));
   const pb::Position& position = request.position();
   if (position.generation() == id().generation() &&
       request.member_generation() == id().generation() &&

@@ -10,6 +10,7 @@
 #include "base/version.h"
 #include "net/rpc_status.h"
 #include "node/disk_identity.h"
+#include "node/history_file.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
 
@@ -56,7 +57,10 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
       tasks_(tasks),
       meta_(role.executor, role.tls, role.config),
       archiver_client_(role.executor, role.tls),
-      last_traffic_{.time = Clock::now()} {}
+      last_traffic_{.time = Clock::now()} {
+  meta_.ResumeFromMark(LoadHistoryMark(role.process.data_directory),
+                       [this] { ScheduleReconcile(0s); });
+}
 
 Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() {
   Disk& disk = *context_.disks.ListDisks().front().disk;
@@ -100,6 +104,7 @@ Task<absl::Status> NodeAgent::Register() {
 Task<absl::Status> NodeAgent::Run() {
   Spawn(role_.executor, ReconcileRepeatedly());
   Spawn(role_.executor, RenewLeaseRepeatedly());
+  Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, role_.process.data_directory));
   while (true) {
     const TimePoint started_at = Clock::now();
     const absl::Status status = co_await SendHeartbeat();

@@ -13,7 +13,7 @@
 
 namespace stripeline {
 
-// Present after `stripeline metadata force-recover` or `restore`, when acknowledged writes may be
+// Present after a forced recovery or a detected rollback, when acknowledged writes may be
 // missing. While it is present the state machine must not tombstone or delete any copy; a passing
 // fsck deletes the key. The value is the freeze's ID, which is empty if an earlier release stored
 // it. Other keys must not start with '\0'.

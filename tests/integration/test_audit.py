@@ -35,6 +35,8 @@ placement = "{PLACEMENTS[SEED % len(PLACEMENTS)]}"
 max_block_size = {BLOCK_SIZE}
 [archive]
 link_share = {get_share(600e3)}
+[meta]
+quarantine = "2s"
 [node]
 reconcile_interval = "3s"
 [maintenance]

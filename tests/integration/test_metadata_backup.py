@@ -64,7 +64,7 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert report["problem_counts"] == {"orphan_file": 15} and report["deletes_frozen"]
     assert len(list_piece_files(cluster)) == file_count
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
-    wait_until(lambda: run_fsck(cluster)["ok"], "the orphans to be deleted")
+    wait_until(lambda: run_fsck(cluster)["ok"], "the orphans to be quarantined")
     verify_objects(s3, "media", objects)
 
 

@@ -13,7 +13,7 @@ from support.objects import upload_objects, verify_objects
 BUCKET = "bucket"
 NODE = "r0n0"
 OTHER_NODE = "r1n0"
-SETTINGS = '[maintenance]\nrepair_delay = "1s"'
+SETTINGS = '[maintenance]\nrepair_delay = "1s"\n[meta]\nquarantine = "1s"'
 
 
 class LoadedCluster:

@@ -58,7 +58,8 @@ def test_a_lost_rack_is_rebuilt_and_survives_the_loss_of_another(create_cluster)
     assert len(list_piece_files(cluster)) == 6 * 14 + 30 * 3
 
 
-def test_wiped_and_rolled_back_nodes_are_repaired(cluster: Cluster, tmp_path: Path) -> None:
+def test_wiped_and_rolled_back_nodes_are_repaired(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(settings='[meta]\nquarantine = "0s"')
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket="old")
     old_objects = upload_objects(s3, "old", [40 * KIB] * 60)

@@ -9,6 +9,7 @@
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
 #include "protocol/metadata/pins.h"
+#include "protocol/metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -73,6 +74,8 @@ absl::StatusOr<proto::AttemptResults> OpenAttempts(Transaction& state,
       RETURN_IF_ERROR(OpenAttempt(state, attempt, entry, result));
     } else if (attempt.state() == proto::OPERATION_ABORTED) {
       for (const proto::CopyLocation& copy : entry.copies()) {
+        RETURN_IF_ERROR(CheckId("copy_id", copy.copy_id()));
+        AbandonCopy(state, copy.copy_id());
         RETURN_IF_ERROR(ResolveUnknownFile(state, copy.node_id(), copy.copy_id()));
       }
     }

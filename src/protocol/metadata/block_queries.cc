@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -91,7 +92,8 @@ absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
   proto::IsCopyKnownResponse response;
   const auto copy = state.FindCopy(request.node_id(), request.copy_id());
   response.set_was_committed(copy && !copy->block_id().empty());
-  response.set_known(copy || state.Contains(MakeKey(Table::kReservation, request.copy_id())));
+  response.set_known(copy || state.Contains(MakeKey(Table::kReservation, request.copy_id())) ||
+                     IsQuarantined(state, request.node_id(), request.copy_id()));
   return response;
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/metadata/blocks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
+#include "protocol/metadata/quarantine.h"
 #include "protocol/metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -81,7 +82,8 @@ absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
-                        !ForgetResults(state) && !ReleaseQueuedExtents(state));
+                        !ForgetResults(state) && !ReleaseQueuedExtents(state) &&
+                        !EndQuarantines(state));
   return response;
 }
 

@@ -15,35 +15,37 @@ inline constexpr uint32_t kFormatVersion = 2;
 
 // The first byte of a key. Integers in keys are big-endian, so they sort numerically.
 enum class Table : char {
-  kSingleton = 'M',     // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
-  kBucket = 'B',        // bucket -> BucketRecord
-  kObject = 'o',        // bucket, NUL, key -> ObjectRecord
-  kUpload = 'U',        // bucket, NUL, key, NUL, upload ID -> UploadRecord
-  kPart = 'P',          // upload ID, part number -> PartRecord
-  kRelease = 'z',       // first block ID, offset if packed -> ReleaseRecord
-  kBlock = 'b',         // block ID -> BlockRecord
-  kBlockReads = 'r',    // block ID -> BlockReadRecord
-  kUnarchived = 'u',    // write sequence -> UnarchivedRecord
-  kDamaged = 'd',       // block ID -> nothing
-  kColocated = 'l',     // live copies in one rack, block ID -> nothing
-  kCopy = 'c',          // node ID, copy ID -> CopyRecord
-  kTombstone = 't',     // node ID, copy ID -> CopyRecord
-  kStripe = 's',        // stripe ID -> StripeRecord
-  kSpareStripe = 'q',   // stripe ID -> nothing
-  kSparseStripe = 'x',  // stripe ID -> nothing
-  kOperation = 'w',     // operation ID -> OperationRecord
-  kListedCopy = 'p',    // operation ID, copy ID -> ListedCopyRecord
-  kReservation = 'v',   // copy ID -> operation ID
-  kPin = 'i',           // block ID -> attempt ID
-  kOpenAttempt = 'a',   // epoch, operation ID -> nothing
-  kExpiry = 'e',        // Unix time, operation ID -> nothing
-  kResult = 'g',        // issue time, request ID -> the serialized response
-  kNode = 'n',          // node ID -> NodeRecord
-  kNodeName = 'N',      // name -> node ID
-  kRack = 'R',          // rack ID -> RackRecord
-  kAccessKey = 'A',     // access key -> AccessKeyRecord
-  kJob = 'J',           // job ID -> StoredJob, without its counters
-  kJobCounters = 'K',   // job ID -> JobCounters
+  kSingleton = 'M',        // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
+  kBucket = 'B',           // bucket -> BucketRecord
+  kObject = 'o',           // bucket, NUL, key -> ObjectRecord
+  kUpload = 'U',           // bucket, NUL, key, NUL, upload ID -> UploadRecord
+  kPart = 'P',             // upload ID, part number -> PartRecord
+  kRelease = 'z',          // first block ID, offset if packed -> ReleaseRecord
+  kBlock = 'b',            // block ID -> BlockRecord
+  kBlockReads = 'r',       // block ID -> BlockReadRecord
+  kUnarchived = 'u',       // write sequence -> UnarchivedRecord
+  kDamaged = 'd',          // block ID -> nothing
+  kColocated = 'l',        // live copies in one rack, block ID -> nothing
+  kCopy = 'c',             // node ID, copy ID -> CopyRecord
+  kTombstone = 't',        // node ID, copy ID -> CopyRecord
+  kStripe = 's',           // stripe ID -> StripeRecord
+  kSpareStripe = 'q',      // stripe ID -> nothing
+  kSparseStripe = 'x',     // stripe ID -> nothing
+  kQuarantine = 'Q',       // node ID, copy ID -> nothing
+  kQuarantineQueue = 'Y',  // start time, node ID, copy ID -> CopyRecord
+  kOperation = 'w',        // operation ID -> OperationRecord
+  kListedCopy = 'p',       // operation ID, copy ID -> ListedCopyRecord
+  kReservation = 'v',      // copy ID -> operation ID
+  kPin = 'i',              // block ID -> attempt ID
+  kOpenAttempt = 'a',      // epoch, operation ID -> nothing
+  kExpiry = 'e',           // Unix time, operation ID -> nothing
+  kResult = 'g',           // issue time, request ID -> the serialized response
+  kNode = 'n',             // node ID -> NodeRecord
+  kNodeName = 'N',         // name -> node ID
+  kRack = 'R',             // rack ID -> RackRecord
+  kAccessKey = 'A',        // access key -> AccessKeyRecord
+  kJob = 'J',              // job ID -> StoredJob, without its counters
+  kJobCounters = 'K',      // job ID -> JobCounters
 };
 
 inline constexpr std::string_view kSeparator{"\0", 1};

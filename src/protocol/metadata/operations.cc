@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/metadata/pins.h"
+#include "protocol/metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -38,7 +39,7 @@ void SetExpiry(Transaction& state, proto::OperationRecord& operation, Duration d
   state.PutBytes(MakeKey(Table::kExpiry, operation.expires_at_unix_ms(), operation.operation_id()));
 }
 
-void ReleaseListedCopies(Transaction& state, const std::string& operation_id) {
+void ReleaseListedCopies(Transaction& state, const std::string& operation_id, bool is_committed) {
   std::vector<std::pair<std::string, proto::ListedCopyRecord>> entries;
   state.store().ScanPrefix(MakeKey(Table::kListedCopy, operation_id),
                            [&](std::string_view key, std::string_view value) {
@@ -50,6 +51,7 @@ void ReleaseListedCopies(Transaction& state, const std::string& operation_id) {
     state.Delete(std::move(key));
     if (!listed.is_bound()) {
       state.Delete(MakeKey(Table::kReservation, copy_id));
+      if (!is_committed) AbandonCopy(state, copy_id);
       continue;
     }
     state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
@@ -139,7 +141,9 @@ absl::Status CheckCopyIsListed(const Reader& state, std::string_view operation_i
 void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state) {
   if (IsFinished(operation)) return;
-  if (operation.copy_count() > 0) ReleaseListedCopies(state, operation.operation_id());
+  if (operation.copy_count() > 0) {
+    ReleaseListedCopies(state, operation.operation_id(), final_state == proto::OPERATION_COMMITTED);
+  }
   if (operation.archiver_epoch() != 0) {
     UnpinBlocks(state, operation);
     state.Delete(
@@ -160,7 +164,7 @@ absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::s
     return ListCopy(state, operation, node_id, copy_id);
   }
   if (!state.AreDeletesFrozen()) {
-    state.PutTombstone(MakeUnownedCopy(node_id, copy_id), proto::TOMBSTONE_UNKNOWN_FILE);
+    QuarantineFile(state, MakeUnownedCopy(node_id, copy_id));
   }
   return absl::OkStatus();
 }

@@ -41,7 +41,7 @@ void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state);
 
 // Handles a file that the copy index may not know. A reserved copy is bound to `node_id`. Any
-// other unknown file is tombstoned, unless deletes are frozen.
+// other unknown file is quarantined, unless deletes are frozen.
 absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::string& copy_id);
 
 }  // namespace stripeline::metadata

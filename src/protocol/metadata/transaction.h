@@ -27,6 +27,8 @@ struct Environment {
   int64_t now_unix_ms = 0;
   // An open write that is not touched for this long is aborted.
   Duration write_timeout = kDefaultWriteTimeout;
+  // How long an unknown file stays on its disk. `meta` takes it from the configuration.
+  Duration quarantine_duration{};
   // The failure detector. It may be wrong: it only ever defers deletions and registrations.
   std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
   std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };

@@ -1,0 +1,37 @@
+# A voter on a full disk, on corrupt tables and on another etcd
+
+## A full file system
+
+The voter aborted in RocksDB, and again at every restart:
+`WritableFileWriter::AssertFalseAndGetStatusForPrevError(): Assertion sync_without_flush_called_ failed`. Debian builds
+RocksDB with assertions.
+
+The first guess was a failed write to the write-ahead log, to be caught by the I/O listener. Reproducing it on a full tmpfs
+showed no message from that listener before the abort, which points to the one file that it does not cover: the
+informational `LOG`. Limiting that file's size, the first fix for its growth, would have kept the abort. RocksDB now logs
+through the process's logger and has no such file.
+
+| Option for the other writes | Finding |
+|---|---|
+| Exit with the cause | Recovers only under a supervisor. |
+| A ballast file, released when the disk fills | Whatever filled the disk takes that space too. |
+| A file system wrapper that blocks until there is room | A failed `fsync` cannot be repeated, and it covers neither etcd nor `MEMBER`. |
+| **Re-execute the process, which waits for room before it opens anything** | Chosen. It is the ordinary crash recovery, and keeps the process ID. |
+
+## Scans that end early
+
+RocksDB 7.8.3 ends a scan with status OK when the first block of a later table in a level is corrupt (facebook/rocksdb
+pull 11782): 27,759 of 100,000 keys came back. `ignore_range_deletions` avoids that code, and the state has no range
+deletions. The log has them, so it is now read with point lookups; a short scan there could have hidden a half-applied
+entry at start. `DatabaseDamageTest` corrupts the first and a later block of every table, and also shows that a compaction
+in this version reports the corruption and does not drop the keys.
+
+## etcd's flags
+
+Checked against the flag definitions in etcd's source; only 3.4.23 was run.
+
+| Version | Lacks | Action |
+|---|---|---|
+| 3.5 | `--experimental-backend-bbolt-freelist-type` | Passed as an environment variable, which only 3.4 reads |
+| 3.6 | Also `--enable-v2` | Dropped: `false` is the default |
+| Development branch after 3.7 | Also `--max-snapshots` and `--experimental-peer-skip-client-san-verification` | The package requires 3.4 to 3.6 |

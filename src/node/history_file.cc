@@ -1,0 +1,74 @@
+#include "node/history_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <string>
+#include <utility>
+
+#include "base/ids.h"
+#include "coding/checksum.h"
+#include "config/files.h"
+#include "net/async.h"
+#include "store/file.h"
+
+namespace stripeline {
+namespace {
+
+constexpr const char* kFileName = "history";
+// The file is overwritten in place, and a disk writes one sector atomically.
+constexpr size_t kFileBytes = 256;
+constexpr size_t kChecksumDigitCount = 8;
+constexpr Duration kSaveInterval = 250ms;
+
+// The CRC32C of the serialized mark, its length in one byte, the mark, and zeros.
+std::string EncodeMark(const proto::HistoryMark& mark) {
+  const std::string bytes = mark.SerializeAsString();
+  std::string contents =
+      absl::StrFormat("%08x%c%s", ComputeCrc32c(bytes), static_cast<char>(bytes.size()), bytes);
+  contents.resize(kFileBytes);
+  return contents;
+}
+
+absl::Status WriteInPlace(const std::filesystem::path& path, const std::string& contents) {
+  if (absl::StatusOr<File> file = File::Open(path, O_WRONLY); file.ok()) {
+    return file->WriteAt(0, contents);
+  }
+  return WriteFileAtomically(path, contents);
+}
+
+}  // namespace
+
+proto::HistoryMark LoadHistoryMark(const std::filesystem::path& directory) {
+  const absl::StatusOr<std::string> contents = ReadWholeFile(directory / kFileName, kFileBytes);
+  if (absl::IsNotFound(contents.status())) return {};
+  proto::HistoryMark mark;
+  if (contents.ok() && contents->size() == kFileBytes) {
+    const auto length = static_cast<unsigned char>((*contents)[kChecksumDigitCount]);
+    if (mark.ParseFromString(contents->substr(kChecksumDigitCount + 1, length)) &&
+        EncodeMark(mark) == *contents) {
+      return mark;
+    }
+  }
+  spdlog::warn("ignoring the damaged file {}", (directory / kFileName).string());
+  return {};
+}
+
+Task<void> SaveHistoryMarkRepeatedly(const MetaClient& meta, std::filesystem::path directory) {
+  BlockingPool pool(1);
+  std::string written;
+  absl::Status last_status;
+  while (true) {
+    if (std::string contents = EncodeMark(meta.known_mark()); contents != written) {
+      written = std::move(contents);
+      const absl::Status status =
+          co_await pool.Run([&] { return WriteInPlace(directory / kFileName, written); });
+      if (std::exchange(last_status, status).ok() && !status.ok()) {
+        spdlog::warn("cannot store the history mark: {}", status.ToString());
+      }
+    }
+    co_await Sleep(kSaveInterval);
+  }
+}
+
+}  // namespace stripeline

@@ -1,0 +1,77 @@
+"""What a voter's machine can do to it: a full file system, and another version of etcd."""
+
+import contextlib
+import errno
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from conftest import ClusterFactory
+from support.append_history import AppendHistory
+from support.cluster import wait_until
+from support.metalog_cluster import METRICS_PORT_OFFSET, VOTERS, MetalogCluster, run_metas
+
+SHARING_VOTERS = VOTERS[:3]
+
+
+@contextlib.contextmanager
+def mount_tmpfs(mount_point: Path, size: str) -> Iterator[Path]:
+    mount_point.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", f"-osize={size}", "tmpfs", mount_point]).returncode:
+        pytest.skip("needs the privilege to mount")
+    try:
+        yield mount_point
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+def fill_file_system(path: Path) -> None:
+    with path.open("ab", buffering=0) as file, pytest.raises(OSError) as error:
+        while True:
+            file.write(bytes(1 << 20))
+    assert error.value.errno == errno.ENOSPC
+
+
+def test_voters_wait_on_a_full_file_system_and_resume(
+    create_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    metas = MetalogCluster(create_cluster(start=False))
+    with mount_tmpfs(tmp_path / "disk", "640m") as disk, metas:
+        for name in SHARING_VOTERS:
+            (disk / name).mkdir()
+            metas.get_directory(name).symlink_to(disk / name)
+
+        def count_waiting() -> int:
+            # A voter frees the space of its etcd member, which this takes too.
+            fill_file_system(disk / "filler")
+            pages = [metas.request(name, "/health", METRICS_PORT_OFFSET) for name in SHARING_VOTERS]
+            assert all(process.poll() is None for process in metas.processes.values())
+            return sum("waiting for disk space" in body for _, body in pages)
+
+        metas.start(*VOTERS)
+        with AppendHistory(metas) as history:
+            for must_restart in (False, True):
+                history.wait_for_progress()
+                # The last one may lose its quorum first, and then has nothing to write.
+                wait_until(count_waiting, "a voter waits for space")
+                if must_restart:
+                    metas.kill(*SHARING_VOTERS)
+                    metas.start(*SHARING_VOTERS, wait=False)
+                    wait_until(lambda: count_waiting() == 3, "the restarted voters wait for space")
+                os.unlink(disk / "filler")
+                metas.wait_until_ready(*VOTERS)
+            history.wait_for_progress()
+
+
+def test_etcd_gets_no_flag_that_a_later_version_lacks(
+    create_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    removed_flags = ("--experimental-backend-bbolt-freelist-type", "--enable-v2")  # In 3.5 and 3.6.
+    program, arguments = tmp_path / "etcd", tmp_path / "arguments"
+    program.write_text(f'#!/bin/sh\necho "$@" >> {arguments}\nexec /usr/bin/etcd "$@"\n')
+    program.chmod(0o755)
+    with run_metas(create_cluster, settings=f'[meta]\netcd_program = "{program}"\n'):
+        assert [flag for flag in removed_flags if flag in arguments.read_text()] == []
