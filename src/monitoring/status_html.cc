@@ -65,7 +65,7 @@ std::string RenderWindow(const StatusSnapshot& snapshot) {
   const proto::JobRecord& record = snapshot.job.record();
   if (record.deadline_ms() == 0) return "";
   const WindowOutlook outlook = GetWindowOutlook(snapshot.job, snapshot.now_unix_ms);
-  const std::string text = absl::StrFormat(R"(<p id="window" class="%s">Window: %s</p>)",
+  std::string text = absl::StrFormat(R"(<p id="window" class="%s">Window: %s</p>)",
                                            outlook.is_at_risk ? "late" : "", outlook.text);
   if (HasEnded(record.state())) return text;
   const double percent =
