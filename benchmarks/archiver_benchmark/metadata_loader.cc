@@ -195,8 +195,8 @@ class Loader {
 
 absl::StatusOr<std::filesystem::path> FindDatabasePath(const ProcessConfig& meta) {
   RETURN_IF_ERROR(LockDataDirectory(meta).status());
-  const metalog::DataDirectory directory(meta.data_directory);
-  ASSIGN_OR_RETURN(const auto member, directory.Recover());
+  const metalog::DataDirectory directory(meta.data_directory, meta.name);
+  ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/""));
   return directory.GetDatabasePath(member);
 }
 
