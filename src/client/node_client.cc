@@ -1,23 +1,28 @@
 #include "client/node_client.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "coding/checksum.h"
 #include "coding/range_checksum.h"
 #include "proto/node.pb.h"
 
 namespace stripeline {
 
-Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node, PieceRange range,
-                                                 CallOptions options) {
+Task<absl::StatusOr<PieceBytes>> ReadPieceRange(RpcClient& client, Address node, PieceRange range,
+                                                CallOptions options) {
   proto::ReadPieceRequest request;
   request.set_copy_id(range.copy_id.ToBytes());
   request.set_offset(range.offset);
   request.set_length(range.length);
   request.set_disk_index(range.disk_index);
   request.set_block_id(range.block_id.ToBytes());
+  request.set_max_wait_us(std::min<int64_t>(range.max_wait / 1us, UINT32_MAX));
   std::string bytes;
   options.response_payload = &bytes;
   CO_ASSIGN_OR_RETURN(auto response, co_await client.Call<proto::ReadPieceResponse>(
                                          std::move(node), request, std::move(options)));
+  if (response.busy_us() > 0) co_return PieceBytes{.disk_time = response.busy_us() * 1us};
   if (bytes.size() != range.length) {
     co_return absl::DataLossError(absl::StrFormat(
         "ReadPieceRange: the piece ends before the range: copy_id=%s offset=%d length=%d",
@@ -25,7 +30,7 @@ Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node
   }
   CO_RETURN_IF_ERROR(
       VerifyTrimmedChunks(range.block_id, range.offset, bytes, response.chunk_checksums()));
-  co_return bytes;
+  co_return PieceBytes{.bytes = std::move(bytes), .disk_time = response.disk_us() * 1us};
 }
 
 Task<absl::Status> WriteWholePiece(RpcClient& client, Address node, CopyId copy_id,

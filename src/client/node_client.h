@@ -4,6 +4,7 @@
 // with RpcClient::Call to the node's address plus the port offset of their traffic class.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -23,12 +24,19 @@ struct PieceRange {
   uint64_t offset = 0;
   uint64_t length = 0;  // At most kMaxPieceReadBytes.
   DiskIndex disk_index = 0;
+  // If positive, the node declines the read if its disk expects to be busy for longer.
+  Duration max_wait{};
+};
+
+struct PieceBytes {
+  std::optional<std::string> bytes;  // Absent if the read was declined.
+  Duration disk_time{};              // What the read took on its disk, or would have had to wait.
 };
 
 // Returns exactly the requested bytes, verified against their write-time checksums. NotFound if the
 // copy is absent, DataLoss if it is corrupt or too short.
-Task<absl::StatusOr<std::string>> ReadPieceRange(RpcClient& client, Address node, PieceRange range,
-                                                 CallOptions options = {});
+Task<absl::StatusOr<PieceBytes>> ReadPieceRange(RpcClient& client, Address node, PieceRange range,
+                                                CallOptions options = {});
 
 // Stores `contents` as a new copy. Returns OK only once the node has synced it. For a piece that is
 // not in memory at once, send WritePieceRequest parts directly.

@@ -27,6 +27,8 @@ GatewayMetrics::GatewayMetrics(const MetricFactory& factory)
       written_bytes(factory.AddCounter("written_bytes_total", "Object bytes written")),
       hedged_reads(factory.AddCounter("hedged_reads_total",
                                       "Reads sent to another source because the first was late")),
+      redirected_reads(
+          factory.AddCounter("redirected_reads_total", "Reads that a busy disk has declined")),
       split_reads(
           factory.AddCounter("split_reads_total", "Reads sent to two slow racks, one half each")),
       decoded_reads(factory.AddCounter("decoded_reads_total",

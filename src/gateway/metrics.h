@@ -20,6 +20,7 @@ struct GatewayMetrics {
   prometheus::Counter& read_bytes;
   prometheus::Counter& written_bytes;
   prometheus::Counter& hedged_reads;
+  prometheus::Counter& redirected_reads;
   prometheus::Counter& split_reads;
   prometheus::Counter& decoded_reads;
   prometheus::Counter& bad_copies;

@@ -44,6 +44,7 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("buffer_memory")) options.buffer_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("cache_memory")) options.cache_memory_bytes = value->AsByteSize();
   if (auto value = table.Find("hedging")) options.reads.hedging = value->AsBool();
+  if (auto value = table.Find("redirect_reads")) options.reads.redirect_reads = value->AsBool();
   if (auto value = table.Find("random_replica_choice")) {
     options.reads.random_replica_choice = value->AsBool();
   }

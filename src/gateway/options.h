@@ -17,6 +17,9 @@ struct ReadOptions {
   // Turning this off saves the duplicate requests, but a read from a stalled node then waits for
   // its timeout. Turn it off only to measure that.
   bool hedging = true;
+  // Lets a busy hard disk decline a read, which then goes to another replica. Turn it off only to
+  // measure that. See journal/disk-queue.md.
+  bool redirect_reads = true;
   // Ignores link speed and load, and so needs no declared rates. Off because it sends reads to slow
   // and busy links. Turn it on only to measure that.
   bool random_replica_choice = false;

@@ -113,9 +113,11 @@ Task<void> NodeCluster::Cancel(NodeId node, uint64_t task_id) {
 
 absl::StatusOr<std::string> NodeCluster::ReadCopy(NodeId node, CopyId copy_id, BlockId block_id,
                                                   uint64_t length) {
-  return Run(ReadPieceRange(client_, GetAddress(node),
-                            {.copy_id = copy_id, .block_id = block_id, .length = length},
-                            {.timeout = 60s}));
+  ASSIGN_OR_RETURN(const PieceBytes read,
+                   Run(ReadPieceRange(client_, GetAddress(node),
+                                      {.copy_id = copy_id, .block_id = block_id, .length = length},
+                                      {.timeout = 60s})));
+  return read.bytes.value();
 }
 
 Task<bool> NodeCluster::WaitUntil(std::function<bool()> is_met) {

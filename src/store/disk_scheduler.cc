@@ -8,8 +8,8 @@ namespace {
 // Archival may be ahead of its share by what it earns in this time: 6% of a 5 s window.
 constexpr Duration kShareBurstTime = 300ms;
 
-// The floor: a waiting class gets one part in this many of the disk's time. By IoClass.
-constexpr std::array<int, kIoClassCount> kFloorDivisors = {0, 0, 2, 4, 10, 20};
+// The floor: a class is overdue after this many times the length of its request. By IoClass.
+constexpr std::array<int, kIoClassCount> kMaxWaitFactors = {0, 0, 2, 4, 10, 20};
 
 bool IsNeverDelayed(const DiskRequest& request) {
   return request.io_class <= IoClass::kCustomerRead || request.operation == DiskOperation::kLookup;
@@ -45,7 +45,7 @@ TimePoint DiskScheduler::GetShareTime(const DiskRequest& request) const {
 
 TimePoint DiskScheduler::GetOverdueTime(const DiskRequest& request) const {
   return std::max(GetShareTime(request), GetState(request.io_class).last_start_time) +
-         (kFloorDivisors[static_cast<size_t>(request.io_class)] * request.expected_time);
+         (kMaxWaitFactors[static_cast<size_t>(request.io_class)] * request.expected_time);
 }
 
 // Counts the requests of `highest_class` and of those below it.

@@ -84,7 +84,7 @@ def test_fsck_finds_corrupt_missing_and_orphan_files_and_has_them_fixed(loaded) 
     pieces = list_stripes(cluster)[0]["pieces"]
     flip_byte(pieces[10]["file"])
     os.unlink(pieces[3]["file"])
-    orphan = Path(pieces[0]["file"]).with_name(pieces[0]["id"][:2] + "ab" * 15)
+    orphan = Path(pieces[0]["file"]).with_name(Path(pieces[0]["file"]).parent.name + "ab" * 15)
     shutil.copy(pieces[0]["file"], orphan)
 
     expected_counts = {"corrupt_copy": 1, "missing_copy": 1, "orphan_file": 1}

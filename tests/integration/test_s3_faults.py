@@ -89,7 +89,7 @@ def test_read_combines_the_intact_ranges_of_corrupt_replicas(cluster: Cluster) -
     # Only the third replica has the first two slices intact, and it lacks the last one.
     for path, slice_indexes in zip(files, [(0, 1), (0, 1, 2), (2,)]):
         for index in slice_indexes:
-            corrupt_file(path, index * MIB + 5000)
+            corrupt_file(path, index * MIB + MIB // 2)
     verify_objects(s3, bucket, objects)
     assert get_gateway_metric(cluster, "bad_copies_total") > 0
 

@@ -46,32 +46,50 @@ Task<void> Backend::Start() {
   Spawn(executor_, MaintainConnections());
 }
 
-ReadEstimate Backend::EstimateRead(NodeId node, uint64_t byte_count, TimePoint now) {
-  return shared_.read_costs.EstimateRead(cluster_.topology(), node, byte_count, now);
+ReadTarget Backend::GetReadTarget(const proto::BlockCopy& copy) const {
+  const proto::NodeLoad& load = cluster_.status(copy.node_id()).load();
+  ReadTarget target{.node = copy.node_id(), .disk = copy.disk_index()};
+  if (std::cmp_less(target.disk, load.disks_size())) {
+    const proto::DiskLoad& disk = load.disks(static_cast<int>(target.disk));
+    target.access_seconds = disk.access_seconds();
+    target.disk_bytes_per_s = disk.bytes_per_second();
+    target.is_disk_serving = disk.state() == proto::DISK_SERVING;
+  }
+  return target;
 }
 
-Task<absl::StatusOr<std::string>> Backend::StartCopyRead(std::string block_id,
-                                                         proto::BlockCopy copy, uint64_t offset,
-                                                         uint64_t length, Duration expected_time) {
-  const ReadCostModel::Ticket ticket =
-      shared_.read_costs.StartRead(cluster_.topology(), copy.node_id(), length, Clock::now());
-  return ReadCopy(ticket, std::move(block_id), std::move(copy), offset,
-                  kMinCopyReadTimeout + expected_time);
+ReadEstimate Backend::EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count,
+                                   TimePoint now) {
+  return shared_.read_costs.EstimateRead(cluster_.topology(), GetReadTarget(copy), byte_count, now);
 }
 
-Task<absl::StatusOr<std::string>> Backend::ReadCopy(ReadCostModel::Ticket ticket,
-                                                    std::string block_id, proto::BlockCopy copy,
-                                                    uint64_t offset, Duration timeout) {
+Task<absl::StatusOr<PieceBytes>> Backend::StartCopyRead(const std::string& block_id,
+                                                        const proto::BlockCopy& copy,
+                                                        uint64_t offset, uint64_t length,
+                                                        Duration expected_time, Duration max_wait) {
   // `meta` validates the IDs that it stores.
   const PieceRange range{.copy_id = CopyId::FromBytes(copy.copy_id()).value(),
                          .block_id = BlockId::FromBytes(block_id).value(),
                          .offset = offset,
-                         .length = ticket.byte_count,
-                         .disk_index = copy.disk_index()};
-  absl::StatusOr<std::string> bytes = co_await ReadPieceRange(
-      read_client_, cluster_.GetAddress(ticket.node), range, {.timeout = timeout});
+                         .length = length,
+                         .disk_index = copy.disk_index(),
+                         .max_wait = max_wait};
+  return ReadCopy(
+      shared_.read_costs.StartRead(cluster_.topology(), GetReadTarget(copy), length, Clock::now()),
+      copy, range, kMinCopyReadTimeout + expected_time);
+}
+
+Task<absl::StatusOr<PieceBytes>> Backend::ReadCopy(ReadCostModel::Ticket ticket,
+                                                   proto::BlockCopy copy, PieceRange range,
+                                                   Duration timeout) {
+  absl::StatusOr<PieceBytes> bytes = co_await ReadPieceRange(
+      read_client_, cluster_.GetAddress(copy.node_id()), range, {.timeout = timeout});
   const bool is_bad_copy = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
-  shared_.read_costs.FinishRead(ticket, bytes.ok() || is_bad_copy, Clock::now());
+  ReadOutcome outcome;
+  if (bytes.ok() || is_bad_copy) outcome.kind = ReadOutcome::Kind::kServed;
+  if (bytes.ok()) outcome.disk_time = bytes->disk_time;
+  if (bytes.ok() && !bytes->bytes) outcome.kind = ReadOutcome::Kind::kDeclined;
+  shared_.read_costs.FinishRead(ticket, outcome, Clock::now());
   if (is_bad_copy) reporter_.RecordBadCopy(copy, bytes.status());
   // An absent copy has usually just been reclaimed.
   if (absl::IsDataLoss(bytes.status())) metrics().bad_copies.Increment();

@@ -10,8 +10,10 @@
 
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
+#include "client/node_client.h"
 #include "gateway/metrics.h"
 #include "gateway/options.h"
+#include "gateway/storage/decode_limiter.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/slice_cache.h"
@@ -31,6 +33,7 @@ struct SharedResources {
   ReadOptions reads;
   GatewayMetrics metrics;
   ReadCostModel read_costs;
+  DecodeLimiter decode_limiter;
   SliceCache slice_cache;
   BlockingPool digest_pool;
 };
@@ -53,6 +56,7 @@ class Backend {
   GatewayMetrics& metrics() { return shared_.metrics; }
   BlockingPool& digest_pool() { return shared_.digest_pool; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
+  DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
   WritePool& write_pool() { return write_pool_; }
@@ -63,13 +67,15 @@ class Backend {
   bool IsNodeKnown(NodeId node) const { return node < cluster_.topology().node_count(); }
 
   RackId GetRack(NodeId node) const { return cluster_.topology().rack_of(node); }
-  ReadEstimate EstimateRead(NodeId node, uint64_t byte_count, TimePoint now);
+  ReadEstimate EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count, TimePoint now);
 
   // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as
   // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`.
-  Task<absl::StatusOr<std::string>> StartCopyRead(std::string block_id, proto::BlockCopy copy,
-                                                  uint64_t offset, uint64_t length,
-                                                  Duration expected_time);
+  // `max_wait` is that of PieceRange.
+  Task<absl::StatusOr<PieceBytes>> StartCopyRead(const std::string& block_id,
+                                                 const proto::BlockCopy& copy, uint64_t offset,
+                                                 uint64_t length, Duration expected_time,
+                                                 Duration max_wait = {});
 
   // As Topology and ReplicaPlacer, but avoiding nodes on which a write has recently failed.
   bool CanStore(NodeId node, uint64_t length) const;
@@ -90,9 +96,9 @@ class Backend {
   size_t CountAliveNodes() const;
   const ReplicaPlacer& GetPlacer();
   std::vector<NodeId> ListRecentlyFailedNodes();
-  Task<absl::StatusOr<std::string>> ReadCopy(ReadCostModel::Ticket ticket, std::string block_id,
-                                             proto::BlockCopy copy, uint64_t offset,
-                                             Duration timeout);
+  ReadTarget GetReadTarget(const proto::BlockCopy& copy) const;
+  Task<absl::StatusOr<PieceBytes>> ReadCopy(ReadCostModel::Ticket ticket, proto::BlockCopy copy,
+                                            PieceRange range, Duration timeout);
   Task<void> MaintainConnections();
 
   const Executor executor_;

@@ -8,82 +8,116 @@ namespace {
 
 // The round trip and the node's own work.
 constexpr Duration kBaseLatency = 1ms;
-// The cost of a node that has missed heartbeats or failed a read, and how long a failure counts.
+// The cost of a source that is out of service or has failed a read, and how long a failure counts.
 constexpr Duration kSuspectCost = 2s;
 constexpr Duration kSuspectPeriod = 2s;
 
 constexpr double kSampleWeight = 0.2;
 constexpr double kMaxSlowdown = 30;
-constexpr Duration kSlowdownDecayTime = 5s;
+constexpr Duration kDecayTime = 5s;
+
+Duration GetServiceTime(const ReadTarget& target, uint64_t byte_count) {
+  if (target.disk_bytes_per_s <= 0) return {};
+  return FromSeconds(target.access_seconds +
+                     (static_cast<double>(byte_count) / target.disk_bytes_per_s));
+}
 
 }  // namespace
 
-double ReadCostModel::LinkLoad::GetSlowdown(TimePoint now) const {
-  const double age = std::max(0.0, ToSeconds(now - slowdown_time));
-  return 1 + ((slowdown - 1) * std::exp(-age / ToSeconds(kSlowdownDecayTime)));
+double ReadCostModel::DecayingAverage::Get(TimePoint now) const {
+  return value_ * std::exp(-std::max(0.0, ToSeconds(now - time_)) / ToSeconds(kDecayTime));
 }
 
-void ReadCostModel::LinkLoad::RecordSlowdown(double sample, TimePoint now) {
-  // A short read can pass a slow link within a shaper's burst, which says nothing of a long one.
-  slowdown = std::lerp(GetSlowdown(now), std::clamp(sample, 1.0, kMaxSlowdown), kSampleWeight);
-  slowdown_time = now;
+void ReadCostModel::DecayingAverage::Add(double sample, TimePoint now) {
+  value_ = std::lerp(Get(now), sample, kSampleWeight);
+  time_ = now;
 }
 
-Duration ReadCostModel::ModelRead(const Topology& topology, NodeId node, uint64_t byte_count) {
+ReadCostModel::Ticket ReadCostModel::ModelRead(const Topology& topology, const ReadTarget& target,
+                                               uint64_t byte_count, TimePoint now) {
   nodes_.resize(std::max(nodes_.size(), topology.node_count()));
   uplinks_.resize(std::max(uplinks_.size(), topology.rack_count()));
   const auto get_drain_seconds = [&](const LinkLoad& load, LinkId link) {
     return static_cast<double>(load.pending_bytes + byte_count) / topology.link_rate(link);
   };
-  const RackId rack = topology.rack_of(node);
-  return kBaseLatency +
-         FromSeconds(std::max(get_drain_seconds(nodes_[node].link, GetNodeOutLink(node)),
-                              get_drain_seconds(uplinks_[rack], GetUplinkOut(rack))));
+  const RackId rack = topology.rack_of(target.node);
+  const double link_seconds =
+      std::max(get_drain_seconds(nodes_[target.node].link, GetNodeOutLink(target.node)),
+               get_drain_seconds(uplinks_[rack], GetUplinkOut(rack)));
+  const DiskLoad& disk = GetDiskLoad(target);
+  return {.target = target,
+          .rack = rack,
+          .byte_count = byte_count,
+          .start_time = now,
+          .modelled_link_time = kBaseLatency + FromSeconds(link_seconds),
+          .modelled_disk_time = std::max(disk.pending_time, disk.busy_until - now) +
+                                GetServiceTime(target, byte_count)};
 }
 
-ReadEstimate ReadCostModel::EstimateRead(const Topology& topology, NodeId node, uint64_t byte_count,
-                                         TimePoint now) {
+ReadEstimate ReadCostModel::EstimateRead(const Topology& topology, const ReadTarget& target,
+                                         uint64_t byte_count, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const Duration modelled_time = ModelRead(topology, node, byte_count);
-  const NodeLoad& load = nodes_[node];
-  const double slowdown =
-      std::max(load.link.GetSlowdown(now), uplinks_[topology.rack_of(node)].GetSlowdown(now));
-  const Duration transfer_time = FromSeconds(ToSeconds(modelled_time) * slowdown);
-  Duration delay = load.link.pending_bytes > 0 ? now - load.silent_since : Duration::zero();
-  if (!topology.node_state(node).alive || now < load.suspect_until) delay += kSuspectCost;
+  const Ticket read = ModelRead(topology, target, byte_count, now);
+  const NodeLoad& node = nodes_[target.node];
+  const DiskLoad& disk = GetDiskLoad(target);
+  const double slowdown = 1 + std::max(node.link.excess_fraction.Get(now),
+                                       uplinks_[read.rack].excess_fraction.Get(now));
+  const Duration transfer_time =
+      read.modelled_disk_time + FromSeconds((ToSeconds(read.modelled_link_time) * slowdown) +
+                                            std::max(0.0, disk.excess_seconds.Get(now)));
+  Duration delay = disk.pending_count > 0 ? now - disk.silent_since : Duration::zero();
+  // One silent disk says nothing about the others.
+  if (node.pending_disk_count > 1) delay = std::max(delay, now - node.silent_since);
+  if (!topology.node_state(target.node).alive || !target.is_disk_serving ||
+      now < disk.suspect_until) {
+    delay += kSuspectCost;
+  }
   return {.transfer_time = transfer_time, .cost = std::max(transfer_time, delay)};
 }
 
-ReadCostModel::Ticket ReadCostModel::StartRead(const Topology& topology, NodeId node,
+ReadCostModel::Ticket ReadCostModel::StartRead(const Topology& topology, const ReadTarget& target,
                                                uint64_t byte_count, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const Ticket ticket{.node = node,
-                      .rack = topology.rack_of(node),
-                      .byte_count = byte_count,
-                      .start_time = now,
-                      .modelled_time = ModelRead(topology, node, byte_count)};
-  NodeLoad& load = nodes_[node];
-  if (load.link.pending_bytes == 0) load.silent_since = now;
-  load.link.pending_bytes += byte_count;
+  const Ticket ticket = ModelRead(topology, target, byte_count, now);
+  NodeLoad& node = nodes_[target.node];
+  DiskLoad& disk = GetDiskLoad(target);
+  if (disk.pending_count++ == 0) {
+    disk.silent_since = now;
+    if (++node.pending_disk_count <= 2) node.silent_since = now;
+  }
+  disk.pending_time += GetServiceTime(target, byte_count);
+  node.link.pending_bytes += byte_count;
   uplinks_[ticket.rack].pending_bytes += byte_count;
   return ticket;
 }
 
-void ReadCostModel::FinishRead(const Ticket& ticket, bool has_answered, TimePoint now) {
+void ReadCostModel::FinishRead(const Ticket& ticket, const ReadOutcome& outcome, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  NodeLoad& load = nodes_[ticket.node];
+  NodeLoad& node = nodes_[ticket.target.node];
   LinkLoad& uplink = uplinks_[ticket.rack];
-  load.link.pending_bytes -= ticket.byte_count;
+  DiskLoad& disk = GetDiskLoad(ticket.target);
+  node.link.pending_bytes -= ticket.byte_count;
   uplink.pending_bytes -= ticket.byte_count;
-  if (!has_answered) {
-    load.suspect_until = now + kSuspectPeriod;
+  disk.pending_time -= GetServiceTime(ticket.target, ticket.byte_count);
+  if (--disk.pending_count == 0) --node.pending_disk_count;
+  if (outcome.kind == ReadOutcome::Kind::kFailed) {
+    disk.suspect_until = now + kSuspectPeriod;
     return;
   }
-  load.silent_since = now;
-  load.suspect_until = {};
-  const double slowdown = ToSeconds(now - ticket.start_time) / ToSeconds(ticket.modelled_time);
-  load.link.RecordSlowdown(slowdown, now);
-  uplink.RecordSlowdown(slowdown, now);
+  node.silent_since = now;
+  if (outcome.kind == ReadOutcome::Kind::kDeclined) {
+    disk.busy_until = now + outcome.disk_time;
+    return;
+  }
+  disk.silent_since = now;
+  disk.suspect_until = {};
+  disk.excess_seconds.Add(ToSeconds(outcome.disk_time - ticket.modelled_disk_time), now);
+  // A short read can pass a slow link within a shaper's burst, which says nothing of a long one.
+  const double slowdown = std::clamp(
+      ToSeconds(now - ticket.start_time - outcome.disk_time) / ToSeconds(ticket.modelled_link_time),
+      1.0, kMaxSlowdown);
+  node.link.excess_fraction.Add(slowdown - 1, now);
+  uplink.excess_fraction.Add(slowdown - 1, now);
 }
 
 }  // namespace stripeline::gateway

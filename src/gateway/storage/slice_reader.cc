@@ -1,6 +1,7 @@
 #include "gateway/storage/slice_reader.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <utility>
@@ -25,9 +26,14 @@ constexpr double kMaxSplitCostFraction = 0.75;
 constexpr int kMaxProbeCostFactor = 4;
 // A damaged copy may still be intact in this range, so it is the last choice.
 constexpr Duration kDamagedCopyCost = 3s;
+// What asking another replica costs after a disk has declined.
+constexpr Duration kRedirectCost = 1ms;
+// A read that has waited this long, or whose copy costs this much, decodes whatever the limit.
+constexpr Duration kMaxCostWithoutDecode = 1s;
 constexpr Duration kMinRefreshInterval = 20ms;
 constexpr Duration kMaxRefreshInterval = 1s;
 constexpr Duration kDecodeMemoryRetryDelay = 5ms;
+constexpr Duration kDecodeLimitRetryDelay = 50ms;
 // The read fails once this has passed and no request is pending that is still on time.
 constexpr Duration kReadTimeout = 15s;
 
@@ -36,6 +42,8 @@ struct Source {
   const proto::BlockRecord* piece = nullptr;
   const proto::BlockCopy* copy = nullptr;
   ReadEstimate estimate;
+  // How much longer the next best copy would take, or 0 if this one must not decline.
+  Duration max_wait{};
 };
 
 // The requests that would complete the read: one to a copy of the block, or some to other pieces.
@@ -151,14 +159,23 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Returns the cheapest copy of `piece` that has not been asked yet.
   std::optional<Source> ChooseCopy(const proto::BlockRecord& piece, TimePoint now) const {
     std::optional<Source> best;
+    std::optional<Duration> second_cost;
     for (const proto::BlockCopy& copy : piece.copies()) {
       if (requests_.contains(copy.copy_id()) || !backend_.IsNodeKnown(copy.node_id())) continue;
-      ReadEstimate estimate = backend_.EstimateRead(copy.node_id(), GetLengthIn(piece), now);
+      ReadEstimate estimate = backend_.EstimateRead(copy, GetLengthIn(piece), now);
       if (backend_.read_options().random_replica_choice) {
         estimate.cost = (RawId::Generate().low % 1000) * 1ns;
       }
       if (copy.state() == proto::COPY_DAMAGED) estimate.cost += kDamagedCopyCost;
+      if (best) {
+        const Duration higher_cost = std::max(estimate.cost, best->estimate.cost);
+        second_cost = std::min(second_cost.value_or(higher_cost), higher_cost);
+      }
       if (!best || estimate.cost < best->estimate.cost) best = Source{&piece, &copy, estimate};
+    }
+    if (second_cost && backend_.read_options().redirect_reads &&
+        !declined_copy_ids_.contains(best->copy->copy_id())) {
+      best->max_wait = *second_cost - best->estimate.cost + kRedirectCost;
     }
     return best;
   }
@@ -181,9 +198,17 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return decode;
   }
 
+  // Returns whether a copy of the block itself is still expected to answer soon.
+  bool IsDecodeOptional(const std::optional<Source>& direct, TimePoint now) const {
+    if (direct && direct->estimate.cost < kMaxCostWithoutDecode) return true;
+    return GetLateTimeOf(block()) != TimePoint() && now - start_time_ < kMaxCostWithoutDecode;
+  }
+
   std::optional<Alternative> ChooseAlternative(TimePoint now) const {
     const std::optional<Source> direct = ChooseCopy(block(), now);
-    std::optional<Alternative> decode = PlanDecode(now);
+    const bool may_decode =
+        decode_memory_ || !IsDecodeOptional(direct, now) || backend_.decode_limiter().CanDecode();
+    std::optional<Alternative> decode = may_decode ? PlanDecode(now) : std::nullopt;
     if (!direct) return decode;
     if (!decode || decode->cost >= direct->estimate.cost) {
       return Alternative{.sources = {*direct}, .cost = direct->estimate.cost};
@@ -197,6 +222,10 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Sends more requests if they are due, and returns when to decide again.
   TimePoint StartAlternative(TimePoint now) {
     const std::optional<Alternative> alternative = ChooseAlternative(now);
+    if (!alternative && location_->stripe && IsDecodeOptional(std::nullopt, now) &&
+        !backend_.decode_limiter().CanDecode()) {
+      return now + kDecodeLimitRetryDelay;
+    }
     if (!alternative) return StartRefresh(now, /*with_block=*/true);
     const bool lacks_stripe = !block().stripe_id().empty() && !location_->stripe;
     if (lacks_stripe && alternative->cost > kSlowReadCost) {
@@ -210,6 +239,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (alternative->is_decode && !decode_memory_) {
       decode_memory_ = backend_.decode_budget().TryAcquire(kStripePieceCount * length_);
       if (!decode_memory_) return now + kDecodeMemoryRetryDelay;
+      if (IsDecodeOptional(ChooseCopy(block(), now), now)) backend_.decode_limiter().RecordDecode();
     }
     if (is_hedge) backend_.metrics().hedged_reads.Increment();
     for (const Source& source : alternative->sources) StartRequest(source, now);
@@ -221,22 +251,26 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     const Duration late_delay = (kLateFactor * source.estimate.transfer_time) + kLateMargin;
     const TimePoint late_time = now + (backend_.read_options().hedging ? late_delay : kReadTimeout);
     requests_[source.copy->copy_id()] = {.block_id = block_id, .late_time = late_time};
-    Spawn(backend_.executor(),
-          AwaitRequest(shared_from_this(), source.copy->copy_id(),
-                       backend_.StartCopyRead(block_id, *source.copy, offset_,
-                                              GetLengthIn(*source.piece), late_delay)));
+    Spawn(backend_.executor(), AwaitRequest(shared_from_this(), source.copy->copy_id(),
+                                            backend_.StartCopyRead(block_id, *source.copy, offset_,
+                                                                   GetLengthIn(*source.piece),
+                                                                   late_delay, source.max_wait)));
   }
 
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
-                                 Task<absl::StatusOr<std::string>> read) {
-    absl::StatusOr<std::string> bytes = co_await std::move(read);
+                                 Task<absl::StatusOr<PieceBytes>> read) {
+    absl::StatusOr<PieceBytes> result = co_await std::move(read);
     if (self->is_released_) co_return;
     Request& request = self->requests_.at(copy_id);
     request.is_pending = false;
-    if (bytes.ok()) {
-      self->received_.try_emplace(request.block_id, *std::move(bytes));
-    } else {
-      self->last_error_ = bytes.status();
+    if (!result.ok()) {
+      self->last_error_ = result.status();
+    } else if (result->bytes) {
+      self->received_.try_emplace(request.block_id, *std::move(result->bytes));
+    } else if (self->declined_copy_ids_.insert(copy_id).second) {
+      // It remains a choice, at the cost that it has reported.
+      self->backend_.metrics().redirected_reads.Increment();
+      self->requests_.erase(copy_id);
     }
     self->changed_.NotifyAll();
   }
@@ -290,6 +324,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 
   absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
   absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
+  absl::flat_hash_set<std::string> declined_copy_ids_;
   std::optional<Semaphore::Permit> decode_memory_;
   absl::Status last_error_ = absl::UnavailableError("no holder has answered");
   Condition changed_;
@@ -310,9 +345,9 @@ bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t len
   std::vector<std::pair<Duration, RackId>> halves;
   for (const proto::BlockCopy& copy : block.copies()) {
     if (copy.state() == proto::COPY_DAMAGED || !backend.IsNodeKnown(copy.node_id())) continue;
-    whole_cost = std::min(whole_cost, backend.EstimateRead(copy.node_id(), length, now).cost);
+    whole_cost = std::min(whole_cost, backend.EstimateRead(copy, length, now).cost);
     if (whole_cost <= kSlowReadCost) return false;
-    halves.emplace_back(backend.EstimateRead(copy.node_id(), length / 2, now).cost,
+    halves.emplace_back(backend.EstimateRead(copy, length / 2, now).cost,
                         backend.GetRack(copy.node_id()));
   }
   std::ranges::sort(halves);
@@ -324,6 +359,7 @@ bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t len
 Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
                                             uint64_t offset, uint64_t length) {
+  backend.decode_limiter().RecordRead();
   const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
   absl::StatusOr<std::string> bytes = co_await read->Run();
   read->Release();

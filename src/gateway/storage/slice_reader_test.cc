@@ -46,7 +46,8 @@ class SliceReaderTest : public testing::Test {
   // Reads piece 0, whose link is `slowdown` times slower than the others. Returns the indexes of
   // the pieces that were requested.
   std::vector<int> ReadFirstPiece(double slowdown) {
-    view_.mutable_nodes(0)->mutable_declaration()->set_link_bytes_per_second(kNodeRate / slowdown);
+    view_.mutable_nodes(0)->mutable_declaration()->set_link_bytes_per_second(
+        view_.nodes(1).declaration().link_bytes_per_second() / slowdown);
     backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
     loop_.Run(backend_->Start());
     const auto location = std::make_shared<BlockLocation>(stripe_.pieces(0), stripe_);
@@ -59,6 +60,33 @@ class SliceReaderTest : public testing::Test {
     requested_indexes_.pop_back();
     return requested_indexes_;
   }
+
+  // Reads a block with replicas on nodes 0 to 2, whose disks are busy for `busy_us`. Returns the
+  // nodes that were asked.
+  std::vector<int> ReadReplicas(std::vector<uint32_t> busy_us) {
+    busy_us_ = std::move(busy_us);
+    proto::BlockRecord block = stripe_.pieces(0);
+    block.clear_stripe_id();
+    for (const int node : {1, 2}) *block.add_copies() = stripe_.pieces(node).copies(0);
+    backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
+    loop_.Run(backend_->Start());
+    const auto location = std::make_shared<BlockLocation>(block);
+    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
+    return requested_indexes_;
+  }
+
+  void ExhaustDecodeLimit() {
+    while (shared_.decode_limiter.CanDecode()) shared_.decode_limiter.RecordDecode();
+  }
+
+  // Makes every link so fast that a piece takes `seconds`.
+  void SetPieceSeconds(double seconds) {
+    for (proto::NodeRecord& node : *view_.mutable_nodes()) {
+      node.mutable_declaration()->set_link_bytes_per_second(kChunkBytes / seconds);
+    }
+  }
+
+  void StopNode(int node) { view_.mutable_statuses(node)->set_alive(false); }
 
  private:
   static std::vector<std::string> EncodePayloads() {
@@ -123,9 +151,14 @@ class SliceReaderTest : public testing::Test {
                                                             ServerCall& call) {
     const uint64_t index = CopyId::FromBytes(request.copy_id())->low();
     requested_indexes_.push_back(static_cast<int>(index));
-    call.response_payload = payloads_[index];
     proto::ReadPieceResponse response;
-    response.set_chunk_checksums(ComputeChunkChecksums(BlockId(1, index), 0, payloads_[index]));
+    if (request.max_wait_us() > 0 && busy_us_.at(index) > request.max_wait_us()) {
+      response.set_busy_us(busy_us_[index]);
+      co_return response;
+    }
+    const BlockId block_id = BlockId::FromBytes(request.block_id()).value();
+    call.response_payload = payloads_[block_id.low()];
+    response.set_chunk_checksums(ComputeChunkChecksums(block_id, 0, call.response_payload));
     co_return response;
   }
 
@@ -133,6 +166,7 @@ class SliceReaderTest : public testing::Test {
   proto::StripeDetail stripe_;
   proto::ClusterView view_;
   std::vector<int> requested_indexes_;
+  std::vector<uint32_t> busy_us_;
   const KeyPair authority_ = CreateCertificateAuthority().value();
   ClusterConfig config_;
   prometheus::Registry registry_;
@@ -160,6 +194,27 @@ TEST_F(SliceReaderTest, ADecodeDoesNotProbeACopyThatCostsOverFourTimesAsMuch) {
   const std::vector<int> indexes = ReadFirstPiece(/*slowdown=*/41);
   EXPECT_THAT(indexes, SizeIs(kDataPieceCount));
   EXPECT_THAT(indexes, Not(Contains(0)));
+}
+
+TEST_F(SliceReaderTest, ABusyDiskSendsTheReadToAnotherReplica) {
+  EXPECT_THAT(ReadReplicas({50'000, 0, 0}), ElementsAre(0, 1));
+}
+
+TEST_F(SliceReaderTest, TheLeastBusyDiskServesTheReadIfAllAreBusy) {
+  EXPECT_THAT(ReadReplicas({100'000'000, 10'000'000, 100'000'000}), ElementsAre(0, 1, 2, 1));
+}
+
+TEST_F(SliceReaderTest, TheDecodeLimitKeepsAReadOnItsSlowCopy) {
+  ExhaustDecodeLimit();
+  SetPieceSeconds(0.01);
+  EXPECT_THAT(ReadFirstPiece(/*slowdown=*/90), ElementsAre(0));
+}
+
+TEST_F(SliceReaderTest, TheDecodeLimitDoesNotApplyWithoutAUsableCopy) {
+  ExhaustDecodeLimit();
+  SetPieceSeconds(0.01);
+  StopNode(0);
+  EXPECT_THAT(ReadFirstPiece(/*slowdown=*/1), SizeIs(testing::Ge(kDataPieceCount)));
 }
 
 }  // namespace

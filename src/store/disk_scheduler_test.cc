@@ -1,0 +1,173 @@
+#include "store/disk_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <list>
+#include <map>
+
+namespace stripeline {
+namespace {
+
+constexpr DiskSpeed kHardDisk = {.access_time = 8ms, .bytes_per_s = 200e6};
+constexpr DiskSpeed kFlash = {.access_time = 100us, .bytes_per_s = 2e9};
+
+// Threads that each issue one request after another, to a disk that serves them in order.
+class DiskSimulation {
+ public:
+  DiskSimulation(DiskSpeed actual, std::optional<DiskSpeed> declared, double archival_share)
+      : actual_(actual), scheduler_(declared, archival_share) {}
+
+  void AddThread(IoClass io_class, DiskOperation operation, uint64_t bytes) {
+    DiskRequest& request = requests_.emplace_back(DiskRequest{
+        .io_class = io_class, .operation = operation, .descriptor = next_file_++, .bytes = bytes});
+    scheduler_.AddJob(io_class);
+    scheduler_.Add(request, now_);
+    waiting_.push_back(&request);
+  }
+
+  // Returns the fraction of `duration` for which the disk served each class.
+  std::map<IoClass, double> Run(Duration duration) {
+    std::map<IoClass, double> fractions;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += kStep) {
+      if (!in_flight_.empty() && now_ >= service_start_ + GetServiceTime(*in_flight_.front())) {
+        FinishRequest();
+      }
+      waiting_.remove_if([&](DiskRequest* request) {
+        if (scheduler_.GetStartTime(*request, now_) > now_) return false;
+        scheduler_.Start(*request, now_);
+        if (in_flight_.empty()) service_start_ = now_;
+        in_flight_.push_back(request);
+        return true;
+      });
+      max_background_count_ = std::max(
+          max_background_count_, std::ranges::count_if(in_flight_, [](const DiskRequest* request) {
+            return IsBackground(request->io_class);
+          }));
+      if (in_flight_.empty()) continue;
+      fractions[in_flight_.front()->io_class] += ToSeconds(kStep) / ToSeconds(duration);
+    }
+    return fractions;
+  }
+
+  const DiskScheduler& scheduler() const { return scheduler_; }
+  TimePoint now() const { return now_; }
+  ptrdiff_t max_background_count() const { return max_background_count_; }
+  size_t in_flight_count() const { return in_flight_.size(); }
+
+ private:
+  static constexpr Duration kStep = 50us;
+
+  Duration GetServiceTime(const DiskRequest& request) const {
+    return actual_.EstimateTime(request.bytes, request.is_sequential);
+  }
+
+  void FinishRequest() {
+    DiskRequest& request = *in_flight_.front();
+    in_flight_.pop_front();
+    service_start_ = now_;
+    scheduler_.Finish(request, /*has_succeeded=*/true, now_);
+    if (IsBackground(request.io_class)) request.offset += request.bytes;
+    scheduler_.Add(request, now_);
+    waiting_.push_back(&request);
+  }
+
+  const DiskSpeed actual_;
+  DiskScheduler scheduler_;
+  TimePoint now_ = TimePoint() + 1h;
+  TimePoint service_start_;
+  int next_file_ = 0;
+  std::deque<DiskRequest> requests_;
+  std::list<DiskRequest*> waiting_;
+  std::deque<DiskRequest*> in_flight_;
+  ptrdiff_t max_background_count_ = 0;
+};
+
+TEST(DiskSchedulerTest, ArchivalGetsItsShareAndAtMostATenthMoreInAnyWindow) {
+  const DiskSpeed slow = {.access_time = 24ms, .bytes_per_s = 70e6};
+  for (const DiskSpeed& actual : {kHardDisk, slow, kFlash}) {
+    for (const DiskOperation operation : {DiskOperation::kUncachedRead, DiskOperation::kUpdate}) {
+      DiskSimulation disk(actual,
+                          actual.access_time > 1ms ? std::optional(kHardDisk) : std::nullopt, 0.3);
+      disk.AddThread(IoClass::kArchival, operation,
+                     operation == DiskOperation::kUpdate ? 0 : 1'000'000);
+      EXPECT_LE(disk.Run(5s)[IoClass::kArchival], 0.33);
+      EXPECT_NEAR(disk.Run(5s)[IoClass::kArchival], 0.3, 0.01);
+    }
+  }
+}
+
+TEST(DiskSchedulerTest, ADiskThatAnswersAtOnceIsChargedItsDeclaredTime) {
+  DiskSimulation disk(kFlash, kHardDisk, 0.5);
+  disk.AddThread(IoClass::kArchival, DiskOperation::kUncachedRead, 1'000'000);
+  EXPECT_NEAR(disk.Run(10s)[IoClass::kArchival], 0.05, 0.005);
+}
+
+TEST(DiskSchedulerTest, ASaturatedDiskServesClassesInOrderAndStarvesNone) {
+  DiskSimulation disk(kHardDisk, kHardDisk, 1);
+  for (const IoClass io_class : {IoClass::kScrub, IoClass::kArchival, IoClass::kRepair}) {
+    disk.AddThread(io_class, DiskOperation::kUncachedRead, 1'600'000);
+  }
+  EXPECT_GT(disk.Run(10s)[IoClass::kRepair], 0.8);
+
+  disk.AddThread(IoClass::kCustomerWrite, DiskOperation::kUpdate, 0);
+  for (int count = 0; count < 4; ++count) {
+    disk.AddThread(IoClass::kCustomerRead, DiskOperation::kRead, 100'000);
+  }
+  std::map<IoClass, double> fractions = disk.Run(20s);
+  EXPECT_GT(fractions[IoClass::kCustomerRead], 0.5);
+  EXPECT_GT(fractions[IoClass::kCustomerWrite], 0.1);
+  EXPECT_GT(fractions[IoClass::kRepair], 0.1);
+  EXPECT_GT(fractions[IoClass::kArchival], 0.06);
+  EXPECT_GT(fractions[IoClass::kScrub], 0.03);
+  EXPECT_EQ(disk.max_background_count(), 1);
+}
+
+TEST(DiskSchedulerTest, WritesOverlapOnFlashButNotOnAHardDisk) {
+  for (const auto& [speed, expected_count] : {std::pair(kFlash, 6), std::pair(kHardDisk, 1)}) {
+    DiskSimulation disk(speed, speed, 1);
+    for (int count = 0; count < 6; ++count) {
+      disk.AddThread(IoClass::kCustomerWrite, DiskOperation::kUpdate, 0);
+    }
+    disk.Run(50us);
+    EXPECT_EQ(disk.in_flight_count(), expected_count);
+  }
+}
+
+TEST(DiskSchedulerTest, ReportsTheWaitOfAReadAndAStall) {
+  DiskSimulation disk({.access_time = 1h}, kHardDisk, 1);
+  EXPECT_EQ(disk.scheduler().EstimateReadWait(disk.now()), 0s);
+  disk.AddThread(IoClass::kArchival, DiskOperation::kUpdate, 0);
+  disk.Run(2ms);
+  EXPECT_EQ(disk.scheduler().EstimateReadWait(disk.now()), 6ms);
+  disk.Run(998ms);
+  EXPECT_EQ(disk.scheduler().EstimateReadWait(disk.now()), 500ms);
+  EXPECT_EQ(disk.scheduler().GetStallTime(disk.now()), 1s);
+}
+
+TEST(DiskSpeedMeterTest, MeasuresUncachedReadsAndIgnoresOutliers) {
+  DiskSpeedMeter meter(std::nullopt);
+  for (int count = 0; count < 30; ++count) {
+    const Duration delay = count % 4 == 0 ? 500ms : 0ms;
+    meter.RecordRead(16'384, /*is_sequential=*/false, /*is_uncached=*/true, 8ms + delay);
+    meter.RecordRead(1'000'000, /*is_sequential=*/true, /*is_uncached=*/true, 5ms + delay);
+    meter.RecordRead(16'384, /*is_sequential=*/false, /*is_uncached=*/false, 10us);
+  }
+  EXPECT_NEAR(ToSeconds(meter.speed().access_time), 0.008, 1e-6);
+  EXPECT_NEAR(meter.speed().bytes_per_s, 200e6, 1);
+}
+
+TEST(DiskSpeedMeterTest, ADeclaredSpeedHoldsUnlessTheDiskIsFarSlower) {
+  DiskSpeedMeter meter(kHardDisk);
+  for (const auto& [time, expected_rate] :
+       {std::pair(1ms, 200e6), std::pair(100ms, 20e6), std::pair(15ms, 200e6)}) {
+    for (int count = 0; count < 10; ++count) {
+      meter.RecordRead(400'000, /*is_sequential=*/false, /*is_uncached=*/false, time);
+    }
+    EXPECT_NEAR(meter.speed().bytes_per_s, expected_rate, 1e3);
+  }
+}
+
+}  // namespace
+}  // namespace stripeline
