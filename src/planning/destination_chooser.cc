@@ -44,7 +44,7 @@ DestinationChooser::DestinationChooser(const CostModel& costs, uint64_t seed)
 }
 
 double DestinationChooser::GetTypicalPrice() const {
-  return rack_prices_[std::min(kTypicalRank, rack_prices_.size() - 1)].first;
+  return rack_prices_[std::min(kTypicalRank, rack_prices_.size() - 1)].price;
 }
 
 void DestinationChooser::SetChains(const Plan& plan) {
@@ -87,7 +87,7 @@ void DestinationChooser::AddRackSample() {
     const double fraction = random.DrawFraction();
     const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
     const double price = costs_->GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
-    rack_prices_.emplace_back(price * (1 + (kTieFraction * fraction)), rack);
+    rack_prices_.push_back({.price = price * (1 + (kTieFraction * fraction)), .rack = rack});
   }
 }
 
@@ -96,11 +96,29 @@ RackId DestinationChooser::GetRankedRack(size_t rank) {
   if (rank >= rack_prices_.size()) return kNoRack;
   if (rank >= sorted_count_) {
     const size_t count = std::min(std::max(kFirstSortCount, 4 * rank), rack_prices_.size());
-    std::partial_sort(rack_prices_.begin() + static_cast<ptrdiff_t>(sorted_count_),
-                      rack_prices_.begin() + static_cast<ptrdiff_t>(count), rack_prices_.end());
+    const std::span unsorted = std::span(rack_prices_).subspan(sorted_count_);
+    std::ranges::partial_sort(unsorted,
+                              unsorted.begin() + static_cast<ptrdiff_t>(count - sorted_count_), {},
+                              &PricedRack::price);
     sorted_count_ = count;
   }
-  return rack_prices_[rank].second;
+  return rack_prices_[rank].rack;
+}
+
+DestinationChooser::PricedRacks DestinationChooser::ListRacks(uint64_t length) {
+  const Topology& topology = costs_->topology();
+  const auto can_store = [&](NodeId node) { return topology.CanStore(node, length); };
+  PricedRacks racks;
+  size_t slot_count = 0;  // Of the racks after those of three parities.
+  for (size_t rank = 0; slot_count <= kStripeBlockCount; ++rank) {
+    const RackId rack = GetRankedRack(rank);
+    if (rack == kNoRack) break;
+    if (std::ranges::none_of(topology.nodes_in_rack(rack), can_store)) continue;
+    racks.push_back(rack_prices_[rank]);
+    if (racks.size() < kStripeParityCount) continue;
+    slot_count += CountRackSlots(topology, rack, costs_->max_pieces_per_rack());
+  }
+  return racks;
 }
 
 DestinationChooser::PricedNodes DestinationChooser::ListNodes(

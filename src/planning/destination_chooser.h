@@ -25,6 +25,8 @@ class PieceOccupancy {
   bool HasParity(RackId rack) const;
   int CountPieces(RackId rack) const;
 
+  const Topology& topology() const { return *topology_; }
+
  private:
   const Topology* topology_;
   absl::InlinedVector<NodeId, kStripePieceCount> nodes_;
@@ -39,6 +41,11 @@ struct PricedNode {
   double price = 0;  // Per byte.
 };
 
+struct PricedRack {
+  double price = 0;  // Per byte, on its incoming uplink and a typical node.
+  RackId rack = kNoRack;
+};
+
 // Chooses nodes for new pieces by the price of their incoming links and by free space. Looks at
 // bounded samples of the racks and of a rack's nodes, and at more only if those are full. Borrows
 // `costs`.
@@ -46,6 +53,7 @@ class DestinationChooser {
  public:
   static constexpr size_t kSampleNodeCount = 8;
   using PricedNodes = absl::InlinedVector<PricedNode, kSampleNodeCount>;
+  using PricedRacks = absl::InlinedVector<PricedRack, kStripePieceCount>;
 
   DestinationChooser(const CostModel& costs, uint64_t seed);
 
@@ -53,6 +61,10 @@ class DestinationChooser {
 
   // Returns what a byte is likely to cost on the incoming links of a destination in another rack.
   double GetTypicalPrice() const;
+
+  // Returns the cheapest racks that can store `length` bytes, in order: enough for four parities,
+  // wherever the kept replicas are, if the cluster has that many.
+  PricedRacks ListRacks(uint64_t length);
 
   // Sets the bytes that nodes receive as hops, which count in the peak term.
   void SetChains(const Plan& plan);
@@ -86,7 +98,7 @@ class DestinationChooser {
   size_t sample_count_;
   size_t added_sample_count_ = 0;
   // The first `sorted_count_` are the cheapest, in order.
-  std::vector<std::pair<double, RackId>> rack_prices_;
+  std::vector<PricedRack> rack_prices_;
   size_t sorted_count_ = 0;
   std::vector<std::pair<NodeId, uint64_t>> hop_bytes_;
   std::span<const NodeId> excluded_;

@@ -8,7 +8,8 @@ namespace stripeline {
 
 void PieceMatcher::AddPiece(Options options) {
   const size_t new_piece = options_.size();
-  std::ranges::sort(options, {}, &PieceOption::cost);
+  // The cheapest option usually ends the search.
+  std::iter_swap(options.begin(), std::ranges::min_element(options, {}, &PieceOption::cost));
   options_.push_back(std::move(options));
   choices_.emplace_back();
 
@@ -20,7 +21,7 @@ void PieceMatcher::AddPiece(Options options) {
     for (const PieceOption& option : options_[piece]) {
       const int64_t cost = search.displacements[piece].cost + option.cost;
       // The earlier choices are optimal, so continuing a path never makes it cheaper.
-      if (cost >= search.end.cost) break;
+      if (cost >= search.end.cost) continue;
       TryOption({.cost = cost, .piece = piece, .option = &option}, search);
     }
   }
@@ -36,19 +37,24 @@ void PieceMatcher::TryOption(const Step& step, Search& search) const {
     return;
   }
   uint32_t rack_pieces = 0;
-  uint32_t node_pieces = 0;
+  uint32_t conflicting_pieces = 0;
   for (size_t piece = 0; piece < choices_.size(); ++piece) {
     if (choices_[piece].rack != option.rack) continue;
     rack_pieces |= 1U << piece;
-    if (option.node != kNoNode && choices_[piece].node == option.node) node_pieces = 1U << piece;
+    if ((option.node != kNoNode && choices_[piece].node == option.node) ||
+        (option.is_exclusive && choices_[piece].is_exclusive)) {
+      conflicting_pieces = 1U << piece;
+    }
   }
   const int rack_piece_count = std::popcount(rack_pieces) + fixed_->CountPieces(option.rack);
   const int64_t end_cost = step.cost + (rack_piece_count * crowding_cost_);
-  if (node_pieces == 0 && rack_piece_count < max_pieces_per_rack_ && end_cost < search.end.cost) {
+  if (conflicting_pieces == 0 &&
+      rack_piece_count < CountRackSlots(fixed_->topology(), option.rack, max_pieces_per_rack_) &&
+      end_cost < search.end.cost) {
     search.end = {.cost = end_cost, .piece = step.piece, .option = &option};
   }
   const uint32_t displaceable =
-      (node_pieces != 0 ? node_pieces : rack_pieces) & ~(1U << step.piece);
+      (conflicting_pieces != 0 ? conflicting_pieces : rack_pieces) & ~(1U << step.piece);
   for (uint32_t mask = displaceable; mask != 0; mask &= mask - 1) {
     const size_t piece = std::countr_zero(mask);
     const int64_t cost = step.cost - choices_[piece].cost;

@@ -18,13 +18,15 @@ struct PieceOption {
   NodeId node = kNoNode;  // kNoNode takes a slot of the rack and leaves the node open.
   RackId rack = kNoRack;  // kNoRack leaves both open.
   int64_t cost = 0;
+  // At most one piece takes such an option in each rack. Requires kNoNode.
+  bool is_exclusive = false;
 };
 
 // Chooses one option for each piece at the lowest total cost, with distinct nodes and at most
 // `max_pieces_per_rack` in a rack: a min-cost flow by successive shortest paths.
 class PieceMatcher {
  public:
-  static constexpr size_t kUsualOptionCount = 6;
+  static constexpr size_t kUsualOptionCount = 14;
   using Options = absl::InlinedVector<PieceOption, kUsualOptionCount>;
 
   // The pieces in `fixed`, which must outlive the matcher, take rack slots. Each piece in a rack
@@ -36,6 +38,7 @@ class PieceMatcher {
   // kNoRack, and none a node of `fixed`.
   void AddPiece(Options options);
 
+  size_t piece_count() const { return choices_.size(); }
   const PieceOption& GetChoice(size_t piece) const { return choices_[piece]; }
 
  private:

@@ -22,7 +22,10 @@ int64_t ComputeCost(const std::vector<PieceOption>& choices) {
     if (choice.rack == kNoRack) continue;
     const std::span earlier = std::span(choices).first(piece);
     const int64_t rack_count = std::ranges::count(earlier, choice.rack, &PieceOption::rack);
-    if (rack_count >= kRackLimit ||
+    const auto is_excluded_by = [&](const PieceOption& other) {
+      return choice.is_exclusive && other.is_exclusive && other.rack == choice.rack;
+    };
+    if (rack_count >= kRackLimit || std::ranges::any_of(earlier, is_excluded_by) ||
         (choice.node != kNoNode &&
          std::ranges::count(earlier, choice.node, &PieceOption::node) > 0)) {
       return kInfeasibleCost;
@@ -57,9 +60,11 @@ TEST(PieceMatcherTest, MatchesExhaustiveSearch) {
       options.push_back({.cost = 10 + draw_cost()});
       for (size_t count = 0; count < 3; ++count) {
         const auto node = static_cast<NodeId>(random.DrawIndex(topology.node_count()));
-        options.push_back({.node = random.DrawIndex(6) == 0 ? kNoNode : node,
+        const size_t kind = random.DrawIndex(6);
+        options.push_back({.node = kind < 3 ? kNoNode : node,
                            .rack = topology.rack_of(node),
-                           .cost = draw_cost()});
+                           .cost = draw_cost(),
+                           .is_exclusive = kind < 2});
       }
       matcher.AddPiece(options);
     }

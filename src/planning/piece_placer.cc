@@ -24,13 +24,12 @@ constexpr double kMinMoveCost = 400;
 // However expensive the links are, read speed is worth sending a parity to a neighbor in the rack.
 constexpr double kMaxNeighborParityCost = 300;
 constexpr double kMaxCost = 1e12;
+// Leaving a piece without a rack, which is tried again after the matching.
+constexpr auto kUnplacedCost = static_cast<int64_t>(16 * kMaxCost);
 
 // kSlowReadCost in reference prices for each byte of the longest block. A crossing between two
 // bottleneck uplinks costs 2, so moves for read speed happen only where uplinks have slack.
 constexpr double kSlowReadPrice = 0.5;
-
-// Another rack, and one more node than the stripe's other pieces can take in the parity's own.
-constexpr size_t kMaxParityOptionCount = 1 + kMaxPiecesPerRack;
 
 class PiecePlacer {
  public:
@@ -40,6 +39,7 @@ class PiecePlacer {
         plan_(plan),
         occupancy_(problem.topology()),
         read_weights_(problem),
+        destination_racks_(problem.destinations().ListRacks(problem.max_length())),
         cost_unit_(kSlowReadPrice * problem.destinations().reference_price() *
                    static_cast<double>(std::max<uint64_t>(problem.max_length(), 1)) /
                    kSlowReadCost) {
@@ -67,10 +67,17 @@ class PiecePlacer {
 
   // Returns false if a piece is left without a node.
   bool PlaceAll() {
-    const std::array<RackId, kStripeBlockCount> move_racks = MatchPieces();
+    const PieceRacks racks = MatchPieces();
+    for (size_t row = 0; row < kStripeParityCount; ++row) {
+      PlanOutput& output = plan_.outputs[row];
+      const RackId rack = racks[kStripeBlockCount + row];
+      if (output.node != kNoNode || rack == kNoRack) continue;
+      output.node = problem_.destinations().ChooseInRack(rack, output.length, true, occupancy_);
+      if (output.node != kNoNode) occupancy_.AddPiece(output.node, true);
+    }
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
-      if (plan_.kept[input].node != kNoNode || move_racks[input] == kNoRack) continue;
-      AddMove(input, problem_.destinations().ChooseInRack(move_racks[input], problem_.length(input),
+      if (plan_.kept[input].node != kNoNode || racks[input] == kNoRack) continue;
+      AddMove(input, problem_.destinations().ChooseInRack(racks[input], problem_.length(input),
                                                           false, occupancy_));
     }
     for (PlanOutput& output : plan_.outputs) {
@@ -87,57 +94,88 @@ class PiecePlacer {
   }
 
  private:
+  using PieceRacks = std::array<RackId, kStripePieceCount>;
+
   const Topology& topology() const { return problem_.topology(); }
 
   double ConvertPrice(double price, uint64_t length) const {
     return std::min(price * static_cast<double>(length) / cost_unit_, kMaxCost);
   }
 
-  // Assigns the kept replicas and the parities that stay in their chain's rack. Returns the rack
-  // that the matching reserved for each input's move, if any.
-  std::array<RackId, kStripeBlockCount> MatchPieces() {
-    const PieceOccupancy fixed = occupancy_;
-    PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(), kCrowdingCost);
-    absl::InlinedVector<size_t, kStripeParityCount> local_rows;
-    absl::InlinedVector<RackId, kStripeParityCount> local_racks;
+  // Returns for each row the node that computes it, if the row may stay in that node's rack.
+  std::array<NodeId, kStripeParityCount> FindLocalRows() const {
+    std::array<NodeId, kStripeParityCount> last_hops = {kNoNode, kNoNode, kNoNode, kNoNode};
     for (const Chain& chain : plan_.chains) {
       const size_t row = std::countr_zero(chain.rows);
       const RackId rack = topology().rack_of(chain.hops.back().node);
-      if (chain.end - chain.begin < problem_.max_length() || plan_.outputs[row].node != kNoNode ||
-          fixed.HasParity(rack) || std::ranges::count(local_racks, rack) > 0) {
-        continue;
+      if (chain.end - chain.begin == problem_.max_length() && !HasNodeInRack(last_hops, rack)) {
+        last_hops[row] = chain.hops.back().node;
       }
-      local_rows.push_back(row);
-      local_racks.push_back(rack);
-      matcher.AddPiece(ListParityOptions(chain.hops.back().node));
     }
+    return last_hops;
+  }
+
+  bool HasNodeInRack(std::span<const NodeId> nodes, RackId rack) const {
+    return std::ranges::any_of(
+        nodes, [&](NodeId node) { return node != kNoNode && topology().rack_of(node) == rack; });
+  }
+
+  // Assigns the kept replicas and the parities that stay in their chain's rack. Returns the rack
+  // that the matching reserved for each piece, if any.
+  PieceRacks MatchPieces() {
+    const PieceOccupancy fixed = occupancy_;
+    PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(), kCrowdingCost);
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
       matcher.AddPiece(ListKeptOptions(input));
     }
-    std::array<RackId, kStripeBlockCount> move_racks{};
-    for (size_t piece = 0; piece < local_rows.size() + kStripeBlockCount; ++piece) {
+    const bool are_parities_placed = plan_.outputs[0].node != kNoNode;
+    const std::array last_hops = FindLocalRows();
+    for (size_t row = 0; row < kStripeParityCount && !are_parities_placed; ++row) {
+      PieceMatcher::Options options = ListRemoteParityOptions(last_hops, row);
+      if (last_hops[row] != kNoNode) AddLocalParityOptions(last_hops[row], options);
+      matcher.AddPiece(std::move(options));
+    }
+    PieceRacks racks{};
+    racks.fill(kNoRack);
+    for (size_t piece = 0; piece < matcher.piece_count(); ++piece) {
       const PieceOption& choice = matcher.GetChoice(piece);
-      const bool is_parity = piece < local_rows.size();
-      if (is_parity) {
-        plan_.outputs[local_rows[piece]].node = choice.node;
-      } else {
-        plan_.kept[piece - local_rows.size()].node = choice.node;
-        move_racks[piece - local_rows.size()] = choice.rack;
-      }
+      const bool is_parity = piece >= kStripeBlockCount;
+      (is_parity ? plan_.outputs[piece - kStripeBlockCount].node : plan_.kept[piece].node) =
+          choice.node;
+      racks[piece] = choice.rack;
       if (choice.node != kNoNode) occupancy_.AddPiece(choice.node, is_parity);
     }
-    return move_racks;
+    return racks;
   }
 
-  PieceMatcher::Options ListParityOptions(NodeId last_hop) const {
+  PieceMatcher::Options ListRemoteParityOptions(std::span<const NodeId> last_hops,
+                                                size_t row) const {
+    const uint64_t length = problem_.max_length();
+    double send_cost = 0;
+    if (const NodeId hop = last_hops[row]; hop != kNoNode && !destination_racks_.empty()) {
+      const double price = costs_.GetPrice(GetNodeOutLink(hop)) +
+                           costs_.GetPrice(GetUplinkOut(topology().rack_of(hop)));
+      send_cost =
+          std::max(ConvertPrice(price, length),
+                   kMinRemoteParityCost - ConvertPrice(destination_racks_.front().price, length));
+    }
+    PieceMatcher::Options options;
+    for (const auto& [price, rack] : destination_racks_) {
+      if (HasNodeInRack(last_hops, rack)) continue;
+      options.push_back({.rack = rack,
+                         .cost = static_cast<int64_t>(send_cost + ConvertPrice(price, length)),
+                         .is_exclusive = true});
+    }
+    options.push_back({.cost = kUnplacedCost});
+    return options;
+  }
+
+  void AddLocalParityOptions(NodeId last_hop, PieceMatcher::Options& options) const {
     const uint64_t length = problem_.max_length();
     const RackId rack = topology().rack_of(last_hop);
     const double send_price = costs_.GetPrice(GetNodeOutLink(last_hop));
-    const double remote_cost = ConvertPrice(send_price + costs_.GetPrice(GetUplinkOut(rack)) +
-                                                problem_.destinations().GetTypicalPrice(),
-                                            length);
-    PieceMatcher::Options options = {
-        {.cost = static_cast<int64_t>(std::max(remote_cost, kMinRemoteParityCost))}};
+    // One more node than the stripe's other pieces can take in the rack.
+    const size_t max_count = options.size() + kMaxPiecesPerRack;
     if (topology().CanStore(last_hop, length)) {
       const double price = kDiskPassesPerNewCopy * costs_.GetDiskPrice(last_hop);
       options.push_back({.node = last_hop,
@@ -146,14 +184,13 @@ class PiecePlacer {
     }
 
     for (const auto& [node, price] : problem_.destinations().ListNodes(rack, length, occupancy_)) {
-      if (node == last_hop || options.size() == kMaxParityOptionCount) continue;
+      if (node == last_hop || options.size() == max_count) continue;
       const double disk_price = kDiskPassesPerNewCopy * costs_.GetDiskPrice(node);
       const double cost =
           std::min(ConvertPrice(send_price + price - disk_price, length), kMaxNeighborParityCost) +
           ConvertPrice(disk_price, length);
       options.push_back({.node = node, .rack = rack, .cost = 1 + static_cast<int64_t>(cost)});
     }
-    return options;
   }
 
   const Holder& FindFastestHolder(size_t input) const {
@@ -171,34 +208,38 @@ class PiecePlacer {
   }
 
   PieceMatcher::Options ListKeptOptions(size_t input) {
-    const Holder& fastest = FindFastestHolder(input);
-    const double best_rate = costs_.GetReadRate(fastest.node);
-    const double typical_price = problem_.destinations().GetTypicalPrice();
+    const uint64_t length = problem_.length(input);
+    const double best_rate = costs_.GetReadRate(FindFastestHolder(input).node);
+    const auto get_read_cost = [&](NodeId node) {
+      const double rate = costs_.GetReadRate(node);
+      if (rate >= best_rate) return 0.0;
+      const double weight = read_weights_.GetWeight(problem_.block(input), rate);
+      return std::min(kSlowReadCost * weight * (1 - (rate / best_rate)), kMaxCost);
+    };
     PieceMatcher::Options options;
+    const auto add_move = [&](RackId rack, NodeId typical_node, double price, double extra_cost) {
+      const double cost =
+          kMinMoveCost + extra_cost + get_read_cost(typical_node) + ConvertPrice(price, length);
+      options.push_back({.rack = rack, .cost = static_cast<int64_t>(cost)});
+    };
     double exit_price = kUnlimitedRate;
     for (const Holder* holder : problem_.holders_of(input)) {
+      const NodeId node = holder->node;
       exit_price = std::min(exit_price, holder->exit_price);
-      if (topology().node_state(holder->node).draining || occupancy_.HasPiece(holder->node)) {
-        continue;
-      }
-      const double rate = costs_.GetReadRate(holder->node);
-      const double weight = read_weights_.GetWeight(problem_.block(input), rate);
-      const double cost = std::min(kSlowReadCost * weight * (1 - (rate / best_rate)), kMaxCost) +
-                          (kFullDiskCost * costs_.GetDiskUsage(holder->node)) +
-                          GetVerificationCost(input, holder->node);
-      options.push_back({.node = holder->node,
+      add_move(holder->rack, node, (2 * holder->send_price) + costs_.GetDiskPrice(node), 0);
+      if (topology().node_state(node).draining || occupancy_.HasPiece(node)) continue;
+      const double cost = get_read_cost(node) + (kFullDiskCost * costs_.GetDiskUsage(node)) +
+                          GetVerificationCost(input, node);
+      options.push_back({.node = node,
                          .rack = holder->rack,
                          .cost = static_cast<int64_t>(cost) +
                                  static_cast<int64_t>(problem_.random().DrawIndex(kTieCost))});
     }
-    const uint64_t length = problem_.length(input);
-    const double local_cost =
-        kMinMoveCost +
-        ConvertPrice((2 * fastest.send_price) + costs_.GetDiskPrice(fastest.node), length);
-    const double remote_cost = kMinMoveCost + ConvertPrice(exit_price + typical_price, length);
-    options.push_back({.rack = fastest.rack, .cost = static_cast<int64_t>(local_cost)});
-    options.push_back(
-        {.cost = static_cast<int64_t>(remote_cost) + kMaxPiecesPerRack * kCrowdingCost});
+    for (const auto& [price, rack] : destination_racks_) {
+      add_move(rack, topology().nodes_in_rack(rack).front(), exit_price + price,
+               kMaxPiecesPerRack * kCrowdingCost);
+    }
+    options.push_back({.cost = kUnplacedCost});
     return options;
   }
 
@@ -236,6 +277,7 @@ class PiecePlacer {
   Plan& plan_;
   PieceOccupancy occupancy_;
   ReadWeights read_weights_;
+  DestinationChooser::PricedRacks destination_racks_;
   double cost_unit_;  // The price x bytes of one unit of the matching's costs.
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -27,6 +28,11 @@ struct Block {
 // Returns whether an entry of Block::holders can be read.
 inline bool IsLiveHolder(const Topology& topology, NodeId holder) {
   return holder != kNoNode && topology.node_state(holder).alive;
+}
+
+// Returns how many pieces of one stripe the rack can hold.
+inline int CountRackSlots(const Topology& topology, RackId rack, int max_pieces_per_rack) {
+  return std::min(static_cast<int>(topology.nodes_in_rack(rack).size()), max_pieces_per_rack);
 }
 
 // A position in the caller's array of blocks.
