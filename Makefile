@@ -6,9 +6,12 @@ TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 PYTEST := $(PYTHON) -m pytest -q -n $(TEST_WORKERS)
 CXX_FILES = $(shell find src lab tests benchmarks fuzz examples -name '*.cc' -o -name '*.h')
 PYTHON_DIRECTORIES := lab tests tools benchmarks
+SCENARIOS ?= real-night hard-disks disk-bound photos three-rack two-rack few-racks faults
+SEED_COUNT ?= 3
+LAB_JOBS ?= 1
 
 .NOTPARALLEL:
-.PHONY: build demo test test-release test-sanitize lint format package packages test-packages
+.PHONY: build demo figures test test-release test-sanitize lint format package packages test-packages
 
 build: packages
 	cmake --preset release > /dev/null
@@ -16,6 +19,12 @@ build: packages
 
 demo: build
 	$(PYTHON) -u tools/demo.py build/bin/stripeline
+
+# The headline lab figures. Each of the LAB_JOBS runs at a time needs 10 cores and 45 GB of memory.
+figures: build test-packages
+	cmake --build build --target stripeline-lab-disk
+	build/bin/stripeline-lab sweep $(SCENARIOS:%=scenarios/lab-%.toml) \
+	    --fresh-seeds $(SEED_COUNT) --jobs $(LAB_JOBS) --directory build/figures
 
 test: test-release test-sanitize
 

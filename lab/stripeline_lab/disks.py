@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from .disk_report import select_class, select_period, sum_service_time
 from .emulated_disk import NO_DELAY, EmulatedDisk, Requests
 from .inventory import corrupt_piece_file
 from .linux import mount_tmpfs, run_command
-from .piece_file import list_piece_files
+from .piece_file import list_piece_files, read_mutable_tail
 from .scenario import Scenario
 from .topology import Host
 from .units import GIB, MIB
@@ -66,6 +67,8 @@ class Disks:
         self._sizes = dict.fromkeys([*disks_to_fill, *self._used_fractions], _TMPFS_BYTES)
         self.data_directories = {disk: root / disk / "data" for disk in self._racks}
         self.emulated_disks: dict[str, EmulatedDisk] = {}
+        # A snapshot shares its pieces with the disk, but for the ends that an append changes.
+        self._snapshot_tails: dict[str, dict[Path, tuple[int, bytes]]] = defaultdict(dict)
         root.mkdir()
         if storage == "tmpfs":
             mount_tmpfs(root, _TMPFS_BYTES)
@@ -128,7 +131,8 @@ class Disks:
 
         def copy_file(source_path: str, destination_path: str) -> None:
             if source_path in piece_paths:
-                os.link(source_path, destination_path)  # Finished pieces are immutable.
+                os.link(source_path, destination_path)
+                self._snapshot_tails[name][Path(source_path)] = read_mutable_tail(Path(source_path))
             else:
                 run_command(["cp", "--sparse=always", "-p", source_path, destination_path])
 
@@ -148,6 +152,11 @@ class Disks:
                 str(self.data_directories[name]),
             ]
         )
+        for path, (offset, content) in self._snapshot_tails[name].items():
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(content)
+                file.truncate()
 
     def wipe_disk(self, name: str) -> None:
         run_command(["find", str(self.data_directories[name]), "-mindepth", "1", "-delete"])

@@ -13,6 +13,7 @@ from .commands import (
     run_command,
     survey_command,
     sweep_command,
+    topology_command,
 )
 from .errors import LabError
 
@@ -31,6 +32,7 @@ def main() -> int:
         generate_command,
         survey_command,
         plot_command,
+        topology_command,
         cluster_commands,
         cap_command,
     ):

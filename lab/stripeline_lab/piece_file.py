@@ -40,6 +40,12 @@ def list_unfinished_files(data_directory: Path) -> list[Path]:
     return list(data_directory.glob("incoming/*"))
 
 
+def read_mutable_tail(path: Path) -> tuple[int, bytes]:
+    """Returns an offset before which no append changes the file, and the bytes from there on."""
+    with path.open("rb") as file:
+        return file.seek(max(path.stat().st_size - _SLOT_BYTES - _CHUNK_BYTES, 0)), file.read()
+
+
 class PieceFile:
     """The payload of an open file. It is empty if the file is damaged or has no header yet."""
 

@@ -196,6 +196,7 @@ class LabRun:
         topology_path.write_text(
             format_topology(
                 self._scenario,
+                self._hosts,
                 self._disks.get_product_directories(),
                 options.config_overrides,
                 options.omitted_keys,

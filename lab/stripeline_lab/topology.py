@@ -1,5 +1,6 @@
 """The hosts and links of a lab cluster, and the topology file that describes them."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,9 +12,10 @@ from .toml_table import apply_override, format_toml
 from .units import BYTES_PER_MEGABIT, MIB
 
 NODE_PORT = 7000
-ROLE_PORTS = {"node": NODE_PORT, "meta": 7100, "archiver": 7200, "gateway": 9000}
+ROLE_PORTS = {"node": NODE_PORT, "meta": 8100, "archiver": 8200, "gateway": 9000}
 CORE_SUBNET = "10.0.0"
 _CORE_HOST_COUNTS = {"meta": 5, "archiver": 2, "gateway": 4}
+_PORTS_PER_PROCESS = 4
 _MAX_RACK_COUNT = 256
 _MAX_NODES_PER_RACK = 253
 _DEFAULT_MAX_BLOCK_SIZE = 64 * MIB
@@ -26,6 +28,7 @@ class Host(NamedTuple):
     role: str
     address: str
     rack: Rack | None  # None for a host on the core.
+    port_offset: int = 0  # From the role's port, where processes of one role share a machine.
 
     def list_disks(self) -> list[str]:
         return [
@@ -79,6 +82,32 @@ def list_hosts(scenario: Scenario) -> list[Host]:
     return hosts
 
 
+def assign_machines(scenario: Scenario, addresses: Mapping[str, Sequence[str]]) -> list[Host]:
+    """`addresses` has each role's machines. Nodes need one machine each, or one for each rack."""
+    nodes = [(name, rack) for rack in scenario.racks for name in rack.node_names]
+    node_addresses = addresses["node"]
+    if len(node_addresses) == len(scenario.racks):
+        node_addresses = [node_addresses[scenario.racks.index(rack)] for _, rack in nodes]
+    if len(node_addresses) != len(nodes):
+        raise LabError(
+            f"expected a host for each of {len(scenario.racks)} racks or {len(nodes)} nodes: "
+            f"host_count={len(node_addresses)}"
+        )
+    hosts = [
+        Host(name, "node", address, rack) for (name, rack), address in zip(nodes, node_addresses)
+    ]
+    hosts += [
+        Host(f"{role}{index}", role, address, None)
+        for role in _CORE_HOST_COUNTS
+        for index, address in enumerate(addresses[role])
+    ]
+    used_port_counts: Counter[tuple[str, str]] = Counter()
+    for index, host in enumerate(hosts):
+        hosts[index] = host._replace(port_offset=used_port_counts[host.role, host.address])
+        used_port_counts[host.role, host.address] += _PORTS_PER_PROCESS
+    return hosts
+
+
 def list_links(racks: Sequence[Rack]) -> list[Link]:
     links = []
     for rack in racks:
@@ -93,6 +122,7 @@ def list_links(racks: Sequence[Rack]) -> list[Link]:
 
 def format_topology(
     scenario: Scenario,
+    hosts: Sequence[Host],
     disk_directories: Mapping[str, Path],
     overrides: Sequence[str],
     omitted_keys: Collection[str] = (),
@@ -112,6 +142,7 @@ def format_topology(
             "placement_seed": scenario.seed,
             "max_block_size": max_block_size and str(max_block_size),
             "pack_objects": scenario.data.is_packed,
+            "test_stand_in": any(host.port_offset for host in hosts) or None,
         },
         "archive": {
             "link_share": scenario.archive.link_share,
@@ -134,12 +165,12 @@ def format_topology(
         # An old disk brings back deleted files, which must be gone by the final check.
         document["meta"] = {"quarantine": "1s"}
     weights = compute_placement_weights(scenario)
-    for host in list_hosts(scenario):
+    for host in hosts:
         directories = [str(disk_directories[disk]) for disk in host.list_disks()]
         entry: dict[str, Any] = {
             "name": host.name,
             "host": host.address,
-            "port": ROLE_PORTS[host.role],
+            "port": ROLE_PORTS[host.role] + host.port_offset,
         }
         if len(directories) > 1:
             entry["disks"] = directories

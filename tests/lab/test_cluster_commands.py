@@ -4,7 +4,9 @@ import json
 import subprocess
 from pathlib import Path
 
-from support.cluster import Cluster, wait_until
+import pytest
+
+from support.cluster import BINARY_DIRECTORY, Cluster, wait_until
 from support.lab import run_lab
 
 SCENARIO = """
@@ -41,9 +43,11 @@ def test_checker_passes_a_correct_cluster_and_catches_changed_parity(
         return run_lab(*command_line.split(), "--cluster", cluster_file, directory=tmp_path)
 
     def list_failed_checks() -> list[str]:
-        run_command("inventory --output files.jsonl").check_returncode()
+        run_command("inventory --output files.jsonl.gz").check_returncode()
         (tmp_path / "report.json").unlink(missing_ok=True)
-        run_command("check scenario.toml --history h --inventory files.jsonl --report report.json")
+        run_command(
+            "check scenario.toml --history h --inventory files.jsonl.gz --report report.json"
+        )
         return list(json.loads((tmp_path / "report.json").read_text())["violation_counts"])
 
     run_command("load scenario.toml").check_returncode()
@@ -62,3 +66,23 @@ def test_checker_passes_a_correct_cluster_and_catches_changed_parity(
     content[100] ^= 1
     parity_path.write_bytes(content)
     assert list_failed_checks() == ["parity"]
+
+
+@pytest.mark.parametrize("host_count", [6, 7, 24])
+def test_topology_needs_a_machine_for_each_rack_or_node(tmp_path: Path, host_count: int) -> None:
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    hosts = [f"host{index}.invalid" for index in range(host_count)]
+    result = run_lab(
+        *("topology", tmp_path / "scenario.toml", "--data-directory", tmp_path / "data"),
+        *("--node-hosts", *hosts, "--meta-hosts", *hosts[:5]),
+        *("--gateway-hosts", hosts[0], "--archiver-hosts", hosts[0]),
+    )
+    if host_count == 7:
+        assert "6 racks or 24 nodes: host_count=7" in result.stderr
+        return
+    assert ("test_stand_in" in result.stdout) == (host_count == 6)
+    (tmp_path / "topology.toml").write_text(result.stdout)
+    arguments = "init --topology topology.toml --dir cluster".split()
+    subprocess.run([BINARY_DIRECTORY / "stripeline", *arguments], cwd=tmp_path, check=True)
+    processes = json.loads((tmp_path / "cluster/cluster.json").read_text())["processes"]
+    assert {item["host"] for item in processes if item["role"] == "node"} == set(hosts)

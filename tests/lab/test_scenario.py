@@ -97,7 +97,9 @@ def test_slow_first_skew_favours_slow_racks_in_the_topology_file() -> None:
         FAULTS_PATH, ["data.node_skew=0", "data.rack_skew=1", "data.rack_skew_order=slow-first"]
     )
     directories = {disk: Path(disk) for host in list_hosts(scenario) for disk in host.list_disks()}
-    topology = tomllib.loads(format_topology(scenario, directories, ["archive.pacing=false"]))
+    topology = tomllib.loads(
+        format_topology(scenario, list_hosts(scenario), directories, ["archive.pacing=false"])
+    )
     heaviest_nodes = sorted(topology["nodes"], key=lambda node: -node["placement_weight"])[:20]
     assert {node["rack"] for node in heaviest_nodes} == {"r16", "r17", "r18", "r19"}
     assert topology["archive"]["pacing"] is False

@@ -35,6 +35,12 @@ def parse_positive_number(text: str) -> float:
     return float(text)
 
 
+def parse_positive_integer(text: str) -> int:
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected an integer above 0, got {text!r}")
+    return int(text)
+
+
 def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", type=Path, help="scenario file")
     parser.add_argument("--seed", type=int, help="replaces the scenario's seed")
@@ -58,6 +64,26 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
 def get_scenario(arguments: argparse.Namespace) -> Scenario:
     seed_overrides = [] if arguments.seed is None else [f"seed={arguments.seed}"]
     return load_scenario(arguments.scenario, arguments.overrides + seed_overrides, arguments.scale)
+
+
+def add_configuration_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--config",
+        dest="config_overrides",
+        action="append",
+        default=[],
+        metavar="SECTION.KEY=VALUE",
+        help="sets a value in the cluster's configuration; repeatable",
+    )
+    parser.add_argument(
+        "--omit",
+        dest="omitted_keys",
+        type=lambda text: text.split(","),
+        action="extend",
+        default=[],
+        metavar="KEY,KEY",
+        help="leaves keys, such as disk_access_ms, out of the topology file",
+    )
 
 
 def _parse_rack_count(text: str) -> int:

@@ -20,6 +20,7 @@ from .arguments import (
     Subparsers,
     add_binary_argument,
     add_command,
+    add_configuration_arguments,
     add_scenario_arguments,
     find_program,
     get_scenario,
@@ -93,23 +94,7 @@ def define_commands(subparsers: Subparsers) -> None:
         action="store_true",
         help="adds the output of `archive plan`, requested before the job, to the report",
     )
-    parser.add_argument(
-        "--config",
-        dest="config_overrides",
-        action="append",
-        default=[],
-        metavar="SECTION.KEY=VALUE",
-        help="sets a value in the cluster's configuration; repeatable",
-    )
-    parser.add_argument(
-        "--omit",
-        dest="omitted_keys",
-        type=lambda text: text.split(","),
-        action="extend",
-        default=[],
-        metavar="KEY,KEY",
-        help="leaves keys, such as disk_access_ms, out of the topology file",
-    )
+    add_configuration_arguments(parser)
     parser.add_argument(
         "--no-pacing",
         dest="config_overrides",
