@@ -4,11 +4,13 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <string>
 #include <vector>
 
 #include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
+#include "cli/metadata_output.h"
 
 namespace stripeline {
 namespace {
@@ -93,6 +95,39 @@ Task<absl::Status> ChangeDisks(ClientContext& context, DiskArguments arguments,
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> ListDisks(ClientContext& context, std::string name) {
+  MetaConnection connection(context);
+  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  const Topology& topology = connection.cluster.topology();
+  std::vector<NodeId> nodes(topology.node_count());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  if (!name.empty()) {
+    CO_ASSIGN_OR_RETURN(nodes, SelectNodes(topology, name));
+  }
+  nlohmann::json disks = nlohmann::json::array();
+  for (const NodeId node : nodes) {
+    for (nlohmann::json& disk : DescribeDisks(connection.cluster, node)) {
+      disk["node"] = topology.node(node).name;
+      disks.push_back(std::move(disk));
+    }
+  }
+  if (context.is_json) {
+    PrintJson({{"disks", disks}});
+    co_return absl::OkStatus();
+  }
+  static constexpr const char* kRowFormat = "%-12s %5s %-9s %10s %10s %8s  %s %s\n";
+  absl::PrintF(kRowFormat, "NODE", "INDEX", "STATE", "USED", "FREE", "COPIES", "PATH", "");
+  for (const nlohmann::json& disk : disks) {
+    absl::PrintF(kRowFormat, disk.value("node", ""),
+                 disk["index"].is_null() ? "-" : disk["index"].dump(), disk.value("state", ""),
+                 FormatByteSize(disk.value("used_bytes", 0.0)),
+                 FormatByteSize(disk.value("free_bytes", 0.0)),
+                 std::to_string(disk.value("copy_count", uint64_t{0})), disk.value("path", ""),
+                 disk.value("cause", ""));
+  }
+  co_return absl::OkStatus();
+}
+
 CLI::App& AddChangeCommand(CLI::App& disk, const char* name, const char* description,
                            const char* disks_description, RequestBuilder build_request) {
   CLI::App& command = *disk.add_subcommand(name, description);
@@ -108,6 +143,10 @@ CLI::App& AddChangeCommand(CLI::App& disk, const char* name, const char* descrip
 void DefineDisk(CLI::App& root) {
   CLI::App& disk = *root.add_subcommand("disk", "List, add, replace or remove a node's disks");
   disk.require_subcommand(1);
+  CLI::App& list = *disk.add_subcommand("list", "Show the state and space of each disk");
+  const auto name = std::make_shared<std::string>();
+  list.add_option("name", *name, "Only this node or rack");
+  SetClientAction(list, [name](ClientContext& context) { return ListDisks(context, *name); });
   AddChangeCommand(disk, "add", "Take new disks into service", "Absolute paths on the node",
                    BuildAddition)
       .get_option("disks")

@@ -29,4 +29,12 @@ absl::StatusOr<std::vector<DiskIndex>> SelectDisks(const proto::NodeRecord& node
   return indexes;
 }
 
+absl::StatusOr<std::vector<NodeId>> SelectNodes(const Topology& topology, const std::string& name) {
+  if (const std::optional<NodeId> node = topology.FindNode(name)) return std::vector{*node};
+  if (const std::optional<RackId> rack = topology.FindRack(name)) {
+    return topology.nodes_in_rack(*rack);
+  }
+  return absl::NotFoundError("no registered node or rack named " + name);
+}
+
 }  // namespace stripeline

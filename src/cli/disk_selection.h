@@ -1,11 +1,14 @@
 #pragma once
 
+// Resolves the names of disks, nodes and racks on a command line.
+
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
+#include "topology/topology.h"
 
 namespace stripeline {
 
@@ -13,5 +16,8 @@ namespace stripeline {
 // are not retired. A path denotes a retired disk only if no other disk is there.
 absl::StatusOr<std::vector<DiskIndex>> SelectDisks(const proto::NodeRecord& node,
                                                    const std::vector<std::string>& names);
+
+// Returns the node that `name` denotes, or the nodes of that rack.
+absl::StatusOr<std::vector<NodeId>> SelectNodes(const Topology& topology, const std::string& name);
 
 }  // namespace stripeline

@@ -1,16 +1,21 @@
-// `stripeline drain NODE`: retires a node. The archiver leader moves the copies, so the drain
-// outlives the command.
+// `stripeline drain`: retires a rack, a node or some of its disks. The archiver leader moves the
+// copies, so the drain outlives the command.
 
 #include <absl/strings/str_format.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
 
+#include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"
 #include "pricing/link_prices.h"
+#include "protocol/disk_state.h"
 #include "protocol/repair/repair_step.h"
 
 namespace stripeline {
@@ -20,29 +25,58 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kProgressInterval = 5s;
 
 struct DrainArguments {
-  std::string node_name;
+  std::string name;
+  std::vector<std::string> disks;
   bool cancel = false;
   bool no_wait = false;
 };
 
-// Plans the moves of the node's first copies as the archiver would. Returns the cause if there is
+// A whole node, or one of its disks.
+struct DrainTarget {
+  NodeId node = 0;
+  DiskIndex disk = kAnyDisk;
+};
+
+proto::NodeMode GetMode(const ClusterViewWatcher& cluster, DrainTarget target) {
+  if (target.disk == kAnyDisk) return cluster.node(target.node).mode();
+  const proto::DiskMode mode = GetDiskMode(cluster.node(target.node), target.disk);
+  if (!IsInUse(mode)) return proto::NODE_DRAINED;
+  return mode == proto::DISK_ACTIVE ? proto::NODE_ACTIVE : proto::NODE_DRAINING;
+}
+
+Task<absl::Status> SetDraining(MetaClient& meta, DrainTarget target, bool is_draining) {
+  if (target.disk == kAnyDisk) {
+    proto::SetNodeModeRequest request;
+    request.set_node_id(target.node);
+    request.set_mode(is_draining ? proto::NODE_DRAINING : proto::NODE_ACTIVE);
+    co_return (co_await meta.Call(request)).status();
+  }
+  proto::ChangeDisksRequest request;
+  request.set_node_id(target.node);
+  request.add_disk_indexes(target.disk);
+  request.set_mode(is_draining ? proto::DISK_DRAINING : proto::DISK_ACTIVE);
+  co_return (co_await meta.Call(request)).status();
+}
+
+// Plans the moves of the target's first copies as the archiver would. Returns the cause if there is
 // no node for any of them.
 Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnection& connection,
-                                         NodeId node) {
+                                         DrainTarget target) {
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions options, ParseMaintenanceOptions(config));
   proto::ListNodeCopiesRequest request;
-  request.set_node_id(node);
+  request.set_node_id(target.node);
   request.set_limit(kGroupPageSize);
   CO_ASSIGN_OR_RETURN(const auto page, co_await connection.meta.Call(request));
+  const DiskMask disks = target.disk == kAnyDisk ? ~DiskMask() : DiskMask().set(target.disk);
   CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(connection.meta, ListBlockIds(page)));
+                      co_await LookupBlockGroups(connection.meta, ListBlockIds(page, disks)));
   const Topology& topology = connection.cluster.topology();
   const ReplicaPlacer placer(topology, options.placement);
   const LinkPrices prices = ComputeIdlePrices(topology, topology.GetLinkCaps());
   const RepairContext context{.planning = {.topology = &topology,
                                            .prices = prices,
                                            .max_pieces_per_rack = options.max_pieces_per_rack},
-                              .placer = &placer};
+                              .placer = &placer, .lost_nodes = {target.node}};
   absl::Status planning_status;
   for (const ProtectionGroup& group : groups) {
     planning_status =
@@ -53,57 +87,99 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
   co_return AddContext(planning_status, "the drain cannot progress now, and stays in force");
 }
 
+void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTarget>& targets) {
+  uint64_t copy_count = 0;
+  uint64_t used_bytes = 0;
+  const auto add_load = [&](const auto& load) {
+    copy_count += load.copy_count();
+    used_bytes += load.used_bytes();
+  };
+  for (const DrainTarget target : targets) {
+    const proto::NodeStatus& status = cluster.status(target.node);
+    if (!status.alive()) continue;
+    if (target.disk == kAnyDisk) {
+      add_load(status.load());
+    } else if (std::cmp_less(target.disk, status.load().disks_size())) {
+      add_load(status.load().disks(static_cast<int>(target.disk)));
+    }
+  }
+  if (copy_count == 0) return;
+  absl::FPrintF(stderr, "%d copies (%s) left\n", copy_count, FormatByteSize(used_bytes));
+}
+
 Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& connection,
-                                    NodeId node) {
-  const ClusterViewWatcher& cluster = connection.cluster;
+                                    std::vector<DrainTarget> targets) {
+  const auto get_mode = [&](DrainTarget target) { return GetMode(connection.cluster, target); };
   TimePoint next_report_time = Clock::now() + kProgressInterval;
-  while (cluster.node(node).mode() == proto::NODE_DRAINING) {
+  while (true) {
+    if (std::ranges::count(targets, proto::NODE_ACTIVE, get_mode) > 0) {
+      co_return absl::CancelledError("the drain was cancelled");
+    }
+    const auto draining = std::ranges::find(targets, proto::NODE_DRAINING, get_mode);
+    if (draining == targets.end()) co_return absl::OkStatus();
     if (Clock::now() >= next_report_time) {
       next_report_time = Clock::now() + kProgressInterval;
-      CO_RETURN_IF_ERROR(co_await CheckDrainCanProgress(context.config, connection, node));
-      if (!context.is_json && cluster.status(node).alive()) {
-        const proto::NodeLoad& load = cluster.status(node).load();
-        absl::FPrintF(stderr, "%d copies (%s) left\n", load.copy_count(),
-                      FormatByteSize(load.used_bytes()));
-      }
+      CO_RETURN_IF_ERROR(co_await CheckDrainCanProgress(context.config, connection, *draining));
+      if (!context.is_json) PrintProgress(connection.cluster, targets);
     }
     co_await Sleep(kPollInterval);
     CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   }
-  if (cluster.node(node).mode() == proto::NODE_DRAINED) co_return absl::OkStatus();
-  co_return absl::CancelledError("the drain was cancelled");
+}
+
+absl::StatusOr<std::vector<DrainTarget>> SelectTargets(const ClusterViewWatcher& cluster,
+                                                       const DrainArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectNodes(cluster.topology(), arguments.name));
+  std::vector<DrainTarget> targets;
+  if (arguments.disks.empty()) {
+    for (const NodeId node : nodes) targets.push_back({.node = node});
+    return targets;
+  }
+  if (nodes.size() != 1) return absl::InvalidArgumentError("--disk needs a node, not a rack");
+  ASSIGN_OR_RETURN(const auto disks, SelectDisks(cluster.node(nodes.front()), arguments.disks));
+  for (const DiskIndex disk : disks) targets.push_back({.node = nodes.front(), .disk = disk});
+  return targets;
+}
+
+void PrintState(const ClientContext& context, const ClusterViewWatcher& cluster,
+                DrainTarget target) {
+  const proto::NodeRecord& node = cluster.node(target.node);
+  std::string name = node.declaration().name();
+  std::string state = GetNodeStateName(cluster, target.node);
+  if (target.disk != kAnyDisk) {
+    name += ":" + node.disks(static_cast<int>(target.disk)).path();
+    state = GetDiskStateName(cluster, target.node, target.disk);
+  }
+  if (context.is_json) {
+    PrintJson({{"name", name}, {"state", state}});
+  } else {
+    absl::PrintF("%s is %s\n", name, state);
+  }
 }
 
 Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
   MetaConnection connection(context);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
-  const std::optional<NodeId> node = connection.cluster.topology().FindNode(arguments.node_name);
-  if (!node) co_return absl::NotFoundError("no registered node named " + arguments.node_name);
-  if (arguments.cancel || connection.cluster.node(*node).mode() == proto::NODE_ACTIVE) {
-    proto::SetNodeModeRequest request;
-    request.set_node_id(*node);
-    request.set_mode(arguments.cancel ? proto::NODE_ACTIVE : proto::NODE_DRAINING);
-    CO_RETURN_IF_ERROR((co_await connection.meta.Call(request)).status());
-    CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  CO_ASSIGN_OR_RETURN(const auto targets, SelectTargets(connection.cluster, arguments));
+  for (const DrainTarget target : targets) {
+    if (!arguments.cancel && GetMode(connection.cluster, target) != proto::NODE_ACTIVE) continue;
+    CO_RETURN_IF_ERROR(co_await SetDraining(connection.meta, target, !arguments.cancel));
   }
+  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   if (!arguments.cancel && !arguments.no_wait) {
-    CO_RETURN_IF_ERROR(co_await WaitUntilDrained(context, connection, *node));
+    CO_RETURN_IF_ERROR(co_await WaitUntilDrained(context, connection, targets));
   }
-  const std::string state = GetNodeStateName(connection.cluster, *node);
-  if (context.is_json) {
-    PrintJson({{"name", arguments.node_name}, {"state", state}});
-  } else {
-    absl::PrintF("%s is %s\n", arguments.node_name, state);
-  }
+  for (const DrainTarget target : targets) PrintState(context, connection.cluster, target);
   co_return absl::OkStatus();
 }
 
 void DefineDrain(CLI::App& root) {
-  CLI::App* command = root.add_subcommand("drain", "Move every copy off a node, to retire it");
+  CLI::App* command =
+      root.add_subcommand("drain", "Move every copy off a rack, a node or a disk, to retire it");
   const auto arguments = std::make_shared<DrainArguments>();
-  command->add_option("node", arguments->node_name, "The node's name")->required();
-  command->add_flag("--cancel", arguments->cancel,
-                    "Put a draining or drained node back in service");
+  command->add_option("name", arguments->name, "A node or a rack")->required();
+  command->add_option("--disk", arguments->disks, "Only these disks of the node, by path or index");
+  command->add_flag("--cancel", arguments->cancel, "Put it back in service, also once drained");
   command->add_flag("--no-wait", arguments->no_wait, "Return as soon as the drain has started");
   SetClientAction(*command,
                   [arguments](ClientContext& context) { return Drain(context, *arguments); });

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "coding/reed_solomon.h"
 #include "protocol/metadata/block_copies.h"
@@ -25,7 +26,7 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
                 {"key", block.key()},
                 {"spares", json::array()}};
   for (const proto::BlockCopy& copy : block.copies()) {
-    json described = DescribeCopy(cluster, copy.node_id(), copy.copy_id(), copy.state());
+    json described = DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state());
     if (copy.state() == proto::COPY_SPARE) {
       piece["spares"].push_back(std::move(described));
     } else if (copy.state() == proto::COPY_LIVE || !piece.contains("copy")) {
@@ -48,24 +49,52 @@ std::string GetPieceFileName(const std::string& disk_path, const std::string& co
   return absl::StrCat(disk_path, "/pieces/", name.substr(0, 2), "/", name);
 }
 
-json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, const std::string& copy_id,
-                  proto::CopyState state) {
+json DescribeDisks(const ClusterViewWatcher& cluster, NodeId node_id) {
+  json disks = json::array();
+  const proto::NodeRecord& node = cluster.node(node_id);
+  const auto& loads = cluster.status(node_id).load().disks();
+  for (int index = 0; index < node.disks_size(); ++index) {
+    if (node.disks(index).mode() == proto::DISK_RETIRED) continue;
+    const proto::DiskLoad& load =
+        index < loads.size() ? loads[index] : proto::DiskLoad::default_instance();
+    disks.push_back({{"index", index},
+                     {"path", node.disks(index).path()},
+                     {"state", GetDiskStateName(cluster, node_id, index)},
+                     {"cause", load.cause()},
+                     {"used_bytes", load.used_bytes()},
+                     {"free_bytes", load.free_bytes()},
+                     {"copy_count", load.copy_count()},
+                     {"access_ms", load.access_seconds() * 1e3},
+                     {"mbyte_s", load.bytes_per_second() / 1e6}});
+  }
+  for (const proto::ExpectedDisk& disk : node.expected_disks()) {
+    disks.push_back({{"index", nullptr}, {"path", disk.path()}, {"state", "expected"}});
+  }
+  return disks;
+}
+
+json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex disk_index,
+                  const std::string& copy_id, proto::CopyState state) {
   // A node may have registered after the view was fetched.
-  const proto::NodeDeclaration& node = node_id < cluster.topology().node_count()
-                                           ? cluster.node(node_id).declaration()
-                                           : proto::NodeDeclaration::default_instance();
+  const proto::NodeRecord& node = node_id < cluster.topology().node_count()
+                                      ? cluster.node(node_id)
+                                      : proto::NodeRecord::default_instance();
+  const std::string disk_path = std::cmp_less(disk_index, node.disks_size())
+                                    ? node.disks(static_cast<int>(disk_index)).path()
+                                    : "";
   return {
       {"id", EncodeHex(copy_id)},
-      {"node", node.name()},
-      {"rack", node.rack_name()},
+      {"node", node.declaration().name()},
+      {"rack", node.declaration().rack_name()},
+      {"disk", disk_index},
       {"state", absl::AsciiStrToLower(absl::StripPrefix(proto::CopyState_Name(state), "COPY_"))},
-      {"file", GetPieceFileName(node.data_directory(), copy_id)}};
+      {"file", GetPieceFileName(disk_path, copy_id)}};
 }
 
 json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {
   json copies = json::array();
   for (const proto::BlockCopy& copy : block.copies()) {
-    copies.push_back(DescribeCopy(cluster, copy.node_id(), copy.copy_id(), copy.state()));
+    copies.push_back(DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state()));
   }
   return {{"id", EncodeHex(block.block_id())},
           {"length", block.length()},

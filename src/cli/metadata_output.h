@@ -10,8 +10,11 @@
 
 namespace stripeline {
 
-// Returns {"id", "node", "rack", "state", "file"}.
-nlohmann::json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id,
+// Returns the node's disks without the retired ones, and the paths at which it expects one.
+nlohmann::json DescribeDisks(const ClusterViewWatcher& cluster, NodeId node_id);
+
+// Returns {"id", "node", "rack", "disk", "state", "file"}.
+nlohmann::json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex disk_index,
                             const std::string& copy_id, proto::CopyState state);
 
 nlohmann::json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block);

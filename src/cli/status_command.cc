@@ -48,7 +48,9 @@ json DescribeNodes(const std::vector<ProcessHealth>& health, const ClusterConfig
                   {"incarnation", node.incarnation()},
                   {"used_bytes", load.used_bytes()},
                   {"free_bytes", load.free_bytes()},
-                  {"copy_count", load.copy_count()}});
+                  {"copy_count", load.copy_count()},
+                  {"maintenance_remaining_s", cluster.status(*node_id).maintenance_remaining_ms() / 1000},
+                  {"disks", DescribeDisks(cluster, *node_id)}});
   }
   return nodes;
 }
@@ -86,7 +88,7 @@ Task<proto::RedundancyReport> FetchRedundancy(ClientContext& context) {
   co_return report.value_or(proto::RedundancyReport());
 }
 
-void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
+void PrintStatus(const json& status, const std::vector<RoleHealth>& roles, const std::vector<ProcessHealth>& disks,
                  const proto::RedundancyReport& redundancy) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
@@ -105,8 +107,8 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
   for (const RoleHealth& role : roles)
     absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
   absl::PrintF("Versions   %s\n", SummarizeVersions(roles));
-  absl::PrintF("Disks      %s used, %s free\n", FormatByteSize(used_bytes),
-               FormatByteSize(free_bytes));
+  absl::PrintF("Disks      %s used, %s free; %s\n", FormatByteSize(used_bytes),
+               FormatByteSize(free_bytes), SummarizeStates(disks));
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
   absl::PrintF("Replicated %d blocks, %s\n", count("replicated_block_count"),
                size("replicated_bytes"));
@@ -146,7 +148,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   if (context.is_json) {
     PrintJson(status);
   } else {
-    PrintStatus(status, {nodes, metas, archivers, gateways}, redundancy);
+    PrintStatus(status, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster), redundancy);
   }
   co_return absl::OkStatus();
 }

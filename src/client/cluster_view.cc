@@ -5,18 +5,29 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/disk_state.h"
+
 namespace stripeline {
 namespace {
+
+// On a large cluster, the loads of healthy disks are fetched less often than the rest of the view.
+constexpr double kDiskLoadsPerSecond = 10'000;
 
 void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
   for (const proto::NodeRecord& node : view.nodes()) {
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node.node_id()));
     NodeState state{.alive = status.alive() && node.reconciled(),
                     .draining = node.mode() != proto::NODE_ACTIVE};
+    state.in_maintenance = !state.draining && status.maintenance_remaining_ms() > 0;
+    state.draining |= state.in_maintenance;
+    for (int index = 0; index < node.disks_size(); ++index) {
+      state.unavailable_disks[index] = node.disks(index).mode() == proto::DISK_RETIRED ||
+                                       GetDiskState(status.load(), index) != proto::DISK_SERVING;
+    }
     if (status.reported()) {
       state.free_bytes = status.load().free_bytes();
-      state.capacity_bytes = node.declaration().capacity_bytes() != 0
-                                 ? node.declaration().capacity_bytes()
+      state.capacity_bytes = status.load().capacity_bytes() != 0
+                                 ? status.load().capacity_bytes()
                                  : status.load().free_bytes() + status.load().used_bytes();
     }
     topology.SetNodeState(node.node_id(), state);
@@ -28,8 +39,28 @@ void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
 void KeepUnreportedStatuses(const proto::ClusterView& previous, proto::ClusterView& update) {
   for (int index = 0; index < std::min(previous.statuses_size(), update.statuses_size()); ++index) {
     proto::NodeStatus& status = *update.mutable_statuses(index);
-    if (!status.reported() && status.alive()) status = previous.statuses(index);
+    if (!status.reported() && status.alive()) {
+      const uint64_t maintenance_remaining_ms = status.maintenance_remaining_ms();
+      status = previous.statuses(index);
+      status.set_maintenance_remaining_ms(maintenance_remaining_ms);
+    }
   }
+}
+
+// The disks that `update` leaves out are healthy, and keep their previous figures. Returns the
+// number of disks.
+size_t KeepOmittedDisks(proto::ClusterView& previous, proto::ClusterView& update) {
+  size_t disk_count = 0;
+  for (int index = 0; index < update.statuses_size(); ++index) {
+    proto::NodeLoad& load = *update.mutable_statuses(index)->mutable_load();
+    if (load.disks().empty() && index < previous.statuses_size() &&
+        std::ranges::all_of(previous.statuses(index).load().disks(), IsHealthy) &&
+        update.cluster().topology_version() == previous.cluster().topology_version()) {
+      load.mutable_disks()->Swap(previous.mutable_statuses(index)->mutable_load()->mutable_disks());
+    }
+    disk_count += load.disks_size();
+  }
+  return disk_count;
 }
 
 }  // namespace
@@ -75,10 +106,15 @@ Task<absl::Status> ClusterViewWatcher::Refresh(Duration timeout) {
   const TimePoint request_time = Clock::now();
   proto::GetClusterViewRequest request;
   request.set_known_topology_version(view_.cluster().topology_version());
+  request.set_omit_serving_disks(request_time < next_disk_loads_time_);
   CO_ASSIGN_OR_RETURN(proto::ClusterView update,
                       co_await meta_.Call(request, call_time + timeout - request_time));
   CO_RETURN_IF_ERROR(Apply(std::move(update)));
   last_request_time_ = request_time;
+  if (!request.omit_serving_disks()) {
+    next_disk_loads_time_ =
+        request_time + FromSeconds(static_cast<double>(disk_count_) / kDiskLoadsPerSecond);
+  }
   loaded_.Set();
   updated_.NotifyAll();
   co_return absl::OkStatus();
@@ -86,6 +122,7 @@ Task<absl::Status> ClusterViewWatcher::Refresh(Duration timeout) {
 
 absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
   KeepUnreportedStatuses(view_, update);
+  disk_count_ = KeepOmittedDisks(view_, update);
   if (update.cluster().topology_version() != view_.cluster().topology_version()) {
     ASSIGN_OR_RETURN(topology_, BuildTopology(update));
   } else if (update.statuses_size() == view_.nodes_size()) {

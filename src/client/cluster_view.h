@@ -60,6 +60,8 @@ class ClusterViewWatcher {
   Topology topology_;
   Semaphore refresh_lock_{1};
   TimePoint last_request_time_;  // Of the last successful poll.
+  TimePoint next_disk_loads_time_;
+  size_t disk_count_ = 0;
   Event loaded_;
   Condition updated_;
 };

@@ -36,10 +36,24 @@ Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupBlockGroups(
   co_return groups;
 }
 
-std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page) {
+Task<absl::Status> VisitNodeGroups(MetaClient& meta, NodeId node, DiskMask disks,
+                                   std::function<void(const ProtectionGroup&)> visit) {
+  const auto visit_page = [&](const proto::ListCopiesResponse& page) -> Task<absl::Status> {
+    CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
+                        co_await LookupBlockGroups(meta, ListBlockIds(page, disks)));
+    std::ranges::for_each(groups, visit);
+    co_return absl::OkStatus();
+  };
+  proto::ListNodeCopiesRequest request;
+  request.set_node_id(node);
+  request.set_limit(kGroupPageSize);
+  co_return co_await meta.VisitPages(std::move(request), visit_page);
+}
+
+std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page, const DiskMask& disks) {
   std::vector<std::string> block_ids;
   for (const proto::CopyRecord& copy : page.copies()) {
-    if (BelongsToBlock(copy)) block_ids.push_back(copy.block_id());
+    if (BelongsToBlock(copy) && disks[copy.disk_index()]) block_ids.push_back(copy.block_id());
   }
   return block_ids;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,11 @@ Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupStripeGroups(
 Task<absl::StatusOr<std::vector<ProtectionGroup>>> LookupBlockGroups(
     MetaClient& meta, std::vector<std::string> block_ids);
 
-// Returns the IDs of the blocks to which the copies of `page` belong.
-std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page);
+// Passes the group of each copy on `disks` of `node` to `visit`.
+Task<absl::Status> VisitNodeGroups(MetaClient& meta, NodeId node, DiskMask disks,
+                                   std::function<void(const ProtectionGroup&)> visit);
+
+// Returns the IDs of the blocks to which the copies of `page` on `disks` belong.
+std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page, const DiskMask& disks = ~DiskMask());
 
 }  // namespace stripeline

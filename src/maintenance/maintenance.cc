@@ -1,5 +1,6 @@
 #include "maintenance/maintenance.h"
 
+#include "maintenance/rebalancer.h"
 #include "maintenance/repair_finder.h"
 #include "maintenance/repairer.h"
 #include "maintenance/scrubber.h"
@@ -11,7 +12,9 @@ Task<void> RunMaintenance(MaintenanceServices services) {
   Repairer repairer(services, metrics);
   Scrubber scrubber(services, metrics);
   RepairFinder finder(services, repairer, scrubber);
+  Rebalancer rebalancer(services, repairer, metrics);
   finder.Start();
+  Spawn(services.executor, rebalancer.RunForever());
   Spawn(services.executor, scrubber.RunForever());
   co_await repairer.RunForever();
 }

@@ -2,6 +2,8 @@
 
 #include <prometheus/registry.h>
 
+#include <functional>
+
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
 #include "dispatch/plan_runner.h"
@@ -17,6 +19,7 @@ struct MaintenanceServices {
   const ClusterViewWatcher& cluster;
   PlanRunner& runner;  // On the repair port and share.
   prometheus::Registry& metrics;
+  std::function<bool()> is_job_running;
 };
 
 // Repairs, drains, compacts and scrubs for as long as the process leads. Never returns. It keeps

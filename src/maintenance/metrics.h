@@ -13,6 +13,7 @@ struct MaintenanceMetrics {
   prometheus::Counter& scrub_bad_copies;
   prometheus::Gauge& queued_groups;
   prometheus::Gauge& lost_nodes;
+  prometheus::Gauge& rebalance_bytes;
 
  private:
   explicit MaintenanceMetrics(const MetricFactory& factory);

@@ -1,5 +1,7 @@
 #include "maintenance/options.h"
 
+#include <algorithm>
+
 #include "client/placement_options.h"
 
 namespace stripeline {
@@ -8,8 +10,22 @@ absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& 
   const TomlTable table = config.GetSection("maintenance");
   MaintenanceOptions options;
   if (auto value = table.Find("repair_delay")) {
-    options.repair_delay = value->AsPositiveDuration();
+    options.repair_delays = {value->AsPositiveDuration()};
   }
+  if (auto value = table.Find("repair_delays")) {
+    options.repair_delays.clear();
+    for (const TomlValue& delay : value->AsArray()) {
+      options.repair_delays.push_back(delay.AsPositiveDuration());
+    }
+    if (options.repair_delays.empty() || !std::ranges::is_sorted(options.repair_delays)) {
+      value->Fail("expected durations in ascending order");
+    }
+    if (table.Find("repair_delay")) value->Fail("expected either repair_delay or repair_delays");
+  }
+  if (auto value = table.Find("rebalance_threshold")) {
+    options.rebalance_threshold = value->AsNumber(0, kMaxRebalanceThreshold);
+  }
+  if (auto value = table.Find("rebalance_delay")) options.rebalance_delay = value->AsDuration();
   if (auto value = table.Find("scrub_interval")) {
     options.scrub_interval = value->AsPositiveDuration();
   }

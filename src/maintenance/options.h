@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
@@ -8,10 +10,17 @@
 
 namespace stripeline {
 
+// Rebalancing ends when a node holds this fraction of its share.
+inline constexpr double kMaxRebalanceThreshold = 0.95;
+
 // The `[maintenance]` section of the configuration. docs/repair.md describes the keys.
 struct MaintenanceOptions {
-  // A node that is down for this long counts as lost, and its copies are rebuilt elsewhere.
-  Duration repair_delay = 30s;
+  // How long a copy is unavailable before it is rebuilt, by the number of further losses that its
+  // block or stripe survives. See journal/repair-delay.md.
+  std::vector<Duration> repair_delays = {30s, 2min, 10min};
+  // A node that holds less than this fraction of its share for rebalance_delay receives copies.
+  double rebalance_threshold = 0.75;
+  Duration rebalance_delay = 5min;
   // Each node's copies are verified once in this time, unless that would exceed scrub_rate.
   Duration scrub_interval = 10min;
   double scrub_rate = 8 * kMiB;  // Bytes per second and node.

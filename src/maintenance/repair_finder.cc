@@ -7,31 +7,29 @@
 
 #include "maintenance/group_lookup.h"
 #include "protocol/copy_messages.h"
+#include "protocol/disk_state.h"
 
 namespace stripeline {
 namespace {
 
 constexpr Duration kScanInterval = 1s;
-constexpr Duration kLostNodeInterval = 250ms;
-constexpr Duration kEmptyNodeScanInterval = 30s;
+constexpr Duration kOutageInterval = 250ms;
+constexpr Duration kMinEmptyScanInterval = 30s;
+constexpr Duration kMaxEmptyScanInterval = 1h;
 // A scan waits this many times its own duration before it runs again.
 constexpr int kScanIdleFactor = 4;
-// A node that sends heartbeats but cannot run tasks, for example while it reconciles, is lost only
-// after this many times repair_delay.
-constexpr int kUnusableDelayFactor = 10;
+// A failed disk stays until an operator comes, and each scan reads its node's whole index.
+constexpr int kEmptyScanIdleFactor = 1000;
 
-// Returns for how long `is_true` has held for `node`.
-Duration TrackCondition(std::map<NodeId, TimePoint>& start_times, NodeId node, bool is_true,
-                        TimePoint start_time, TimePoint now) {
-  if (is_true) return now - start_times.try_emplace(node, start_time).first->second;
-  start_times.erase(node);
-  return Duration::zero();
+bool IsDraining(const proto::NodeRecord& node) {
+  return node.mode() == proto::NODE_DRAINING ||
+         std::ranges::count(node.disks(), proto::DISK_DRAINING, &proto::DiskRecord::mode) > 0;
 }
 
 }  // namespace
 
 void RepairFinder::Start() {
-  Spawn(services_.executor, RepeatScan(&RepairFinder::UpdateLostNodes, kLostNodeInterval));
+  Spawn(services_.executor, RepeatScan(&RepairFinder::UpdateOutages, kOutageInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanDamagedBlocks, kScanInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanMisplacedBlocks, kScanInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanLeavingNodes, kScanInterval));
@@ -54,30 +52,8 @@ Task<void> RepairFinder::RepeatScan(Scan scan, Duration min_interval) {
   }
 }
 
-bool RepairFinder::IsLost(NodeId node, TimePoint now) {
-  const proto::NodeStatus& status = services_.cluster.status(node);
-  const bool is_usable = services_.runner.directory().topology().node_state(node).alive;
-  const Duration silent_time =
-      TrackCondition(silent_since_, node, !status.alive() && !is_usable,
-                     now - std::chrono::milliseconds(status.silent_ms()), now);
-  const Duration unusable_time = TrackCondition(unusable_since_, node, !is_usable, now, now);
-  return silent_time >= services_.options.repair_delay ||
-         unusable_time >= kUnusableDelayFactor * services_.options.repair_delay;
-}
-
-Task<absl::Status> RepairFinder::UpdateLostNodes() {
-  const TimePoint now = Clock::now();
-  const Topology& topology = services_.runner.directory().topology();
-  for (NodeId node = 0;
-       node < std::min(topology.node_count(), services_.cluster.topology().node_count()); ++node) {
-    if (!IsLost(node, now) || services_.cluster.node(node).mode() == proto::NODE_DRAINED) {
-      lost_nodes_.erase(node);
-    } else if (lost_nodes_.insert(node).second) {
-      spdlog::warn("node {} is lost; rebuilding its copies", topology.node(node).name);
-      next_scan_times_.erase(node);
-    }
-  }
-  repairer_.SetLostNodes(lost_nodes_);
+Task<absl::Status> RepairFinder::UpdateOutages() {
+  repairer_.UpdateOutages();
   co_return absl::OkStatus();
 }
 
@@ -148,30 +124,59 @@ Task<absl::Status> RepairFinder::ScanSparseStripes() {
 Task<absl::Status> RepairFinder::ScanLeavingNodes() {
   for (NodeId node = 0; node < services_.cluster.topology().node_count(); ++node) {
     const proto::NodeMode mode = services_.cluster.node(node).mode();
-    if (mode == proto::NODE_ACTIVE && !lost_nodes_.contains(node)) {
-      next_scan_times_.erase(node);
+    const DiskMask disks =
+        mode == proto::NODE_ACTIVE ? repairer_.outages().GetLeavingDisks(node) : ~DiskMask();
+    const TimePoint start_time = Clock::now();
+    const auto& [empty_disks, next_scan_time] = empty_scans_[node];
+    if (disks == empty_disks && start_time < next_scan_time && !IsDraining(services_.cluster.node(node))) {
       continue;
     }
-    if (mode != proto::NODE_DRAINING && Clock::now() < next_scan_times_[node]) continue;
-    CO_ASSIGN_OR_RETURN(const bool holds_blocks, co_await ScanNode(node));
-    if (holds_blocks) continue;
-    next_scan_times_[node] = Clock::now() + kEmptyNodeScanInterval;
+    empty_scans_.erase(node);
+    if (disks.none()) continue;
+    CO_ASSIGN_OR_RETURN(const DiskMask occupied_disks, co_await ScanNode(node, disks));
+    CO_RETURN_IF_ERROR(co_await FinishDiskDrains(node, disks & ~occupied_disks));
+    if (occupied_disks.any()) continue;
+    const Duration idle_time = kEmptyScanIdleFactor * (Clock::now() - start_time);
+    empty_scans_[node] = {disks, Clock::now() + std::clamp(idle_time, kMinEmptyScanInterval, kMaxEmptyScanInterval)};
     if (mode != proto::NODE_ACTIVE) CO_RETURN_IF_ERROR(co_await FinishDrain(node));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<bool>> RepairFinder::ScanNode(NodeId node) {
-  proto::ListNodeCopiesRequest request;
+Task<absl::StatusOr<DiskMask>> RepairFinder::ScanNode(NodeId node, DiskMask disks) {
+  const Topology& topology = services_.runner.directory().topology();
+  DiskMask occupied_disks;
+  const auto visit = [&](const ProtectionGroup& group) {
+    for (const proto::BlockRecord& block : group.blocks) {
+      for (const proto::BlockCopy& copy : block.copies()) {
+        if (copy.node_id() == node) occupied_disks.set(copy.disk_index());
+      }
+    }
+    if (services_.cluster.node(node).mode() != proto::NODE_ACTIVE ||
+        repairer_.outages().ListLeavingNodes(group, topology).contains(node)) {
+      repairer_.Enqueue(group);
+    }
+  };
+  CO_RETURN_IF_ERROR(co_await VisitNodeGroups(services_.meta, node, disks, visit));
+  co_return occupied_disks & disks;
+}
+
+Task<absl::Status> RepairFinder::FinishDiskDrains(NodeId node, DiskMask empty_disks) {
+  const proto::NodeStatus& status = services_.cluster.status(node);
+  const proto::NodeRecord& record = services_.cluster.node(node);
+  proto::ChangeDisksRequest request;
   request.set_node_id(node);
-  request.set_limit(kGroupPageSize);
-  bool holds_blocks = false;
-  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(request, [&](const auto& page) {
-    std::vector<std::string> block_ids = ListBlockIds(page);
-    holds_blocks |= !block_ids.empty();
-    return EnqueueBlocks(std::move(block_ids));
-  }));
-  co_return holds_blocks;
+  request.set_mode(proto::DISK_DRAINED);
+  for (int index = 0; index < record.disks_size(); ++index) {
+    if (!empty_disks[index] || record.disks(index).mode() != proto::DISK_DRAINING) continue;
+    // Waits for reclaim, and for writes in progress, whose commits a drained disk would fail.
+    const bool may_have_files =
+        status.alive() && GetDiskState(status.load(), index) == proto::DISK_SERVING &&
+        (index >= status.load().disks_size() || status.load().disks(index).copy_count() > 0);
+    if (!may_have_files) request.add_disk_indexes(index);
+  }
+  if (request.disk_indexes().empty()) co_return absl::OkStatus();
+  co_return (co_await services_.meta.Call(std::move(request))).status();
 }
 
 // The tombstones of a node that is down are purged without a delete: if it ever returns, its

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
-#include <set>
+#include <utility>
 
 #include "maintenance/maintenance.h"
 #include "maintenance/repairer.h"
@@ -29,28 +29,26 @@ class RepairFinder {
   Task<absl::Status> ScanMisplacedBlocks();
   Task<absl::Status> ScanSparseStripes();
   Task<absl::Status> ScanLeavingNodes();
-  Task<absl::Status> UpdateLostNodes();
+  Task<absl::Status> UpdateOutages();
 
-  bool IsLost(NodeId node, TimePoint now);
-  // Queues the groups with a copy on `node`, and returns whether there are any.
-  Task<absl::StatusOr<bool>> ScanNode(NodeId node);
+  // Queues the groups that are due for repair and have a copy on one of `disks`. Returns those of
+  // `disks` that hold a copy of a block.
+  Task<absl::StatusOr<DiskMask>> ScanNode(NodeId node, DiskMask disks);
   Task<absl::Status> EnqueueBlocks(std::vector<std::string> block_ids);
   Task<absl::Status> EnqueueMisplacedBlocks(const proto::ListBlocksResponse& page,
                                             size_t replicas_in_rack);
   Task<absl::Status> PurgeTombstones(const proto::ListCopiesResponse& page);
   // Marks a draining node that holds no block as drained.
   Task<absl::Status> FinishDrain(NodeId node);
+  // Likewise for the draining ones of `empty_disks`.
+  Task<absl::Status> FinishDiskDrains(NodeId node, DiskMask empty_disks);
 
   const MaintenanceServices& services_;
   Repairer& repairer_;
   Scrubber& scrubber_;
   absl::flat_hash_set<std::string> damaged_copy_ids_;  // As of the last scan.
-  std::set<NodeId> lost_nodes_;
-  // Since when each node has sent no heartbeat, and since when it has been unable to run tasks.
-  std::map<NodeId, TimePoint> silent_since_;
-  std::map<NodeId, TimePoint> unusable_since_;
-  // Leaving nodes that held nothing at their last scan, and when to look again.
-  std::map<NodeId, TimePoint> next_scan_times_;
+  // The leaving disks that held nothing at the last scan of their node, and when to look again.
+  std::map<NodeId, std::pair<DiskMask, TimePoint>> empty_scans_;
 };
 
 }  // namespace stripeline

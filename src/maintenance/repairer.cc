@@ -10,6 +10,7 @@
 #include "maintenance/verification.h"
 #include "planning/plan_flows.h"
 #include "protocol/copy_messages.h"
+#include "protocol/repair/step_chooser.h"
 
 namespace stripeline {
 namespace {
@@ -38,7 +39,7 @@ bool AreBlocksUnchanged(const proto::CommitRepairRequest& commit,
 }  // namespace
 
 Repairer::Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics)
-    : services_(services), metrics_(metrics), queue_(kQueueCapacity) {}
+    : services_(services), metrics_(metrics), queue_(kQueueCapacity), outages_(services.options.repair_delays) {}
 
 void Repairer::Enqueue(const ProtectionGroup& group) {
   queue_.Add({.loss_margin = GetLossMargin(group, topology()),
@@ -60,9 +61,22 @@ void Repairer::EnqueueCompaction(const std::string& stripe_id) {
   queue_changed_.NotifyAll();
 }
 
-void Repairer::SetLostNodes(std::set<NodeId> lost_nodes) {
-  lost_nodes_ = std::move(lost_nodes);
-  metrics_.lost_nodes.Set(static_cast<double>(lost_nodes_.size()));
+Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination) {
+  const RepairContext context = MakeContext(group, {});
+  const std::optional<RepairStep> step = StepChooser(group, context).MoveCopy(source, destination);
+  if (!step) co_return false;
+  std::vector<NodeId> excluded_nodes;
+  const std::optional<absl::Status> status =
+      co_await RunTransfer(*step, std::numeric_limits<int>::max(), excluded_nodes);
+  if (!status) co_return false;
+  metrics_.steps.Add({{"step", "rebalance"}, {"result", status->ok() ? "done" : "failed"}})
+      .Increment();
+  co_return status->ok();
+}
+
+void Repairer::UpdateOutages() {
+  outages_.Update(services_.cluster.view(), topology(), Clock::now());
+  metrics_.lost_nodes.Set(static_cast<double>(outages_.CountLostNodes()));
 }
 
 size_t Repairer::GetConcurrencyLimit() const {
@@ -128,21 +142,24 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
 
 absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
     const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
+  return ChooseRepairStep(group, MakeContext(group, excluded_nodes));
+}
+
+RepairContext Repairer::MakeContext(const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
   const uint64_t revision = services_.runner.directory().topology_revision();
   if (std::exchange(topology_revision_, revision) != revision) {
     placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
     prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
     plan_counts_.resize(prices_.size());
   }
-  return ChooseRepairStep(
-      group, {.planning = {.topology = &topology(),
+  return {.planning = {.topology = &topology(),
                            .prices = prices_,
                            .max_pieces_per_rack = services_.options.max_pieces_per_rack},
               .placer = placer_.get(),
-              .lost_nodes = lost_nodes_,
+              .lost_nodes = outages_.ListLeavingNodes(group, topology()),
               .excluded_nodes = excluded_nodes,
               .compaction_threshold = services_.options.compaction_threshold,
-              .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()});
+              .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 
 void Repairer::CountPlan(const Plan& plan, int count) {

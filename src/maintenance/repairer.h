@@ -2,12 +2,12 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
 #include "pricing/link_prices.h"
+#include "protocol/repair/outage_table.h"
 #include "protocol/repair/repair_queue.h"
 #include "protocol/repair/repair_step.h"
 
@@ -27,7 +27,11 @@ class Repairer {
   void EnqueueIfRepairable(const ProtectionGroup& group);
   void EnqueueCompaction(const std::string& stripe_id);
 
-  void SetLostNodes(std::set<NodeId> lost_nodes);
+  // Moves the copy of `group` on `source`, at the lowest priority. Returns whether it did.
+  Task<bool> MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination);
+
+  void UpdateOutages();
+  const OutageTable& outages() const { return outages_; }
 
  private:
   const Topology& topology() const { return services_.runner.directory().topology(); }
@@ -36,6 +40,7 @@ class Repairer {
   size_t GetConcurrencyLimit() const;
   Task<void> ProcessEntry(RepairQueue::Entry entry);
   Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
+  RepairContext MakeContext(const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const std::vector<NodeId>& excluded_nodes);
   // Raises (count = 1) or lowers (count = -1) the prices of the links that `plan` uses.
@@ -61,7 +66,7 @@ class Repairer {
   MaintenanceMetrics& metrics_;
   RepairQueue queue_;
   Condition queue_changed_;
-  std::set<NodeId> lost_nodes_;
+  OutageTable outages_;
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;
   std::unique_ptr<ReplicaPlacer> placer_;

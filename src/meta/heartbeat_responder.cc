@@ -1,19 +1,27 @@
 #include "meta/heartbeat_responder.h"
 
+#include "protocol/disk_state.h"
+
 namespace stripeline {
 
-absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snapshot,
-                                                       const proto::NodeHeartbeatRequest& request) {
+absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadSnapshot& snapshot,
+                                                                     NodeId node_id) {
   const metadata::Reader state(*snapshot);
   if (snapshot_.lock() != snapshot) {
     snapshot_ = snapshot;
     nodes_.Validate(state);
-    proto::NodeHeartbeatResponse response;
-    *response.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
-    response_ = response.SerializeAsString();
+    *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
-  const absl::StatusOr<const proto::NodeRecord*> node = nodes_.GetNode(state, request.node_id());
-  if (node.ok() && (*node)->incarnation() == request.incarnation()) return response_;
+  return nodes_.GetNode(state, node_id);
+}
+
+absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snapshot,
+                                                       const proto::NodeHeartbeatRequest& request) {
+  const absl::StatusOr<const proto::NodeRecord*> node = GetNode(snapshot, request.node_id());
+  if (node.ok() && (*node)->incarnation() == request.incarnation()) {
+    response_.set_record_checksum(ComputeRecordChecksum(**node));
+    return response_.SerializeAsString();
+  }
   return absl::FailedPreconditionError(
       absl::StrCat("NodeHeartbeatRequest: node_id=", request.node_id(), " has incarnation=",
                    node.ok() ? (*node)->incarnation() : 0, ", not ", request.incarnation()));

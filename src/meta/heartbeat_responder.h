@@ -17,10 +17,13 @@ class HeartbeatResponder {
   absl::StatusOr<std::string> Answer(const ReadSnapshot& snapshot,
                                      const proto::NodeHeartbeatRequest& request);
 
+  // As NodeCache::GetNode.
+  absl::StatusOr<const proto::NodeRecord*> GetNode(const ReadSnapshot& snapshot, NodeId node_id);
+
  private:
   std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
   metadata::NodeCache nodes_;
-  std::string response_;
+  proto::NodeHeartbeatResponse response_;
 };
 
 }  // namespace stripeline

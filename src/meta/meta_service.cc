@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
 #include "meta/node_authorization.h"
 #include "protocol/metadata/state_machine.h"
 
@@ -22,6 +24,14 @@ constexpr int kMaxInlineQueryCount = 16;
 constexpr size_t kMaxShortTransactionBytes = 2048;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
+constexpr Duration kMaxClockSkew = 10min;
+
+// A start in the future, which a wrong clock leaves behind, ends the maintenance.
+uint64_t GetMaintenanceRemainingMs(const proto::NodeRecord& node, int64_t now_unix_ms) {
+  const int64_t elapsed_ms = now_unix_ms - node.maintenance_start_unix_ms();
+  if (elapsed_ms < -ToMilliseconds(kMaxClockSkew)) return 0;
+  return SubtractSaturating(node.maintenance_duration_ms(), std::max<int64_t>(0, elapsed_ms));
+}
 
 void LogBadCopies(const proto::MetaRequest& envelope) {
   const auto request = metadata::ParseRequestBody<proto::ReportBadCopiesRequest>(envelope);
@@ -157,8 +167,13 @@ Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& 
   proto::ClusterView view = co_await scan_pool_.Run(
       [&] { return metadata::ReadClusterView(*snapshot, request.known_topology_version()); });
   if (!UpdateWriterState()) co_return absl::UnavailableError("no longer the metadata writer");
+  const int64_t now_unix_ms = environment_.now_unix_ms;
   for (NodeId node_id = 0; node_id < view.cluster().node_count(); ++node_id) {
-    *view.add_statuses() = health_.GetStatus(node_id);
+    proto::NodeStatus& status = *view.add_statuses() =
+        health_.GetStatus(node_id, request.omit_serving_disks() && view.nodes().empty());
+    if (const auto node = heartbeats_.GetNode(snapshot, node_id); node.ok()) {
+      status.set_maintenance_remaining_ms(GetMaintenanceRemainingMs(**node, now_unix_ms));
+    }
   }
   view.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
   co_return view.SerializeAsString();

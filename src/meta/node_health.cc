@@ -24,7 +24,8 @@ void NodeHealthTable::AdvanceTime(uint64_t term, TimePoint now) {
 
 void NodeHealthTable::RecordHeartbeat(NodeId node_id, const proto::NodeLoad& load) {
   if (node_id >= heartbeats_.size()) heartbeats_.resize(node_id + 1);
-  heartbeats_[node_id] = Heartbeat{.time = running_time_, .load = load};
+  Heartbeat& heartbeat = heartbeats_[node_id].emplace(running_time_, load, load);
+  if (std::ranges::all_of(load.disks(), IsHealthy)) heartbeat.short_load.clear_disks();
 }
 
 const NodeHealthTable::Heartbeat* NodeHealthTable::FindHeartbeat(NodeId node_id) const {
@@ -33,13 +34,13 @@ const NodeHealthTable::Heartbeat* NodeHealthTable::FindHeartbeat(NodeId node_id)
   return heartbeat ? &*heartbeat : nullptr;
 }
 
-proto::NodeStatus NodeHealthTable::GetStatus(NodeId node_id) const {
+proto::NodeStatus NodeHealthTable::GetStatus(NodeId node_id, bool omit_healthy_disks) const {
   proto::NodeStatus status;
   Duration silence = running_time_;
   if (const Heartbeat* heartbeat = FindHeartbeat(node_id)) {
     silence -= heartbeat->time;
     status.set_reported(true);
-    *status.mutable_load() = heartbeat->load;
+    *status.mutable_load() = omit_healthy_disks ? heartbeat->short_load : heartbeat->load;
   }
   status.set_alive(silence < kNodeSilenceTimeout);
   status.set_silent_ms(ToMilliseconds(silence));

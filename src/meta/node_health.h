@@ -23,7 +23,8 @@ class NodeHealthTable {
 
   void RecordHeartbeat(NodeId node_id, const proto::NodeLoad& load);
 
-  proto::NodeStatus GetStatus(NodeId node_id) const;
+  // With `omit_healthy_disks`, the load lists no disks unless one of them has a problem.
+  proto::NodeStatus GetStatus(NodeId node_id, bool omit_healthy_disks = false) const;
 
   // Unlike NodeStatus::alive, false for a node that has not reported in this term.
   bool IsKnownAlive(NodeId node_id) const;
@@ -33,6 +34,7 @@ class NodeHealthTable {
   struct Heartbeat {
     Duration time{};  // Running time at its arrival.
     proto::NodeLoad load;
+    proto::NodeLoad short_load;  // Without the disks, if all are healthy.
   };
 
   const Heartbeat* FindHeartbeat(NodeId node_id) const;

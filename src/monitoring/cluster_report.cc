@@ -29,6 +29,7 @@ Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient
   report.roles = co_await ProbeRoles(config, cluster.view());
   if (status.ok())
     report.roles.insert(report.roles.begin(), {"Nodes", ListNodeHealth(config, cluster)});
+  if (status.ok()) report.disks = ListDiskHealth(cluster);
   co_return report;
 }
 

@@ -14,6 +14,7 @@ struct ClusterReport {
   // Why the metadata service does not answer. If set, the nodes and the history are absent.
   std::string metadata_error;
   std::vector<RoleHealth> roles;
+  std::vector<ProcessHealth> disks;
   std::vector<proto::JobStatus> history;  // Newest first.
 };
 

@@ -9,6 +9,7 @@
 #include "base/version.h"
 #include "net/http_client.h"
 #include "net/role.h"
+#include "protocol/disk_state.h"
 
 namespace stripeline {
 namespace {
@@ -56,9 +57,36 @@ Task<RoleHealth> ProbeRole(std::string title, const std::vector<ProcessConfig>& 
 std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) {
   const proto::NodeRecord& node = cluster.node(node_id);
   if (node.mode() == proto::NODE_DRAINED) return "drained";
-  if (!cluster.status(node_id).alive() || !cluster.status(node_id).reported()) return "down";
+  const proto::NodeStatus& status = cluster.status(node_id);
+  const bool is_in_maintenance = status.maintenance_remaining_ms() > 0;
+  if (!status.alive() || !status.reported()) return is_in_maintenance ? "maintenance-down" : "down";
   if (!node.reconciled()) return "reconciling";
-  return node.mode() == proto::NODE_DRAINING ? "draining" : "up";
+  if (node.mode() == proto::NODE_DRAINING) return "draining";
+  return is_in_maintenance ? "maintenance" : "up";
+}
+
+std::string GetDiskStateName(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex index) {
+  const proto::DiskMode mode = GetDiskMode(cluster.node(node_id), index);
+  const proto::NodeStatus& status = cluster.status(node_id);
+  if (mode == proto::DISK_RETIRED) return "retired";
+  if (mode == proto::DISK_DRAINED) return "drained";
+  if (!status.alive() || !status.reported()) return "unknown";
+  const proto::DiskState state = GetDiskState(status.load(), index);
+  if (state != proto::DISK_SERVING) return FormatDiskState(state);
+  return mode == proto::DISK_DRAINING ? "draining" : "up";
+}
+
+std::vector<ProcessHealth> ListDiskHealth(const ClusterViewWatcher& cluster) {
+  std::vector<ProcessHealth> disks;
+  for (const proto::NodeRecord& node : cluster.view().nodes()) {
+    for (int index = 0; index < node.disks_size(); ++index) {
+      std::string state = GetDiskStateName(cluster, node.node_id(), index);
+      if (state == "retired" || state == "unknown") continue;
+      disks.push_back({.name = node.declaration().name() + ":" + node.disks(index).path(),
+                       .state = std::move(state)});
+    }
+  }
+  return disks;
 }
 
 std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,

@@ -17,7 +17,7 @@ struct ProcessHealth {
   bool is_leader = false;
 
   bool IsServing() const {
-    return state != "down" && state != "reconciling" && state != "unregistered";
+    return state == "up" || state == "draining" || state == "drained" || state == "maintenance";
   }
 };
 
@@ -26,8 +26,15 @@ struct RoleHealth {
   std::vector<ProcessHealth> processes;
 };
 
-// Returns "up", "reconciling", "down", "draining" or "drained".
+// Returns "up", "reconciling", "down", "draining", "drained", "maintenance" or "maintenance-down".
 std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id);
+
+// Returns "up", "opening", "stalled", "failed", "absent", "draining", "drained", "retired" or, if
+// the node is down, "unknown".
+std::string GetDiskStateName(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex index);
+
+// Lists the disks of the running nodes as "NODE:PATH", without the retired ones.
+std::vector<ProcessHealth> ListDiskHealth(const ClusterViewWatcher& cluster);
 
 // Lists the registered nodes and those of `config`. A retired node is left out once it is off.
 std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "maintenance/group_lookup.h"
 #include "placement/placement.h"
+#include "protocol/disk_state.h"
 
 namespace stripeline {
 namespace {
@@ -98,15 +99,16 @@ Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
     return AddBlocks(std::move(block_ids), count);
   }));
   for (NodeId node = 0; node < cluster_.topology().node_count(); ++node) {
-    if (cluster_.topology().node_state(node).alive ||
-        cluster_.node(node).mode() == proto::NODE_DRAINED) {
-      continue;
+    const proto::NodeRecord& record = cluster_.node(node);
+    DiskMask disks;
+    // The copies of a retired disk are in the index of damaged blocks.
+    for (int index = 0; index < record.disks_size(); ++index) {
+      disks[index] = IsInUse(record.disks(index).mode()) && !cluster_.topology().CanRead(node, index);
     }
-    proto::ListNodeCopiesRequest listing;
-    listing.set_node_id(node);
-    listing.set_limit(kGroupPageSize);
-    CO_RETURN_IF_ERROR(co_await meta_.VisitPages(
-        listing, [&](const auto& page) { return AddBlocks(ListBlockIds(page), count); }));
+    if (!cluster_.topology().node_state(node).alive) disks.set();
+    if (disks.none() || record.mode() == proto::NODE_DRAINED) continue;
+    CO_RETURN_IF_ERROR(co_await VisitNodeGroups(
+        meta_, node, disks, [&](const ProtectionGroup& group) { CountGroup(group, count); }));
   }
   co_return absl::OkStatus();
 }
@@ -114,11 +116,13 @@ Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
 Task<absl::Status> RedundancyMonitor::AddBlocks(std::vector<std::string> block_ids, Count& count) {
   CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
                       co_await LookupBlockGroups(meta_, std::move(block_ids)));
-  for (const ProtectionGroup& group : groups) {
-    if (!count.group_hashes.insert(absl::HashOf(group.id())).second) continue;
-    AddGroup(group, cluster_.topology(), count.report);
-  }
+  for (const ProtectionGroup& group : groups) CountGroup(group, count);
   co_return absl::OkStatus();
+}
+
+void RedundancyMonitor::CountGroup(const ProtectionGroup& group, Count& count) const {
+  if (!count.group_hashes.insert(absl::HashOf(group.id())).second) return;
+  AddGroup(group, cluster_.topology(), count.report);
 }
 
 void RedundancyMonitor::Publish(proto::RedundancyReport report, TimePoint start_time) {

@@ -10,11 +10,12 @@
 #include "monitoring/progress_meter.h"
 #include "placement/placement.h"
 #include "proto/archiver.pb.h"
+#include "protocol/repair/protection_group.h"
 
 namespace stripeline {
 
 // Counts the blocks and stripes that lack redundancy, from the indexes of the damaged blocks and of
-// the copies on unavailable nodes. Used from one event loop; it and its arguments live until the
+// the copies on unavailable nodes and disks. Used from one event loop; it and its arguments live until the
 // process ends.
 class RedundancyMonitor {
  public:
@@ -39,6 +40,7 @@ class RedundancyMonitor {
 
   Task<absl::Status> CountGroups(Count& count);
   Task<absl::Status> AddBlocks(std::vector<std::string> block_ids, Count& count);
+  void CountGroup(const ProtectionGroup& group, Count& count) const;
   void Publish(proto::RedundancyReport report, TimePoint start_time);
 
   MetaClient& meta_;

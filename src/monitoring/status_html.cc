@@ -159,6 +159,10 @@ std::string RenderHealth(const ClusterReport& report, const proto::RedundancyRep
     html += RenderHealthRow(role.title, SummarizeStates(role.processes),
                             std::ranges::all_of(role.processes, &ProcessHealth::IsServing));
   }
+  if (!report.disks.empty()) {
+    html += RenderHealthRow("Disks", SummarizeStates(report.disks),
+                            std::ranges::all_of(report.disks, &ProcessHealth::IsServing));
+  }
   return RenderSection(html + RenderHealthRow("Versions", SummarizeVersions(report.roles), true) +
                        "</table>");
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -84,12 +85,16 @@ struct NodeSpec {
   double placement_weight = 1.0;  // Relative probability of receiving a new replica.
 };
 
+using DiskMask = std::bitset<kAnyDisk + 1>;  // By disk index.
+
 // What changes while a node runs.
 struct NodeState {
   bool alive = true;
   bool draining = false;  // Serves what it holds, but receives and keeps nothing.
+  bool in_maintenance = false;  // It counts as `draining`, but repair leaves its copies in place.
   uint64_t capacity_bytes = kUnlimitedBytes;
   uint64_t free_bytes = kUnlimitedBytes;
+  DiskMask unavailable_disks;  // Stalled, failed, absent or retired.
 };
 
 // The racks, nodes and links of a cluster. A copyable value; not thread-safe.
@@ -127,6 +132,11 @@ class Topology {
   bool CanStore(NodeId node, uint64_t bytes) const {
     const NodeState& state = node_states_[node];
     return state.alive && !state.draining && state.free_bytes >= bytes;
+  }
+
+  // Returns whether `node` is alive and serves the disk.
+  bool CanRead(NodeId node, DiskIndex disk) const {
+    return node_states_[node].alive && !node_states_[node].unavailable_disks[disk];
   }
 
   // Returns the rate at which a client outside the rack can read from `node`.

@@ -183,7 +183,7 @@ absl::Status CheckStripeSpread(Transaction& state, std::span<const proto::BlockR
 
 bool IsFullyProtected(Transaction& state, const proto::BlockRecord& block) {
   return std::ranges::count_if(block.copies(), [&](const proto::BlockCopy& copy) {
-           return copy.state() == proto::COPY_LIVE && state.IsNodeAvailable(copy.node_id());
+           return copy.state() == proto::COPY_LIVE && state.IsCopyAvailable(copy);
          }) >= GetRequiredCopyCount(block);
 }
 

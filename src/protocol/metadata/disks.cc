@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "protocol/disk_state.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
 
@@ -15,10 +16,6 @@ namespace {
 bool IsAncestorPath(const std::string& ancestor, const std::string& path) {
   return !ancestor.empty() && ancestor != path &&
          path.starts_with(ancestor == "/" ? ancestor : ancestor + "/");
-}
-
-bool IsInUse(const proto::DiskRecord& disk) {
-  return disk.mode() == proto::DISK_ACTIVE || disk.mode() == proto::DISK_DRAINING;
 }
 
 class DiskMatcher {
@@ -130,7 +127,7 @@ class DiskMatcher {
     absl::Status status;
     for (int index = 0; index < previous_.disks_size(); ++index) {
       const proto::DiskRecord& record = previous_.disks(index);
-      const bool is_missing = IsInUse(record) && !accepted_indexes_.contains(index);
+      const bool is_missing = IsInUse(record.mode()) && !accepted_indexes_.contains(index);
       if (record.path() == disk.path() && is_missing) {
         return absl::FailedPreconditionError(
             absl::StrCat("is empty, but held a disk of this node; mount that disk or, if it was "
@@ -175,7 +172,7 @@ class DiskMatcher {
 
   // An index is reused only after all have been used, so a late request cannot name the wrong disk.
   absl::StatusOr<DiskIndex> AddRecord(const proto::FoundDisk& disk) {
-    if (std::cmp_greater_equal(std::ranges::count_if(node_.disks(), IsInUse), kMaxDisksPerNode)) {
+    if (std::cmp_greater_equal(std::ranges::count_if(node_.disks(), IsInUse, &proto::DiskRecord::mode), kMaxDisksPerNode)) {
       return absl::FailedPreconditionError(
           absl::StrCat("would exceed the limit of ", kMaxDisksPerNode, " disks"));
     }
@@ -230,14 +227,12 @@ absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex 
   if (disk.mode() == proto::DISK_RETIRED && mode != proto::DISK_RETIRED) {
     return absl::FailedPreconditionError(name + " was replaced or removed");
   }
-  if (mode == proto::DISK_DRAINED &&
-      (disk.mode() == proto::DISK_ACTIVE || HoldsBlocks(state, node.node_id(), index))) {
-    return absl::FailedPreconditionError(name + " is active or still holds blocks");
+  if (mode == proto::DISK_DRAINED && disk.mode() == proto::DISK_ACTIVE) {
+    return absl::FailedPreconditionError(name + " is not draining");
   }
-  if (mode == proto::DISK_RETIRED && IsInUse(disk) &&
-      state.environment().is_disk_serving(node.node_id(), index) &&
-      HoldsBlocks(state, node.node_id(), index)) {
-    return absl::AbortedError(name + " is serving and holds blocks; drain it first");
+  if (mode == proto::DISK_RETIRED && IsInUse(disk.mode()) && node.mode() != proto::NODE_DRAINED &&
+      state.environment().is_disk_serving(node.node_id(), index)) {
+    return absl::AbortedError(name + " is serving; drain it first");
   }
   disk.set_mode(mode);
   return absl::OkStatus();
@@ -277,6 +272,14 @@ absl::StatusOr<proto::NodeRecord> GetCurrentNode(const Reader& state, NodeId nod
   return absl::FailedPreconditionError(absl::StrCat("node ", node.declaration().name(),
                                                     " has incarnation=", node.incarnation(),
                                                     ", not ", incarnation));
+}
+
+absl::Status CheckDiskIsInUse(const proto::NodeRecord& node, DiskIndex disk_index) {
+  if (std::cmp_less(disk_index, node.disks_size()) && IsInUse(GetDiskMode(node, disk_index))) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(absl::StrCat("disk_index=", disk_index, " of node ",
+                                         node.declaration().name(), " is out of service"));
 }
 
 absl::StatusOr<proto::NodeRecord> GetNode(const Reader& state,

@@ -134,8 +134,7 @@ TEST_F(DisksTest, IndexesAreReusedOnlyAfterAllWereUsed) {
   }
 }
 
-TEST_F(DisksTest, AServingDiskWithBlocksCannotBeRetired) {
-  PutObject("key");
+TEST_F(DisksTest, AServingDiskCannotBeRetired) {
   proto::ChangeDisksRequest request;
   request.add_disk_indexes(0);
   request.set_mode(proto::DISK_RETIRED);

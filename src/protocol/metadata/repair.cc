@@ -146,7 +146,7 @@ absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
   std::set<NodeId> node_ids;
   for (int rack_limit = 1; rack_limit <= kLiveReplicaCount; ++rack_limit) {
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (copy.state() == proto::COPY_DAMAGED || !state.IsNodeAvailable(copy.node_id()) ||
+      if (copy.state() == proto::COPY_DAMAGED || !state.IsCopyAvailable(copy) ||
           block.copies_size() == kLiveReplicaCount ||
           CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
           !node_ids.insert(copy.node_id()).second) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/disk_state.h"
+
 namespace stripeline::metadata {
 
 proto::CursorRecord& Transaction::GetCursors() {
@@ -20,9 +22,11 @@ absl::StatusOr<const proto::NodeRecord*> Transaction::GetCachedNode(NodeId node_
   return environment_.node_cache.GetNode(*this, node_id);
 }
 
-bool Transaction::IsNodeAvailable(NodeId node_id) {
+bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
+  const NodeId node_id = copy.node_id();
   const absl::StatusOr<const proto::NodeRecord*> node = GetCachedNode(node_id);
-  return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id);
+  return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id) &&
+ GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED && environment_.is_disk_serving(node_id, copy.disk_index());
 }
 
 void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {

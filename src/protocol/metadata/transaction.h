@@ -73,8 +73,8 @@ class Transaction : public Reader {
   // As GetNode, cached. Not after this transaction has changed a node record.
   absl::StatusOr<const proto::NodeRecord*> GetCachedNode(NodeId node_id);
 
-  // True if copies on the node count toward durability right now.
-  bool IsNodeAvailable(NodeId node_id);
+  // True if the copy's node and disk count toward durability right now.
+  bool IsCopyAvailable(const proto::BlockCopy& copy);
 
   // Queues `copy` for deletion.
   void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);

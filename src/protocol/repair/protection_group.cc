@@ -20,7 +20,7 @@ ProtectionGroup ProtectionGroup::FromStripe(const proto::StripeDetail& detail) {
 
 bool IsReadable(const proto::BlockCopy& copy, const Topology& topology) {
   return copy.state() != proto::COPY_DAMAGED && copy.node_id() < topology.node_count() &&
-         topology.node_state(copy.node_id()).alive;
+         topology.CanRead(copy.node_id(), copy.disk_index());
 }
 
 size_t CountMaxCopiesInRack(const proto::BlockRecord& block, const Topology& topology) {

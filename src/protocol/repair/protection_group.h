@@ -21,7 +21,7 @@ struct ProtectionGroup {
   std::vector<proto::BlockRecord> blocks;  // By piece index.
 };
 
-// True for a live or spare copy on a node that is alive in `topology`.
+// True for a live or spare copy on a node and a disk that serve in `topology`.
 bool IsReadable(const proto::BlockCopy& copy, const Topology& topology);
 
 // Returns the largest number of live copies that `block` has in one rack.

@@ -22,7 +22,7 @@ namespace stripeline {
 struct RepairContext {
   PlanningContext planning;
   const ReplicaPlacer* placer = nullptr;
-  // Nodes that are not expected back. Copies on other dead nodes are waited for.
+  // Nodes whose live copies are replaced. Other unavailable copies are waited for.
   std::set<NodeId> lost_nodes;
   // Nodes that must not receive copies, such as those on which an earlier step failed.
   std::vector<NodeId> excluded_nodes;

@@ -83,6 +83,48 @@ StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
   return step;
 }
 
+std::optional<RepairStep> StepChooser::MoveCopy(NodeId source, NodeId destination) const {
+  const proto::BlockRecord* moved_block = nullptr;
+  const proto::BlockCopy* moved_copy = nullptr;
+  for (const proto::BlockRecord& block : group_.blocks) {
+    if (block.copies_size() != GetRequiredCopyCount(block)) return std::nullopt;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (!IsReadable(copy, topology_) || !IsRetained(copy) || copy.node_id() == destination) {
+        return std::nullopt;
+      }
+      if (copy.node_id() == source) std::tie(moved_block, moved_copy) = std::pair(&block, &copy);
+    }
+  }
+  if (moved_block == nullptr || !topology_.CanStore(destination, moved_block->length()) ||
+      !KeepsSpread(*moved_block, source, destination)) {
+    return std::nullopt;
+  }
+  absl::StatusOr<RepairStep> step = CopyBlock(*moved_block, {&destination, 1});
+  if (!step.ok()) return std::nullopt;
+  *step->commit.mutable_repairs(0)->add_replaced() =
+      MakeCopyLocation(source, moved_copy->copy_id());
+  return *std::move(step);
+}
+
+bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
+                              NodeId destination) const {
+  const auto is_parity = [](const auto& piece) { return piece.piece_index() >= kDataPieceCount; };
+  std::vector<NodeId> peers;
+  for (const proto::BlockRecord& other : group_.blocks) {
+    if (is_parity(other) != is_parity(block)) continue;
+    for (const NodeId node : ListRetainedNodes(other)) {
+      if (node != source) peers.push_back(node);
+    }
+  }
+  if (CountNodesInRack(topology_, peers, topology_.rack_of(destination)) >
+      CountNodesInRack(topology_, peers, topology_.rack_of(source))) {
+    return false;
+  }
+  if (group_.stripe) return FitsInStripe(block.piece_index(), destination);
+  // A replica behind a slower link would slow down reads and archival.
+  return topology_.GetReadRate(destination) >= topology_.GetReadRate(source);
+}
+
 // Tries the cheapest means first. A piece that cannot be placed does not hold up the others.
 StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missing_indexes) const {
   for (const uint8_t index : missing_indexes) {
@@ -171,7 +213,7 @@ std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block
   Copies candidates;
   for (const proto::BlockCopy& copy : block.copies()) {
     const NodeState& node = topology_.node_state(copy.node_id());
-    if (copy.state() != state || !node.alive) continue;
+    if (copy.state() != state || !topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
     if (state == proto::COPY_SPARE && node.draining) continue;
     if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id())) continue;
     candidates.push_back(&copy);
@@ -192,8 +234,9 @@ std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
   if (context_.are_deletes_frozen) return std::nullopt;
   RepairStep step = MakeStep(RepairStep::Kind::kDrop);
   for (const proto::BlockRecord& block : group_.blocks) {
-    const auto alive_count = std::ranges::count_if(
-        ListRetainedNodes(block), [&](NodeId node) { return topology_.node_state(node).alive; });
+    const auto alive_count = std::ranges::count_if(block.copies(), [&](const auto& copy) {
+      return IsRetained(copy) && IsReadable(copy, topology_);
+    });
     if (alive_count >= GetRequiredCopyCount(block) && !ListObsoleteCopies(block).empty()) {
       AddRepair(block, SIZE_MAX, step);
     }
@@ -262,8 +305,9 @@ absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> pi
 }
 
 bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
+  const NodeState& node = topology_.node_state(copy.node_id());
   return copy.state() == proto::COPY_LIVE && !context_.lost_nodes.contains(copy.node_id()) &&
-         !topology_.node_state(copy.node_id()).draining;
+         (!node.draining || node.in_maintenance);
 }
 
 StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block,
@@ -277,14 +321,16 @@ StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& bl
     if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) continue;
     const bool is_better_placed =
         is_misplaced && copy.state() == proto::COPY_LIVE &&
-        !topology_.node_state(copy.node_id()).draining &&
+        !topology_.node_state(copy.node_id()).draining && !IsReadable(copy, topology_) &&
         CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) == 0;
     if (!is_better_placed) copies.push_back(&copy);
   }
   // A piece has one live copy, so that is the one that its new copy must replace.
   const proto::CopyState first_state = IsStriped(block) ? proto::COPY_LIVE : proto::COPY_DAMAGED;
   std::ranges::sort(copies, {}, [&](const proto::BlockCopy* copy) {
-    return std::tuple(copy->state() != first_state, IsReadable(*copy, topology_), copy->node_id());
+    const bool is_displaced =
+        copy->state() == proto::COPY_LIVE && absl::c_linear_search(new_nodes, copy->node_id());
+    return std::tuple(!is_displaced, copy->state() != first_state, IsReadable(*copy, topology_), copy->node_id());
   });
   return copies;
 }
@@ -300,7 +346,8 @@ std::vector<NodeId> StepChooser::ListRetainedNodes(const proto::BlockRecord& blo
 std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& block) const {
   std::vector<NodeId> nodes = context_.excluded_nodes;
   for (const proto::BlockCopy& copy : block.copies()) {
-    if (copy.state() != proto::COPY_DAMAGED) nodes.push_back(copy.node_id());
+    // A node that loses a copy with one disk may take its replacement on another.
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) nodes.push_back(copy.node_id());
   }
   return nodes;
 }

@@ -18,6 +18,10 @@ class StepChooser {
 
   Choice Choose() const;
 
+  // Returns the step that moves the group's copy on `source` to `destination`, unless the group is
+  // not intact or would then be placed worse.
+  std::optional<RepairStep> MoveCopy(NodeId source, NodeId destination) const;
+
  private:
   using Copies = std::vector<const proto::BlockCopy*>;
 
@@ -29,12 +33,13 @@ class StepChooser {
   Copies ListObsoleteCopies(const proto::BlockRecord& block,
                             std::span<const NodeId> new_nodes = {}) const;
   std::vector<NodeId> ListRetainedNodes(const proto::BlockRecord& block) const;
-  // The context's excluded nodes and those with a live or spare copy of `block`.
+  // The context's excluded nodes and those with a retained or spare copy of `block`.
   std::vector<NodeId> ListExcludedNodes(const proto::BlockRecord& block) const;
   bool HasReadableCopy(const proto::BlockRecord& block) const;
   // The nodes of the live copies, without those of the pieces `replaced_indexes`.
   StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
   bool FitsInStripe(uint8_t piece_index, NodeId node) const;
+  bool KeepsSpread(const proto::BlockRecord& block, NodeId source, NodeId destination) const;
 
   Choice RepairReplicas(const proto::BlockRecord& block) const;
   Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
