@@ -53,6 +53,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No space is reclaimed until `stripeline fsck` passes.
+      - alert: StripelineDiskOutOfService
+        expr: stripeline_node_disk_out_of_service == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ $labels.instance }} does not serve. See `stripeline disk list`."
       - alert: StripelineDiskNearlyFull
         expr: >
           stripeline_node_free_bytes / (stripeline_node_free_bytes + stripeline_node_used_bytes)

@@ -113,7 +113,10 @@ Task<absl::Status> Leader::Start() {
                                            .cluster = watcher_,
                                            .runner = repair_runner_,
                                            .metrics = context_.metrics,
- .is_job_running = [this] { return jobs_.latest_job() != nullptr && !jobs_.latest_job()->has_ended(); }}));
+                                           .is_job_running = [this] {
+                                             return jobs_.latest_job() != nullptr &&
+                                                    !jobs_.latest_job()->has_ended();
+                                           }}));
   CO_RETURN_IF_ERROR(co_await jobs_.Recover());
   is_started_ = true;
   co_return absl::OkStatus();
@@ -191,7 +194,8 @@ StatusSnapshot Leader::GetSnapshot() const {
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     // The directory may be one poll behind a view that was restored with fewer nodes.
     if (node >= watcher_.topology().node_count() ||
-        watcher_.node(node).mode() == proto::NODE_DRAINED || topology.node_state(node).in_maintenance)
+        watcher_.node(node).mode() == proto::NODE_DRAINED ||
+        topology.node_state(node).in_maintenance)
       continue;
     ++snapshot.node_count;
     if (topology.node_state(node).alive) ++snapshot.live_node_count;

@@ -70,7 +70,8 @@ Task<absl::Status> DumpNode(MetaConnection& connection, NodeId node_id) {
   return connection.meta.VisitPages(request, [&connection, node_id](const auto& page) {
     for (const proto::CopyRecord& copy : page.copies()) {
       if (BelongsToBlock(copy)) continue;
-      PrintRecord("copy", DescribeCopy(connection.cluster, node_id, copy.disk_index(), copy.copy_id(), copy.state()));
+      PrintRecord("copy", DescribeCopy(connection.cluster, node_id, copy.disk_index(),
+                                       copy.copy_id(), copy.state()));
     }
   });
 }

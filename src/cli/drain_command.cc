@@ -76,7 +76,8 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
   const RepairContext context{.planning = {.topology = &topology,
                                            .prices = prices,
                                            .max_pieces_per_rack = options.max_pieces_per_rack},
-                              .placer = &placer, .lost_nodes = {target.node}};
+                              .placer = &placer,
+                              .lost_nodes = {target.node}};
   absl::Status planning_status;
   for (const ProtectionGroup& group : groups) {
     planning_status =
@@ -129,7 +130,8 @@ Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& conn
 
 absl::StatusOr<std::vector<DrainTarget>> SelectTargets(const ClusterViewWatcher& cluster,
                                                        const DrainArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectNodes(cluster.topology(), arguments.name));
+  ASSIGN_OR_RETURN(const std::vector<NodeId> nodes,
+                   SelectNodes(cluster.topology(), arguments.name));
   std::vector<DrainTarget> targets;
   if (arguments.disks.empty()) {
     for (const NodeId node : nodes) targets.push_back({.node = node});

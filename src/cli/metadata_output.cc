@@ -26,7 +26,8 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
                 {"key", block.key()},
                 {"spares", json::array()}};
   for (const proto::BlockCopy& copy : block.copies()) {
-    json described = DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state());
+    json described =
+        DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state());
     if (copy.state() == proto::COPY_SPARE) {
       piece["spares"].push_back(std::move(described));
     } else if (copy.state() == proto::COPY_LIVE || !piece.contains("copy")) {
@@ -94,7 +95,8 @@ json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex d
 json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {
   json copies = json::array();
   for (const proto::BlockCopy& copy : block.copies()) {
-    copies.push_back(DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state()));
+    copies.push_back(
+        DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state()));
   }
   return {{"id", EncodeHex(block.block_id())},
           {"length", block.length()},

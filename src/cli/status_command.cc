@@ -43,14 +43,15 @@ json DescribeNodes(const std::vector<ProcessHealth>& health, const ClusterConfig
     }
     const proto::NodeRecord& node = cluster.node(*node_id);
     const proto::NodeLoad& load = cluster.status(*node_id).load();
-    entry.update({{"id", node.node_id()},
-                  {"rack", node.declaration().rack_name()},
-                  {"incarnation", node.incarnation()},
-                  {"used_bytes", load.used_bytes()},
-                  {"free_bytes", load.free_bytes()},
-                  {"copy_count", load.copy_count()},
-                  {"maintenance_remaining_s", cluster.status(*node_id).maintenance_remaining_ms() / 1000},
-                  {"disks", DescribeDisks(cluster, *node_id)}});
+    entry.update(
+        {{"id", node.node_id()},
+         {"rack", node.declaration().rack_name()},
+         {"incarnation", node.incarnation()},
+         {"used_bytes", load.used_bytes()},
+         {"free_bytes", load.free_bytes()},
+         {"copy_count", load.copy_count()},
+         {"maintenance_remaining_s", cluster.status(*node_id).maintenance_remaining_ms() / 1000},
+         {"disks", DescribeDisks(cluster, *node_id)}});
   }
   return nodes;
 }
@@ -88,7 +89,8 @@ Task<proto::RedundancyReport> FetchRedundancy(ClientContext& context) {
   co_return report.value_or(proto::RedundancyReport());
 }
 
-void PrintStatus(const json& status, const std::vector<RoleHealth>& roles, const std::vector<ProcessHealth>& disks,
+void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
+                 const std::vector<ProcessHealth>& disks,
                  const proto::RedundancyReport& redundancy) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
@@ -148,7 +150,8 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   if (context.is_json) {
     PrintJson(status);
   } else {
-    PrintStatus(status, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster), redundancy);
+    PrintStatus(status, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster),
+                redundancy);
   }
   co_return absl::OkStatus();
 }

@@ -50,7 +50,8 @@ Task<absl::Status> VisitNodeGroups(MetaClient& meta, NodeId node, DiskMask disks
   co_return co_await meta.VisitPages(std::move(request), visit_page);
 }
 
-std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page, const DiskMask& disks) {
+std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page,
+                                      const DiskMask& disks) {
   std::vector<std::string> block_ids;
   for (const proto::CopyRecord& copy : page.copies()) {
     if (BelongsToBlock(copy) && disks[copy.disk_index()]) block_ids.push_back(copy.block_id());

@@ -24,6 +24,7 @@ Task<absl::Status> VisitNodeGroups(MetaClient& meta, NodeId node, DiskMask disks
                                    std::function<void(const ProtectionGroup&)> visit);
 
 // Returns the IDs of the blocks to which the copies of `page` on `disks` belong.
-std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page, const DiskMask& disks = ~DiskMask());
+std::vector<std::string> ListBlockIds(const proto::ListCopiesResponse& page,
+                                      const DiskMask& disks = ~DiskMask());
 
 }  // namespace stripeline

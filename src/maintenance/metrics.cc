@@ -17,6 +17,7 @@ MaintenanceMetrics::MaintenanceMetrics(const MetricFactory& factory)
           "repair_queue_length", "Blocks and stripes that wait for repair, drain or compaction")),
       lost_nodes(factory.AddGauge("repair_lost_nodes",
                                   "Nodes that have been down for the shortest repair delay")),
- rebalance_bytes(factory.AddGauge("rebalance_backlog_bytes", "Bytes that underfull nodes have yet to receive")) {}
+      rebalance_bytes(factory.AddGauge("rebalance_backlog_bytes",
+                                       "Bytes that underfull nodes have yet to receive")) {}
 
 }  // namespace stripeline

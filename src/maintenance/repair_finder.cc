@@ -128,7 +128,8 @@ Task<absl::Status> RepairFinder::ScanLeavingNodes() {
         mode == proto::NODE_ACTIVE ? repairer_.outages().GetLeavingDisks(node) : ~DiskMask();
     const TimePoint start_time = Clock::now();
     const auto& [empty_disks, next_scan_time] = empty_scans_[node];
-    if (disks == empty_disks && start_time < next_scan_time && !IsDraining(services_.cluster.node(node))) {
+    if (disks == empty_disks && start_time < next_scan_time &&
+        !IsDraining(services_.cluster.node(node))) {
       continue;
     }
     empty_scans_.erase(node);
@@ -137,7 +138,8 @@ Task<absl::Status> RepairFinder::ScanLeavingNodes() {
     CO_RETURN_IF_ERROR(co_await FinishDiskDrains(node, disks & ~occupied_disks));
     if (occupied_disks.any()) continue;
     const Duration idle_time = kEmptyScanIdleFactor * (Clock::now() - start_time);
-    empty_scans_[node] = {disks, Clock::now() + std::clamp(idle_time, kMinEmptyScanInterval, kMaxEmptyScanInterval)};
+    empty_scans_[node] = {
+        disks, Clock::now() + std::clamp(idle_time, kMinEmptyScanInterval, kMaxEmptyScanInterval)};
     if (mode != proto::NODE_ACTIVE) CO_RETURN_IF_ERROR(co_await FinishDrain(node));
   }
   co_return absl::OkStatus();
@@ -158,7 +160,7 @@ Task<absl::StatusOr<DiskMask>> RepairFinder::ScanNode(NodeId node, DiskMask disk
     }
   };
   CO_RETURN_IF_ERROR(co_await VisitNodeGroups(services_.meta, node, disks, visit));
-  co_return occupied_disks & disks;
+  co_return occupied_disks& disks;
 }
 
 Task<absl::Status> RepairFinder::FinishDiskDrains(NodeId node, DiskMask empty_disks) {

@@ -39,7 +39,10 @@ bool AreBlocksUnchanged(const proto::CommitRepairRequest& commit,
 }  // namespace
 
 Repairer::Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics)
-    : services_(services), metrics_(metrics), queue_(kQueueCapacity), outages_(services.options.repair_delays) {}
+    : services_(services),
+      metrics_(metrics),
+      queue_(kQueueCapacity),
+      outages_(services.options.repair_delays) {}
 
 void Repairer::Enqueue(const ProtectionGroup& group) {
   queue_.Add({.loss_margin = GetLossMargin(group, topology()),
@@ -145,7 +148,8 @@ absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
   return ChooseRepairStep(group, MakeContext(group, excluded_nodes));
 }
 
-RepairContext Repairer::MakeContext(const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
+RepairContext Repairer::MakeContext(const ProtectionGroup& group,
+                                    const std::vector<NodeId>& excluded_nodes) {
   const uint64_t revision = services_.runner.directory().topology_revision();
   if (std::exchange(topology_revision_, revision) != revision) {
     placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
@@ -153,13 +157,13 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const std::vec
     plan_counts_.resize(prices_.size());
   }
   return {.planning = {.topology = &topology(),
-                           .prices = prices_,
-                           .max_pieces_per_rack = services_.options.max_pieces_per_rack},
-              .placer = placer_.get(),
-              .lost_nodes = outages_.ListLeavingNodes(group, topology()),
-              .excluded_nodes = excluded_nodes,
-              .compaction_threshold = services_.options.compaction_threshold,
-              .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
+                       .prices = prices_,
+                       .max_pieces_per_rack = services_.options.max_pieces_per_rack},
+          .placer = placer_.get(),
+          .lost_nodes = outages_.ListLeavingNodes(group, topology()),
+          .excluded_nodes = excluded_nodes,
+          .compaction_threshold = services_.options.compaction_threshold,
+          .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 
 void Repairer::CountPlan(const Plan& plan, int count) {

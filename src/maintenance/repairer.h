@@ -40,7 +40,8 @@ class Repairer {
   size_t GetConcurrencyLimit() const;
   Task<void> ProcessEntry(RepairQueue::Entry entry);
   Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
-  RepairContext MakeContext(const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes);
+  RepairContext MakeContext(const ProtectionGroup& group,
+                            const std::vector<NodeId>& excluded_nodes);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const std::vector<NodeId>& excluded_nodes);
   // Raises (count = 1) or lowers (count = -1) the prices of the links that `plan` uses.

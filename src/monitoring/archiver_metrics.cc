@@ -87,7 +87,8 @@ void ExportArchiverMetrics(const std::optional<StatusSnapshot>& snapshot,
   ExportJobMetrics(snapshot->job, writer);
   ExportRedundancyMetrics(snapshot->redundancy, writer);
   writer.SetGauge("epoch", "Leadership epoch", snapshot->job.epoch());
-  writer.SetGauge("nodes", "Registered nodes that are not retired or in maintenance", snapshot->node_count);
+  writer.SetGauge("nodes", "Registered nodes that are not retired or in maintenance",
+                  snapshot->node_count);
   writer.SetGauge("live_nodes", "Nodes that can run tasks", snapshot->live_node_count);
   writer.SetGauge("queued_deletes", "Copies queued for deletion", snapshot->queued_delete_count);
   writer.SetCounter("deleted_copies_total", "Copies deleted", snapshot->deleted_copy_count);

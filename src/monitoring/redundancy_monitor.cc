@@ -103,7 +103,8 @@ Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
     DiskMask disks;
     // The copies of a retired disk are in the index of damaged blocks.
     for (int index = 0; index < record.disks_size(); ++index) {
-      disks[index] = IsInUse(record.disks(index).mode()) && !cluster_.topology().CanRead(node, index);
+      disks[index] =
+          IsInUse(record.disks(index).mode()) && !cluster_.topology().CanRead(node, index);
     }
     if (!cluster_.topology().node_state(node).alive) disks.set();
     if (disks.none() || record.mode() == proto::NODE_DRAINED) continue;

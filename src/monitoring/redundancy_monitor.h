@@ -15,8 +15,8 @@
 namespace stripeline {
 
 // Counts the blocks and stripes that lack redundancy, from the indexes of the damaged blocks and of
-// the copies on unavailable nodes and disks. Used from one event loop; it and its arguments live until the
-// process ends.
+// the copies on unavailable nodes and disks. Used from one event loop; it and its arguments live
+// until the process ends.
 class RedundancyMonitor {
  public:
   RedundancyMonitor(MetaClient& meta, ClusterViewWatcher& cluster,

@@ -66,7 +66,7 @@ std::string RenderWindow(const StatusSnapshot& snapshot) {
   if (record.deadline_ms() == 0) return "";
   const WindowOutlook outlook = GetWindowOutlook(snapshot.job, snapshot.now_unix_ms);
   std::string text = absl::StrFormat(R"(<p id="window" class="%s">Window: %s</p>)",
-                                           outlook.is_at_risk ? "late" : "", outlook.text);
+                                     outlook.is_at_risk ? "late" : "", outlook.text);
   if (HasEnded(record.state())) return text;
   const double percent =
       GetPercent(static_cast<double>(snapshot.now_unix_ms - record.started_ms()),

@@ -45,7 +45,8 @@ Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request
   if (request.target == "/health") {
     const absl::Status health = context->check_health();
     co_return PageResponse{.status_code = health.ok() ? 200 : 503,
-                           .body = absl::StrCat(health.ok() ? "ok" : health.message(), "\n"),
+                           .body = absl::StrCat(health.ok() ? "ok" : health.message(), "\n",
+                                                context->describe_problems()),
                            .headers = {{kVersionHeader, kVersion}}};
   }
   co_return PageResponse{.status_code = 404, .body = "expected /metrics or /health\n"};

@@ -28,6 +28,8 @@ struct RoleContext {
   prometheus::Registry metrics;
   // Answers /health, on `executor`. The role replaces it once it can serve.
   std::function<absl::Status()> check_health = [] { return absl::UnavailableError("starting"); };
+  // Returns further lines for /health: problems that do not keep the role from serving.
+  std::function<std::string()> describe_problems = [] { return ""; };
   // Runs on `executor` before each scrape, so that a role can refresh its gauges.
   std::function<void()> update_metrics = [] {};
 };

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coding/piece_limits.h"
+#include "node/disk_calls.h"
 
 namespace stripeline {
 namespace {
@@ -47,7 +48,8 @@ absl::StatusOr<uint64_t> ApplyAppend(PieceStore& store, CopyId copy_id,
 
 Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
     proto::AppendPieceRequest request, ServerCall& call) {
-  const std::string_view bytes = call.request_payload;
+  const auto payload = std::make_shared<const std::string>(std::move(call.request_payload));
+  const std::string_view bytes = *payload;
   context_.metrics.customer.received_bytes.Increment(static_cast<double>(bytes.size()));
   CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OpenCopy> copy,
@@ -59,10 +61,11 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
   proto::AppendPieceResponse response;
   response.set_incarnation(context_.incarnation);
   response.set_disk_index(copy->disk.index);
-  Disk& disk = *copy->disk.disk;
-  const absl::StatusOr<uint64_t> synced_length = co_await disk.Run(IoClass::kCustomerWrite, [&] {
-    return ApplyAppend(disk.store(), copy_id, request, bytes, *copy->appender);
-  });
+  const absl::StatusOr<uint64_t> synced_length = co_await RunOnStore(
+      copy->disk.disk, IoClass::kCustomerWrite,
+      [copy_id, request, payload, appender = copy->appender](PieceStore& store) {
+        return ApplyAppend(store, copy_id, request, *payload, *appender);
+      });
   if (!synced_length.ok() || request.is_last()) {
     copy->status = MakeNotOpenError(copy_id, request.offset() + bytes.size());
     open_copies_.erase(copy_id);

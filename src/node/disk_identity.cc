@@ -1,5 +1,6 @@
 #include "node/disk_identity.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <limits>
@@ -9,6 +10,7 @@
 #include "base/ids.h"
 #include "config/files.h"
 #include "config/toml_reader.h"
+#include "store/file.h"
 
 namespace stripeline {
 namespace {
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "identity";
 constexpr int kFormatVersion = 2;
+constexpr uint64_t kMaxFileBytes = 4096;
 
 // Returns the highest ancestor of `path` that is on the same device.
 absl::StatusOr<fs::path> FindMountPath(const fs::path& path) {
@@ -84,6 +87,19 @@ absl::StatusOr<proto::FoundDisk> IdentifyDisk(const fs::path& path) {
     RETURN_IF_ERROR(SaveDiskIdentity(disk));
   }
   return disk;
+}
+
+absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
+  const fs::path path = fs::path(disk.path()) / kFileName;
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  std::string buffer;
+  ASSIGN_OR_RETURN(const std::span<char> text, file.ReadRange(0, kMaxFileBytes, buffer));
+  ASSIGN_OR_RETURN(const TomlTable table,
+                   TomlTable::Parse({text.data(), text.size()}, path.string()));
+  proto::FoundDisk current;
+  RETURN_IF_ERROR(ReadIdentity(table, current));
+  if (current.disk_id() == disk.disk_id()) return absl::OkStatus();
+  return absl::NotFoundError(disk.path() + " now holds another disk");
 }
 
 absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {

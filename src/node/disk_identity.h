@@ -13,6 +13,9 @@ namespace stripeline {
 // that it is recognized if the node crashes right after `meta` has accepted it.
 absl::StatusOr<proto::FoundDisk> IdentifyDisk(const std::filesystem::path& path);
 
+// Returns NotFound unless the directory of `disk` still holds that disk.
+absl::Status CheckDiskIdentity(const proto::FoundDisk& disk);
+
 // Returns OK only after the file is synced.
 absl::Status SaveDiskIdentity(const proto::FoundDisk& disk);
 

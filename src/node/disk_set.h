@@ -1,7 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/random/random.h>
+
 #include <cstdint>
+#include <deque>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,29 +24,54 @@ struct IndexedDisk {
   std::shared_ptr<Disk> disk;
 };
 
-// The disks of a node. Thread-safe; no call waits for a disk.
+// The open disks of a node, as its data path sees them. DiskManager decides which they are.
+// Thread-safe; no call waits for a disk.
 class DiskSet {
  public:
-  explicit DiskSet(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
+  DiskSet() = default;
+  explicit DiskSet(std::shared_ptr<Disk> disk) { SetDisk(0, std::move(disk), true); }
   // Ends the disks' jobs, which refer to the frames of the event loops' tasks.
-  ~DiskSet() { disk_->queue().Stop(); }
+  ~DiskSet();
 
-  // Returns Unavailable if the disk is not in service.
-  absl::StatusOr<std::shared_ptr<Disk>> FindDisk(DiskIndex index) const {
-    if (index == 0) return disk_;
-    return absl::UnavailableError(absl::StrCat("no such disk: disk_index=", index));
-  }
+  // A null `disk` removes the index.
+  void SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies);
 
-  // Chooses the disk of a new copy. Every part of a copy gets the same answer.
-  absl::StatusOr<IndexedDisk> ChooseDisk(CopyId /*copy_id*/, uint64_t /*length*/,
-                                         SpaceClass /*space_class*/) {
-    return IndexedDisk{.disk = disk_};
-  }
+  // Returns Unavailable if the disk is not open.
+  absl::StatusOr<std::shared_ptr<Disk>> FindDisk(DiskIndex index) const;
 
-  std::vector<IndexedDisk> ListDisks() const { return {{.disk = disk_}}; }
+  // Chooses the disk of a new copy by free space, speed and load. Every part of a copy gets the
+  // same answer.
+  absl::StatusOr<IndexedDisk> ChooseDisk(CopyId copy_id, uint64_t length, SpaceClass space_class);
+
+  std::vector<IndexedDisk> ListDisks() const;
+
+  // Remember the copies that a disk could not delete, for when it serves again. Those beyond a
+  // limit are left to the reconcile.
+  void DeferDeletes(DiskIndex index, std::span<const CopyId> copy_ids);
+  void ForgetDeferredDeletes(DiskIndex index, std::span<const CopyId> copy_ids);
+  std::vector<CopyId> ListDeferredDeletes(DiskIndex index);
+  bool IsDeleteDeferred(DiskIndex index, CopyId copy_id);
 
  private:
-  const std::shared_ptr<Disk> disk_;
+  struct Entry {
+    std::shared_ptr<Disk> disk;
+    bool takes_new_copies = false;
+  };
+
+  // Requires `mutex_`.
+  absl::StatusOr<DiskIndex> DrawDisk(uint64_t length, SpaceClass space_class);
+
+  mutable std::mutex mutex_;
+  std::map<DiskIndex, Entry> entries_;
+  absl::flat_hash_map<CopyId, DiskIndex> recent_choices_;
+  std::deque<CopyId> choice_order_;
+  std::map<DiskIndex, absl::flat_hash_set<CopyId>> deferred_deletes_;
+  absl::InsecureBitGen generator_;
 };
+
+// Returns whether the disk is neither stalled nor has reported an error.
+inline bool IsWorking(Disk& disk) {
+  return disk.queue().CheckAvailable().ok() && disk.queue().GetFault().ok();
+}
 
 }  // namespace stripeline

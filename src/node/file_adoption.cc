@@ -5,19 +5,29 @@
 #include <utility>
 
 #include "node/copy_report.h"
+#include "node/disk_calls.h"
 
 namespace stripeline {
 namespace {
 
 class Adoption {
  public:
-  Adoption(NodeContext& context, MetaClient& meta, std::vector<CopyId> copy_ids)
-      : context_(context), meta_(meta), result_{.examined_ids = std::move(copy_ids)} {
+  Adoption(NodeContext& context, MetaClient& meta, const IndexedDisk& disk,
+           std::vector<CopyId> copy_ids)
+      : context_(context),
+        disk_(*disk.disk),
+        disk_index_(disk.index),
+        meta_(meta),
+        result_{.examined_ids = std::move(copy_ids)} {
     empty_offer_.set_node_id(context.node_id);
     empty_offer_.set_incarnation(context.incarnation);
   }
 
   Task<absl::StatusOr<AdoptionResult>> Run() {
+    // Such a file would be deleted after its adoption.
+    std::erase_if(result_.examined_ids, [&](CopyId copy_id) {
+      return context_.disks.IsDeleteDeferred(disk_index_, copy_id);
+    });
     proto::OfferFilesRequest offer = empty_offer_;
     for (const CopyId copy_id : std::vector(result_.examined_ids)) {
       const auto file = co_await disk_.Run(IoClass::kRepair, [&] { return DescribeFile(copy_id); });
@@ -49,7 +59,7 @@ class Adoption {
     source.set_block_id(file.block_id());
     source.set_length(file.length());
     source.set_crc32c(file.crc32c());
-    source.set_disk_index(file.disk_index());
+    source.set_disk_index(disk_index_);
     const auto report = co_await VerifySource(context_.disks, IoClass::kRepair, source);
     if (!CheckRead(copy_id, report.status())) co_return absl::OkStatus();
     file.set_crc32c(report->crc32c());
@@ -76,7 +86,8 @@ class Adoption {
   }
 
   NodeContext& context_;
-  Disk& disk_ = *context_.disks.ListDisks().front().disk;
+  Disk& disk_;
+  const DiskIndex disk_index_;
   MetaClient& meta_;
   proto::OfferFilesRequest empty_offer_;
   AdoptionResult result_;
@@ -85,8 +96,8 @@ class Adoption {
 }  // namespace
 
 Task<absl::StatusOr<AdoptionResult>> AdoptFiles(NodeContext& context, MetaClient& meta,
-                                                std::vector<CopyId> copy_ids) {
-  Adoption adoption(context, meta, std::move(copy_ids));
+                                                IndexedDisk disk, std::vector<CopyId> copy_ids) {
+  Adoption adoption(context, meta, disk, std::move(copy_ids));
   co_return co_await adoption.Run();
 }
 
@@ -97,11 +108,15 @@ Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& con
   for (const std::string& id_bytes : request.copy_ids()) {
     CO_ASSIGN_OR_RETURN(copy_ids.emplace_back(), CopyId::FromBytes(id_bytes));
   }
-  CO_ASSIGN_OR_RETURN(const AdoptionResult result,
-                      co_await AdoptFiles(context, meta, std::move(copy_ids)));
-  CO_RETURN_IF_ERROR(result.read_status);
   proto::AdoptFilesResponse response;
-  response.set_adopted_count(result.adopted_count);
+  for (const IndexedDisk& disk : context.disks.ListDisks()) {
+    if (!IsWorking(*disk.disk)) continue;
+    CO_ASSIGN_OR_RETURN(
+        const AdoptionResult result,
+        co_await AbandonIfUnavailable(disk.disk, AdoptFiles(context, meta, disk, copy_ids)));
+    CO_RETURN_IF_ERROR(result.read_status);
+    response.set_adopted_count(response.adopted_count() + result.adopted_count);
+  }
   co_return response;
 }
 

@@ -17,9 +17,10 @@ struct AdoptionResult {
   absl::Status read_status;  // Why some other file could not be examined.
 };
 
-// Offers at most 1,000 files to `meta` by their block IDs, and verifies those that it needs.
+// Offers at most 1,000 files of `disk` to `meta` by their block IDs, and verifies those that it
+// needs.
 Task<absl::StatusOr<AdoptionResult>> AdoptFiles(NodeContext& context, MetaClient& meta,
-                                                std::vector<CopyId> copy_ids);
+                                                IndexedDisk disk, std::vector<CopyId> copy_ids);
 
 // Serves AdoptFilesRequest.
 Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& context,

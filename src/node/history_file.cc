@@ -9,7 +9,7 @@
 #include "base/ids.h"
 #include "coding/checksum.h"
 #include "config/files.h"
-#include "net/async.h"
+#include "node/disk_calls.h"
 #include "store/file.h"
 
 namespace stripeline {
@@ -54,20 +54,24 @@ proto::HistoryMark LoadHistoryMark(const std::filesystem::path& directory) {
   return {};
 }
 
-Task<void> SaveHistoryMarkRepeatedly(const MetaClient& meta, std::filesystem::path directory) {
-  BlockingPool pool(1);
+Task<void> SaveHistoryMarkRepeatedly(const MetaClient& meta, const DiskSet& disk_set) {
   std::string written;
   absl::Status last_status;
-  while (true) {
-    if (std::string contents = EncodeMark(meta.known_mark()); contents != written) {
-      written = std::move(contents);
-      const absl::Status status =
-          co_await pool.Run([&] { return WriteInPlace(directory / kFileName, written); });
-      if (std::exchange(last_status, status).ok() && !status.ok()) {
-        spdlog::warn("cannot store the history mark: {}", status.ToString());
-      }
+  for (size_t write_count = 0;; co_await Sleep(kSaveInterval)) {
+    const std::string contents = EncodeMark(meta.known_mark());
+    if (contents == written) continue;
+    std::vector<IndexedDisk> disks = disk_set.ListDisks();
+    std::erase_if(disks, [](const IndexedDisk& disk) { return !IsWorking(*disk.disk); });
+    if (disks.empty()) continue;
+    const absl::Status status =
+        co_await RunOnStore(disks[write_count++ % disks.size()].disk, IoClass::kControl,
+                            [contents](const PieceStore& store) {
+                              return WriteInPlace(store.directory() / kFileName, contents);
+                            });
+    if (status.ok()) written = contents;
+    if (std::exchange(last_status, status).ok() && !status.ok()) {
+      spdlog::warn("cannot store the history mark: {}", status.ToString());
     }
-    co_await Sleep(kSaveInterval);
   }
 }
 

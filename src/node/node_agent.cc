@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <functional>
 #include <utility>
 
 #include "base/version.h"
 #include "net/rpc_status.h"
-#include "node/disk_identity.h"
 #include "node/history_file.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
@@ -18,6 +18,10 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 1s;
+// A change of a disk's state is reported at once.
+constexpr Duration kMinHeartbeatInterval = 100ms;
+// Disks that open within this time share one reconcile.
+constexpr Duration kDiskOpenTimeout = 5s;
 constexpr Duration kHeartbeatTimeout = 3s;
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRenewalTimeout = 1s;
@@ -31,7 +35,7 @@ Duration AddJitter(Duration delay) {
   return FromSeconds(ToSeconds(delay) * absl::Uniform(absl::BitGen(), 0.5, 1.5));
 }
 
-proto::NodeDeclaration DeclareNode(const RoleContext& role, uint64_t capacity_bytes) {
+proto::NodeDeclaration DeclareNode(const RoleContext& role) {
   const ProcessConfig& process = role.process;
   const RackConfig& rack = *role.config.FindRack(process.rack);
   proto::NodeDeclaration declaration;
@@ -43,7 +47,6 @@ proto::NodeDeclaration DeclareNode(const RoleContext& role, uint64_t capacity_by
   declaration.set_link_bytes_per_second(process.link_bytes_per_s);
   declaration.set_uplink_bytes_per_second(rack.uplink_bytes_per_s);
   declaration.set_link_share(rack.link_share.value_or(role.config.link_share));
-  declaration.set_capacity_bytes(capacity_bytes);
   declaration.set_placement_weight(process.placement_weight);
   declaration.set_data_directory(process.data_directory.string());
   return declaration;
@@ -57,44 +60,34 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
       tasks_(tasks),
       meta_(role.executor, role.tls, role.config),
       archiver_client_(role.executor, role.tls),
-      last_traffic_{.time = Clock::now()} {
-  meta_.ResumeFromMark(LoadHistoryMark(role.process.data_directory),
-                       [this] { ScheduleReconcile(0s); });
-}
+      disks_(role.process, MakeDiskOptions(role.config, role.process, context.options), context,
+             meta_,
+             {.on_state_change = [this] { is_heartbeat_due_.Set(); },
+              .request_reconcile = [this] { ScheduleReconcile(0s); }}),
+      last_traffic_{.time = Clock::now()} {}
 
-Task<absl::StatusOr<proto::RegisterNodeRequest>> NodeAgent::BuildRegistration() {
-  Disk& disk = *context_.disks.ListDisks().front().disk;
-  co_return co_await disk.Run(
-      IoClass::kControl, [&]() -> absl::StatusOr<proto::RegisterNodeRequest> {
-        const StoreUsage usage = disk.store().GetUsage();
-        proto::RegisterNodeRequest request;
-        *request.mutable_declaration() = DeclareNode(role_, usage.capacity_bytes);
-        ASSIGN_OR_RETURN(*request.add_disks(), IdentifyDisk(role_.process.disks.front()));
-        return request;
-      });
+Task<absl::Status> NodeAgent::TryToRegister() {
+  CO_ASSIGN_OR_RETURN(const auto disks, co_await disks_.ListDisksToRegister());
+  proto::RegisterNodeRequest request;
+  *request.mutable_declaration() = DeclareNode(role_);
+  request.mutable_disks()->Assign(disks.begin(), disks.end());
+  const absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
+  CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
+  context_.node_id = response->node().node_id();
+  context_.incarnation = response->node().incarnation();
+  disks_.ApplyDecisions(disks, *response);
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> NodeAgent::Register() {
-  CO_ASSIGN_OR_RETURN(const proto::RegisterNodeRequest request, co_await BuildRegistration());
-  absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
+  absl::Status status = co_await TryToRegister();
   // A running node that another process has displaced exits instead of waiting.
-  while (IsRetryable(response.status()) ||
-         (absl::IsAborted(response.status()) && context_.incarnation == 0)) {
-    spdlog::warn("cannot register yet: {}", ToStd(response.status().message()));
+  while (IsRetryable(status) || (absl::IsAborted(status) && context_.incarnation == 0)) {
+    spdlog::warn("cannot register yet: {}", ToStd(status.message()));
     co_await Sleep(AddJitter(kRetryDelay));
-    response = co_await meta_.Call(request);
+    status = co_await TryToRegister();
   }
-  CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
-  proto::FoundDisk identity = request.disks(0);
-  identity.set_cluster_id(response->cluster_id());
-  identity.set_node_id(response->node().node_id());
-  identity.set_incarnation(response->node().incarnation());
-  const absl::Status saved = co_await context_.disks.ListDisks().front().disk->Run(
-      IoClass::kControl, [&] { return SaveDiskIdentity(identity); });
-  // A full disk keeps its previous identity.
-  if (request.disks(0).cluster_id().empty()) CO_RETURN_IF_ERROR(saved);
-  context_.node_id = response->node().node_id();
-  context_.incarnation = response->node().incarnation();
+  CO_RETURN_IF_ERROR(status);
   spdlog::info("registered: node_id={} incarnation={}", context_.node_id.load(),
                context_.incarnation.load());
   ScheduleReconcile(0s);
@@ -102,35 +95,30 @@ Task<absl::Status> NodeAgent::Register() {
 }
 
 Task<absl::Status> NodeAgent::Run() {
+  Spawn(role_.executor, disks_.RunForever());
   Spawn(role_.executor, ReconcileRepeatedly());
   Spawn(role_.executor, RenewLeaseRepeatedly());
-  Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, role_.process.data_directory));
+  Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, context_.disks));
   while (true) {
     const TimePoint started_at = Clock::now();
     const absl::Status status = co_await SendHeartbeat();
     if (!status.ok()) spdlog::warn("heartbeat failed: {}", ToStd(status.message()));
     // `meta` knows another incarnation, as after a restore from a backup.
     if (absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(co_await Register());
-    co_await SleepUntil(started_at + kHeartbeatInterval);
+    co_await SleepUntil(started_at + kMinHeartbeatInterval);
+    co_await is_heartbeat_due_.WaitUntil(started_at + kHeartbeatInterval);
   }
 }
 
 absl::Status NodeAgent::CheckHealth() const {
   if (context_.incarnation == 0) return absl::UnavailableError("registering with meta");
   if (reconciled_incarnation_ != context_.incarnation) return absl::UnavailableError("reconciling");
-  return absl::OkStatus();
+  return disks_.CheckHealth();
 }
 
-Task<absl::StatusOr<proto::NodeLoad>> NodeAgent::MeasureLoad() {
-  Disk& disk = *context_.disks.ListDisks().front().disk;
-  CO_RETURN_IF_ERROR(
-      co_await disk.Run(IoClass::kControl, [&] { return disk.store().RefreshUsage(); }));
-  const StoreUsage usage = disk.store().GetUsage();
+void NodeAgent::MeasureTraffic() {
+  if (Clock::now() - last_traffic_.time < kHeartbeatInterval / 2) return;
   const NodeMetrics& metrics = context_.metrics;
-  metrics.used_bytes.Set(static_cast<double>(usage.used_bytes));
-  metrics.free_bytes.Set(static_cast<double>(usage.free_bytes));
-  metrics.piece_count.Set(static_cast<double>(usage.piece_count));
-
   const TrafficSample previous = last_traffic_;
   last_traffic_ = {
       .time = Clock::now(),
@@ -140,24 +128,22 @@ Task<absl::StatusOr<proto::NodeLoad>> NodeAgent::MeasureLoad() {
     return (last_traffic_.bytes[index] - previous.bytes[index]) /
            ToSeconds(last_traffic_.time - previous.time);
   };
-  proto::NodeLoad load;
-  load.set_free_bytes(usage.free_bytes);
-  load.set_reserve_bytes(usage.reserve_bytes);
-  load.set_used_bytes(usage.used_bytes);
-  load.set_copy_count(usage.piece_count);
-  load.set_customer_in_bytes_per_second(get_rate(0));
-  load.set_customer_out_bytes_per_second(get_rate(1));
-  load.set_repair_in_bytes_per_second(get_rate(2));
-  load.set_repair_out_bytes_per_second(get_rate(3));
-  co_return load;
+  traffic_.set_customer_in_bytes_per_second(get_rate(0));
+  traffic_.set_customer_out_bytes_per_second(get_rate(1));
+  traffic_.set_repair_in_bytes_per_second(get_rate(2));
+  traffic_.set_repair_out_bytes_per_second(get_rate(3));
 }
 
 Task<absl::Status> NodeAgent::SendHeartbeat() {
+  const Semaphore::Permit turn = co_await heartbeat_lock_.Acquire();
+  is_heartbeat_due_.Reset();
   proto::NodeHeartbeatRequest request;
   request.set_node_id(context_.node_id);
   request.set_incarnation(context_.incarnation);
-  CO_ASSIGN_OR_RETURN(*request.mutable_load(), co_await MeasureLoad());
+  MeasureTraffic();
+  disks_.ReportLoad(*request.mutable_load() = traffic_);
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
+  disks_.NoteRecordChecksum(response.record_checksum());
   const proto::LeaseRecord& leader = response.archiver();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();
   if (archiver_epoch_ != 0) ScheduleReconcile(AddJitter(kReconcileDelayAfterFailover));
@@ -175,17 +161,30 @@ void NodeAgent::ScheduleReconcile(Duration delay) {
   reconcile_scheduled_.NotifyAll();
 }
 
+Task<void> NodeAgent::ReportComparedDisks(std::vector<IndexedDisk> disks) {
+  for (const IndexedDisk& disk : disks) disks_.MarkReconciled(disk);
+  // So that a node that counts as reconciled is also known to have its disks.
+  (co_await SendHeartbeat()).IgnoreError();
+}
+
 Task<void> NodeAgent::ReconcileRepeatedly() {
   while (true) {
     while (Clock::now() < next_reconcile_at_) {
       co_await reconcile_scheduled_.WaitUntil(next_reconcile_at_);
     }
+    co_await disks_.WaitUntilOpen(kDiskOpenTimeout);
     next_reconcile_at_ = TimePoint::max();
     const uint64_t incarnation = context_.incarnation;
-    const absl::Status status = co_await ReconcileWithMeta(context_, meta_, [&] {
-      reconciled_incarnation_ = incarnation;
-      renewal_possible_.NotifyAll();
-    });
+    const absl::Status status = co_await ReconcileWithMeta(
+        context_, meta_,
+        {.record = disks_.record(),
+         .checks_lengths = [this](DiskIndex index) { return disks_.IsOpening(index); },
+         .on_compared = std::bind_front(&NodeAgent::ReportComparedDisks, this),
+         .on_reconciled =
+             [&] {
+               reconciled_incarnation_ = incarnation;
+               renewal_possible_.NotifyAll();
+             }});
     if (!status.ok()) spdlog::warn("{}", ToStd(status.message()));
     ScheduleReconcile(AddJitter(status.ok() ? context_.options.reconcile_interval : kRetryDelay));
   }
@@ -198,7 +197,7 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
     const uint64_t epoch = archiver_epoch_;
     bool is_new_session = false;
     // Without a lease the node gets no tasks, which is right until it is reconciled.
-    if (archiver_address_ && CheckHealth().ok()) {
+    if (archiver_address_ && reconciled_incarnation_ == context_.incarnation) {
       is_new_session = co_await RenewLease(*archiver_address_);
     }
     // The leader uses a session only after the node has echoed it.

@@ -3,10 +3,12 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "client/meta_client.h"
 #include "net/role.h"
 #include "net/rpc.h"
+#include "node/disk_manager.h"
 #include "node/node_context.h"
 #include "node/task_service.h"
 
@@ -25,10 +27,11 @@ class NodeAgent {
   // Runs after Register. Returns only when `meta` refuses the node.
   Task<absl::Status> Run();
 
-  // Returns OK once the current incarnation is reconciled.
+  // Returns OK once the current incarnation is reconciled and its disks are open.
   absl::Status CheckHealth() const;
 
   MetaClient& meta() { return meta_; }
+  const DiskManager& disks() const { return disks_; }
 
  private:
   // Cumulative customer in, customer out, repair in and repair out bytes.
@@ -37,8 +40,9 @@ class NodeAgent {
     std::array<double, 4> bytes{};
   };
 
-  Task<absl::StatusOr<proto::RegisterNodeRequest>> BuildRegistration();
-  Task<absl::StatusOr<proto::NodeLoad>> MeasureLoad();
+  Task<absl::Status> TryToRegister();
+  void MeasureTraffic();
+  Task<void> ReportComparedDisks(std::vector<IndexedDisk> disks);
   Task<absl::Status> SendHeartbeat();
   Task<void> ReconcileRepeatedly();
   void ScheduleReconcile(Duration delay);
@@ -51,9 +55,13 @@ class NodeAgent {
   TaskService& tasks_;
   MetaClient meta_;
   RpcClient archiver_client_;
+  DiskManager disks_;
 
   GrantHolder grants_;  // The task loop has its own copy.
   TrafficSample last_traffic_;
+  proto::NodeLoad traffic_;  // Only the rates are set.
+  Semaphore heartbeat_lock_{1};
+  Event is_heartbeat_due_;
   std::optional<Address> archiver_address_;
   uint64_t archiver_epoch_ = 0;
   uint64_t reconciled_incarnation_ = 0;

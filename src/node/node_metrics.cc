@@ -33,6 +33,8 @@ NodeMetrics NodeMetrics::Register(prometheus::Registry& registry) {
       .used_bytes = factory.AddGauge("used_bytes", "Space taken by finished copies."),
       .free_bytes = factory.AddGauge("free_bytes", "Space left for new copies."),
       .piece_count = factory.AddGauge("pieces", "Finished copies."),
+      .disk_problems = factory.AddGaugeFamily("disk_out_of_service",
+                                              "1 for a disk that should serve and does not."),
   };
 }
 

@@ -36,6 +36,7 @@ struct NodeMetrics {
   prometheus::Gauge& used_bytes;
   prometheus::Gauge& free_bytes;
   prometheus::Gauge& piece_count;
+  prometheus::Family<prometheus::Gauge>& disk_problems;  // By "disk".
 };
 
 }  // namespace stripeline

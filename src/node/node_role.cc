@@ -14,9 +14,8 @@ namespace stripeline {
 namespace {
 
 struct Node {
-  Node(RoleContext& role, const NodeOptions& options, std::shared_ptr<Disk> disk)
-      : disks(std::move(disk)),
-        context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options, disks,
+  Node(RoleContext& role, const NodeOptions& options)
+      : context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options, disks,
                 role.metrics),
         server(context),
         agent(role, context, server.tasks()) {
@@ -49,14 +48,11 @@ Task<absl::Status> RunNode(RoleContext& role) {
   CO_ASSIGN_OR_RETURN(NodeOptions options, ParseNodeOptions(role.config));
   options.inbound_bytes_per_s = std::min(
       role.process.link_bytes_per_s, role.config.FindRack(role.process.rack)->uplink_bytes_per_s);
-  CO_ASSIGN_OR_RETURN(auto disk, co_await BlockingPool(1).Run([&] {
-    return Disk::Open(role.process.disks.front(),
-                      MakeDiskOptions(role.config, role.process, options));
-  }));
-  const auto node = std::make_shared<Node>(role, options, std::move(disk));
+  const auto node = std::make_shared<Node>(role, options);
   // This also keeps the node alive for its background tasks until the process exits.
   role.check_health = [node] { return node->agent.CheckHealth(); };
-  // Nothing is served, and so nothing is deleted, before `meta` has accepted the disk.
+  role.describe_problems = [node] { return node->agent.disks().DescribeProblems(); };
+  // Nothing is served, and so nothing is deleted, before `meta` has accepted a disk.
   CO_RETURN_IF_ERROR(co_await node->agent.Register());
   if (options.yield_to_reads) {
     CO_RETURN_IF_ERROR(co_await BlockingPool(1).Run(

@@ -13,6 +13,7 @@
 #include "coding/piece_limits.h"
 #include "coding/range_checksum.h"
 #include "node/copy_report.h"
+#include "node/disk_calls.h"
 #include "node/task_failure.h"
 
 namespace stripeline {
@@ -76,10 +77,12 @@ Task<void> PieceService::DropAbandonedWrites() {
 
 Task<absl::StatusOr<proto::WritePieceResponse>> PieceService::WritePiece(
     proto::WritePieceRequest request, ServerCall& call) {
+  const auto payload = std::make_shared<const std::string>(std::move(call.request_payload));
+  const auto checksums = std::make_shared<const std::string>(request.chunk_checksums());
   PiecePart part{.piece = {.length = request.length()},
                  .offset = request.offset(),
-                 .bytes = call.request_payload,
-                 .checksums = request.chunk_checksums()};
+                 .bytes = *payload,
+                 .checksums = *checksums};
   CO_ASSIGN_OR_RETURN(part.piece.copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(part.piece.block_id, BlockId::FromBytes(request.block_id()));
   context_.metrics.customer.received_bytes.Increment(static_cast<double>(part.bytes.size()));
@@ -90,9 +93,11 @@ Task<absl::StatusOr<proto::WritePieceResponse>> PieceService::WritePiece(
   response.set_incarnation(context_.incarnation);
   response.set_disk_index(chosen.index);
   CO_ASSIGN_OR_RETURN(const bool is_durable,
-                      co_await chosen.disk->Run(IoClass::kCustomerWrite, [&] {
-                        return chosen.disk->assembler().WritePart(part, Clock::now());
-                      }));
+                      co_await RunOnStore(chosen.disk, IoClass::kCustomerWrite,
+                                          [&assembler = chosen.disk->assembler(), part, payload,
+                                           checksums](const PieceStore&) {
+                                            return assembler.WritePart(part, Clock::now());
+                                          }));
   response.set_durable(is_durable);
   co_return response;
 }
@@ -113,14 +118,17 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
   }
   co_await call.ReserveResponseBytes(request.length() + 2 * kChunkBytes);
   const TimePoint start_time = Clock::now();
-  ChunkBuffer chunks;
-  CO_RETURN_IF_ERROR(co_await disk->Run(IoClass::kCustomerRead, [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const PieceReader reader, OpenForRead(disk->store(), request));
+  auto read = [request =
+                   std::move(request)](const PieceStore& store) -> absl::StatusOr<ChunkBuffer> {
+    ASSIGN_OR_RETURN(const PieceReader reader, OpenForRead(store, request));
+    ChunkBuffer chunks;
     RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
     TrimChunks(reader.info().block_id, request.offset(), request.length(), chunks.payload,
                chunks.checksums);
-    return absl::OkStatus();
-  }));
+    return chunks;
+  };
+  CO_ASSIGN_OR_RETURN(ChunkBuffer chunks,
+                      co_await RunOnStore(disk, IoClass::kCustomerRead, std::move(read)));
   const TimePoint now = Clock::now();
   context_.metrics.customer.sent_bytes.Increment(static_cast<double>(chunks.payload.size()));
   context_.read_backlog.RecordResponse(chunks.payload.size(), now);
@@ -182,12 +190,7 @@ Task<absl::Status> PieceService::DeleteFromDisk(DiskIndex disk_index, IoClass io
                                                 std::vector<CopyId> copy_ids, std::string cause) {
   // An open file would keep its space.
   asio::post(context_.executors.customer, [this, copy_ids] { appends_.CloseCopies(copy_ids); });
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, context_.disks.FindDisk(disk_index));
-  co_return co_await disk->Run(io_class, [&] {
-    const absl::Status status = disk->store().DeletePieces(copy_ids, cause);
-    disk->assembler().Drop(copy_ids);
-    return status;
-  });
+  return DeleteOrDefer(context_.disks, disk_index, io_class, std::move(copy_ids), std::move(cause));
 }
 
 Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(
@@ -200,9 +203,10 @@ Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(
       request.limit() == 0 ? kMaxListCount : std::min(request.limit(), kMaxListCount);
   std::vector<CopyId> copy_ids;
   for (const auto& [index, disk] : context_.disks.ListDisks()) {
+    if (!IsWorking(*disk)) continue;
     CO_ASSIGN_OR_RETURN(const std::vector<CopyId> found_ids,
-                        co_await disk->Run(IoClass::kScrub, [&] {
-                          return disk->store().ListPieces(start_after, limit + 1);
+                        co_await RunOnStore(disk, IoClass::kScrub, [=](const PieceStore& store) {
+                          return store.ListPieces(start_after, limit + 1);
                         }));
     copy_ids.insert(copy_ids.end(), found_ids.begin(), found_ids.end());
   }

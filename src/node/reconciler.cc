@@ -3,90 +3,178 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <utility>
-#include <vector>
 
+#include "node/disk_calls.h"
 #include "node/file_adoption.h"
+#include "protocol/disk_state.h"
+#include "store/file.h"
+#include "store/piece_format.h"
 
 namespace stripeline {
 namespace {
 
 constexpr uint32_t kPageCopyCount = 1'000;
 
+using Copies = std::vector<proto::CopyRecord>;
+
+// Returns what is to be reported about `copies`. Blocks.
+absl::StatusOr<proto::ReconcileNodeRequest> ExamineCopies(const PieceStore& store,
+                                                          const Copies& copies) {
+  proto::ReconcileNodeRequest report;
+  for (const proto::CopyRecord& copy : copies) {
+    ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(copy.copy_id()));
+    if (copy.state() == proto::COPY_PENDING) {
+      // It may be visible before its writer has synced the directory.
+      const absl::Status status = store.SyncPieceEntry(copy_id);
+      if (IsDeletedCopy(status)) continue;
+      RETURN_IF_ERROR(status);
+      report.add_present_pending_copy_ids(copy.copy_id());
+      continue;
+    }
+    const absl::StatusOr<uint64_t> size = GetFileSize(store.GetPiecePath(copy_id));
+    if (absl::IsUnavailable(size.status())) return size.status();
+    // A file of version 1 is elsewhere, and never grows.
+    const bool is_intact = size.ok() ? GetStoredLength(*size) >= copy.length()
+                                     : store.ContainsPiece(copy_id).value_or(false);
+    if (!is_intact) report.add_missing_copy_ids(copy.copy_id());
+  }
+  return report;
+}
+
 class ReconcilePass {
  public:
-  ReconcilePass(NodeContext& context, MetaClient& meta)
-      : context_(context), meta_(meta), incarnation_(context.incarnation) {}
+  ReconcilePass(NodeContext& context, MetaClient& meta, ReconcileOptions options)
+      : context_(context),
+        meta_(meta),
+        options_(std::move(options)),
+        incarnation_(context.incarnation) {}
 
-  Task<absl::Status> Run(const std::function<void()>& on_reconciled) {
+  Task<absl::Status> Run() {
     // Listed before the index is read. A copy enters the index before its file is written, so a
     // listed file that the index lacks is garbage.
-    CO_ASSIGN_OR_RETURN(listed_ids_, co_await disk_.Run(IoClass::kControl, [&] {
-      return disk_.store().ListPieces();
-    }));
-    is_indexed_.assign(listed_ids_.size(), false);
-    CO_RETURN_IF_ERROR(co_await CompareIndex());
+    std::vector<Task<absl::Status>> listings;
+    for (const IndexedDisk& disk : context_.disks.ListDisks()) listings.push_back(ListFiles(disk));
+    for (const absl::Status& status : co_await WhenAll(std::move(listings))) {
+      CO_RETURN_IF_ERROR(status);
+    }
+    proto::ListNodeCopiesRequest request;
+    request.set_node_id(context_.node_id);
+    request.set_limit(kPageCopyCount);
+    CO_RETURN_IF_ERROR(co_await meta_.VisitPages(
+        request, [this](const proto::ListCopiesResponse& page) { return ComparePage(page); }));
+
+    std::vector<IndexedDisk> disks;
+    size_t piece_count = 0;
+    for (const auto& [index, listing] : listings_) {
+      disks.push_back({index, listing.disk});
+      piece_count += listing.copy_ids.size();
+    }
+    co_await options_.on_compared(disks);
     report_.set_finished(true);
     CO_RETURN_IF_ERROR(co_await SendReport());
-    on_reconciled();
-    CO_RETURN_IF_ERROR(co_await ReportUnknownFiles());
-    spdlog::info("reconciled: piece_count={} missing_count={} unknown_count={}", listed_ids_.size(),
+    options_.on_reconciled();
+    for (const IndexedDisk& disk : disks) CO_RETURN_IF_ERROR(co_await ReportUnknownFiles(disk));
+    spdlog::info("reconciled: piece_count={} missing_count={} unknown_count={}", piece_count,
                  missing_count_, unknown_count_);
     co_return absl::OkStatus();
   }
 
  private:
-  Task<absl::Status> CompareIndex() {
-    proto::ListNodeCopiesRequest request;
-    request.set_node_id(context_.node_id);
-    request.set_limit(kPageCopyCount);
-    do {
-      CO_ASSIGN_OR_RETURN(const proto::ListCopiesResponse page, co_await meta_.Call(request));
-      request.set_page_token(page.next_page_token());
-      CO_RETURN_IF_ERROR(co_await disk_.Run(IoClass::kControl, [&] { return ComparePage(page); }));
-      if (report_.missing_copy_ids_size() + report_.present_pending_copy_ids_size() > 0) {
-        CO_RETURN_IF_ERROR(co_await SendReport());
-      }
-    } while (!request.page_token().empty());
-    co_return absl::OkStatus();
-  }
+  struct Listing {
+    std::shared_ptr<Disk> disk;
+    std::vector<CopyId> copy_ids;  // Sorted.
+    std::vector<bool> is_indexed;  // Parallel to `copy_ids`.
+  };
 
-  absl::Status ComparePage(const proto::ListCopiesResponse& page) {
-    for (const proto::CopyRecord& copy : page.copies()) {
-      ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(copy.copy_id()));
-      const auto listed = std::ranges::lower_bound(listed_ids_, copy_id);
-      bool is_present = listed != listed_ids_.end() && *listed == copy_id;
-      if (is_present) {
-        is_indexed_[listed - listed_ids_.begin()] = true;
-      } else {
-        // It may have been written since the listing.
-        ASSIGN_OR_RETURN(is_present, disk_.store().ContainsPiece(copy_id));
-      }
-      if (is_present && copy.state() == proto::COPY_PENDING) {
-        // It may be visible before its writer has synced the directory.
-        RETURN_IF_ERROR(disk_.store().SyncPieceEntry(copy_id));
-        report_.add_present_pending_copy_ids(copy.copy_id());
-      } else if (!is_present &&
-                 (copy.state() == proto::COPY_LIVE || copy.state() == proto::COPY_SPARE)) {
-        report_.add_missing_copy_ids(copy.copy_id());
-        ++missing_count_;
-      }
-    }
+  // Leaves the disk out of the pass and returns OK if the error is the disk's.
+  absl::Status HandleError(const IndexedDisk& disk, const absl::Status& status) {
+    if (absl::IsDataLoss(status) || absl::IsNotFound(status)) disk.disk->queue().SetFault(status);
+    if (IsWorking(*disk.disk)) return status;
+    listings_.erase(disk.index);
     return absl::OkStatus();
   }
 
-  Task<absl::Status> ReportUnknownFiles() {
-    for (size_t index = 0; index < listed_ids_.size();) {
+  Task<absl::Status> ListFiles(IndexedDisk disk) {
+    if (!IsWorking(*disk.disk)) co_return absl::OkStatus();
+    absl::StatusOr<std::vector<CopyId>> copy_ids = co_await RunOnStore(
+        disk.disk, IoClass::kControl, [](const PieceStore& store) { return store.ListPieces(); });
+    if (!copy_ids.ok()) co_return HandleError(disk, copy_ids.status());
+    Listing& listing =
+        listings_[disk.index] = {.disk = disk.disk, .copy_ids = *std::move(copy_ids)};
+    listing.is_indexed.resize(listing.copy_ids.size());
+    co_return absl::OkStatus();
+  }
+
+  // Returns the disk whose listing has the file, and marks the file as indexed.
+  std::optional<DiskIndex> FindFile(CopyId copy_id, DiskIndex recorded_index) {
+    const auto mark = [&](Listing& listing) {
+      const auto file = std::ranges::lower_bound(listing.copy_ids, copy_id);
+      if (file == listing.copy_ids.end() || *file != copy_id) return false;
+      listing.is_indexed[file - listing.copy_ids.begin()] = true;
+      return true;
+    };
+    if (listings_.contains(recorded_index) && mark(listings_.at(recorded_index))) {
+      return recorded_index;
+    }
+    for (auto& [index, listing] : listings_) {
+      if (mark(listing)) return index;
+    }
+    return std::nullopt;
+  }
+
+  Task<absl::Status> ComparePage(const proto::ListCopiesResponse& page) {
+    std::map<DiskIndex, Copies> examined_copies;
+    for (const proto::CopyRecord& copy : page.copies()) {
+      CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(copy.copy_id()));
+      const DiskIndex recorded_index = copy.disk_index();
+      const std::optional<DiskIndex> index = FindFile(copy_id, recorded_index);
+      if (copy.state() == proto::COPY_PENDING && index) examined_copies[*index].push_back(copy);
+      if (copy.state() != proto::COPY_LIVE && copy.state() != proto::COPY_SPARE) continue;
+      if (index && index != recorded_index) {
+        proto::ReconcileNodeRequest::MovedCopy& moved = *report_.add_moved_copies();
+        moved.set_copy_id(copy.copy_id());
+        moved.set_disk_index(*index);
+      } else if (listings_.contains(recorded_index)) {
+        // One that is not listed may have been written since.
+        if (!index || options_.checks_lengths(*index))
+          examined_copies[recorded_index].push_back(copy);
+      } else if (!IsInUse(GetDiskMode(options_.record, recorded_index))) {
+        report_.add_missing_copy_ids(copy.copy_id());
+      }
+    }
+    for (auto& [index, copies] : examined_copies) {
+      const IndexedDisk disk{index, listings_.at(index).disk};
+      const auto report = co_await RunOnStore(
+          disk.disk, IoClass::kControl, [copies = std::move(copies)](const PieceStore& store) {
+            return ExamineCopies(store, copies);
+          });
+      if (report.ok()) report_.MergeFrom(*report);
+      if (!report.ok()) CO_RETURN_IF_ERROR(HandleError(disk, report.status()));
+    }
+    missing_count_ += report_.missing_copy_ids_size();
+    if (report_.ByteSizeLong() == 0) co_return absl::OkStatus();
+    co_return co_await SendReport();
+  }
+
+  Task<absl::Status> ReportUnknownFiles(IndexedDisk disk) {
+    const Listing& listing = listings_.at(disk.index);
+    for (size_t index = 0; index < listing.copy_ids.size();) {
       std::vector<CopyId> copy_ids;
-      for (; index < listed_ids_.size() && copy_ids.size() < kPageCopyCount; ++index) {
-        if (!is_indexed_[index]) copy_ids.push_back(listed_ids_[index]);
+      for (; index < listing.copy_ids.size() && copy_ids.size() < kPageCopyCount; ++index) {
+        if (!listing.is_indexed[index]) copy_ids.push_back(listing.copy_ids[index]);
       }
       if (copy_ids.empty()) break;
       unknown_count_ += copy_ids.size();
-      CO_ASSIGN_OR_RETURN(const AdoptionResult adoption,
-                          co_await AdoptFiles(context_, meta_, std::move(copy_ids)));
-      if (!adoption.read_status.ok()) spdlog::warn("{}", adoption.read_status.ToString());
-      for (const CopyId id : adoption.examined_ids) report_.add_unknown_copy_ids(id.ToBytes());
+      const absl::StatusOr<AdoptionResult> adoption = co_await AbandonIfUnavailable(
+          disk.disk, AdoptFiles(context_, meta_, disk, std::move(copy_ids)));
+      // The files of a failing disk look damaged.
+      if (!IsWorking(*disk.disk)) break;
+      CO_RETURN_IF_ERROR(adoption.status());
+      if (!adoption->read_status.ok()) spdlog::warn("{}", adoption->read_status.ToString());
+      for (const CopyId id : adoption->examined_ids) report_.add_unknown_copy_ids(id.ToBytes());
       CO_RETURN_IF_ERROR(co_await SendReport());
     }
     co_return absl::OkStatus();
@@ -99,11 +187,10 @@ class ReconcilePass {
   }
 
   NodeContext& context_;
-  Disk& disk_ = *context_.disks.ListDisks().front().disk;
   MetaClient& meta_;
+  const ReconcileOptions options_;
   const uint64_t incarnation_;
-  std::vector<CopyId> listed_ids_;  // Sorted.
-  std::vector<bool> is_indexed_;    // Parallel to `listed_ids_`.
+  std::map<DiskIndex, Listing> listings_;  // Of the disks that take part.
   proto::ReconcileNodeRequest report_;
   uint64_t missing_count_ = 0;
   uint64_t unknown_count_ = 0;
@@ -112,9 +199,9 @@ class ReconcilePass {
 }  // namespace
 
 Task<absl::Status> ReconcileWithMeta(NodeContext& context, MetaClient& meta,
-                                     std::function<void()> on_reconciled) {
-  ReconcilePass pass(context, meta);
-  co_return AddContext(co_await pass.Run(on_reconciled), "reconcile");
+                                     ReconcileOptions options) {
+  ReconcilePass pass(context, meta, std::move(options));
+  co_return AddContext(co_await pass.Run(), "reconcile");
 }
 
 }  // namespace stripeline

@@ -161,6 +161,7 @@ void DiskQueue::FinishRequest(const DiskRequest& request, const absl::Status& st
     const std::scoped_lock lock(mutex_);
     scheduler_.Finish(request, status.ok(), now);
     const bool is_update = request.operation >= DiskOperation::kWrite;
+    has_space_error_ |= absl::IsResourceExhausted(status);
     if (absl::IsDataLoss(status)) {
       if (is_update || ++failed_read_count_ >= kMaxFailedReadCount) fault_.Update(status);
     } else if (status.ok() && request.operation != DiskOperation::kLookup) {
@@ -200,10 +201,14 @@ absl::Status DiskQueue::GetFault() const {
   return fault_;
 }
 
-void DiskQueue::ClearFault() {
+void DiskQueue::SetFault(const absl::Status& status) {
   const std::scoped_lock lock(mutex_);
-  fault_ = absl::OkStatus();
-  failed_read_count_ = 0;
+  fault_.Update(status);
+}
+
+bool DiskQueue::TakeSpaceError() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(has_space_error_, false);
 }
 
 DiskSpeed DiskQueue::GetSpeed() const {

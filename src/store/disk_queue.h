@@ -57,7 +57,9 @@ class DiskQueue {
 
   // Returns the error, if the disk has failed to write, or failed all of its recent reads.
   absl::Status GetFault() const;
-  void ClearFault();
+  void SetFault(const absl::Status& status);
+  // Returns whether the file system has refused a request for lack of space since the last call.
+  bool TakeSpaceError();
   // These are DiskScheduler's.
   DiskSpeed GetSpeed() const;
   Duration GetStallTime() const;
@@ -98,6 +100,7 @@ class DiskQueue {
   std::array<Lane, kIoClassCount> lanes_;
   absl::Status availability_;
   absl::Status fault_;
+  bool has_space_error_ = false;
   int failed_read_count_ = 0;  // Since the last successful read.
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

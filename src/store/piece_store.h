@@ -67,6 +67,7 @@ class PieceStore {
   StoreUsage GetUsage() const;
   absl::Status RefreshUsage();
 
+  std::filesystem::path directory() const { return pieces_.parent_path(); }
   // Returns where a copy of the current format is.
   std::filesystem::path GetPiecePath(CopyId copy_id) const;
 

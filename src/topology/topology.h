@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <bitset>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -90,7 +90,7 @@ using DiskMask = std::bitset<kAnyDisk + 1>;  // By disk index.
 // What changes while a node runs.
 struct NodeState {
   bool alive = true;
-  bool draining = false;  // Serves what it holds, but receives and keeps nothing.
+  bool draining = false;        // Serves what it holds, but receives and keeps nothing.
   bool in_maintenance = false;  // It counts as `draining`, but repair leaves its copies in place.
   uint64_t capacity_bytes = kUnlimitedBytes;
   uint64_t free_bytes = kUnlimitedBytes;

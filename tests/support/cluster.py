@@ -61,11 +61,13 @@ def create_topology(
     node_settings: str = "",
     read_replica_count: int = 0,
     uplink_overrides: Mapping[str, str] | None = None,
+    node_disks: Mapping[str, Iterable[Path]] | None = None,
 ) -> str:
     """Returns a topology file.
 
     `settings` holds whole tables, such as [cluster]. `node_settings` is added to every node.
-    `uplink_overrides` replaces `uplink` for the racks that it names.
+    `uplink_overrides` replaces `uplink` for the racks that it names. The nodes in `node_disks` have
+    those disks instead of a directory in the cluster's.
     """
     tables = [settings]
     ports = iter(range(7000, 32000, 4))
@@ -85,6 +87,8 @@ def create_topology(
         tables.append(f'[[racks]]\nname = "r{rack}"\nuplink = "{rack_uplink}"')
         for index in range(nodes_per_rack):
             keys = f'rack = "r{rack}"\nlink = "{node_link}"\n{node_settings}'
+            if disks := (node_disks or {}).get(f"r{rack}n{index}"):
+                keys += f"\ndisks = {json.dumps(list(map(str, disks)))}"
             add_process("node", f"r{rack}n{index}", keys)
     return "\n".join(tables) + "\n"
 

@@ -6,6 +6,7 @@
 
 #include "coding/reed_solomon.h"
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/disks.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
 #include "protocol/metadata/pins.h"
@@ -132,7 +133,7 @@ absl::Status CheckReportingNode(Transaction& state, const proto::VerifiedCopy& c
   ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
   if (node->incarnation() == copy.incarnation() && node->reconciled() &&
       node->mode() != proto::NODE_DRAINED) {
-    return absl::OkStatus();
+    return CheckDiskIsInUse(*node, copy.disk_index());
   }
   return absl::FailedPreconditionError(absl::StrFormat(
       "node %s restarted or is out of service: reported_incarnation=%d incarnation=%d "

@@ -172,7 +172,9 @@ class DiskMatcher {
 
   // An index is reused only after all have been used, so a late request cannot name the wrong disk.
   absl::StatusOr<DiskIndex> AddRecord(const proto::FoundDisk& disk) {
-    if (std::cmp_greater_equal(std::ranges::count_if(node_.disks(), IsInUse, &proto::DiskRecord::mode), kMaxDisksPerNode)) {
+    if (std::cmp_greater_equal(
+            std::ranges::count_if(node_.disks(), IsInUse, &proto::DiskRecord::mode),
+            kMaxDisksPerNode)) {
       return absl::FailedPreconditionError(
           absl::StrCat("would exceed the limit of ", kMaxDisksPerNode, " disks"));
     }

@@ -24,6 +24,7 @@ class DisksTest : public MetadataTest {
       disk.set_incarnation(node_.incarnation());
     }
     dead_nodes_.insert(node_.node_id());
+    environment_.is_disk_serving = [](NodeId node, DiskIndex) { return node == 0; };
   }
 
   proto::FoundDisk MakeEmptyDisk(const std::string& path) {

@@ -88,6 +88,19 @@ void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
   state.Put(MakeKey(Table::kCopy, node.node_id(), copy_id), *copy);
 }
 
+absl::Status RecordMovedCopy(Transaction& state, const proto::NodeRecord& node,
+                             const proto::ReconcileNodeRequest::MovedCopy& moved) {
+  RETURN_IF_ERROR(CheckCount("disk_index + 1", size_t{moved.disk_index()} + 1, node.disks_size()));
+  std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), moved.copy_id());
+  if (!copy || !BelongsToBlock(*copy)) return absl::OkStatus();
+  copy->set_disk_index(moved.disk_index());
+  const proto::BlockRecord before = state.GetBlock(copy->block_id());
+  proto::BlockRecord after = before;
+  SetBlockCopy(after, *copy, copy->state());
+  UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
@@ -133,7 +146,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
 absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
                                              const proto::ReconcileNodeRequest& request) {
   for (const int count : {request.unknown_copy_ids_size(), request.missing_copy_ids_size(),
-                          request.present_pending_copy_ids_size()}) {
+                          request.present_pending_copy_ids_size(), request.moved_copies_size()}) {
     RETURN_IF_ERROR(CheckCount("a list of copy IDs", count, kMaxReportedCopies));
   }
   ASSIGN_OR_RETURN(proto::NodeRecord node,
@@ -146,6 +159,9 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   }
   for (const std::string& copy_id : request.present_pending_copy_ids()) {
     ConfirmPendingCopy(state, node, copy_id);
+  }
+  for (const proto::ReconcileNodeRequest::MovedCopy& copy : request.moved_copies()) {
+    RETURN_IF_ERROR(RecordMovedCopy(state, node, copy));
   }
   if (request.finished() && !node.reconciled()) {
     node.set_reconciled(true);

@@ -26,7 +26,8 @@ bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
   const NodeId node_id = copy.node_id();
   const absl::StatusOr<const proto::NodeRecord*> node = GetCachedNode(node_id);
   return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id) &&
- GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED && environment_.is_disk_serving(node_id, copy.disk_index());
+         GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED &&
+         environment_.is_disk_serving(node_id, copy.disk_index());
 }
 
 void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {

@@ -330,7 +330,8 @@ StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& bl
   std::ranges::sort(copies, {}, [&](const proto::BlockCopy* copy) {
     const bool is_displaced =
         copy->state() == proto::COPY_LIVE && absl::c_linear_search(new_nodes, copy->node_id());
-    return std::tuple(!is_displaced, copy->state() != first_state, IsReadable(*copy, topology_), copy->node_id());
+    return std::tuple(!is_displaced, copy->state() != first_state, IsReadable(*copy, topology_),
+                      copy->node_id());
   });
   return copies;
 }

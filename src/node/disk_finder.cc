@@ -1,0 +1,68 @@
+#include "node/disk_finder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "config/files.h"
+#include "node/disk_calls.h"
+#include "node/disk_identity.h"
+#include "node/disk_monitor.h"
+#include "node/history_file.h"
+
+namespace stripeline {
+
+Task<std::vector<proto::FoundDisk>> DiskFinder::FindDisks(
+    std::map<std::string, Candidate> candidates, Duration timeout) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto found = std::make_shared<std::map<std::string, proto::FoundDisk>>();
+  std::vector<std::string> started_paths;
+  for (const auto& [path, candidate] : candidates) {
+    if (!probed_paths_.insert(path).second) continue;
+    started_paths.push_back(path);
+    Spawn(executor, ProbePath(path, candidate, found));
+  }
+  const auto is_pending = [&](const std::string& path) { return probed_paths_.contains(path); };
+  const TimePoint deadline = Clock::now() + timeout;
+  while (std::ranges::any_of(started_paths, is_pending)) {
+    if (!co_await probe_finished_.WaitUntil(deadline)) break;
+  }
+  for (const std::string& path : started_paths) {
+    if (is_pending(path)) SetError(path, path + " does not answer");
+  }
+  std::vector<proto::FoundDisk> disks;
+  for (const auto& [path, disk] : *found) disks.push_back(disk);
+  co_return disks;
+}
+
+Task<void> DiskFinder::ProbePath(std::string path, Candidate candidate,
+                                 std::shared_ptr<std::map<std::string, proto::FoundDisk>> found) {
+  proto::HistoryMark mark;
+  absl::StatusOr<proto::FoundDisk> disk =
+      co_await RunOnNewThread([&]() -> absl::StatusOr<proto::FoundDisk> {
+        if (candidate.may_create) RETURN_IF_ERROR(CreateDirectories(path));
+        if (candidate.must_be_writable) RETURN_IF_ERROR(CheckDiskIsWritable(path));
+        mark = LoadHistoryMark(path);
+        return IdentifyDisk(path);
+      });
+  if (disk.ok()) {
+    if (mark.index() > latest_mark_.index()) latest_mark_ = mark;
+    (*found)[path] = *std::move(disk);
+  } else {
+    SetError(path, std::string(disk.status().message()));
+  }
+  probed_paths_.erase(path);
+  probe_finished_.NotifyAll();
+}
+
+std::string DiskFinder::GetError(const std::string& path) const {
+  const auto entry = errors_.find(path);
+  return entry == errors_.end() ? "" : entry->second;
+}
+
+void DiskFinder::SetError(const std::string& path, const std::string& error) {
+  if (std::exchange(errors_[path], error) != error && !error.empty()) spdlog::warn("{}", error);
+}
+
+}  // namespace stripeline

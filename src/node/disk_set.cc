@@ -1,0 +1,114 @@
+#include "node/disk_set.h"
+
+#include <algorithm>
+#include <random>
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kRememberedChoiceCount = 50'000;
+constexpr size_t kMaxDeferredDeleteCount = 100'000;
+// A disk with a request this old is a last resort, well before it counts as stalled.
+constexpr Duration kSuspectStallTime = 500ms;
+constexpr double kLastResortFactor = 1e-9;
+// Measured rates of equal disks differ by less than this factor.
+constexpr double kSlowDiskRatio = 2;
+
+}  // namespace
+
+DiskSet::~DiskSet() {
+  for (auto& [index, entry] : entries_) entry.disk->queue().Stop();
+}
+
+void DiskSet::SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies) {
+  const std::scoped_lock lock(mutex_);
+  if (disk) {
+    entries_[index] = {.disk = std::move(disk), .takes_new_copies = takes_new_copies};
+  } else {
+    entries_.erase(index);
+  }
+}
+
+absl::StatusOr<std::shared_ptr<Disk>> DiskSet::FindDisk(DiskIndex index) const {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = entries_.find(index); entry != entries_.end()) return entry->second.disk;
+  return absl::UnavailableError(absl::StrCat("the disk is out of service: disk_index=", index));
+}
+
+absl::StatusOr<IndexedDisk> DiskSet::ChooseDisk(CopyId copy_id, uint64_t length,
+                                                SpaceClass space_class) {
+  std::unique_lock lock(mutex_);
+  if (!recent_choices_.contains(copy_id)) {
+    ASSIGN_OR_RETURN(const DiskIndex drawn, DrawDisk(length, space_class));
+    recent_choices_[copy_id] = drawn;
+    choice_order_.push_back(copy_id);
+    if (choice_order_.size() > kRememberedChoiceCount) {
+      recent_choices_.erase(choice_order_.front());
+      choice_order_.pop_front();
+    }
+  }
+  const DiskIndex index = recent_choices_.at(copy_id);
+  lock.unlock();
+  ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, FindDisk(index));
+  return IndexedDisk{.index = index, .disk = std::move(disk)};
+}
+
+absl::StatusOr<DiskIndex> DiskSet::DrawDisk(uint64_t length, SpaceClass space_class) {
+  std::vector<IndexedDisk> candidates;
+  double best_rate = 0;
+  for (const auto& [index, entry] : entries_) {
+    if (!entry.takes_new_copies || !IsWorking(*entry.disk)) continue;
+    candidates.push_back({index, entry.disk});
+    best_rate = std::max(best_rate, entry.disk->queue().GetSpeed().bytes_per_s);
+  }
+  if (candidates.empty()) return absl::UnavailableError("no disk of the node takes new copies");
+  std::vector<double> weights;
+  for (const auto& [index, disk] : candidates) {
+    const uint64_t available_bytes = disk->store().GetUsage().GetAvailableBytes(space_class);
+    // If all are full, the store of the chosen one says so.
+    double& weight = weights.emplace_back(
+        available_bytes > length ? static_cast<double>(available_bytes) : kLastResortFactor);
+    const double rate = disk->queue().GetSpeed().bytes_per_s;
+    if (rate > 0 && rate * kSlowDiskRatio < best_rate) weight *= rate / best_rate;
+    if (disk->queue().GetStallTime() > kSuspectStallTime) weight *= kLastResortFactor;
+  }
+  std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
+  const IndexedDisk& first = candidates[distribution(generator_)];
+  const IndexedDisk& second = candidates[distribution(generator_)];
+  return second.disk->queue().EstimateReadWait() < first.disk->queue().EstimateReadWait()
+             ? second.index
+             : first.index;
+}
+
+std::vector<IndexedDisk> DiskSet::ListDisks() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<IndexedDisk> disks;
+  disks.reserve(entries_.size());
+  for (const auto& [index, entry] : entries_) disks.push_back({index, entry.disk});
+  return disks;
+}
+
+void DiskSet::DeferDeletes(DiskIndex index, std::span<const CopyId> copy_ids) {
+  const std::scoped_lock lock(mutex_);
+  auto& deferred = deferred_deletes_[index];
+  if (deferred.size() >= kMaxDeferredDeleteCount) return;
+  deferred.insert(copy_ids.begin(), copy_ids.end());
+}
+
+void DiskSet::ForgetDeferredDeletes(DiskIndex index, std::span<const CopyId> copy_ids) {
+  const std::scoped_lock lock(mutex_);
+  for (const CopyId copy_id : copy_ids) deferred_deletes_[index].erase(copy_id);
+}
+
+std::vector<CopyId> DiskSet::ListDeferredDeletes(DiskIndex index) {
+  const std::scoped_lock lock(mutex_);
+  const auto& deferred = deferred_deletes_[index];
+  return {deferred.begin(), deferred.end()};
+}
+
+bool DiskSet::IsDeleteDeferred(DiskIndex index, CopyId copy_id) {
+  const std::scoped_lock lock(mutex_);
+  return deferred_deletes_[index].contains(copy_id);
+}
+
+}  // namespace stripeline

@@ -1,0 +1,240 @@
+"""A node with several disks, which fail, hang, move and are replaced while it runs."""
+
+import os
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from conftest import ClusterFactory
+from support.cluster import Cluster, wait_until
+from support.objects import upload_objects, verify_objects
+from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
+from support.storage import Record, list_blocks, run_fsck, wait_until_settled
+
+BUCKET = "media"
+BLOCK_SIZE = 70_000
+NODE = "r0n0"
+
+
+class DiskCluster:
+    """A cluster in which NODE has the disks at `paths`, each of them with copies."""
+
+    def __init__(
+        self,
+        create_cluster: ClusterFactory,
+        paths: list[Path],
+        repair_delay: str = "1s",
+        **topology: Any,
+    ) -> None:
+        settings = f"""[cluster]\nmax_block_size = {BLOCK_SIZE}
+                       [maintenance]\nrepair_delay = "{repair_delay}"\nscrub_interval = "1000h"
+                       [meta]\nquarantine = "0s"
+                    """
+        topology = {"rack_count": 4, "nodes_per_rack": 1} | topology
+        self.cluster: Cluster = create_cluster(
+            settings=settings, node_disks={NODE: paths}, **topology
+        )
+        self.s3 = self.cluster.create_s3_client()
+        self.s3.create_bucket(Bucket=BUCKET)
+        self.objects: dict[str, bytes] = {}
+        self.fill_disks(paths)
+
+    def upload_objects(self, count: int = 40) -> None:
+        prefix = f"{len(self.objects)}-"
+        self.objects |= upload_objects(self.s3, BUCKET, [BLOCK_SIZE] * count, prefix)
+
+    def fill_disks(self, paths: Iterable[Path]) -> None:
+        while not set(paths) <= set(self.list_copy_disks().values()):
+            assert len(self.objects) < 5000, f"a disk receives no copies: {self.get_disks()}"
+            self.upload_objects()
+
+    def list_copy_disks(self) -> dict[Path, Path]:
+        """Returns the disk of each live copy's file, according to the metadata."""
+        copies = [copy for block in list_blocks(self.cluster) for copy in block["copies"]]
+        files = [Path(copy["file"]) for copy in copies if copy["state"] == "live"]
+        return {file: file.parents[2] for file in files}
+
+    def list_files(self, *paths: Path) -> set[Path]:
+        return {file for file, path in self.list_copy_disks().items() if path in paths}
+
+    def get_disks(self) -> dict[Path, Record]:
+        disks = self.cluster.run_json("disk", "list", NODE)["disks"]
+        return {Path(disk["path"]): disk for disk in disks}
+
+    def wait_for_state(self, path: Path, state: str) -> None:
+        wait_until(
+            lambda: self.get_disks().get(path, {}).get("state") == state, f"{path} is {state}"
+        )
+
+    def fetch_health(self) -> str:
+        port = get_port(self.cluster, NODE, 3)
+        return fetch_text(self.cluster, f"http://{self.cluster.host}:{port}/health")
+
+    def assert_healthy(self, start_count: int = 1) -> None:
+        wait_until_settled(self.cluster)
+        assert run_fsck(self.cluster, "--read-only")["problems"] == []
+        verify_objects(self.s3, BUCKET, self.objects)
+        assert self.cluster.read_log(NODE).count("registered:") == start_count
+
+
+def list_stored_files(path: Path) -> set[Path]:
+    return set(path.glob("pieces/*/*"))
+
+
+@pytest.fixture
+def paths(tmp_path: Path) -> list[Path]:
+    return [tmp_path / f"disk{index}" for index in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("fault", "state"),
+    [
+        ("fail", "failed"),
+        ("read-only", "failed"),
+        ("no-create", "failed"),
+        ("hang", "stalled"),
+        ("hang-sync", "stalled"),
+    ],
+)
+def test_only_the_faulty_disk_is_taken_out(
+    create_disk, create_cluster, paths, fault, state
+) -> None:
+    faulty_path, *healthy_paths = paths
+    disk, *_ = [create_disk(path.name) for path in paths]
+    setup = DiskCluster(create_cluster, paths)
+    cluster = setup.cluster
+    healthy_files = setup.list_files(*healthy_paths)
+    lost_files = setup.list_files(faulty_path)
+
+    disk.set_fault(fault)
+
+    def is_detected() -> bool:
+        setup.upload_objects(10)
+        return bool(setup.get_disks()[faulty_path]["state"] == state)
+
+    wait_until(is_detected, f"the disk is {state}")
+    verify_objects(setup.s3, BUCKET, setup.objects)
+    summary = f"1 {state}: {NODE}:{faulty_path}"
+    assert summary in cluster.run("status").stdout
+    wait_until(lambda: summary in fetch_page(cluster, get_leader(cluster)), "the page names it")
+    assert setup.fetch_health().startswith(f"ok\ndisk {faulty_path} is {state}: ")
+    gauge = f'stripeline_node_disk_out_of_service{{disk="{faulty_path}"}}'
+    assert f"{gauge} 1" in fetch_metrics(cluster, NODE)
+
+    wait_until(lambda: not setup.list_files(faulty_path), "the disk's copies are rebuilt")
+    setup.upload_objects()
+    assert healthy_files < setup.list_files(*healthy_paths)
+    setup.assert_healthy()
+
+    disk.set_fault("none")
+    setup.wait_for_state(faulty_path, "up")
+    wait_until(lambda: not lost_files & list_stored_files(faulty_path), "its files are deleted")
+    setup.fill_disks(paths)
+    assert setup.fetch_health() == "ok\n" and f"{gauge} 0" in fetch_metrics(cluster, NODE)
+    verify_objects(setup.s3, BUCKET, setup.objects)
+
+
+@pytest.mark.parametrize("fault", ["fail", "hang"])
+def test_a_node_starts_without_its_faulty_disk(create_disk, create_cluster, paths, fault) -> None:
+    disk, *_ = [create_disk(path.name) for path in paths]
+    setup = DiskCluster(create_cluster, paths, repair_delay="1h")
+    files = setup.list_files(*paths)
+    setup.cluster.stop(NODE)
+    disk.set_fault(fault)
+    setup.cluster.start(NODE)
+    assert [disk["state"] for disk in setup.get_disks().values()] == ["absent", "up", "up"]
+    degraded_count = setup.cluster.run_json("status")["redundancy"]["degraded_blocks"]
+    assert degraded_count == len(setup.list_files(paths[0]))
+    verify_objects(setup.s3, BUCKET, setup.objects)
+
+    disk.set_fault("none")
+    setup.wait_for_state(paths[0], "up")
+    assert setup.list_files(*paths) == files
+    setup.assert_healthy(start_count=2)
+
+
+def test_disks_are_added_drained_and_replaced_without_a_restart(create_cluster, paths) -> None:
+    drained_path, replaced_path, added_path = paths
+    setup = DiskCluster(create_cluster, [drained_path, replaced_path], repair_delay="1h")
+    cluster = setup.cluster
+
+    cluster.run("disk", "add", NODE, added_path)
+    assert setup.get_disks()[added_path]["state"] == "expected"
+    added_path.mkdir()
+    setup.wait_for_state(added_path, "up")
+    setup.fill_disks(paths)
+    kept_files = setup.list_files(added_path)
+
+    assert "drain it first" in cluster.run("disk", "remove", NODE, drained_path, check=False).stderr
+    assert "is drained" in cluster.run("drain", NODE, "--disk", drained_path).stdout
+    assert not list_stored_files(drained_path)
+    cluster.run("disk", "remove", NODE, drained_path)
+
+    replaced_path.rename(replaced_path.with_name("pulled"))
+    replaced_path.mkdir()
+    setup.wait_for_state(replaced_path, "absent")
+    wait_until(lambda: "disk replace" in setup.fetch_health(), "the empty directory is refused")
+    cluster.run("disk", "replace", NODE, replaced_path)
+    setup.wait_for_state(replaced_path, "up")
+    setup.fill_disks([replaced_path])
+    setup.assert_healthy()
+
+    # The added disk is not in the configuration file.
+    cluster.stop(NODE)
+    cluster.start(NODE)
+    assert setup.get_disks().keys() == {replaced_path, added_path}
+    assert kept_files <= setup.list_files(added_path)
+    setup.assert_healthy(start_count=2)
+
+
+def test_swapped_mounts_and_moved_files_are_found(create_cluster, paths) -> None:
+    setup = DiskCluster(create_cluster, paths, repair_delay="1h")
+    names = {file.name for file in setup.list_files(*paths)}
+    moved_file = min(setup.list_files(paths[2]))
+    setup.cluster.stop(NODE)
+    temporary_path = paths[0].rename(paths[0].with_name("temporary"))
+    paths[1].rename(paths[0])
+    temporary_path.rename(paths[1])
+    destination = paths[0] / moved_file.relative_to(paths[2])
+    destination.parent.mkdir(exist_ok=True)
+    shutil.move(moved_file, destination)
+    setup.cluster.start(NODE)
+    files = setup.list_files(*paths)
+    assert {file.name for file in files} == names and all(map(Path.exists, files))
+    setup.assert_healthy(start_count=2)
+
+
+def test_a_file_shorter_than_its_block_counts_as_missing(create_cluster, paths) -> None:
+    setup = DiskCluster(create_cluster, paths, repair_delay="1h")
+    files = setup.list_files(*paths)
+    short_file = min(files)
+    setup.cluster.stop(NODE)
+    os.truncate(short_file, BLOCK_SIZE // 2)
+    setup.cluster.start(NODE)
+    assert files - setup.list_files(*paths) == {short_file}
+    setup.assert_healthy(start_count=2)
+
+
+def test_a_node_with_100_disks_takes_part_in_archival(create_cluster, tmp_path) -> None:
+    paths = [tmp_path / f"disk{index}" for index in range(100)]
+    cluster = create_cluster(
+        rack_count=7,
+        nodes_per_rack=2,
+        node_disks={NODE: paths},
+        settings=f"[cluster]\nmax_block_size = {BLOCK_SIZE}",
+    )
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [BLOCK_SIZE] * 400)
+    cluster.run("archive", "run", "--older-than", "0s")
+    assert [disk["state"] for disk in cluster.run_json("disk", "list", NODE)["disks"]] == [
+        "up"
+    ] * 100
+    # With 14 nodes, each holds one piece of every stripe.
+    file_counts = [len(list_stored_files(path)) for path in paths]
+    assert sum(file_counts) == 40 and max(file_counts) < 10
+    assert run_fsck(cluster)["problems"] == []
+    verify_objects(s3, BUCKET, objects)
