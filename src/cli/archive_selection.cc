@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 
 #include <optional>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "client/meta_client.h"
 #include "config/files.h"
@@ -14,6 +16,8 @@ namespace stripeline {
 namespace {
 
 constexpr uint64_t kMaxStripeListBytes = 128 * kMiB;
+
+using BlockIds = std::vector<std::string>;
 
 absl::StatusOr<int64_t> ParseAge(const char* flag, const std::string& text) {
   const absl::StatusOr<Duration> age = ParseDuration(text);
@@ -39,27 +43,28 @@ Task<absl::StatusOr<std::optional<proto::ObjectRecord>>> FindObject(MetaClient& 
   co_return std::move(*found.mutable_object());
 }
 
-// Returns the bytes of the block ID.
-Task<absl::StatusOr<std::string>> ResolveBlockName(MetaClient& meta, const std::string& bucket,
-                                                   const std::string& name) {
+// Returns the bytes of the IDs of the blocks that `name` stands for.
+Task<absl::StatusOr<BlockIds>> ResolveBlockName(MetaClient& meta, const std::string& bucket,
+                                                const std::string& name) {
   CO_ASSIGN_OR_RETURN(auto object, co_await FindObject(meta, bucket, name));
   if (object) {
-    if (object->extents_size() == 1) co_return object->extents(0).block_id();
-    co_return absl::InvalidArgumentError(
-        absl::StrCat("the object has ", object->extents_size(), " blocks; name one with KEY@N"));
+    BlockIds block_ids;
+    for (const proto::Extent& extent : object->extents()) block_ids.push_back(extent.block_id());
+    if (block_ids.empty()) co_return absl::InvalidArgumentError("the object has 0 blocks");
+    co_return block_ids;
   }
   const size_t at = name.rfind('@');
   if (int index = 0; at != std::string::npos && absl::SimpleAtoi(name.substr(at + 1), &index)) {
     CO_ASSIGN_OR_RETURN(object, co_await FindObject(meta, bucket, name.substr(0, at)));
     if (object && index >= 0 && index < object->extents_size()) {
-      co_return object->extents(index).block_id();
+      co_return BlockIds{object->extents(index).block_id()};
     }
   }
   if (const auto block_id = BlockId::FromHex(name); block_id.ok()) {
     proto::LookupBlocksRequest request;
     request.add_block_ids(block_id->ToBytes());
     CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
-    if (!found.blocks().empty()) co_return block_id->ToBytes();
+    if (!found.blocks().empty()) co_return BlockIds{block_id->ToBytes()};
   }
   co_return absl::NotFoundError("no such object or block");
 }
@@ -72,19 +77,30 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
   MetaClient meta(context.executor, context.tls, context.config);
   absl::flat_hash_map<std::string, int> first_lines;
   for (const ListedStripe& listed : stripes) {
-    proto::ListedStripe& stripe = *selection.add_stripes();
+    // Ten objects of N blocks each make N stripes.
+    std::vector<proto::ListedStripe> line_stripes;
     for (const std::string& name : listed.block_names) {
       const std::string location =
           absl::StrFormat("%s:%d: \"%s\"", flags.stripes_from, listed.line_number, name);
-      const auto block_id = co_await ResolveBlockName(meta, flags.bucket, name);
-      CO_RETURN_IF_ERROR(AddContext(block_id.status(), location));
-      if (const auto [first, is_new] = first_lines.emplace(*block_id, listed.line_number);
-          !is_new) {
-        co_return absl::InvalidArgumentError(
-            absl::StrCat(location, ": the block is listed twice, first on line ", first->second));
+      const auto block_ids = co_await ResolveBlockName(meta, flags.bucket, name);
+      CO_RETURN_IF_ERROR(AddContext(block_ids.status(), location));
+      if (line_stripes.empty()) line_stripes.resize(block_ids->size());
+      if (block_ids->size() != line_stripes.size()) {
+        co_return absl::InvalidArgumentError(absl::StrCat(
+            location, ": the object has ", block_ids->size(), " blocks, but the first ",
+            "name has ", line_stripes.size(), "; name single blocks with KEY@N"));
       }
-      stripe.add_block_ids(*block_id);
+      for (size_t index = 0; const std::string& block_id : *block_ids) {
+        if (const auto [first, is_new] = first_lines.emplace(block_id, listed.line_number);
+            !is_new) {
+          co_return absl::InvalidArgumentError(
+              absl::StrCat(location, ": the block is listed twice, first on line ", first->second,
+                           "; small objects share blocks"));
+        }
+        line_stripes[index++].add_block_ids(block_id);
+      }
     }
+    selection.mutable_stripes()->Add(line_stripes.begin(), line_stripes.end());
   }
   co_return absl::OkStatus();
 }

@@ -41,6 +41,7 @@ class Worker {
         thread_([this] { loop_.Run(Run()); }) {}
 
   // These may be called from any thread.
+  Packer& packer() { return backend_.packer(); }
   bool is_ready() const { return is_ready_; }
   int connection_count() const { return connection_count_; }
 
@@ -101,6 +102,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   for (int index = 0; index < options.thread_count; ++index) {
     workers.emplace_back(shared, options, credentials, https);
   }
+  for (Worker& worker : workers) shared.packers.push_back(&worker.packer());
   while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
   MetaClient meta(context.executor, context.tls, context.config);
   Spawn(context.executor, ExpireUploadsForever(meta, options.upload_expiry));

@@ -34,8 +34,9 @@ GatewayMetrics::GatewayMetrics(const MetricFactory& factory)
       decoded_reads(factory.AddCounter("decoded_reads_total",
                                        "Reads decoded from ten other pieces of a stripe")),
       bad_copies(factory.AddCounter("bad_copies_total", "Reads of corrupt copies")),
-      replaced_replicas(factory.AddCounter("replaced_replicas_total",
-                                           "Replica writes repeated on another node")) {}
+      replaced_replicas(factory.AddCounter(
+          "replaced_replicas_total",
+          "Appends repeated in a new block because a replica failed or lagged")) {}
 
 void GatewayMetrics::RecordRequest(const std::string& operation, int status_code,
                                    Duration duration) {

@@ -47,6 +47,7 @@ def test_full_cluster_frees_space(create_cluster) -> None:
     assert len(objects) > 150
     verify_objects(s3, BUCKET, objects)
 
+    wait_until_settled(cluster)  # The copies of refused PUTs are deleted.
     for path in list_piece_files(cluster, "r0n0")[:2]:
         flip_byte(path, path.stat().st_size // 2)
     assert run_fsck(cluster)["problem_counts"]["corrupt_copy"] == 2

@@ -16,7 +16,7 @@ STAND_IN = "[cluster]\ntest_stand_in = true\n"
 
 def create_separate_hosts_topology(**topology: int) -> str:
     """Returns a topology in which each process has a host name of its own."""
-    text = create_topology("HOST", **topology)
+    text = create_topology("HOST", pack_objects=True, **topology)
     return re.sub(r'name = "(\w+)"\nhost = "HOST"', r'name = "\1"\nhost = "\1.invalid"', text)
 
 

@@ -21,6 +21,7 @@ from support.s3 import (
     get_gateway_metric,
     read_object,
 )
+from support.storage import list_blocks, list_piece_files
 
 PREFIX_BYTES = 16
 
@@ -150,7 +151,8 @@ def test_large_write_survives_two_nodes_failing_mid_block(create_cluster) -> Non
     request = RawRequest(cluster, "PUT", f"/{bucket}/key", {"Content-Length": str(len(contents))})
 
     def list_receivers() -> list[str]:
-        names = [path.parents[1].name for path in cluster.directory.glob("r*/incoming/*")]
+        paths = [path for path in list_piece_files(cluster) if path.stat().st_size > 10 * MIB]
+        names = [path.parents[2].name for path in paths]
         return names if len(names) == 3 else []
 
     with connect_to_gateway(cluster) as connection:
@@ -160,7 +162,8 @@ def test_large_write_survives_two_nodes_failing_mid_block(create_cluster) -> Non
         cluster.pause(paused)
         connection.sendall(contents[10 * MIB :])
         assert connection.makefile().readline() == "HTTP/1.1 200 OK\n"
-    files = find_copies(cluster)[contents[:PREFIX_BYTES]]
+    (block,) = list_blocks(cluster)
+    files = {copy["node"]: Path(copy["file"]) for copy in block["copies"]}
     assert len(files) == 3 and not {stopped, paused} & set(files)
     assert all(read_payload(path, None)[1] == contents for path in files.values())
     assert read_object(s3, bucket, "key") == contents

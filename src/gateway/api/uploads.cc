@@ -77,7 +77,7 @@ Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& 
   }
   *upload.attributes.mutable_checksums() = result.checksums;
   CO_ASSIGN_OR_RETURN(const auto committed,
-                      co_await writer.Commit(result.etag, std::move(upload.attributes)));
+                      co_await writer.Commit(digests.at(&kMd5), std::move(upload.attributes)));
   CO_RETURN_IF_ERROR(call.CheckOutcome(committed.outcome()));
   result.modified_at_unix_ms = committed.modified_at_unix_ms();
   co_return result;

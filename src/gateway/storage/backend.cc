@@ -43,6 +43,7 @@ Task<void> Backend::Start() {
   }
   reporter_.Start(executor_);
   write_pool_.Start();
+  packer_.Start();
   Spawn(executor_, MaintainConnections());
 }
 
@@ -107,13 +108,22 @@ Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64
   co_return GetPlacer().ChooseReplicas(seed, length);
 }
 
-absl::StatusOr<NodeId> Backend::ChooseReplacement(uint64_t seed, uint64_t length,
-                                                  std::span<const NodeId> holders,
-                                                  std::span<const NodeId> excluded) {
-  std::vector<NodeId> avoided = ListRecentlyFailedNodes();
-  avoided.insert(avoided.end(), excluded.begin(), excluded.end());
-  const auto node = GetPlacer().ChooseReplacement(seed, length, holders, avoided);
-  return node.ok() ? node : GetPlacer().ChooseReplacement(seed, length, holders, excluded);
+Duration Backend::GetTransferTime(NodeId node, uint64_t byte_count) const {
+  const Topology& topology = cluster_.topology();
+  const NodeSpec& spec = topology.node(node);
+  return FromSeconds(static_cast<double>(byte_count) /
+                     std::min(spec.link_rate, topology.rack(spec.rack).uplink_rate));
+}
+
+BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
+  const proto::SpaceCounters& space = cluster_.view().space();
+  return stripeline::ChooseBlockSizes(
+      space.replicated_bytes() + space.archived_bytes() + added_bytes, config().max_block_size,
+      config().pack_objects);
+}
+
+Packer& Backend::GetUploadPacker(const std::string& upload_id) {
+  return *shared_.packers[std::hash<std::string>()(upload_id) % shared_.packers.size()];
 }
 
 Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies) {
@@ -123,15 +133,13 @@ Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::Copy
   co_return (co_await meta_.Call(std::move(request))).status();
 }
 
-Task<absl::StatusOr<proto::WritePieceResponse>> Backend::WriteCopySlice(
-    NodeId node, proto::WritePieceRequest request, SharedBytes bytes) {
-  auto response = co_await write_client_.Call<proto::WritePieceResponse>(
+Task<absl::StatusOr<proto::AppendPieceResponse>> Backend::AppendToCopy(
+    NodeId node, proto::AppendPieceRequest request, SharedBytes bytes) {
+  auto response = co_await write_client_.Call<proto::AppendPieceResponse>(
       cluster_.GetAddress(node), std::move(request),
       {.timeout = kCopyWriteTimeout, .payload = bytes});
-  // FailedPrecondition means that the write was aborted, which says nothing about the node.
-  if (!response.ok() && !absl::IsFailedPrecondition(response.status())) {
-    write_failure_times_[node] = Clock::now();
-  }
+  // FailedPrecondition means that the copy is closed, which says nothing about the node.
+  if (!response.ok() && !absl::IsFailedPrecondition(response.status())) AvoidNode(node);
   co_return response;
 }
 

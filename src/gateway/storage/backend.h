@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -14,6 +13,7 @@
 #include "gateway/metrics.h"
 #include "gateway/options.h"
 #include "gateway/storage/decode_limiter.h"
+#include "gateway/storage/packer.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/slice_cache.h"
@@ -22,6 +22,7 @@
 #include "net/rpc.h"
 #include "placement/placement.h"
 #include "proto/node.pb.h"
+#include "protocol/packing/block_sizes.h"
 
 namespace stripeline::gateway {
 
@@ -36,6 +37,7 @@ struct SharedResources {
   DecodeLimiter decode_limiter;
   SliceCache slice_cache;
   BlockingPool digest_pool;
+  std::vector<Packer*> packers;  // One for each event loop. Constant once requests are served.
 };
 
 // Returns a location on `node` with a fresh copy ID.
@@ -59,6 +61,7 @@ class Backend {
   DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
+  Packer& packer() { return packer_; }
   WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
   Semaphore& decode_budget() { return decode_budget_; }
@@ -80,17 +83,25 @@ class Backend {
   // As Topology and ReplicaPlacer, but avoiding nodes on which a write has recently failed.
   bool CanStore(NodeId node, uint64_t length) const;
   Task<absl::StatusOr<ReplicaNodes>> ChooseReplicas(uint64_t seed, uint64_t length);
-  absl::StatusOr<NodeId> ChooseReplacement(uint64_t seed, uint64_t length,
-                                           std::span<const NodeId> holders,
-                                           std::span<const NodeId> excluded);
+  // Counts as such a failure.
+  void AvoidNode(NodeId node) { write_failure_times_[node] = Clock::now(); }
+
+  // Returns how long `byte_count` bytes take to reach `node` over its idle links.
+  Duration GetTransferTime(NodeId node, uint64_t byte_count) const;
+
+  // For a cluster that holds `added_bytes` more than it does now.
+  BlockSizes ChooseBlockSizes(uint64_t added_bytes) const;
+
+  // Returns the packer that collects the parts of an upload. It may run on another event loop.
+  Packer& GetUploadPacker(const std::string& upload_id);
 
   // Lists `copies` in the write `write_id`, which it opens or renews.
   Task<absl::Status> OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies);
 
   // Fails before its timeout if `node` stops sending heartbeats.
-  Task<absl::StatusOr<proto::WritePieceResponse>> WriteCopySlice(NodeId node,
-                                                                 proto::WritePieceRequest request,
-                                                                 SharedBytes bytes);
+  Task<absl::StatusOr<proto::AppendPieceResponse>> AppendToCopy(NodeId node,
+                                                                proto::AppendPieceRequest request,
+                                                                SharedBytes bytes);
 
  private:
   size_t CountAliveNodes() const;
@@ -107,6 +118,7 @@ class Backend {
   ClusterViewWatcher cluster_;
   ReadReporter reporter_;
   WritePool write_pool_{*this};
+  Packer packer_{*this};
   // Separate connections, so that a read never queues behind a write's payload.
   RpcClient read_client_;
   RpcClient write_client_;

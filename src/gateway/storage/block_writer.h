@@ -4,60 +4,51 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
-#include "coding/fingerprint.h"
-#include "gateway/storage/backend.h"
+#include "gateway/storage/block_appender.h"
 #include "net/async.h"
-#include "net/rpc.h"
-#include "proto/meta.pb.h"
 
 namespace stripeline::gateway {
 
-// Streams one new block to three nodes. A replica that fails is written again on another node, from
-// memory if the block is a single slice and otherwise from a replica that succeeded, so a block is
-// never buffered whole. See journal/write-path.md.
+// Streams one dedicated block in the background. If an append fails, it copies the synced prefix
+// into a new block and continues there, so a block is never buffered whole.
 //
-// Shared with its pending requests.
+// Shared with its background task.
 class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
  public:
-  BlockWriter(Backend& backend, const OpenedBlock& opened, uint64_t length);
+  struct Slice {
+    SharedBytes bytes;
+    std::shared_ptr<const void> window_slot;  // Held until the slice is synced.
+    bool is_last = false;
+  };
 
-  uint64_t GetRemainingBytes() const { return length_ - digester_.length(); }
+  // `block` names the write and the placement seed. If it has no copies yet, they are chosen for
+  // `length` bytes. `status` is shared by the blocks of one write and takes their first error.
+  BlockWriter(Backend& backend, OpenedBlock block, uint64_t length,
+              std::shared_ptr<absl::Status> status);
 
-  // Starts sending the next slice, which is kSliceBytes long unless it is the last one. Holds
-  // `bytes` until the nodes have answered. Fails if no replica is left to recover from.
-  absl::Status AppendSlice(const SharedBytes& bytes);
+  void AppendSlice(Slice slice);
 
-  // After the last slice: returns the block once three nodes have synced it.
+  // Returns the block once three nodes have synced every slice.
   Task<absl::StatusOr<proto::WrittenBlock>> Finish();
 
  private:
-  struct Replica {
-    proto::CopyLocation location;
-    absl::Status status;
-    int pending_count = 0;
-    std::optional<uint64_t> synced_incarnation;
-    DiskIndex disk_index = 0;  // Once it is synced.
-  };
-
-  proto::WritePieceRequest MakeRequest(uint64_t offset, std::string_view bytes) const;
-  void StartSend(Replica& replica, proto::WritePieceRequest request, SharedBytes bytes);
-  Task<void> WaitForPendingAtMost(int pending_count);
-  Task<absl::Status> WriteReplacement();
-  Task<absl::Status> CopyFromSyncedReplicas(Replica& replica);
-  proto::WrittenBlock DescribeBlock() const;
-  absl::Status GetLastError() const;
+  static Task<void> Drain(std::shared_ptr<BlockWriter> self);
+  Task<absl::Status> WriteBatch(std::vector<SharedBytes> buffers, bool is_last);
+  Task<absl::Status> OpenAppender();
+  Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender);
 
   Backend& backend_;
-  const WriteId write_id_;
-  const BlockId block_id_ = BlockId::Generate();
+  OpenedBlock opened_;
   const uint64_t length_;
-  const uint64_t placement_seed_;
-  PieceDigester digester_;
-  SharedBytes only_slice_;        // Set if the block is a single slice.
-  std::deque<Replica> replicas_;  // Failed ones stay, so that their nodes are not chosen again.
-  Condition answered_;
+  std::shared_ptr<absl::Status> status_;
+  std::unique_ptr<BlockAppender> appender_;
+  proto::WrittenBlock abandoned_;  // The longest prefix in a block whose append has failed.
+  int failure_count_ = 0;
+  std::deque<Slice> queue_;  // Drain is running if and only if this is not empty.
+  Condition drained_;
 };
 
 }  // namespace stripeline::gateway

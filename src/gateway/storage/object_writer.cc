@@ -1,9 +1,10 @@
 #include "gateway/storage/object_writer.h"
 
 #include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
 #include <utility>
 
-#include "coding/piece_limits.h"
 #include "placement/random.h"
 #include "protocol/metadata/limits.h"
 
@@ -26,99 +27,126 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
                            std::optional<uint64_t> size)
     : backend_(backend),
       commit_(std::move(destination)),
-      block_size_(std::min(backend.config().max_block_size, size ? kMaxPieceBytes : kSliceBytes)),
       size_(size),
+      sizes_(backend.ChooseBlockSizes(size.value_or(0))),
       window_(backend.transfer_budget()) {}
 
 ObjectWriter::~ObjectWriter() {
-  if (needs_abort_) StartAbort(backend_, write_id_);
+  if (!write_id_) return;
+  block_status_->Update(absl::CancelledError("the write was aborted"));
+  StartAbort(backend_, *write_id_);
 }
 
-uint64_t ObjectWriter::GetMaxSize() const { return kMaxBlocksPerWrite * block_size_; }
-
-uint64_t ObjectWriter::GetRemainingBlockBytes() const {
-  const uint64_t remaining_bytes = block_size_ - (written_bytes_ % block_size_);
-  return size_ ? std::min(remaining_bytes, *size_ - written_bytes_) : remaining_bytes;
+uint64_t ObjectWriter::GetMaxSize() const {
+  // The blocks of a write of unknown size start small.
+  const uint64_t max_block_size = backend_.config().max_block_size;
+  return kMaxBlocksPerWrite *
+         (size_ || max_block_size <= kMiB ? max_block_size : std::max(kMiB, max_block_size / 2));
 }
 
 Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {
   struct Buffer {
     TransferWindow::Slot slot;
-    std::string bytes;
+    std::optional<Semaphore::Permit> permit;
+    std::shared_ptr<std::string> bytes;
   };
-  const uint64_t length = std::min(kSliceBytes, GetRemainingBlockBytes());
-  auto buffer = std::make_shared<Buffer>(co_await window_.Acquire(length));
-  buffer->bytes.resize(length);
-  co_return std::shared_ptr<std::string>(buffer, &buffer->bytes);
+  const bool starts_block = written_bytes_ == block_end_;
+  if (starts_block && !size_) sizes_ = backend_.ChooseBlockSizes(written_bytes_);
+  const uint64_t remaining_bytes = size_.value_or(UINT64_MAX) - written_bytes_;
+  allocated_length_ =
+      std::min({kSliceBytes, remaining_bytes,
+                starts_block ? sizes_.dedicated_bytes : block_end_ - written_bytes_});
+  const auto buffer = std::make_shared<Buffer>(co_await window_.Acquire(allocated_length_));
+  // A remainder is packed whole. If there is no memory for that, it streams into a dedicated block.
+  if (starts_block && remaining_bytes > allocated_length_ &&
+      remaining_bytes < sizes_.packing_threshold_bytes) {
+    buffer->permit = backend_.transfer_budget().TryAcquire(remaining_bytes);
+    if (buffer->permit) allocated_length_ = remaining_bytes;
+  }
+  buffer->bytes = std::make_shared<std::string>(allocated_length_, '\0');
+  allocated_bytes_ = buffer->bytes;
+  co_return std::shared_ptr<std::string>(buffer, buffer->bytes.get());
 }
 
 Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
-  CO_RETURN_IF_ERROR(progress_->status);
-  if (!size_ && slice->size() < block_size_) size_ = written_bytes_ + slice->size();
+  CO_RETURN_IF_ERROR(*block_status_);
+  SharedBytes bytes = std::move(allocated_bytes_);
+  if (!size_ && slice->size() < allocated_length_) size_ = written_bytes_ + slice->size();
   if (slice->empty()) co_return absl::OkStatus();
-  if (block_ == nullptr) CO_RETURN_IF_ERROR(co_await StartBlock());
-  if (Clock::now() - last_open_time_ > kRenewInterval) {
+  if (written_bytes_ == block_end_) {
+    if (written_bytes_ + slice->size() == size_ && slice->size() < sizes_.packing_threshold_bytes) {
+      written_bytes_ += slice->size();
+      remainder_ = std::move(slice);
+      co_return absl::OkStatus();
+    }
+    StartBlock();
+  } else if (Clock::now() - last_open_time_ > kRenewInterval) {
     last_open_time_ = Clock::now();
-    CO_RETURN_IF_ERROR(co_await backend_.OpenCopies(write_id_, {}));
+    CO_RETURN_IF_ERROR(co_await backend_.OpenCopies(write_id_.value(), {}));
   }
-  CO_RETURN_IF_ERROR(block_->AppendSlice(slice));
   written_bytes_ += slice->size();
-  if (block_->GetRemainingBytes() == 0) FinishBlockInBackground();
+  blocks_.back()->AppendSlice({.bytes = std::move(bytes),
+                               .window_slot = std::move(slice),
+                               .is_last = written_bytes_ == block_end_ || is_finished()});
   co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
-    std::string etag, proto::ObjectAttributes attributes) {
+    std::string md5, proto::ObjectAttributes attributes) {
   STRIPELINE_CHECK(is_finished());
-  while (progress_->unfinished_count > 0) co_await progress_->changed.Wait();
-  CO_RETURN_IF_ERROR(progress_->status);
-  commit_.set_write_id(write_id_.ToBytes());
-  commit_.set_etag(std::move(etag));
+  for (const std::shared_ptr<BlockWriter>& block : blocks_) {
+    CO_ASSIGN_OR_RETURN(*commit_.add_blocks(), co_await block->Finish());
+  }
+  if (write_id_) commit_.set_write_id(write_id_->ToBytes());
+  commit_.set_etag(EncodeHex(md5));
   *commit_.mutable_attributes() = std::move(attributes);
-  for (proto::WrittenBlock& block : progress_->blocks) *commit_.add_blocks() = std::move(block);
-  CO_ASSIGN_OR_RETURN(auto response, co_await backend_.meta().Call(std::move(commit_)));
-  needs_abort_ = false;
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await (remainder_ != nullptr ? PackRemainder(md5)
+                                                      : backend_.meta().Call(std::move(commit_))));
+  write_id_.reset();
   backend_.metrics().written_bytes.Increment(static_cast<double>(written_bytes_));
   co_return response;
 }
 
-uint64_t ObjectWriter::GetPlacementSeed(uint64_t block_index) const {
+uint64_t ObjectWriter::GetPlacementSeed() const {
   const std::optional<uint64_t>& cluster_seed = backend_.config().placement_seed;
   if (!cluster_seed) return RawId::Generate().low;
   return MixBits(HashName(absl::StrCat(*cluster_seed, "/", commit_.bucket(), "/", commit_.key(),
-                                       "/", commit_.part_number(), "/", block_index)));
+                                       "/", commit_.part_number(), "/", blocks_.size())));
 }
 
-Task<absl::Status> ObjectWriter::StartBlock() {
-  const uint64_t length = GetRemainingBlockBytes();
-  const uint64_t block_index = progress_->blocks.size();
-  needs_abort_ = true;
-  last_open_time_ = Clock::now();
+void ObjectWriter::StartBlock() {
+  const uint64_t length =
+      std::min(sizes_.dedicated_bytes, size_.value_or(UINT64_MAX) - written_bytes_);
   std::optional<OpenedBlock> opened;
-  if (block_index == 0 && !backend_.config().placement_seed) {
-    opened = backend_.write_pool().Take(length);
-  }
+  if (!write_id_ && !backend_.config().placement_seed) opened = backend_.write_pool().Take(length);
   if (!opened) {
-    CO_ASSIGN_OR_RETURN(
-        opened, co_await OpenBlock(backend_, write_id_, GetPlacementSeed(block_index), length));
+    opened = {.write_id = write_id_.value_or(WriteId::Generate()),
+              .placement_seed = GetPlacementSeed()};
   }
   write_id_ = opened->write_id;
-  block_ = std::make_shared<BlockWriter>(backend_, *opened, length);
-  co_return absl::OkStatus();
+  last_open_time_ = Clock::now();
+  block_end_ = written_bytes_ + length;
+  blocks_.push_back(
+      std::make_shared<BlockWriter>(backend_, *std::move(opened), length, block_status_));
 }
 
-void ObjectWriter::FinishBlockInBackground() {
-  const size_t index = progress_->blocks.size();
-  progress_->blocks.emplace_back();
-  ++progress_->unfinished_count;
-  Spawn(backend_.executor(),
-        [progress = progress_, writer = std::exchange(block_, nullptr), index]() -> Task<void> {
-          absl::StatusOr<proto::WrittenBlock> block = co_await writer->Finish();
-          progress->status.Update(block.status());
-          if (block.ok()) progress->blocks[index] = *std::move(block);
-          --progress->unfinished_count;
-          progress->changed.NotifyAll();
-        });
+Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
+    const std::string& md5) {
+  FrameHeader header{.bucket = commit_.bucket(),
+                     .key = commit_.key(),
+                     .part_number = commit_.part_number(),
+                     .written_unix_ms = GetUnixMilliseconds(),
+                     .object_offset = block_end_};
+  md5.copy(header.md5.data(), header.md5.size());
+  if (commit_.upload_id().empty()) {
+    return backend_.packer().Write(std::move(commit_), std::move(header), *remainder_);
+  }
+  // The parts of an upload arrive on many connections, and should fill blocks of their own.
+  Packer& packer = backend_.GetUploadPacker(commit_.upload_id());
+  return asio::co_spawn(packer.executor(),
+                        packer.Write(std::move(commit_), std::move(header), *remainder_),
+                        asio::use_awaitable);
 }
 
 }  // namespace stripeline::gateway

@@ -13,19 +13,18 @@
 
 namespace stripeline::gateway {
 
-// Streams an object or part into blocks and commits them. Nothing is visible before
-// Commit, and destroying the writer earlier aborts the write.
+// Streams an object or part into dedicated blocks, packs a short remainder, and commits them.
+// Nothing is visible before Commit, and destroying the writer earlier aborts the write.
 //
 //   while (!writer.is_finished()) {
 //     std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
 //     ... fill *slice ...
 //     CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
 //   }
-//   co_await writer.Commit(etag, attributes);
+//   co_await writer.Commit(md5, attributes);
 class ObjectWriter {
  public:
-  // `destination` names the bucket, key, upload and part, and holds the precondition. A node
-  // needs a block's length in advance, so without a `size` each slice becomes a block of its own.
+  // `destination` names the bucket, key, upload and part, and holds the precondition.
   ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
                std::optional<uint64_t> size);
   ObjectWriter(const ObjectWriter&) = delete;
@@ -45,36 +44,32 @@ class ObjectWriter {
   // If the size is unknown, a slice that is shorter than its buffer was, or empty, is the last.
   Task<absl::Status> AppendSlice(SharedBytes slice);
 
-  // Waits until every block is synced on three nodes and publishes the object. After Unavailable or
-  // DeadlineExceeded the outcome is unknown.
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> Commit(std::string etag,
+  // Waits until every byte is synced on three nodes and publishes the object, whose etag is `md5`
+  // in hexadecimal. After Unavailable or DeadlineExceeded the outcome is unknown.
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> Commit(std::string md5,
                                                            proto::ObjectAttributes attributes);
 
  private:
-  // Shared with the tasks that finish blocks.
-  struct Progress {
-    std::vector<proto::WrittenBlock> blocks;
-    int unfinished_count = 0;
-    absl::Status status;
-    Condition changed;
-  };
-
-  uint64_t GetRemainingBlockBytes() const;
-  uint64_t GetPlacementSeed(uint64_t block_index) const;
-  Task<absl::Status> StartBlock();
-  void FinishBlockInBackground();
+  uint64_t GetPlacementSeed() const;
+  void StartBlock();
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> PackRemainder(const std::string& md5);
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
-  const uint64_t block_size_;
   std::optional<uint64_t> size_;
-  WriteId write_id_ = WriteId::Generate();
+  BlockSizes sizes_;
+  std::optional<WriteId> write_id_;  // Set while the write is to be aborted.
   TransferWindow window_;
   uint64_t written_bytes_ = 0;
-  std::shared_ptr<BlockWriter> block_;
-  std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
+  // The latest buffer of AllocateSlice, without its slot. A node that is abandoned may hold it
+  // long.
+  SharedBytes allocated_bytes_;
+  uint64_t allocated_length_ = 0;
+  std::vector<std::shared_ptr<BlockWriter>> blocks_;
+  uint64_t block_end_ = 0;  // The object offset at which the last of `blocks_` is full.
+  std::shared_ptr<absl::Status> block_status_ = std::make_shared<absl::Status>();
+  SharedBytes remainder_;
   TimePoint last_open_time_;
-  bool needs_abort_ = false;
 };
 
 }  // namespace stripeline::gateway

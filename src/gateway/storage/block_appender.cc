@@ -1,0 +1,128 @@
+#include "gateway/storage/block_appender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <utility>
+
+#include "coding/checksum.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// Once the first replica has synced, another may take this much longer, plus kLagFactor times the
+// first one's time and its own transfer time. The lag is relative so that a busy gateway or
+// cluster, which delays all three, abandons no block. See journal/packing.md.
+constexpr Duration kMinLag = 400ms;
+constexpr int kLagFactor = 3;
+
+// The requests of one Append, which may outlive it.
+struct Round {
+  proto::WrittenBlock block;
+  std::array<size_t, kReplicaCount> pending_counts{};
+  std::array<uint64_t, kReplicaCount> synced_lengths{};
+  absl::Status status;
+  Condition changed;
+
+  int CountFinished() const { return static_cast<int>(std::ranges::count(pending_counts, 0)); }
+};
+
+Task<void> Send(Backend& backend, std::shared_ptr<Round> round, int index,
+                proto::AppendPieceRequest request, SharedBytes bytes) {
+  proto::SyncedCopy& copy = *round->block.mutable_copies(index);
+  request.set_copy_id(copy.copy_id());
+  const auto response =
+      co_await backend.AppendToCopy(copy.node_id(), std::move(request), std::move(bytes));
+  if (response.ok()) {
+    copy.set_incarnation(response->incarnation());
+    copy.set_disk_index(response->disk_index());
+    round->synced_lengths[index] =
+        std::max(round->synced_lengths[index], response->synced_length());
+  } else {
+    round->status.Update(AddContext(response.status(), absl::StrCat("node_id=", copy.node_id())));
+  }
+  --round->pending_counts[index];
+  round->changed.NotifyAll();
+}
+
+Task<absl::Status> WaitForReplicas(Backend& backend, Round& round, uint64_t byte_count,
+                                   int failure_count) {
+  const TimePoint start_time = Clock::now();
+  while (round.status.ok() && round.CountFinished() == 0) co_await round.changed.Wait();
+  Duration transfer_time{};
+  for (const proto::SyncedCopy& copy : round.block.copies()) {
+    transfer_time = std::max(transfer_time, backend.GetTransferTime(copy.node_id(), byte_count));
+  }
+  const Duration lag = kMinLag + kLagFactor * (Clock::now() - start_time + transfer_time);
+  const TimePoint deadline = Clock::now() + lag * (1 << failure_count);
+  while (round.status.ok() && round.CountFinished() < round.block.copies_size() &&
+         co_await round.changed.WaitUntil(deadline)) {
+  }
+  absl::Status status = round.status;
+  for (int index = 0; round.status.ok() && index < round.block.copies_size(); ++index) {
+    if (round.synced_lengths[index] == round.block.length()) continue;
+    const NodeId node = round.block.copies(index).node_id();
+    backend.AvoidNode(node);
+    status = absl::DeadlineExceededError(absl::StrFormat(
+        "node_id=%d has not synced after %d ms", node, ToMilliseconds(Clock::now() - start_time)));
+  }
+  co_return status;
+}
+
+}  // namespace
+
+BlockAppender::BlockAppender(Backend& backend, BlockId block_id, const OpenedBlock& opened)
+    : backend_(backend) {
+  synced_.set_block_id(block_id.ToBytes());
+  for (const proto::CopyLocation& location : opened.copies) {
+    proto::SyncedCopy& copy = *synced_.add_copies();
+    copy.set_copy_id(location.copy_id());
+    copy.set_node_id(location.node_id());
+  }
+}
+
+bool BlockAppender::CanStore(uint64_t byte_count) const {
+  return std::ranges::all_of(synced_.copies(), [&](const proto::SyncedCopy& copy) {
+    return backend_.CanStore(copy.node_id(), byte_count);
+  });
+}
+
+Task<absl::Status> BlockAppender::Append(std::vector<SharedBytes> buffers, bool is_last,
+                                         int failure_count) {
+  const auto round = std::make_shared<Round>();
+  round->block = synced_;
+  round->pending_counts.fill(buffers.size());
+  for (const SharedBytes& bytes : buffers) {
+    proto::AppendPieceRequest request;
+    request.set_block_id(synced_.block_id());
+    request.set_offset(digester_.length());
+    request.set_crc32c(ComputeCrc32c(*bytes));
+    request.set_defer_sync(&bytes != &buffers.back());
+    request.set_is_last(is_last && !request.defer_sync());
+    for (int index = 0; index < synced_.copies_size(); ++index) {
+      Spawn(backend_.executor(), Send(backend_, round, index, request, bytes));
+    }
+    digester_.Update(*bytes);
+  }
+  buffers.clear();
+  round->block.set_length(digester_.length());
+  round->block.set_crc32c(digester_.crc32c());
+  round->block.set_fingerprint(digester_.GetFingerprint());
+
+  const absl::Status status = co_await WaitForReplicas(
+      backend_, *round, digester_.length() - synced_.length(), failure_count);
+  if (status.ok()) {
+    synced_ = round->block;
+    co_return status;
+  }
+  const std::string message =
+      absl::StrCat("AppendPiece: block_id=", EncodeHex(synced_.block_id()), ": ", status.message());
+  // A copy is closed when its block has been deleted, which is routine.
+  if (!absl::IsFailedPrecondition(status)) spdlog::warn("continuing in a new block: {}", message);
+  backend_.metrics().replaced_replicas.Increment();
+  co_return absl::UnavailableError(message);
+}
+
+}  // namespace stripeline::gateway
