@@ -17,12 +17,12 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/wire_cost.h"
 #include "benchmarks/flow_benchmark/chain_driver.h"
 #include "benchmarks/flow_benchmark/servers.h"
 #include "benchmarks/process_usage.h"
 #include "config/files.h"
 #include "net/certificates.h"
-#include "scheduling/wire_cost.h"
 #include "tests/support/test_data.h"
 
 namespace stripeline {

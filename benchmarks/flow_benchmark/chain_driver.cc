@@ -3,10 +3,10 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "base/wire_cost.h"
 #include "benchmarks/flow_benchmark/servers.h"
 #include "client/node_client.h"
 #include "coding/checksum.h"
-#include "scheduling/wire_cost.h"
 #include "tests/support/test_data.h"
 
 namespace stripeline {

@@ -23,17 +23,6 @@ constexpr Duration kRetryInterval = 1s;
 constexpr size_t kBlocksPerLookup = 200;
 constexpr BlockIndex kBlocksPerLogStep = 100'000;
 
-std::vector<GrantedFlow> ListGrantedFlows(const Admission& admission) {
-  std::vector<GrantedFlow> flows;
-  flows.reserve(admission.flows.size());
-  for (size_t index = 0; index < admission.flows.size(); ++index) {
-    flows.push_back({.flow = admission.flows[index],
-                     .rate = admission.flow_rates[index],
-                     .frame_segments = admission.flow_frame_segments[index]});
-  }
-  return flows;
-}
-
 // A disk with one bad copy often has more, but a copy of a deleted block is rightly absent.
 NodeId FindFailedNode(const PlanFailure& failure, const proto::LookupBlocksResponse& records) {
   const bool is_disk_suspect =
@@ -51,6 +40,7 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
   EngineOptions options =
       MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
   options.window = window;
+  options.customer_rates = services.directory.customer_rates();
   Topology topology = services.directory.topology();
   run->topology_revision_ = services.directory.topology_revision();
   CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {
@@ -76,14 +66,13 @@ Task<void> BatchRun::Run() {
     engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled());
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
-    for (RateChange& change : decisions.rate_changes) {
-      const auto execution = executions_.find(change.attempt);
-      if (execution == executions_.end()) continue;
-      ++pending_rate_change_count_;
-      Spawn(services_.executor, ChangeRates(std::move(change), execution->second));
+    for (const RateChange& change : decisions.rate_changes) {
+      executions_.at(change.transfer)->ChangeRates(change, [this, id = change.transfer] {
+        engine_->ConfirmRateDecrease(id);
+        has_events_.Set();
+      });
     }
-    const bool is_idle =
-        executions_.empty() && pending_rate_change_count_ == 0 && !is_refreshing_blocks_;
+    const bool is_idle = executions_.empty() && !is_refreshing_blocks_;
     if (is_idle && (is_stopping_ || engine_->is_finished())) break;
     const Duration poll_delay =
         std::min(kMaxPollInterval, kPollDelayPerAttempt * static_cast<int64_t>(executions_.size()));
@@ -123,7 +112,7 @@ Task<void> BatchRun::UpdateAdmissionLimit() {
   const TimePoint now = Clock::now();
   admission_limit_.Update(now - start, executions_.size());
   engine_->SetAttemptLimit(admission_limit_.limit());
-  engine_->SetMinRedistributionInterval(admission_limit_.GetMinRedistributionInterval());
+  engine_->SetMinRoundInterval(admission_limit_.GetMinRoundInterval());
   next_limit_update_ = now + AdmissionLimit::kUpdateInterval;
 }
 
@@ -158,7 +147,7 @@ void BatchRun::StartAttempt(Admission admission) {
   PlanBindings bindings = protocol.bindings();
   bindings.get_address = [this](NodeId node) { return services_.directory.GetAddress(node); };
   auto execution = std::make_shared<PlanExecution>(
-      services_.channel, CompilePlan(protocol.plan(), bindings), ListGrantedFlows(admission),
+      services_.channel, CompilePlan(protocol.plan(), bindings), std::move(admission.flows),
       [this, id = admission.attempt](size_t flow_index) {
         ReachStopPoint("flow-ended");
         engine_->ReleaseFlow(id, flow_index);
@@ -295,15 +284,6 @@ Task<void> BatchRun::RefreshChangedBlocks() {
   }
   is_refreshing_blocks_ = false;
   has_events_.Set();
-}
-
-Task<void> BatchRun::ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution) {
-  const bool is_applied = co_await execution->SetRates(std::move(change.rates));
-  if (is_applied && change.is_decrease) {
-    engine_->ConfirmRateDecrease(change.attempt);
-    has_events_.Set();
-  }
-  if (--pending_rate_change_count_ == 0 && executions_.empty()) has_events_.Set();
 }
 
 }  // namespace stripeline

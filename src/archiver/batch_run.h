@@ -11,8 +11,8 @@
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
 #include "dispatch/plan_execution.h"
-#include "protocol/archival/admission_limit.h"
 #include "protocol/archival/stripe_attempt.h"
+#include "scheduling/admission_limit.h"
 #include "scheduling/batch_engine.h"
 
 namespace stripeline {
@@ -70,7 +70,6 @@ class BatchRun {
   // Acting on it saves an attempt that would fail.
   void NoteTombstone(const proto::CopyRecord& tombstone);
   Task<void> RefreshChangedBlocks();
-  Task<void> ChangeRates(RateChange change, std::shared_ptr<PlanExecution> execution);
 
   LeaderServices& services_;
   JobId job_id_;
@@ -80,7 +79,6 @@ class BatchRun {
   absl::flat_hash_set<BlockIndex> blocks_in_flight_;
   absl::btree_set<BlockIndex> changed_blocks_;
   bool is_refreshing_blocks_ = false;
-  size_t pending_rate_change_count_ = 0;
   std::optional<Plan> latest_plan_;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;

@@ -3,7 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline {
 namespace {

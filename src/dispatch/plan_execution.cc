@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline {
 namespace {
@@ -77,35 +77,40 @@ Task<PlanResult> PlanExecution::Run() {
   co_return result_;
 }
 
-Task<bool> PlanExecution::SetRates(std::vector<FlowRate> rates) {
-  const auto self = shared_from_this();
-  for (const FlowRate& change : rates) flows_[change.flow_index].rate = change.rate;
+void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> confirm_decrease) {
+  for (const auto& [flow_index, rate] : change.rates) flows_[flow_index].rate = rate;
   ResetDeadline();
-  size_t pending_count = 0;
-  Event all_answered;
+  const auto pending_count = std::make_shared<size_t>(1);
+  const auto count_answer = [self = shared_from_this(), pending_count,
+                             confirm = change.is_decrease ? std::move(confirm_decrease) : nullptr] {
+    if (--*pending_count == 0 && confirm && !self->result_.failure &&
+        !self->all_tasks_ended_.is_set()) {
+      confirm();
+    }
+  };
   for (TaskState& state : tasks_) {
     // An unsent task takes the new rates with it.
     if (state.phase != Phase::kSending) continue;
     proto::SetRatesRequest::TaskGrants grants;
     grants.set_task_id(task_id_);
-    for (const FlowRate& change : rates) {
-      if (flows_[change.flow_index].flow.source != state.node) continue;
+    for (const auto& [flow_index, rate] : change.rates) {
+      if (flows_[flow_index].flow.source != state.node) continue;
       proto::FlowGrant& grant = *grants.add_grants();
-      grant.set_flow_index(change.flow_index);
-      grant.set_wire_bytes_per_s(static_cast<uint64_t>(change.rate));
+      grant.set_flow_index(flow_index);
+      grant.set_wire_bytes_per_s(static_cast<uint64_t>(rate));
     }
     if (grants.grants().empty()) continue;
-    ++pending_count;
-    channel_.SetRates(state.node, std::move(grants), [&](const absl::Status& status) {
-      if (!status.ok() && state.phase == Phase::kSending) {
-        RecordFailure(MakeLostNodeFailure(state.node, status));
-        AbandonNode(state);
-      }
-      if (--pending_count == 0) all_answered.Set();
-    });
+    ++*pending_count;
+    channel_.SetRates(state.node, std::move(grants),
+                      [this, &state, count_answer](const absl::Status& status) {
+                        if (!status.ok() && state.phase == Phase::kSending) {
+                          RecordFailure(MakeLostNodeFailure(state.node, status));
+                          AbandonNode(state);
+                        }
+                        count_answer();
+                      });
   }
-  if (pending_count > 0) co_await all_answered.Wait();
-  co_return !result_.failure.has_value();
+  count_answer();
 }
 
 void PlanExecution::Cancel(const absl::Status& cause) {

@@ -12,16 +12,9 @@
 #include "planning/plan_flows.h"
 #include "proto/node.pb.h"
 #include "protocol/archival/plan_result.h"
-#include "scheduling/batch_types.h"
+#include "scheduling/transfer.h"
 
 namespace stripeline {
-
-// One flow of a plan and its grant.
-struct GrantedFlow {
-  Flow flow;
-  double rate = 0;  // Forward wire bytes per second.
-  uint32_t frame_segments = 1;
-};
 
 // One run of a plan: sends each node its task under the node's lease, collects the reports, and
 // cancels the other tasks when one fails.
@@ -40,9 +33,9 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // its sockets have expired. Fails by itself if it takes many times longer than its rates imply.
   Task<PlanResult> Run();
 
-  // Returns once every sender has applied `rates` or has stopped, or the run has failed; in the
-  // last case it returns false.
-  Task<bool> SetRates(std::vector<FlowRate> rates);
+  // For a decrease, calls `confirm_decrease` once every sender has applied it or has stopped,
+  // unless the run has failed or ended by then.
+  void ChangeRates(const RateChange& change, std::function<void()> confirm_decrease);
 
   // Makes Run fail with `cause`, unless it has failed already.
   void Cancel(const absl::Status& cause);

@@ -1,26 +1,23 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "dispatch/control_channel.h"
-#include "dispatch/link_claims.h"
 #include "dispatch/node_directory.h"
 #include "dispatch/plan_execution.h"
 #include "net/async.h"
 #include "planning/plan.h"
 #include "protocol/plan_compiler.h"
-#include "scheduling/link_ledger.h"
+#include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {
 
-// Returns among how many plans the slowest link of `flows` is divided when enough are waiting.
-double GetPlansPerLink(const Topology& topology, const LinkLedger& ledger,
-                       std::span<const Flow> flows);
-
-// Runs single plans on one traffic class within that class's share of every link. Repair, drain and
-// compaction use it; archival has the batch engine instead.
+// Drives a TransferScheduler for plans that arrive one at a time: those of repair, drain and
+// compaction.
 //
 // Used from one event loop. It lives as long as `channel`.
 class PlanRunner {
@@ -28,16 +25,16 @@ class PlanRunner {
   // `ledger_options` are those of `channel`. Nothing is granted before `links_idle_at`.
   PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, TimePoint links_idle_at);
 
-  // Waits up to `timeout` for capacity on the plan's links. A waiting plan holds up only plans of a
-  // higher `rank` (see LinkClaims), so the caller bounds the number of concurrent calls. The caller
+  // Waits up to `timeout` for capacity on the plan's links. A plan of a lower `rank` is more
+  // urgent, and does not wait for the others. The caller bounds the number of concurrent calls, and
   // ends the grant with ReleaseGrant().
-  Task<std::optional<Grant>> AcquireGrant(const Plan& plan, int rank, Duration timeout);
-  void ReleaseGrant(Grant& grant);
+  Task<std::optional<TransferId>> AcquireGrant(const Plan& plan, int rank, Duration timeout);
+  void ReleaseGrant(TransferId grant);
 
   // `plan` must be valid, and its new copies must be listed by OpenAttempts. `grant` must be held
   // until the execution's Run() returns. Sets `bindings.get_address`.
   std::shared_ptr<PlanExecution> CreateExecution(const Plan& plan, PlanBindings bindings,
-                                                 Grant& grant);
+                                                 TransferId grant);
 
   // For other requests to nodes on this traffic class, such as VerifyCopiesRequest.
   ControlChannel& channel() { return channel_; }
@@ -45,12 +42,23 @@ class PlanRunner {
   const NodeDirectory& directory() const { return channel_.directory(); }
 
  private:
+  struct WaitingPlan {
+    Transfer transfer;
+    std::optional<TransferId> grant;
+    Event is_admitted;
+  };
+
+  // Runs while plans wait or hold grants.
+  Task<void> RunScheduler();
+  void AdmitWaitingPlans();
+
   ControlChannel& channel_;
-  LinkLedger ledger_;
-  LinkClaims claims_;
+  TransferScheduler scheduler_;
   TimePoint links_idle_at_;
-  size_t plan_count_ = 0;  // Running or waiting.
-  Condition capacity_released_;
+  std::multimap<int, WaitingPlan*> waiting_plans_;  // By rank, then in order of arrival.
+  absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
+  bool is_scheduler_running_ = false;
+  Event has_events_;
 };
 
 }  // namespace stripeline

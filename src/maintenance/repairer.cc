@@ -197,7 +197,7 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
 Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, int loss_margin,
                                                         std::vector<NodeId>& excluded_nodes) {
   CountPlan(step.plan, 1);
-  std::optional<Grant> grant =
+  const std::optional<TransferId> grant =
       co_await services_.runner.AcquireGrant(step.plan, loss_margin, kRecheckInterval);
   if (!grant) {
     CountPlan(step.plan, -1);
@@ -212,7 +212,7 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
   co_return status;
 }
 
-Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, Grant& grant) {
+Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, TransferId grant) {
   CO_RETURN_IF_ERROR((co_await services_.meta.Call(step.MakeOpenRequest(epoch()))).status());
   const auto execution = services_.runner.CreateExecution(step.plan, step.bindings, grant);
   Spawn(services_.executor, CancelWhenStale(execution, step.commit));

@@ -52,7 +52,7 @@ class Repairer {
                                             std::vector<NodeId>& excluded_nodes);
   Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, int loss_margin,
                                                 std::vector<NodeId>& excluded_nodes);
-  Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, Grant& grant);
+  Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant);
   // Cancels `execution` once a block has changed, so that `commit` would be refused.
   Task<void> CancelWhenStale(std::weak_ptr<PlanExecution> execution,
                              proto::CommitRepairRequest commit);

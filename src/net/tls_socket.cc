@@ -12,8 +12,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/wire_cost.h"
 #include "net/certificates.h"
-#include "scheduling/wire_cost.h"
 
 namespace stripeline {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/units.h"
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline {
 namespace {

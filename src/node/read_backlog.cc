@@ -4,8 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/wire_cost.h"
 #include "scheduling/read_notice_budget.h"
-#include "scheduling/wire_cost.h"
 
 namespace stripeline {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/wire_cost.h"
 #include "node/node_cluster_test_support.h"
-#include "scheduling/wire_cost.h"
 
 namespace stripeline {
 namespace {

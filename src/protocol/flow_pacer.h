@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/clock.h"
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline {
 
@@ -23,7 +23,7 @@ struct TransportSample {
   Duration min_round_trip{};
 };
 
-// Decides when one flow may write, so that the guarantee of scheduling/wire_cost.h holds.
+// Decides when one flow may write, so that the guarantee of base/wire_cost.h holds.
 //
 // Three limits apply. The flow pays for each frame before writing it, from a balance that starts
 // empty and that, together with the unacknowledged bytes, never exceeds the allowance. It pays

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -10,21 +12,20 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "planning/batch.h"
-#include "scheduling/attempt_table.h"
 #include "scheduling/batch_types.h"
 #include "scheduling/candidate_pool.h"
-#include "scheduling/link_ledger.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
-#include "scheduling/overload_guard.h"
-#include "scheduling/rate_controller.h"
 #include "scheduling/stripe_queue.h"
+#include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {
 
 struct EngineOptions {
   BatchOptions batch;  // Strategy, stripe policy, seed and max_pieces_per_rack.
   LedgerOptions ledger;
+  // The load at the start, by LinkId; may be empty. See BatchEngine::SetCustomerLoad().
+  std::vector<double> customer_rates;
   // The time after which the job is stopped, if any. An uplink that is busy for most of it counts
   // as a bottleneck, even if slower links determine when the batch would end.
   std::optional<Duration> window;
@@ -70,8 +71,8 @@ class BatchEngine {
 
   // End an attempt. Both imply ReleaseFlows(). A failed stripe is planned again after a backoff, a
   // bounded number of times; report changed blocks first.
-  void CommitAttempt(AttemptId attempt);
-  void FailAttempt(AttemptId attempt, const AttemptFailure& failure, TimePoint now);
+  void CommitAttempt(AttemptId id);
+  void FailAttempt(AttemptId id, const AttemptFailure& failure, TimePoint now);
 
   // Replaces a block's holders or read rate. To avoid a bad replica, set its holder to kNoNode.
   void UpdateBlock(BlockIndex index, const Block& block);
@@ -92,10 +93,7 @@ class BatchEngine {
 
   // Replaces EngineOptions::max_attempts_in_flight.
   void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
-  // Rates are redistributed at most this often, which trades link utilization for fewer messages.
-  void SetMinRedistributionInterval(Duration interval) {
-    rates_.set_min_redistribution_interval(interval);
-  }
+  void SetMinRoundInterval(Duration interval) { transfers_.SetMinRoundInterval(interval); }
 
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
@@ -108,43 +106,39 @@ class BatchEngine {
   const Topology& topology() const { return topology_; }
   std::span<const Block> blocks() const { return queue_.blocks(); }
   // For its control reserves.
-  const LinkLedger& ledger() const { return ledger_; }
+  const LinkLedger& ledger() const { return transfers_.ledger(); }
 
  private:
   BatchEngine(Topology topology, std::vector<Block> blocks, Batch batch,
               const EngineOptions& options);
 
+  // An admitted stripe, until it commits or fails.
+  struct Attempt {
+    StripeIndex stripe = kNoStripe;
+    Plan plan;
+    std::vector<LinkDemand> demand;
+  };
+
   BatchContext GetContext();
-  void RefreshPrices(TimePoint now);
-  void SolveIfBudgetsDrifted(TimePoint now);
-  void SolveRemainingBatch();
-  void DecreaseRatesIfOverloaded(TimePoint now);
-  void AdmitStripes(TimePoint now);
-  bool CanStartAttempt(TimePoint now) const;
-  bool StartAttempt(std::unique_ptr<Candidate> candidate, TimePoint now);
+  void RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids);
+  std::optional<AttemptId> StartAttempt(Candidate& candidate, TimePoint now);
+  Admission MakeAdmission(AttemptId id) const;
+  std::optional<Attempt> FinishAttempt(AttemptId id);
 
   EngineOptions options_;
   Topology topology_;
   NodeTracker nodes_;
-  LinkLedger ledger_;
-  LinkReservations reservations_;
+  TransferScheduler transfers_;
   StripeQueue queue_;
   LinkPricer pricer_;
   CandidatePool pool_;
-  AttemptTable attempts_;
-  RateController rates_;
-  OverloadGuard overload_guard_;
+  absl::flat_hash_map<AttemptId, Attempt> attempts_;
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.
-  std::vector<double> priced_rates_;     // The payload rates behind the batch's prices.
   bool is_paused_ = false;
-  bool have_budgets_changed_ = false;
-  bool may_be_overloaded_ = false;
-  TimePoint last_idle_time_;
+  bool is_pool_filling_ = true;
   TimePoint next_poll_time_;
-  TimePoint next_refresh_time_;
-  std::optional<TimePoint> drift_start_;
 };
 
 }  // namespace stripeline

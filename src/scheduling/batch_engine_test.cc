@@ -7,7 +7,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <numeric>
 #include <set>
 
 #include "base/units.h"
@@ -76,31 +75,19 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
-  size_t early_feed_count = 0;       // Flows started while others of their attempt stay held.
-  size_t stopped_attempt_count = 0;  // Decreases that left every flow held.
-  double delivered_fraction = 1;     // Of the granted rates.
+  double delivered_fraction = 1;  // Of the granted rates.
 
   // Returns the attempts that have a flow out of `rack`, held ones included.
   size_t CountAttemptsLeaving(RackId rack) const {
     return std::ranges::count_if(running_, [&](const auto& entry) {
-      return std::ranges::any_of(entry.second.admission.flows, [&](const Flow& flow) {
-        return topology.rack_of(flow.source) == rack && topology.rack_of(flow.destination) != rack;
-      });
+      return std::ranges::any_of(
+          entry.second.admission.flows,
+          [&](const Flow& flow) {
+            return topology.rack_of(flow.source) == rack &&
+                   topology.rack_of(flow.destination) != rack;
+          },
+          &GrantedFlow::flow);
     });
-  }
-
-  // Returns the granted rate out of `node` that the attempts' speeds leave unused.
-  double SumSurplusRates(NodeId node) const {
-    double surplus_rate = 0;
-    for (const auto& [id, running] : running_) {
-      const Admission& admission = running.admission;
-      const double speed = GetSpeed(admission);
-      for (size_t index = 0; speed > 0 && index < admission.flows.size(); ++index) {
-        if (admission.flows[index].source != node) continue;
-        surplus_rate += admission.flow_rates[index] - speed * GetCost(admission, index).wire_bytes;
-      }
-    }
-    return surplus_rate;
   }
 
  private:
@@ -114,27 +101,24 @@ class EngineDriver {
   };
 
   static FlowCost GetCost(const Admission& admission, size_t index) {
-    return GetFlowCost(admission.flows[index].bytes, admission.flow_frame_segments[index]);
+    return GetFlowCost(admission.flows[index].flow.bytes, admission.flows[index].frame_segments);
   }
 
   // Returns the fraction of its plan that an attempt transfers per second.
   static double GetSpeed(const Admission& admission) {
     double speed = kUnlimitedRate;
     for (size_t index = 0; index < admission.flows.size(); ++index) {
-      speed = std::min(speed, admission.flow_rates[index] / GetCost(admission, index).wire_bytes);
+      speed = std::min(speed, admission.flows[index].rate / GetCost(admission, index).wire_bytes);
     }
     return speed;
   }
 
   void ApplyRateChange(const RateChange& change) {
-    const auto entry = running_.find(change.attempt);
+    const auto entry = running_.find(change.transfer);
     if (entry == running_.end()) return;
     Admission& admission = entry->second.admission;
-    for (const auto& [index, rate] : change.rates) admission.flow_rates[index] = rate;
-    if (!change.is_decrease && std::ranges::min(admission.flow_rates) == 0)
-      early_feed_count += change.rates.size();
-    if (std::ranges::max(admission.flow_rates) == 0) ++stopped_attempt_count;
-    if (change.is_decrease) engine->ConfirmRateDecrease(change.attempt);
+    for (const auto& [index, rate] : change.rates) admission.flows[index].rate = rate;
+    if (change.is_decrease) engine->ConfirmRateDecrease(change.transfer);
   }
 
   // A decrease takes effect one step late.
@@ -154,8 +138,8 @@ class EngineDriver {
                      .allowances = std::vector<double>(topology.link_id_limit())};
     for (const auto& [id, running] : running_) {
       for (size_t index = 0; index < running.admission.flows.size(); ++index) {
-        const Flow& flow = running.admission.flows[index];
-        const double rate = running.admission.flow_rates[index];
+        const Flow& flow = running.admission.flows[index].flow;
+        const double rate = running.admission.flows[index].rate;
         const FlowCost cost = GetCost(running.admission, index);
         if (rate == 0) continue;
         topology.VisitPath(flow.source, flow.destination, [&](LinkId link) {
@@ -204,7 +188,8 @@ class EngineDriver {
 bool UsesNode(const Admission& admission, NodeId node) {
   return std::ranges::any_of(
              admission.flows,
-             [&](const Flow& flow) { return flow.source == node || flow.destination == node; }) ||
+             [&](const Flow& flow) { return flow.source == node || flow.destination == node; },
+             &GrantedFlow::flow) ||
          std::ranges::count(admission.plan.kept, node, &KeptReplica::node) > 0;
 }
 
@@ -273,50 +258,11 @@ TEST(BatchEngineTest, DispatchesASuccessorWithItsCrossRackFlowsHeld) {
   EngineDriver driver(3000);
   driver.RunFor(1h);
   const auto held_count = std::ranges::count_if(driver.admissions, [](const Admission& admission) {
-    const auto [lowest_rate, highest_rate] = std::ranges::minmax(admission.flow_rates);
-    return lowest_rate == 0 && highest_rate > 0;
+    const auto [slowest, fastest] = std::ranges::minmax(admission.flows, {}, &GrantedFlow::rate);
+    return slowest.rate == 0 && fastest.rate > 0;
   });
   EXPECT_GT(held_count, driver.admissions.size() / 2);
   EXPECT_EQ(driver.archived_blocks.size(), 3000);
-}
-
-TEST(BatchEngineTest, StartsFeedsWhileTheirDeliveriesAreHeld) {
-  EngineDriver driver(1000, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
-  driver.RunFor(1h);
-  EXPECT_GT(driver.early_feed_count, 50);
-  EXPECT_EQ(driver.archived_blocks.size(), 1000);
-  EXPECT_LE(driver.peak_cap_ratio, 1);
-}
-
-// Runs a batch while customers fill every node link. Appends the unused part of the budget of each
-// full outgoing node link, at each step.
-void SampleSurplusFractions(size_t block_count, std::vector<double>& fractions) {
-  EngineDriver driver(block_count);
-  for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
-    for (const LinkId link : {GetNodeOutLink(node), GetNodeInLink(node)}) {
-      driver.engine->SetCustomerLoad(link, driver.topology.link_rate(link));
-    }
-  }
-  while (!driver.engine->is_finished() && driver.now < TimePoint() + 1h) {
-    driver.RunFor(kStep);
-    for (NodeId node = 0; node < driver.topology.node_count(); ++node) {
-      const LinkId link = GetNodeOutLink(node);
-      const LinkLedger& ledger = driver.engine->ledger();
-      if (ledger.GetFreeRate(link) > 0.1 * ledger.GetBudget(link)) continue;
-      fractions.push_back(driver.SumSurplusRates(node) / ledger.GetBudget(link));
-    }
-  }
-  EXPECT_EQ(driver.archived_blocks.size(), block_count);
-  EXPECT_LE(driver.peak_cap_ratio, 1);
-}
-
-// The mean of a single batch varies tenfold with its size.
-TEST(BatchEngineTest, ReclaimsSurplusRatesOnNodeLinksThatBecomeScarce) {
-  std::vector<double> fractions;
-  for (size_t block_count = 1000; block_count <= 6000; block_count += 500)
-    SampleSurplusFractions(block_count, fractions);
-  EXPECT_LT(std::reduce(fractions.begin(), fractions.end()) / static_cast<double>(fractions.size()),
-            0.045);
 }
 
 TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
@@ -333,23 +279,20 @@ TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
   for (const Decisions& decisions : {first, second}) {
     EXPECT_TRUE(driver.engine->ledger().IsOverloaded(link));
     for (const RateChange& change : decisions.rate_changes) {
-      if (change.is_decrease) driver.engine->ConfirmRateDecrease(change.attempt);
+      if (change.is_decrease) driver.engine->ConfirmRateDecrease(change.transfer);
     }
   }
   EXPECT_FALSE(driver.engine->ledger().IsOverloaded(link));
 }
 
-TEST(BatchEngineTest, StopsEarlyFeedsIfTheirDeliveriesStayHeld) {
-  size_t stopped_attempt_count = 0;
+TEST(BatchEngineTest, HeldAttemptsWithManyFeedsDoNotDeadlockAtLowShares) {
   for (const double share : {0.03, 0.05, 0.07}) {
     EngineDriver driver(600, {.batch = {.striping = {.policy = StripePolicy::kRandom}}});
     driver.SetShare(share);
     driver.RunFor(1h);
-    stopped_attempt_count += driver.stopped_attempt_count;
     EXPECT_EQ(driver.archived_blocks.size(), 600);
     EXPECT_LE(driver.peak_cap_ratio, 1);
   }
-  EXPECT_GT(stopped_attempt_count, 0);
 }
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {

@@ -9,36 +9,21 @@
 #include "base/clock.h"
 #include "planning/plan.h"
 #include "planning/plan_flows.h"
+#include "scheduling/transfer.h"
 #include "striping/block.h"
 #include "topology/topology.h"
 
 namespace stripeline {
 
 // Names one attempt of a BatchEngine. Never reused.
-using AttemptId = uint64_t;
+using AttemptId = TransferId;
 
 // An attempt that is to be started now. A flow with a rate of zero is held until a RateChange.
 struct Admission {
   AttemptId attempt = 0;
-  StripeGroup stripe;                         // Plan::inputs[i] is the i-th block of the group.
-  Plan plan;                                  // Has passed ValidatePlan().
-  std::vector<Flow> flows;                    // ListFlows(plan).
-  std::vector<double> flow_rates;             // Forward wire bytes per second, one per flow.
-  std::vector<uint32_t> flow_frame_segments;  // FlowCost::frame_segments, one per flow.
-};
-
-struct FlowRate {
-  uint32_t flow_index = 0;
-  double rate = 0;
-};
-
-// New rates for some flows of a running attempt. Apply the changes of one attempt in order.
-struct RateChange {
-  AttemptId attempt = 0;
-  std::vector<FlowRate> rates;
-  // The old rates stay charged, and the attempt gets no increase, until each decrease has had its
-  // BatchEngine::ConfirmRateDecrease(). If a sender does not confirm, fail the attempt.
-  bool is_decrease = false;
+  StripeGroup stripe;              // Plan::inputs[i] is the i-th block of the group.
+  Plan plan;                       // Has passed ValidatePlan().
+  std::vector<GrantedFlow> flows;  // In the order of ListFlows(plan).
 };
 
 struct Decisions {

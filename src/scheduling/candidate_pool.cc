@@ -1,84 +1,48 @@
 #include "scheduling/candidate_pool.h"
 
 #include <algorithm>
-#include <tuple>
+#include <cmath>
 #include <utility>
 
 #include "base/units.h"
-#include "scheduling/prefetch.h"
+#include "planning/planner.h"
 
 namespace stripeline {
 namespace {
 
+// journal/scheduler-design.md has the measurements behind these constants.
 constexpr size_t kPoolSize = 6144;
-constexpr size_t kMinRackPoolSize = 24;
-constexpr size_t kMaxPlansPerRefill = 512;
-
-constexpr Duration kHolderWaitTime = 1s;
-
-constexpr size_t kMaxScanCount = 8;
-constexpr uint64_t kMaxBackoffPolls = 64;
-// A list is searched once its link has this part of one candidate's rate unreserved.
-constexpr double kMinUnreservedFraction = 0.5;
-// The limits of a fit. They grow while a list finds nothing, by this much over the batch's
-// remaining time, since a plan that needs several full links would otherwise start last.
-constexpr double kMaxExtraCost = 0.5;
-constexpr double kMaxOversubscription = 0.15;
-constexpr double kAgingGain = 0.5;
-
-// Planner calls beyond each stripe's first are limited per stripe, per batch and per second.
-constexpr double kMaxPlannerCallsPerStripe = 32;
-constexpr double kMaxPlannerCallsPerBatch = 1e6;
-constexpr double kMaxPlannerCallsPerSecond = 4000;
-constexpr double kMinPlannerCallBurst = 32;
-constexpr Duration kPlannerCallBurstTime = 50ms;
-// While most stripes are still queued, those that enter the pool do the balancing.
-constexpr double kRebalancingFraction = 0.4;
-constexpr double kLargeBatchRebalancingFraction = 0.05;
-
-// Starts loading what PlanFitter reads of each candidate.
-void PrefetchFlows(std::span<const std::unique_ptr<Candidate>> candidates) {
-  for (const auto& candidate : candidates) __builtin_prefetch(candidate.get());
-  for (const auto& candidate : candidates) {
-    PrefetchRange(candidate->flows);
-    PrefetchRange(candidate->grant.flows);
-    PrefetchRange(candidate->plan.outputs);
-  }
-}
+// Bounds the time of one poll.
+constexpr size_t kMaxPlansPerPoll = 512;
+// A rack's weight is updated once it is off by this fraction.
+constexpr double kWeightTolerance = 0.02;
+// The candidates of a list that are compared for one admission.
+constexpr size_t kScanCount = 8;
+// The whole pool is planned again this often in the batch's remaining time.
+constexpr double kRebalancingPassCount = 13;
 
 }  // namespace
-
-CandidatePool::CandidatePool(const BatchContext& context)
-    : context_(context), planner_(context), fitter_(context) {
-  RefreshTargetSpeeds();
-}
 
 bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
   StripeQueue& queue = *context_.queue;
   const size_t rack_count = queue.queue_count();
-  const size_t rack_limit = std::max(kMinRackPoolSize, kPoolSize / rack_count);
-  rack_candidate_counts_.resize(rack_count);
+  const size_t rack_limit = (kPoolSize / rack_count) + 1;
+  samples_.resize(rack_count);
+  UpdateWeights(rack_limit);
   size_t plan_count = 0;
   for (size_t full_count = 0; full_count < rack_count && queue.queued_count() > 0;) {
-    if (plan_count == kMaxPlansPerRefill) return true;
+    if (plan_count == kMaxPlansPerPoll) return true;
     if (++refill_cursor_ >= rack_count) refill_cursor_ = 0;
     const auto rack = static_cast<RackId>(refill_cursor_);
     const StripeIndex stripe =
-        rack_candidate_counts_[rack] < rack_limit ? queue.TakeStripe(rack) : kNoStripe;
+        samples_[rack].candidate_count < rack_limit ? queue.TakeStripe(rack) : kNoStripe;
     if (stripe == kNoStripe) {
       ++full_count;
       continue;
     }
     full_count = 0;
     ++plan_count;
-    // A plan without one of the holders can cost several times as much, often on a slow uplink. So
-    // a stripe waits out a short outage as long as other stripes keep the links busy.
-    if (size() >= rack_count && planner_.HasRecentlyDownHolder(stripe)) {
-      queue.Postpone(stripe, now + kHolderWaitTime);
-      continue;
-    }
-    auto candidate = planner_.PlanCandidate(stripe, context_.pricer->GetBalancedPrices());
-    if (candidate.ok()) {
+    if (auto candidate = PlanCandidate(stripe); candidate.ok()) {
       Insert(*std::move(candidate));
     } else {
       // Attempts in flight hold reservations and will free spare replicas.
@@ -90,48 +54,69 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
   return false;
 }
 
-void CandidatePool::AdmitCandidates(TimePoint now, AdmitFunction admit) {
-  ++poll_count_;
-  EarnPlannerCalls(now);
-  std::vector<WaitList*> lists = SelectListsToServe();
-  if (!lists.empty()) fitter_.RefreshOpenRacks();
+void CandidatePool::Rebalance(TimePoint now) {
+  const double elapsed_s = ToSeconds(now - last_rebalance_time_.value_or(now));
+  last_rebalance_time_ = now;
+  if (!UsesPrices(context_.options->strategy) || size() == 0) return;
+  const auto pool_size = static_cast<double>(size());
+  const double pass_count =
+      kRebalancingPassCount * elapsed_s / context_.pricer->reference_backlog_s();
+  rebalancing_calls_ = std::min<double>(
+      rebalancing_calls_ + (std::min(pass_count, 1.0) * pool_size), kMaxPlansPerPoll);
+  if (rebalancing_calls_ < 1) return;
+  std::vector<LinkId> links;
+  for (const auto& [link, list] : wait_lists_) {
+    if (!list.empty()) links.push_back(link);
+  }
+  for (; rebalancing_calls_ >= 1; rebalancing_calls_ -= 1) {
+    // The longer backlog of two, so that the lists that are behind get most calls.
+    const LinkId link = std::ranges::max(
+        {links[random_.DrawIndex(links.size())], links[random_.DrawIndex(links.size())]}, {},
+        [this](LinkId drawn) { return context_.pricer->GetBacklogSeconds(drawn); });
+    WaitList& list = wait_lists_[link];
+    if (list.empty()) continue;
+    std::unique_ptr<Candidate> waiting = Extract(list, 0);
+    auto candidate = PlanCandidate(waiting->stripe);
+    waiting->cost = context_.pricer->GetCost(waiting->transfer.demand);
+    const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
+    Insert(is_better ? *std::move(candidate) : std::move(waiting));
+  }
+}
+
+void CandidatePool::AdmitCandidates(AdmitFunction admit) {
+  std::vector<std::pair<double, LinkId>> backlogs;
+  absl::erase_if(wait_lists_, [](const auto& entry) { return entry.second.empty(); });
+  for (const auto& [link, list] : wait_lists_) {
+    if (!context_.transfers->HasUnreservedRate(link)) continue;
+    backlogs.emplace_back(context_.pricer->GetBacklogSeconds(link), link);
+  }
+  std::ranges::sort(backlogs, std::greater());
+  fitter_.RefreshOpenRacks();
   bool is_open = true;
-  while (is_open && !lists.empty()) {
-    std::erase_if(lists, [&](WaitList* list) {
-      std::unique_ptr<Candidate> candidate = is_open ? TakeFittingCandidate(*list, now) : nullptr;
+  while (is_open && !backlogs.empty()) {
+    std::erase_if(backlogs, [&](const auto& entry) {
+      auto candidate = is_open ? TakeFittingCandidate(entry.second) : nullptr;
       if (candidate == nullptr) return true;
       is_open = admit(std::move(candidate));
       return false;
     });
   }
-  RebalanceCandidates();
 }
 
 void CandidatePool::DropStripe(StripeIndex stripe) {
   const auto entry = dominant_links_.find(stripe);
   if (entry == dominant_links_.end()) return;
-  WaitList& list = FindOrAddList(entry->second);
-  const auto position = std::ranges::find(list.candidates, stripe, &Candidate::stripe);
-  Extract(list, static_cast<size_t>(position - list.candidates.begin()));
+  WaitList& list = wait_lists_[entry->second];
+  const auto position = std::ranges::find(list, stripe, &Candidate::stripe);
+  Extract(list, static_cast<size_t>(position - list.begin()));
   context_.queue->Requeue(stripe);
 }
 
-void CandidatePool::RefreshTargetSpeeds() {
-  planner_.RefreshDisks();
-  for (WaitList& list : wait_lists_) {
-    list.min_rate =
-        std::min(list.min_rate, kMinUnreservedFraction * context_.ledger->GetBudget(list.link));
-    for (const auto& candidate : list.candidates) {
-      candidate->target_speed = planner_.ComputeTargetSpeed(*candidate);
-    }
-  }
-}
-
 std::string CandidatePool::DescribeInsufficientBudget() const {
-  for (const WaitList& list : wait_lists_) {
-    if (list.candidates.empty()) continue;
-    for (const LinkDemand& entry : list.candidates.front()->demand) {
-      const double budget = context_.ledger->GetBudget(entry.link);
+  for (const auto& [link, list] : wait_lists_) {
+    if (list.empty()) continue;
+    for (const LinkDemand& entry : list.front()->transfer.demand) {
+      const double budget = context_.transfers->ledger().GetBudget(entry.link);
       if (budget > entry.allowance_bytes) continue;
       return absl::StrCat("the budget of ", context_.topology->GetLinkName(entry.link), " is ",
                           FormatRate(budget), ", but the flows of one stripe need more than ",
@@ -141,74 +126,92 @@ std::string CandidatePool::DescribeInsufficientBudget() const {
   return "";
 }
 
-void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
-  context_.pricer->AddBacklog(candidate->demand, 1);
-  // A plan without flows waits anywhere.
-  LinkDemand dominant = {.link = GetUplinkOut(0)};
-  double highest_weight = 0;
-  for (const LinkDemand& entry : candidate->demand) {
-    const double weight = entry.wire_bytes / context_.ledger->GetBudget(entry.link) *
-                          context_.pricer->GetBacklogSeconds(entry.link);
-    if (weight <= highest_weight) continue;
-    highest_weight = weight;
-    dominant = entry;
-  }
-  WaitList& list = FindOrAddList(dominant.link);
-  list.min_rate = kMinUnreservedFraction * candidate->target_speed * dominant.paced_bytes;
-  dominant_links_[candidate->stripe] = dominant.link;
-  ++rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
-  list.candidates.push_back(std::move(candidate));
-}
-
-std::unique_ptr<Candidate> CandidatePool::Extract(WaitList& list, size_t index) {
-  std::unique_ptr<Candidate> candidate = std::move(list.candidates[index]);
-  list.candidates.erase(list.candidates.begin() + static_cast<ptrdiff_t>(index));
-  may_have_empty_list_ |= list.candidates.empty();
-  context_.pricer->AddBacklog(candidate->demand, -1);
-  dominant_links_.erase(candidate->stripe);
-  --rack_candidate_counts_[context_.queue->group(candidate->stripe).source_rack];
+absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(StripeIndex stripe) {
+  const BatchOptions& options = *context_.options;
+  const StripeQueue& queue = *context_.queue;
+  // A link-blind strategy gets the same plan again unless an attempt has failed.
+  const uint64_t variant = UsesPrices(options.strategy)
+                               ? ++plan_count_
+                               : static_cast<uint64_t>(queue.failure_count(stripe));
+  const uint64_t seed = MixBits(MixBits(options.striping.seed + stripe) + variant);
+  const PlanningContext planning = {.topology = context_.topology,
+                                    .prices = context_.pricer->GetPrices(),
+                                    .peak_weight = context_.pricer->peak_weight(),
+                                    .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                                    .makespan_s = context_.pricer->makespan_s()};
+  auto candidate = std::make_unique<Candidate>();
+  candidate->stripe = stripe;
+  ASSIGN_OR_RETURN(candidate->plan,
+                   PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()),
+                              planning, seed));
+  candidate->transfer = context_.transfers->CreateTransfer(candidate->plan);
+  candidate->live_holder_count = context_.nodes->CountLiveHolders(candidate->plan);
+  candidate->cost = context_.pricer->GetCost(candidate->transfer.demand);
   return candidate;
 }
 
-CandidatePool::WaitList& CandidatePool::FindOrAddList(LinkId link) {
-  const auto list = std::ranges::find(wait_lists_, link, &WaitList::link);
-  return list != wait_lists_.end() ? *list : wait_lists_.emplace_back(WaitList{.link = link});
+CandidatePool::RackSample& CandidatePool::GetSample(const Candidate& candidate) {
+  return samples_[context_.queue->group(candidate.stripe).source_rack];
 }
 
-std::vector<CandidatePool::WaitList*> CandidatePool::SelectListsToServe() {
-  if (std::exchange(may_have_empty_list_, false)) {
-    std::erase_if(wait_lists_, [](const WaitList& list) { return list.candidates.empty(); });
+void CandidatePool::UpdateWeights(size_t rack_limit) {
+  std::vector<double> changes(samples_.size());
+  bool is_stale = false;
+  for (RackId rack = 0; rack < samples_.size(); ++rack) {
+    const RackSample& sample = samples_[rack];
+    const size_t waiting_count = sample.candidate_count + context_.queue->queued_count(rack);
+    const double weight = static_cast<double>(waiting_count) / static_cast<double>(rack_limit);
+    changes[rack] = std::max(weight, 1.0) - sample.weight;
+    is_stale |= std::abs(changes[rack]) > kWeightTolerance * sample.weight;
   }
-  std::vector<std::tuple<double, LinkId, WaitList*>> backlogs;
-  for (WaitList& list : wait_lists_) {
-    const double unreserved_rate = context_.reservations->GetUnreservedRate(list.link);
-    if ((unreserved_rate > list.unreserved_rate_at_failure || poll_count_ >= list.resume_poll) &&
-        unreserved_rate >= list.min_rate) {
-      backlogs.emplace_back(context_.pricer->GetBacklogSeconds(list.link), list.link, &list);
+  if (!is_stale) return;
+  for (const auto& [link, list] : wait_lists_) {
+    for (const auto& candidate : list) {
+      const double change = changes[context_.queue->group(candidate->stripe).source_rack];
+      if (change != 0) context_.pricer->AddBacklog(candidate->transfer.demand, change);
     }
   }
-  std::ranges::sort(backlogs, std::greater());
-  std::vector<WaitList*> lists;
-  lists.reserve(backlogs.size());
-  for (const auto& [backlog_s, link, list] : backlogs) lists.push_back(list);
-  return lists;
+  for (RackId rack = 0; rack < samples_.size(); ++rack) samples_[rack].weight += changes[rack];
 }
 
-std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(WaitList& list, TimePoint now) {
-  const double unreserved_rate = context_.reservations->GetUnreservedRate(list.link);
-  if (unreserved_rate < list.min_rate) return nullptr;
-  const double age =
-      kAgingGain * ToSeconds(now - list.first_failure_time.value_or(now)) /
-      std::max(context_.pricer->longest_backlog_s(), context_.pricer->reference_backlog_s());
-  FitLimits limits = {.max_extra_cost = kMaxExtraCost + age,
-                      .max_oversubscription = kMaxOversubscription + age,
-                      .served_link = list.link};
+void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
+  RackSample& sample = GetSample(*candidate);
+  ++sample.candidate_count;
+  context_.pricer->AddBacklog(candidate->transfer.demand, sample.weight);
+  LinkId dominant_link = GetUplinkOut(0);  // A plan without flows waits anywhere.
+  double highest_weight = 0;
+  for (const LinkDemand& entry : candidate->transfer.demand) {
+    const double weight = entry.wire_bytes / context_.transfers->ledger().GetBudget(entry.link) *
+                          context_.pricer->GetBacklogSeconds(entry.link);
+    if (weight <= highest_weight) continue;
+    highest_weight = weight;
+    dominant_link = entry.link;
+  }
+  dominant_links_[candidate->stripe] = dominant_link;
+  wait_lists_[dominant_link].push_back(std::move(candidate));
+}
+
+std::unique_ptr<Candidate> CandidatePool::Extract(WaitList& list, size_t index) {
+  std::unique_ptr<Candidate> candidate = std::move(list[index]);
+  list.erase(list.begin() + static_cast<ptrdiff_t>(index));
+  RackSample& sample = GetSample(*candidate);
+  --sample.candidate_count;
+  context_.pricer->AddBacklog(candidate->transfer.demand, -sample.weight);
+  dominant_links_.erase(candidate->stripe);
+  return candidate;
+}
+
+std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link) {
+  WaitList& list = wait_lists_[link];
+  const TransferScheduler& transfers = *context_.transfers;
+  if (list.empty() || !transfers.HasUnreservedRate(link)) return nullptr;
+  FitLimits limits = {.served_link = link};
   std::optional<PlanFit> best;
   size_t best_index = 0;
-  const size_t count = std::min(list.candidates.size(), kMaxScanCount);
-  PrefetchFlows(std::span(list.candidates).first(count));
+  const size_t count = std::min(list.size(), kScanCount);
   for (size_t index = 0; index < count && limits.max_extra_cost > 0; ++index) {
-    const Candidate& candidate = *list.candidates[index];
+    Candidate& candidate = *list[index];
+    candidate.target_speed = transfers.GetTargetSpeed(candidate.transfer);
     if (candidate.target_speed <= 0) continue;
     if (std::optional<PlanFit> fit = fitter_.FitCandidate(candidate, limits)) {
       limits.max_extra_cost = fit->extra_cost;
@@ -216,69 +219,25 @@ std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(WaitList& list, T
       best_index = index;
     }
   }
-  if (best) {
-    list.backoff_polls = 0;
-    list.resume_poll = poll_count_;
-    list.first_failure_time.reset();
-    return TakeCandidate(list, best_index, *best);
-  }
-  list.backoff_polls = std::min((2 * list.backoff_polls) + 1, kMaxBackoffPolls);
-  list.resume_poll = poll_count_ + list.backoff_polls;
-  list.unreserved_rate_at_failure = unreserved_rate;
-  if (!list.first_failure_time) list.first_failure_time = now;
-  std::ranges::rotate(list.candidates, list.candidates.begin() + static_cast<ptrdiff_t>(count));
-  return nullptr;
-}
-
-std::unique_ptr<Candidate> CandidatePool::TakeCandidate(WaitList& list, size_t index,
-                                                        const PlanFit& fit) {
-  std::unique_ptr<Candidate> candidate = Extract(list, index);
-  if (!fit.reroutes.empty()) planner_.SetPlan(*candidate, ApplyReroutes(*candidate, fit));
-  if (!planner_.IsCurrent(*candidate)) {
-    context_.queue->Requeue(candidate->stripe);
+  if (!best) {
+    for (size_t index = 0; index < count; ++index) {
+      list.push_back(std::move(list.front()));
+      list.pop_front();
+    }
     return nullptr;
   }
-  context_.pricer->AddBacklog(candidate->demand, 1);
-  return candidate;
-}
-
-void CandidatePool::EarnPlannerCalls(TimePoint now) {
-  if (!UsesPrices(context_.options->strategy)) return;
-  const StripeQueue& queue = *context_.queue;
-  const double calls_per_stripe =
-      std::min(kMaxPlannerCallsPerStripe, kMaxPlannerCallsPerBatch * kStripeBlockCount /
-                                              static_cast<double>(queue.blocks().size() + 1));
-  const double stripes_per_second =
-      static_cast<double>(queue.open_count()) / context_.pricer->reference_backlog_s();
-  const double rate = std::min(kMaxPlannerCallsPerSecond, calls_per_stripe * stripes_per_second);
-  const double limit = std::max(kMinPlannerCallBurst, rate * ToSeconds(kPlannerCallBurstTime));
-  const double earned = rate * ToSeconds(now - std::exchange(last_poll_time_, now));
-  const double rebalancing_fraction =
-      queue.queued_count() > size() ? kLargeBatchRebalancingFraction : kRebalancingFraction;
-  rebalancing_calls_ = std::min(limit, rebalancing_calls_ + (rebalancing_fraction * earned));
-}
-
-// Takes the list with the longer backlog of two, so that the lists that are behind get most calls.
-CandidatePool::WaitList& CandidatePool::DrawListToRebalance() {
-  const auto get_priority = [this](size_t index) {
-    const WaitList& list = wait_lists_[index];
-    return list.candidates.empty() ? -1 : context_.pricer->GetBacklogSeconds(list.link);
-  };
-  const size_t first = random_.DrawIndex(wait_lists_.size());
-  const size_t second = random_.DrawIndex(wait_lists_.size());
-  return wait_lists_[get_priority(first) > get_priority(second) ? first : second];
-}
-
-void CandidatePool::RebalanceCandidates() {
-  for (; rebalancing_calls_ >= 1 && size() > 0; rebalancing_calls_ -= 1) {
-    WaitList& list = DrawListToRebalance();
-    if (list.candidates.empty()) continue;
-    std::unique_ptr<Candidate> waiting = Extract(list, 0);
-    auto candidate = planner_.PlanCandidate(waiting->stripe, context_.pricer->GetBalancedPrices());
-    waiting->cost = planner_.ComputeCost(*waiting);
-    const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
-    Insert(is_better ? *std::move(candidate) : std::move(waiting));
+  std::unique_ptr<Candidate> candidate = Extract(list, best_index);
+  if (!best->reroutes.empty()) {
+    candidate->plan = ApplyReroutes(*candidate, *best);
+    candidate->transfer = context_.transfers->CreateTransfer(candidate->plan);
   }
+  // A plan that was made without a holder that is back can cost several times as much.
+  if (context_.nodes->CanRunPlan(candidate->plan) &&
+      context_.nodes->CountLiveHolders(candidate->plan) <= candidate->live_holder_count) {
+    return candidate;
+  }
+  context_.queue->Requeue(candidate->stripe);
+  return TakeFittingCandidate(link);
 }
 
 }  // namespace stripeline

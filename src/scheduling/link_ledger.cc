@@ -12,12 +12,9 @@ namespace {
 // Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
 // room for the acknowledgements of flows in the other direction.
 constexpr double kMinBudgetFraction = 0.2;
-constexpr double kHeadroomTolerance = 1.1;
 
 // Covers the rounding of LinkDemand to float.
 constexpr double kRoundingMargin = 1e-5;
-// The speed of a plan that uses no link.
-constexpr double kMaxSpeed = 1e6;
 
 }  // namespace
 
@@ -30,7 +27,6 @@ void LinkLedger::RefreshBudgets() {
   const size_t limit = topology_->link_id_limit();
   links_.resize(limit);
   customer_rates_.resize(limit);
-  changed_links_.Resize(limit);
   links_with_old_peak_.Resize(limit);
   for (const LinkId link : topology_->links()) RefreshBudget(link);
 }
@@ -45,13 +41,6 @@ void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   RefreshBudget(link);
 }
 
-bool LinkLedger::SetThrottle(double throttle) {
-  if (throttle == throttle_) return false;
-  throttle_ = throttle;
-  RefreshBudgets();
-  return true;
-}
-
 void LinkLedger::AdvanceTime(TimePoint now) {
   if (now < period_start_ + kCapWindow) return;
   period_start_ = now;
@@ -61,17 +50,6 @@ void LinkLedger::AdvanceTime(TimePoint now) {
     state.period_allowance = state.allowance;
     return state.peak_allowance == state.allowance;
   });
-}
-
-std::optional<Grant> LinkLedger::Acquire(std::span<const Flow> flows, double min_speed_fraction,
-                                         double max_speed_fraction) {
-  Grant grant = CreateGrant(flows);
-  const std::vector<LinkDemand> demand = ComputeDemand(grant);
-  const double idle_speed = GetIdleSpeed(demand);
-  const double speed = GetAvailableSpeed(demand, min_speed_fraction * idle_speed);
-  if (speed <= 0) return std::nullopt;
-  RaiseSpeed(grant, std::min(speed, max_speed_fraction * idle_speed));
-  return grant;
 }
 
 void LinkLedger::ReleaseFlow(Grant& grant, size_t flow_index) {
@@ -85,9 +63,9 @@ void LinkLedger::Release(Grant& grant) {
   for (size_t index = 0; index < grant.flows.size(); ++index) ReleaseFlow(grant, index);
 }
 
-Grant LinkLedger::CreateGrant(std::span<const Flow> flows, std::span<const LinkBytes> disks) const {
+Grant LinkLedger::CreateGrant(std::span<const Flow> flows) const {
   Grant grant;
-  grant.flows.reserve(flows.size() + disks.size());
+  grant.flows.reserve(flows.size());
   for (const Flow& flow : flows) {
     double lowest_cap = kUnlimitedRate;
     topology_->VisitPath(flow.source, flow.destination,
@@ -98,12 +76,6 @@ Grant LinkLedger::CreateGrant(std::span<const Flow> flows, std::span<const LinkB
         {.source = flow.source,
          .destination = flow.destination,
          .cost = GetFlowCost(flow.bytes, ChooseFrameSegments(lowest_cap, is_within_rack))});
-  }
-  for (const LinkBytes& disk : disks) {
-    const NodeId node = GetLinkOwner(disk.link);
-    grant.flows.push_back({.source = node,
-                           .destination = node,
-                           .cost = {.wire_bytes = static_cast<double>(disk.bytes)}});
   }
   for (FlowGrant& flow : grant.flows) flow.paced_bytes = flow.cost.wire_bytes;
   return grant;
@@ -117,44 +89,10 @@ std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
       AddDemand(link, ratio * flow.cost.wire_bytes, ratio * flow.paced_bytes, allowance);
     });
   }
-  std::ranges::partition(demand_, [](const LinkDemand& entry) { return IsUplink(entry.link); });
   return demand_;
 }
 
-std::vector<LinkDemand> LinkLedger::ComputeCharges(const Grant& grant) {
-  demand_.clear();
-  for (const FlowGrant& flow : grant.flows) {
-    if (flow.charged_rate == 0) continue;
-    VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
-      AddDemand(link, 0, ratio * flow.charged_rate, allowance);
-    });
-  }
-  return demand_;
-}
-
-double LinkLedger::GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const {
-  double speed = kMaxSpeed;
-  for (const LinkDemand& entry : demand) {
-    const LinkState& state = links_[entry.link];
-    const double free_rate =
-        state.budget - state.rate -
-        std::max(state.peak_allowance, state.allowance + entry.allowance_bytes);
-    if (free_rate >= speed * entry.paced_bytes) continue;
-    speed = free_rate / entry.paced_bytes;
-    if (speed < min_speed || speed <= 0) return 0;
-  }
-  return speed;
-}
-
-double LinkLedger::GetIdleSpeed(std::span<const LinkDemand> demand) const {
-  double speed = kMaxSpeed;
-  for (const LinkDemand& entry : demand) {
-    speed = std::min(speed, (GetBudget(entry.link) - entry.allowance_bytes) / entry.paced_bytes);
-  }
-  return std::max(speed, 0.0);
-}
-
-double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
+LinkLedger::Reach LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
   demand_.clear();
   for (const FlowGrant& flow : grant.flows) {
     const double extra_rate = (max_speed * flow.paced_bytes) - flow.rate;
@@ -165,8 +103,18 @@ double LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
   }
   // The extra rate on a link is convex in the speed and zero at the current one, so a fraction of
   // the increase needs at most that fraction of the extra rate.
-  const double fraction = std::min(1.0, GetAvailableSpeed(demand_, 0));
-  return grant.speed + (fraction * (max_speed - grant.speed));
+  double fraction = 1;
+  LinkId blocking_link = kNoLink;
+  for (const LinkDemand& entry : demand_) {
+    const LinkState& state = links_[entry.link];
+    const double free_rate =
+        state.budget - state.rate -
+        std::max(state.peak_allowance, state.allowance + entry.allowance_bytes);
+    if (free_rate >= fraction * entry.paced_bytes) continue;
+    fraction = std::max(free_rate, 0.0) / entry.paced_bytes;
+    blocking_link = entry.link;
+  }
+  return {.speed = grant.speed + (fraction * (max_speed - grant.speed)), .link = blocking_link};
 }
 
 void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
@@ -201,13 +149,6 @@ double LinkLedger::GetControlRate(LinkId link) const {
   return GetControlReserve(*topology_, link, GetCap(link), options_.mean_block_bytes);
 }
 
-bool LinkLedger::IsOverloaded(LinkId link) const {
-  const LinkState& state = links_[link];
-  const double charge = state.rate + state.allowance;
-  return charge > state.budget &&
-         charge > std::min(kHeadroomTolerance * state.budget, GetCapBudget(link));
-}
-
 double LinkLedger::GetCapBudget(LinkId link) const {
   const double cap = GetCap(link);
   if (options_.share_override > 0 || GetLinkKind(link) == LinkKind::kDisk) {
@@ -223,11 +164,8 @@ void LinkLedger::RefreshBudget(LinkId link) {
   // A share above the headroom fraction is honored on a link without customers.
   const double headroom =
       std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
-  const double budget = throttle_ * std::clamp(headroom - customer_rates_[link],
-                                               kMinBudgetFraction * cap_budget, cap_budget);
-  if (budget == links_[link].budget) return;
-  links_[link].budget = budget;
-  changed_links_.Insert(link);
+  links_[link].budget =
+      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
 }
 
 void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {

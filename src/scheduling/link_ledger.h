@@ -3,20 +3,18 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/wire_cost.h"
 #include "planning/plan_flows.h"
 #include "scheduling/link_set.h"
-#include "scheduling/wire_cost.h"
 #include "topology/topology.h"
 
 namespace stripeline {
 
-// The rate granted to one flow, in wire bytes per second in its forward direction. If `source`
-// equals `destination`, the entry stands for that node's disk.
+// The rate granted to one flow, in wire bytes per second in its forward direction.
 struct FlowGrant {
   NodeId source = kNoNode;
   NodeId destination = kNoNode;
@@ -30,7 +28,7 @@ struct FlowGrant {
 
 // What one plan holds in a LinkLedger.
 struct Grant {
-  std::vector<FlowGrant> flows;  // In the order of ListFlows(), then any disks.
+  std::vector<FlowGrant> flows;  // In the order of ListFlows().
   // The fraction of the plan that is transferred per second. Each flow's rate is at least
   // speed x paced_bytes.
   double speed = 0;
@@ -74,34 +72,26 @@ class LinkLedger {
   void SetMeanBlockBytes(double bytes);
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
-  // Multiplies every budget by `throttle`, in (0, 1]. Returns whether that changes anything.
-  bool SetThrottle(double throttle);
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
   void AdvanceTime(TimePoint now);
-
-  // Grants `flows` the highest common speed that fits, up to `max_speed_fraction` of their speed on
-  // idle links. Returns nothing below `min_speed_fraction` of that, or if a link has no budget.
-  std::optional<Grant> Acquire(std::span<const Flow> flows, double min_speed_fraction,
-                               double max_speed_fraction = 1);
 
   // Both are idempotent. Call only once the sender can no longer transmit.
   void ReleaseFlow(Grant& grant, size_t flow_index);
   void Release(Grant& grant);
 
   // Returns a grant of speed zero, which holds nothing.
-  Grant CreateGrant(std::span<const Flow> flows, std::span<const LinkBytes> disks = {}) const;
-  // Returns the links of the flows that are not released, each once, uplinks first.
+  Grant CreateGrant(std::span<const Flow> flows) const;
+  // Returns the links of the flows that are not released, each once.
   std::vector<LinkDemand> ComputeDemand(const Grant& grant);
-  // Returns what `grant` is charged now, as a demand at speed 1.
-  std::vector<LinkDemand> ComputeCharges(const Grant& grant);
-  // Returns the highest speed at which `demand` fits now, or zero if that is below `min_speed`.
-  double GetAvailableSpeed(std::span<const LinkDemand> demand, double min_speed) const;
-  // Returns the highest speed of `demand` on idle links, or zero if its allowances do not fit.
-  double GetIdleSpeed(std::span<const LinkDemand> demand) const;
+  // A speed, and the link that prevents a higher one, if any.
+  struct Reach {
+    double speed = 0;
+    LinkId link = kNoLink;
+  };
   // Returns a speed, at most `max_speed`, to which `grant` can be raised.
-  double GetReachableSpeed(const Grant& grant, double max_speed);
+  Reach GetReachableSpeed(const Grant& grant, double max_speed);
 
-  // Raises each rate to at least `speed` x paced_bytes. `speed` comes from one of the calls above.
+  // Raises each rate to at least `speed` x paced_bytes. `speed` comes from GetReachableSpeed().
   void RaiseSpeed(Grant& grant, double speed);
   // Returns by how much the rate of `flow` alone can be raised.
   double GetFreePathRate(const FlowGrant& flow) const;
@@ -116,25 +106,19 @@ class LinkLedger {
   double GetBudget(LinkId link) const { return links_[link].budget; }
   double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }
   double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
-  double GetAllowance(LinkId link) const { return links_[link].allowance; }
+  double GetPeakAllowance(LinkId link) const { return links_[link].peak_allowance; }
   double GetCustomerLoad(LinkId link) const { return customer_rates_[link]; }
   // The wire bytes that control messages may put on `link` in any 1 s window.
   double GetControlRate(LinkId link) const;
-  // Whether rates on `link` must be lowered. Tolerates a small excess over the customer headroom,
-  // but none over the cap.
-  bool IsOverloaded(LinkId link) const;
-
-  // The links whose charge or budget has changed. The caller clears the set.
-  LinkSet& changed_links() { return changed_links_; }
+  // Whether rates on `link` must be lowered.
+  bool IsOverloaded(LinkId link) const {
+    return links_[link].rate + links_[link].allowance > links_[link].budget;
+  }
 
   // Calls `visit(link, charge per unit of rate, allowance_bytes)` for each link that `flow`
   // loads, in both directions.
   template <typename Visitor>
   void VisitCharges(const FlowGrant& flow, Visitor&& visit) const {
-    if (flow.source == flow.destination) {
-      visit(GetDiskLink(flow.source), 1.0, 0.0);
-      return;
-    }
     // The part of an allowance that is proportional to the rate is charged with the rate. It must
     // be the same fraction for every flow, since a window can begin with some flows and end with
     // others.
@@ -165,11 +149,9 @@ class LinkLedger {
 
   const Topology* topology_;
   LedgerOptions options_;
-  double throttle_ = 1;
   std::vector<LinkState> links_;
   std::vector<double> customer_rates_;
   std::vector<LinkDemand> demand_;  // Scratch space.
-  LinkSet changed_links_;
   LinkSet links_with_old_peak_;
   TimePoint period_start_;
 };

@@ -13,6 +13,13 @@ constexpr double kUplinkRate = 10e6;
 
 class LinkLedgerTest : public testing::Test {
  protected:
+  // Returns a grant with `fraction` of the highest speed that fits.
+  Grant AcquireGrant(const std::vector<Flow>& flows, double fraction = 1) {
+    Grant grant = ledger_.CreateGrant(flows);
+    ledger_.RaiseSpeed(grant, fraction * ledger_.GetReachableSpeed(grant, 1000).speed);
+    return grant;
+  }
+
   // Rack r has the nodes 2r and 2r + 1.
   Topology topology_ = *BuildTopology(
       {{.count = 3, .nodes_per_rack = 2, .node_rate = 100e6, .uplink_rate = kUplinkRate}});
@@ -22,12 +29,12 @@ class LinkLedgerTest : public testing::Test {
 };
 
 TEST_F(LinkLedgerTest, GrantsMostOfTheCapAndNoMore) {
-  const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  const Grant grant = AcquireGrant(crossing_);
   const FlowGrant& flow = grant.flows.at(0);
   EXPECT_GT(flow.rate, 0.9 * topology_.link_cap(uplink_));
   EXPECT_LE(flow.rate + GetForwardAllowance(flow.cost, flow.rate) + ledger_.GetControlRate(uplink_),
             topology_.link_cap(uplink_));
-  EXPECT_FALSE(ledger_.Acquire(crossing_, 0.01).has_value());
+  EXPECT_EQ(AcquireGrant(crossing_).speed, 0);
 }
 
 TEST_F(LinkLedgerTest, LeavesAFixedReserveUnderAVerySmallCap) {
@@ -55,7 +62,7 @@ TEST_F(LinkLedgerTest, SmallBlocksMoveBudgetToTheControlReserve) {
 }
 
 TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
-  const Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  const Grant grant = AcquireGrant(crossing_);
   const FlowGrant& flow = grant.flows.at(0);
   EXPECT_GT(ledger_.GetCharge(GetUplinkIn(0)), flow.cost.reverse_ratio * flow.rate);
   EXPECT_EQ(ledger_.GetCharge(GetUplinkIn(2)), 0);
@@ -63,18 +70,18 @@ TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
 
 TEST_F(LinkLedgerTest, ALimitedGrantAdmitsAFlowInTheOppositeDirection) {
   const std::vector<Flow> opposite = {{.source = 2, .destination = 0, .bytes = kMiB}};
-  Grant full = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
-  EXPECT_FALSE(ledger_.Acquire(opposite, 0.5).has_value());
+  Grant full = AcquireGrant(crossing_);
+  EXPECT_EQ(AcquireGrant(opposite).speed, 0);
   ledger_.Release(full);
-  ASSERT_TRUE(ledger_.Acquire(crossing_, 0.5, 0.92).has_value());
-  EXPECT_TRUE(ledger_.Acquire(opposite, 0.5, 0.92).has_value());
+  const Grant limited = AcquireGrant(crossing_, 0.92);
+  EXPECT_GT(AcquireGrant(opposite).speed, limited.speed);
 }
 
 TEST_F(LinkLedgerTest, HoldsAnAllowanceForOneWindowAfterRelease) {
   const TimePoint start = TimePoint() + 10s;
   ledger_.AdvanceTime(start);
-  Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
-  const double allowance = ledger_.GetAllowance(uplink_);
+  Grant grant = AcquireGrant(crossing_);
+  const double allowance = ledger_.GetPeakAllowance(uplink_);
   ASSERT_GT(allowance, 0);
   ledger_.Release(grant);
   ledger_.Release(grant);
@@ -85,7 +92,7 @@ TEST_F(LinkLedgerTest, HoldsAnAllowanceForOneWindowAfterRelease) {
 }
 
 TEST_F(LinkLedgerTest, KeepsALoweredRateChargedUntilConfirmed) {
-  Grant grant = ledger_.Acquire(crossing_, 0.5).value_or(Grant());
+  Grant grant = AcquireGrant(crossing_);
   ASSERT_TRUE(topology_.SetClusterShare(0.1).ok());
   ledger_.RefreshBudgets();
   grant.flows.at(0).rate /= 4;

@@ -7,33 +7,26 @@
 #include "planning/batch.h"
 #include "scheduling/link_ledger.h"
 #include "scheduling/link_set.h"
-#include "scheduling/stripe_queue.h"
 
 namespace stripeline {
 
-// Tracks each link's backlog, the wire bytes that the rest of the batch puts on it, and derives
-// balanced prices from the batch's. They rise on links whose backlog takes longer than the batch's,
-// so that the bottleneck links finish together although the run departs from the batch's solution.
-//
-// The arguments of the constructor must outlive the pricer.
+// Prices each link by its *backlog*: the wire bytes that the rest of the batch puts on it. A price
+// starts from the batch's solution, and rises exponentially with the time by which the link would
+// finish after the others. So the bottleneck links finish together, whatever happens meanwhile.
 class LinkPricer {
  public:
-  LinkPricer(const Topology& topology, LinkLedger& ledger, const StripeQueue& queue,
-             std::optional<Duration> window);
+  // `topology` and `ledger` must outlive the pricer. `block_bytes` is the mean length of a parity.
+  LinkPricer(const Topology& topology, const LinkLedger& ledger, BatchSolution solution,
+             double block_bytes, std::optional<Duration> window);
 
-  // Adopts a solution for `stripe_count` stripes that are typical of the open ones.
-  void SetSolution(BatchSolution solution, size_t stripe_count);
-  // Adds the demand of a planned stripe to the backlog; a negative `weight` removes it.
+  // Adds `weight` times the demand of a waiting plan to the backlog; a negative one removes it.
   void AddBacklog(std::span<const LinkDemand> demand, double weight);
-  // Recomputes the backlog of the queued stripes and every price. Takes O(links).
-  void Refresh();
+  // Recomputes every price, in O(links). `running_bytes` is the backlog of the admitted plans.
+  void Refresh(std::span<const double> running_bytes, size_t open_stripe_count);
 
-  std::span<const double> GetBalancedPrices();
-  // Returns the cost of `demand` at the balanced prices.
+  std::span<const double> GetPrices();
+  // Returns the cost of a plan with `demand`, which must not be in the backlog.
   double GetCost(std::span<const LinkDemand> demand) const;
-
-  // Puts the links that are likely to limit a plan's speed first, and returns their count.
-  size_t MoveContendedFirst(std::span<LinkDemand> demand) const;
 
   double GetBacklogBytes(LinkId link) const;
   double GetBacklogSeconds(LinkId link) const {
@@ -43,44 +36,28 @@ class LinkPricer {
   double longest_backlog_s() const { return longest_backlog_s_; }
   // The mean backlog time of the bottleneck links, weighted by price; above zero.
   double reference_backlog_s() const { return reference_backlog_s_; }
-  double peak_weight() const;
+  // For PlanningContext.
+  double peak_weight() const { return peak_weight_; }
+  double makespan_s() const { return solution_.makespan_s; }
   // The price that every link would have if all were bottlenecks.
   double mean_price() const { return mean_price_; }
-  // Of the solution for the whole batch.
-  double first_makespan_s() const { return first_makespan_s_; }
 
  private:
-  struct LinkState {
-    // From the batch's solution.
-    double solved_price = 0;
-    double solved_bytes = 0;
-    // Wire bytes per queued stripe; for an outgoing uplink, per stripe queued under its rack.
-    double bytes_per_queued_stripe = 0;
-    double planned_bytes = 0;
-  };
-
-  double PredictQueuedBytes(LinkId link, double planned_bytes) const;
-  double GetQueuedUplinkBytes(RackId rack) const;
-  double GetBasePrice(LinkId link) const;
   double ComputePrice(LinkId link, double added_bytes) const;
-  void RaisePricesForWindow();
-  void UpdateChangedPrices();
-  void UpdatePrices(LinkId link);
+  void UpdatePrice(LinkId link);
 
   const Topology* topology_;
-  LinkLedger* ledger_;
-  const StripeQueue* queue_;
-  std::optional<Duration> window_;
-  double solved_peak_weight_ = 0;
-  std::vector<LinkState> links_;  // By LinkId.
-  // The sums of `bytes_per_queued_stripe` and `planned_bytes` over the incoming uplinks.
-  double inbound_bytes_per_stripe_ = 0;
-  double planned_inbound_bytes_ = 0;
-  std::vector<double> balanced_prices_;
-  double block_bytes_ = 0;  // The mean length of a parity.
+  const LinkLedger* ledger_;
+  BatchSolution solution_;
+  double block_bytes_;
+  // By LinkId.
+  std::vector<double> waiting_bytes_;
+  std::vector<double> running_bytes_;
+  std::vector<double> prices_;
+  LinkSet stale_links_;
+  size_t open_stripe_count_ = 0;
   double mean_price_ = 0;
-  double confidence_ = 0;  // In the backlogs, from 0 for one stripe to 1.
-  double first_makespan_s_ = 0;
+  double peak_weight_ = 1;
   double reference_backlog_s_ = 0;
   double longest_backlog_s_ = 0;
 };

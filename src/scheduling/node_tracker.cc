@@ -10,7 +10,6 @@ constexpr Duration kMinExclusionTime = 1s;
 constexpr Duration kMaxExclusionTime = 8s;
 // A node that has not failed for this long starts again at kMinExclusionTime.
 constexpr Duration kFailureMemory = 30s;
-constexpr Duration kShortOutageTime = 15s;
 constexpr Duration kWriteSuspensionTime = 60s;
 
 // Calls `visit(node, bytes)` for each file that `plan` creates.
@@ -54,7 +53,6 @@ void NodeTracker::SuspendWrites(NodeId node, TimePoint now) {
 }
 
 void NodeTracker::AdvanceTime(TimePoint now) {
-  now_ = now;
   for (auto entry = write_suspension_ends_.begin(); entry != write_suspension_ends_.end();) {
     const auto [node, end] = *entry;
     if (now < end) {
@@ -70,10 +68,6 @@ void NodeTracker::AdvanceTime(TimePoint now) {
     PublishState(node);
     return true;
   });
-}
-
-bool NodeTracker::IsRecentlyDown(NodeId node) const {
-  return !topology_->node_state(node).alive && now_ < nodes_[node].recently_down_until;
 }
 
 bool NodeTracker::CanRunPlan(const Plan& plan) const {
@@ -122,9 +116,6 @@ void NodeTracker::PublishState(NodeId node) {
   NodeRecord& record = nodes_[node];
   NodeState state = record.reported;
   state.alive = state.alive && !record.is_excluded;
-  if (std::exchange(record.is_usable, state.alive) && !state.alive) {
-    recent_outage_until_ = record.recently_down_until = now_ + kShortOutageTime;
-  }
   if (state.free_bytes != kUnlimitedBytes) {
     state.free_bytes -= std::min(state.free_bytes, record.reserved_bytes);
   }

@@ -26,9 +26,6 @@ class NodeTracker {
   // Shows `node` as full for longer than the retries of one stripe last. It remains a source.
   void SuspendWrites(NodeId node, TimePoint now);
   void AdvanceTime(TimePoint now);
-  // Returns whether `node` became unusable so recently that it may well be back soon.
-  bool IsRecentlyDown(NodeId node) const;
-  bool has_recent_outage() const { return now_ < recent_outage_until_; }
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;
@@ -43,8 +40,6 @@ class NodeTracker {
     bool is_excluded = false;
     Duration exclusion_time{};
     TimePoint exclusion_end;
-    bool is_usable = false;
-    TimePoint recently_down_until;
   };
 
   void PublishState(NodeId node);
@@ -53,8 +48,6 @@ class NodeTracker {
   std::vector<NodeRecord> nodes_;
   std::vector<NodeId> excluded_nodes_;
   std::map<NodeId, TimePoint> write_suspension_ends_;
-  TimePoint now_;
-  TimePoint recent_outage_until_;
 };
 
 }  // namespace stripeline

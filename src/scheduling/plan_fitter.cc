@@ -7,17 +7,8 @@
 namespace stripeline {
 namespace {
 
-// A rack is a possible destination if this part of its incoming uplink is unreserved.
-constexpr double kMinOpenFraction = 0.02;
 constexpr size_t kMaxRackSampleCount = 12;
 constexpr size_t kNodeSampleCount = 3;
-
-// As Topology::VisitPath(), but visits the disk for a FlowGrant that stands for one.
-template <typename Visitor>
-void VisitForwardLinks(const Topology& topology, NodeId source, NodeId destination, Visitor visit) {
-  if (source == destination) visit(GetDiskLink(source));
-  topology.VisitPath(source, destination, visit);
-}
 
 // Returns the pieces of the stripe with the reroutes so far, except the parity that `flow`
 // delivers.
@@ -25,7 +16,7 @@ PieceOccupancy GetOtherPieces(const Topology& topology, const Candidate& candida
                               const Flow& flow, const PlanFit& fit) {
   auto outputs = candidate.plan.outputs;
   for (const Reroute& reroute : fit.reroutes) {
-    const Flow& rerouted = candidate.flows[reroute.flow_index];
+    const Flow& rerouted = candidate.transfer.flows[reroute.flow_index];
     if (rerouted.kind == FlowKind::kDelivery) outputs[rerouted.index].node = reroute.node;
   }
   PieceOccupancy occupancy(topology);
@@ -43,9 +34,7 @@ void PlanFitter::RefreshOpenRacks() {
   added_rate_indexes_.resize(topology.link_id_limit());
   open_racks_.clear();
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    const LinkId link = GetUplinkIn(rack);
-    const double min_rate = kMinOpenFraction * context_.ledger->GetBudget(link);
-    if (context_.reservations->GetUnreservedRate(link) > min_rate &&
+    if (context_.transfers->HasUnreservedRate(GetUplinkIn(rack)) &&
         !topology.nodes_in_rack(rack).empty()) {
       open_racks_.push_back(rack);
     }
@@ -54,25 +43,30 @@ void PlanFitter::RefreshOpenRacks() {
 
 std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
                                                 const FitLimits& limits) {
-  PrefetchNodeLinks(candidate);
   limits_ = limits;
-  prices_ = context_.pricer->GetBalancedPrices();
+  prices_ = context_.pricer->GetPrices();
   for (const LinkRate& added : added_rates_) added_rate_indexes_[added.link] = 0;
   added_rates_.resize(1);
 
-  const double idle_cost = candidate.cost * candidate.target_speed;
+  const double idle_cost = (candidate.cost * candidate.target_speed) + 1e-12;
   PlanFit fit;
+  for (const LinkDemand& disk : candidate.transfer.disks()) {
+    fit.extra_cost +=
+        GetSurcharge(disk.link, candidate.target_speed * disk.paced_bytes) / idle_cost;
+  }
+  if (fit.extra_cost > limits.max_extra_cost) return std::nullopt;
   // The fixed flows come first, so that the others are routed around them.
   for (const bool are_reroutable : {false, true}) {
-    for (uint32_t index = 0; index < candidate.grant.flows.size(); ++index) {
+    for (uint32_t index = 0; index < candidate.transfer.grant.flows.size(); ++index) {
       if (IsReroutable(candidate, index) != are_reroutable) continue;
-      const FlowGrant& flow = candidate.grant.flows[index];
+      const FlowGrant& flow = candidate.transfer.grant.flows[index];
       const double rate = candidate.target_speed * flow.paced_bytes;
       Path path = {.source = flow.source, .destination = flow.destination};
-      VisitForwardLinks(*context_.topology, flow.source, flow.destination,
-                        [&](LinkId link) { path.extra_cost += GetSurcharge(link, rate); });
+      context_.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
+        path.extra_cost += GetSurcharge(link, rate);
+      });
       if (are_reroutable && path.extra_cost > 0)
-        path = FindCheaperPath(candidate, candidate.flows[index], rate, fit, path);
+        path = FindCheaperPath(candidate, candidate.transfer.flows[index], rate, fit, path);
       fit.extra_cost += path.extra_cost / idle_cost;
       if (fit.extra_cost > limits.max_extra_cost) return std::nullopt;
       AddPath(path, rate);
@@ -86,20 +80,10 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
   return fit;
 }
 
-// The uplinks are few enough to stay in the cache.
-void PlanFitter::PrefetchNodeLinks(const Candidate& candidate) const {
-  for (const Flow& flow : candidate.flows) {
-    for (const LinkId link : {GetNodeOutLink(flow.source), GetNodeInLink(flow.destination)}) {
-      context_.reservations->PrefetchUnreservedRate(link);
-      __builtin_prefetch(&added_rate_indexes_[link]);
-    }
-  }
-}
-
 bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) const {
-  if (flow_index >= candidate.flows.size() || !UsesPrices(context_.options->strategy)) return false;
+  if (!UsesPrices(context_.options->strategy)) return false;
   const Topology& topology = *context_.topology;
-  const Flow& flow = candidate.flows[flow_index];
+  const Flow& flow = candidate.transfer.flows[flow_index];
   const LinkId served_link = limits_.served_link;
   if (flow.kind == FlowKind::kFeed) {
     return served_link != GetNodeOutLink(flow.source) &&
@@ -116,9 +100,9 @@ bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) con
 // also pays the mean price, since a link with slack slows the plan just as much when it is full.
 double PlanFitter::GetSurcharge(LinkId link, double rate) const {
   const double added_rate = added_rates_[added_rate_indexes_[link]].rate;
-  const double excess = rate + added_rate - context_.reservations->GetUnreservedRate(link);
+  const double excess = rate + added_rate - context_.transfers->GetUnreservedRate(link);
   if (excess <= 0) return 0;
-  return excess > limits_.max_oversubscription * context_.ledger->GetBudget(link)
+  return excess > context_.transfers->GetMaxExcessRate(link)
              ? kUnlimitedRate
              : std::min(excess, rate) * (prices_[link] + context_.pricer->mean_price());
 }
@@ -130,7 +114,7 @@ PlanFitter::PathCost PlanFitter::ExtendPath(PathCost cost, LinkId link) const {
 }
 
 void PlanFitter::AddPath(const Path& path, double rate) {
-  VisitForwardLinks(*context_.topology, path.source, path.destination, [&](LinkId link) {
+  context_.topology->VisitPath(path.source, path.destination, [&](LinkId link) {
     uint16_t& index = added_rate_indexes_[link];
     if (index == 0) {
       index = static_cast<uint16_t>(added_rates_.size());
@@ -209,7 +193,7 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
 Plan ApplyReroutes(const Candidate& candidate, const PlanFit& fit) {
   Plan plan = candidate.plan;
   for (const Reroute& reroute : fit.reroutes) {
-    const Flow& flow = candidate.flows[reroute.flow_index];
+    const Flow& flow = candidate.transfer.flows[reroute.flow_index];
     if (flow.kind == FlowKind::kFeed) {
       auto& feeds = plan.chains[flow.chain].hops[flow.hop].feeds;
       std::ranges::find(feeds, flow.index, &Feed::input)->source = reroute.node;

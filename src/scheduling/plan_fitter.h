@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -26,9 +27,8 @@ struct PlanFit {
 };
 
 struct FitLimits {
-  double max_extra_cost = 0;
-  double max_oversubscription = 0;  // As a fraction of each link's budget.
-  LinkId served_link = kNoLink;     // Flows on it are not rerouted.
+  double max_extra_cost = std::numeric_limits<double>::max();
+  LinkId served_link = kNoLink;  // Flows on it are not rerouted.
 };
 
 // Fits a waiting plan to the links that have unreserved capacity now. A feed can come from any
@@ -65,7 +65,6 @@ class PlanFitter {
     double GetExtraCost() const { return (rate * (price - planned_price)) + surcharge; }
   };
 
-  void PrefetchNodeLinks(const Candidate& candidate) const;
   bool IsReroutable(const Candidate& candidate, size_t flow_index) const;
   double GetSurcharge(LinkId link, double rate) const;
   PathCost ExtendPath(PathCost cost, LinkId link) const;

@@ -5,19 +5,20 @@
 #include "base/units.h"
 #include "placement/placement.h"
 #include "planning/plan_validator.h"
+#include "planning/planner.h"
+#include "scheduling/transfer_test_support.h"
 
 namespace stripeline {
 namespace {
 
 constexpr size_t kBlockCount = 3000;
-constexpr FitLimits kLimits = {.max_extra_cost = 0.5, .max_oversubscription = 0.01};
 
 std::vector<Block> PlaceBlocks(const Topology& topology) {
   const ReplicaPlacer placer(topology, {});
   std::vector<Block> blocks;
   blocks.reserve(kBlockCount);
   for (uint64_t seed = 0; seed < kBlockCount; ++seed) {
-    blocks.push_back({.length = 4 * kMiB, .holders = *placer.ChooseReplicas(seed, 1)});
+    blocks.push_back({.length = 64 * kMiB, .holders = *placer.ChooseReplicas(seed, 1)});
   }
   return blocks;
 }
@@ -34,12 +35,20 @@ NodeId AddDeadRack(Topology& topology) {
 class PlanFitterTest : public testing::Test {
  protected:
   PlanFitterTest() {
-    pricer_.SetSolution(batch_.solution, batch_.stripes.size());
-    candidate_ = *CandidatePlanner(context_).PlanCandidate(0, pricer_.GetBalancedPrices());
+    transfers_.BeginRound({});
+    pricer_.Refresh(transfers_.remaining_bytes(), batch_.stripes.size());
+    candidate_.plan = *PlanStripe(Strategy::kAuto, GatherBlocks(batch_.stripes[0], blocks_),
+                                  {.topology = &topology_,
+                                   .prices = pricer_.GetPrices(),
+                                   .peak_weight = pricer_.peak_weight()},
+                                  1);
+    candidate_.transfer = transfers_.CreateTransfer(candidate_.plan);
+    candidate_.target_speed = transfers_.GetTargetSpeed(candidate_.transfer);
+    candidate_.cost = pricer_.GetCost(candidate_.transfer.demand);
   }
 
   const Flow& FindCrossRackFlow(FlowKind kind) const {
-    return *std::ranges::find_if(candidate_->flows, [&](const Flow& flow) {
+    return *std::ranges::find_if(candidate_.transfer.flows, [&](const Flow& flow) {
       return flow.kind == kind &&
              topology_.rack_of(flow.source) != topology_.rack_of(flow.destination);
     });
@@ -48,22 +57,23 @@ class PlanFitterTest : public testing::Test {
   // Reserves all of `uplink` with a flow to or from the spare node.
   void ReserveUplink(LinkId uplink) {
     const NodeId node = topology_.nodes_in_rack(GetLinkOwner(uplink)).front();
-    FlowGrant flow = {.source = node, .destination = spare_node_, .paced_bytes = 1};
+    Flow flow = {.source = node, .destination = spare_node_, .bytes = kGiB};
     if (GetLinkKind(uplink) == LinkKind::kUplinkIn) std::swap(flow.source, flow.destination);
-    reservations_.AddFlow(flow, ledger_.GetBudget(uplink), 1);
+    while (transfers_.GetUnreservedRate(uplink) > -transfers_.GetMaxExcessRate(uplink))
+      transfers_.Add(MakeTransfer(topology_, {flow}));
   }
 
-  std::optional<PlanFit> FitCandidate(const FitLimits& limits = kLimits) {
+  std::optional<PlanFit> FitCandidate() {
     PlanFitter fitter(context_);
     fitter.RefreshOpenRacks();
-    return fitter.FitCandidate(*candidate_, limits);
+    return fitter.FitCandidate(candidate_, {});
   }
 
   void ExpectValidRerouteAround(LinkId uplink) {
     ReserveUplink(uplink);
     const std::optional<PlanFit> fit = FitCandidate();
     ASSERT_TRUE(fit.has_value());
-    const Plan plan = ApplyReroutes(*candidate_, fit.value_or(PlanFit()));
+    const Plan plan = ApplyReroutes(candidate_, fit.value_or(PlanFit()));
     EXPECT_TRUE(ValidatePlan(plan, topology_, kMaxPiecesPerRack).ok());
     EXPECT_EQ(std::ranges::count(ComputeLinkBytes(plan, topology_), uplink, &LinkBytes::link), 0);
   }
@@ -75,18 +85,14 @@ class PlanFitterTest : public testing::Test {
   BatchOptions options_ = {.striping = {.policy = StripePolicy::kRandom}};
   Batch batch_ = *PrepareBatch(topology_, topology_.GetLinkCaps(), blocks_, options_);
   NodeTracker nodes_{topology_};
-  LinkLedger ledger_{topology_, {}};
-  LinkReservations reservations_{ledger_};
-  StripeQueue queue_{topology_, blocks_, batch_, options_};
-  LinkPricer pricer_{topology_, ledger_, queue_, std::nullopt};
+  TransferScheduler transfers_{topology_, {}};
+  LinkPricer pricer_{topology_, transfers_.ledger(), batch_.solution, 64 * kMiB, std::nullopt};
   BatchContext context_ = {.topology = &topology_,
                            .options = &options_,
-                           .ledger = &ledger_,
-                           .reservations = &reservations_,
-                           .queue = &queue_,
+                           .transfers = &transfers_,
                            .pricer = &pricer_,
                            .nodes = &nodes_};
-  std::unique_ptr<Candidate> candidate_;
+  Candidate candidate_;
 };
 
 TEST_F(PlanFitterTest, LeavesAPlanUnchangedOnIdleLinks) {
@@ -108,13 +114,12 @@ TEST_F(PlanFitterTest, SendsAParityToAnotherRackIfItsUplinkIsReserved) {
 TEST_F(PlanFitterTest, RejectsAPlanWhoseEncoderHasNoCapacity) {
   ReserveUplink(GetUplinkOut(topology_.rack_of(FindCrossRackFlow(FlowKind::kDelivery).source)));
   EXPECT_FALSE(FitCandidate().has_value());
-  EXPECT_TRUE(FitCandidate({.max_extra_cost = 10, .max_oversubscription = 1}).has_value());
 }
 
 TEST_F(PlanFitterTest, DoesNotRerouteALinkBlindPlan) {
   options_.strategy = Strategy::kCentral;
   ReserveUplink(GetUplinkIn(topology_.rack_of(FindCrossRackFlow(FlowKind::kDelivery).destination)));
-  EXPECT_FALSE(FitCandidate().has_value());
+  EXPECT_TRUE(FitCandidate().value_or(PlanFit()).reroutes.empty());
 }
 
 }  // namespace

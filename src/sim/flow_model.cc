@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "planning/plan_validator.h"
-#include "scheduling/prefetch.h"
 
 namespace stripeline {
 namespace {
@@ -27,6 +26,8 @@ constexpr Duration kMetaFailoverTime = 3s;
 // Events are handled in batches of this duration, as on the archiver's event loop.
 constexpr Duration kEventResolution = 2ms;
 constexpr Duration kStallTimeout = 1h;
+// A slower attempt counts as held; its end could overflow a Duration.
+constexpr Duration kMaxTransferTime = 10'000h;
 constexpr Duration kNever = Duration::max();
 // Customers cannot take this fraction of a slowed link from archival.
 constexpr double kMinArchivalFraction = 0.1;
@@ -37,7 +38,8 @@ constexpr double kDefaultReadBytes = 48 * 1024;
 
 absl::StatusOr<std::unique_ptr<FlowModel>> FlowModel::Create(
     Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
-    const EngineOptions& options) {
+    EngineOptions options) {
+  options.customer_rates = customer_rates;
   ASSIGN_OR_RETURN(auto engine, BatchEngine::Create(topology, std::move(blocks), options));
   std::unique_ptr<FlowModel> model(new FlowModel(std::move(topology), std::move(engine)));
   model->max_pieces_per_rack_ = options.batch.striping.max_pieces_per_rack;
@@ -192,9 +194,9 @@ void FlowModel::StartAttempt(Admission admission) {
 }
 
 void FlowModel::ChangeRates(const RateChange& change) {
-  Attempt& attempt = *attempts_.at(change.attempt);
+  Attempt& attempt = *attempts_.at(change.transfer);
   if (attempt.phase != Phase::kTransferring) return;
-  PrefetchRange(attempt.flows);
+  result_.rate_change_count += change.rates.size();
   const Duration earlier_fill_time = GetChainFillTime(attempt.flows);
   for (const auto& [index, rate] : change.rates) {
     ModelFlow& flow = attempt.flows[index];
@@ -206,7 +208,7 @@ void FlowModel::ChangeRates(const RateChange& change) {
                             std::max(fill_time - earlier_fill_time, {});
   }
   attempt.progress_time = std::min(attempt.progress_time, now_ + kDispatchLatency + fill_time);
-  if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change.attempt);
+  if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change.transfer);
   UpdateSpeed(attempt);
 }
 
@@ -244,9 +246,10 @@ void FlowModel::UpdateSpeed(Attempt& attempt) {
                                                 flow.end_progress / flow.cost.wire_bytes);
   }
   const double remaining = std::max(0.0, attempt.next_release - attempt.progress);
-  SetPhase(
-      attempt, Phase::kTransferring,
-      attempt.speed > 0 ? attempt.progress_time + FromSeconds(remaining / attempt.speed) : kNever);
+  SetPhase(attempt, Phase::kTransferring,
+           remaining < attempt.speed * ToSeconds(kMaxTransferTime)
+               ? attempt.progress_time + FromSeconds(remaining / attempt.speed)
+               : kNever);
 }
 
 void FlowModel::SetPhase(Attempt& attempt, Phase phase, Duration end) {
@@ -304,7 +307,7 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
     FailAfter(attempt, kLeaseExpiry,
               {.cause = "node unreachable", .failed_node = node, .counts_toward_limit = false});
   };
-  for (const Flow& flow : admission.flows) check_node(flow.source);
+  for (const GrantedFlow& granted : admission.flows) check_node(granted.flow.source);
   for (const KeptReplica& kept : admission.plan.kept) check_node(kept.node);
   for (const Chain& chain : admission.plan.chains) check_node(chain.hops.back().node);
   for (const PlanOutput& output : admission.plan.outputs) {

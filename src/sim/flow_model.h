@@ -28,6 +28,7 @@ struct ModelResult {
   uint64_t disk_read_bytes = 0;   // Of the committed attempts.
   uint64_t parity_bytes = 0;
   uint64_t freed_bytes = 0;
+  uint64_t rate_change_count = 0;  // Of single flows.
   double cap_peak_ratio = 0;
   std::vector<LinkUsage> links;  // The busy links, most loaded first.
   std::vector<std::string> promise_violations;
@@ -42,7 +43,7 @@ class FlowModel {
   // BatchEngine::Create().
   static absl::StatusOr<std::unique_ptr<FlowModel>> Create(
       Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
-      const EngineOptions& options);
+      EngineOptions options);
 
   // Runs the batch to its end; call once. Returns FailedPrecondition with the cause if it stalls.
   absl::StatusOr<ModelResult> Run(std::optional<Duration> window);

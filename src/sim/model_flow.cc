@@ -17,14 +17,14 @@ constexpr double kCatchUpEfficiency = 0.3;
 std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
   std::vector<ModelFlow> flows;
   flows.reserve(admission.flows.size());
-  for (size_t index = 0; index < admission.flows.size(); ++index) {
-    const Flow& flow = admission.flows[index];
-    flows.push_back(
-        {.flow = flow,
-         .cost = GetFlowCost(flow.bytes, admission.flow_frame_segments[index]),
-         .rate = admission.flow_rates[index],
-         .end_progress = GetFlowTimeFraction(admission.plan, flow),
-         .release_progress = GetFlowReleaseFraction(admission.plan, admission.flows, flow)});
+  std::vector<Flow> plan_flows;
+  for (const GrantedFlow& granted : admission.flows) plan_flows.push_back(granted.flow);
+  for (const auto& [flow, rate, frame_segments] : admission.flows) {
+    flows.push_back({.flow = flow,
+                     .cost = GetFlowCost(flow.bytes, frame_segments),
+                     .rate = rate,
+                     .end_progress = GetFlowTimeFraction(admission.plan, flow),
+                     .release_progress = GetFlowReleaseFraction(admission.plan, plan_flows, flow)});
   }
   return flows;
 }

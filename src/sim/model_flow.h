@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/wire_cost.h"
 #include "scheduling/batch_types.h"
-#include "scheduling/wire_cost.h"
 
 namespace stripeline {
 

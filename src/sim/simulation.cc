@@ -1,5 +1,6 @@
 #include "sim/simulation.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -41,6 +42,7 @@ void AddRunFields(const ModelResult& result, json& report) {
   report["footprint_ratio"] = get_ratio(progress.archived_bytes + result.parity_bytes);
   report["max_stripes_in_flight"] = progress.max_stripes_in_flight;
   report["failed_attempts"] = progress.failed_attempts;
+  report["rate_changes"] = result.rate_change_count;
   report["promise_violations"] = result.promise_violations;
   json& shapes = report["plan_shapes"] = json::array();
   for (const auto& [shape, count] : progress.plan_shapes) {
@@ -111,9 +113,12 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
   ASSIGN_OR_RETURN(json report, ComputeBounds(workload, striping));
   const Topology initial_topology = workload.topology;
+  std::vector<double> customer_rates(workload.read_rates.size());
+  std::ranges::transform(workload.read_rates, workload.write_rates, customer_rates.begin(),
+                         std::plus());
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(workload.topology), std::move(workload.cold_blocks),
-                                     {}, options));
+                                     customer_rates, options));
   std::vector<FiredFault> fired_faults;
   RETURN_IF_ERROR(ScheduleScenarioEvents(scenario, workload.read_rates, workload.write_rates,
                                          *model, fired_faults));

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/wire_cost.h"
 #include "planning/plan_flows.h"
-#include "scheduling/wire_cost.h"
 #include "topology/topology.h"
 
 namespace stripeline {

@@ -5,9 +5,9 @@
 #include <numeric>
 #include <utility>
 
+#include "base/wire_cost.h"
 #include "placement/placement.h"
 #include "placement/random.h"
-#include "scheduling/wire_cost.h"
 
 namespace stripeline {
 namespace {

@@ -103,7 +103,7 @@ Coroutine<> Leader::RunBatch() {
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (RateChange& change : decisions.rate_changes) {
-      const auto run = runs_.find(change.attempt);
+      const auto run = runs_.find(change.transfer);
       if (run == runs_.end()) continue;
       ++rate_change_count_;
       process_.Spawn(ChangeRates(std::move(change), run->second));
@@ -119,7 +119,7 @@ Coroutine<> Leader::RunBatch() {
 Coroutine<> Leader::ChangeRates(RateChange change, std::shared_ptr<PlanRun> run) {
   world_.Count(change.is_decrease ? "rate_decrease" : "rate_increase");
   if (co_await run->SetRates(change.rates) && change.is_decrease) {
-    engine_->ConfirmRateDecrease(change.attempt);
+    engine_->ConfirmRateDecrease(change.transfer);
   }
   --rate_change_count_;
 }
@@ -141,9 +141,15 @@ void Leader::StartAttempt(Admission admission) {
     engine_->ReleaseFlow(id, flow_index);
     engine_changed_.NotifyAll();
   };
+  std::vector<Flow> flows;
+  std::vector<double> rates;
+  for (const GrantedFlow& granted : admission.flows) {
+    flows.push_back(granted.flow);
+    rates.push_back(granted.rate);
+  }
   runs_[admission.attempt] = std::make_shared<PlanRun>(
-      PlanRun::Arguments{world_, process_, directory_, TrafficClass::kArchival, admission.flows,
-                         admission.flow_rates, release_flow},
+      PlanRun::Arguments{world_, process_, directory_, TrafficClass::kArchival, flows, rates,
+                         release_flow},
       attempt.plan(), attempt.bindings());
   process_.Spawn(RunAttempt(std::move(attempt), ids, admission.attempt, admission.stripe));
 }

@@ -143,7 +143,13 @@ Coroutine<absl::StatusOr<std::vector<proto::VerifiedCopy>>> Leader::RunRepairPla
   std::optional<Grant> grant;
   for (;; co_await process_.Sleep(200ms)) {
     repair_ledger_.AdvanceTime(process_.now());
-    grant = repair_ledger_.Acquire(flows, /*min_speed_fraction=*/0.1);
+    LinkLedger idle_ledger(world_.topology, repair_ledger_.options());
+    Grant request = repair_ledger_.CreateGrant(flows);
+    const double idle_speed = idle_ledger.GetReachableSpeed(request, 1000).speed;
+    if (const double speed = repair_ledger_.GetReachableSpeed(request, idle_speed).speed;
+        speed > 0.1 * idle_speed) {
+      repair_ledger_.RaiseSpeed(grant.emplace(std::move(request)), speed);
+    }
     if (grant) break;
   }
   std::vector<double> rates(flows.size());

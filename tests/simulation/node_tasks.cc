@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/wire_cost.h"
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
-#include "scheduling/wire_cost.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/node.h"
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/plan_run.h"
 
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline::simulation {
 namespace {

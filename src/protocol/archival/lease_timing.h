@@ -3,7 +3,7 @@
 // The durations that bound how long a grant can outlive its issuer. journal/leases.md derives them.
 
 #include "base/clock.h"
-#include "scheduling/wire_cost.h"
+#include "base/wire_cost.h"
 
 namespace stripeline {
 

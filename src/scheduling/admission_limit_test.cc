@@ -1,4 +1,4 @@
-#include "protocol/archival/admission_limit.h"
+#include "scheduling/admission_limit.h"
 
 #include <gtest/gtest.h>
 
@@ -18,11 +18,11 @@ TEST(AdmissionLimitTest, GrowsOnlyWhileItBindsAndFallsUnderDelay) {
 TEST(AdmissionLimitTest, RatesAreTunedLessOnlyWhileManyAttemptsDelayTheLoop) {
   AdmissionLimit limit;
   limit.Update(1s, 10);
-  EXPECT_EQ(limit.GetMinRedistributionInterval(), 0s);
+  EXPECT_EQ(limit.GetMinRoundInterval(), 0s);
   limit.Update(1s, AdmissionLimit::kMinimum);
-  EXPECT_GT(limit.GetMinRedistributionInterval(), 0s);
+  EXPECT_GT(limit.GetMinRoundInterval(), 0s);
   for (int step = 0; step < 10; ++step) limit.Update(1ms, AdmissionLimit::kMinimum);
-  EXPECT_EQ(limit.GetMinRedistributionInterval(), 0s);
+  EXPECT_EQ(limit.GetMinRoundInterval(), 0s);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class AdmissionLimit {
   static constexpr size_t kMaximum = 20'000;
   static constexpr Duration kUpdateInterval = 100ms;
   static constexpr Duration kMaxLoopDelay = 20ms;
-  static constexpr Duration kOverloadRedistributionInterval = 2s;
+  static constexpr Duration kOverloadRoundInterval = 500ms;
 
   // `loop_delay` is how long ready work waits for the event loop.
   void Update(Duration loop_delay, size_t attempt_count) {
@@ -32,8 +32,8 @@ class AdmissionLimit {
   size_t limit() const { return limit_; }
 
   // Rate changes are half of all messages, and gain nothing while the links wait for the leader.
-  Duration GetMinRedistributionInterval() const {
-    return overloaded_update_count_ > 0 ? kOverloadRedistributionInterval : Duration::zero();
+  Duration GetMinRoundInterval() const {
+    return overloaded_update_count_ > 0 ? kOverloadRoundInterval : Duration::zero();
   }
 
  private:

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "planning/plan.h"
+#include "scheduling/link_ledger.h"
+
+namespace stripeline {
+
+// Names one transfer of a TransferScheduler. Never reused.
+using TransferId = uint64_t;
+
+// One flow of a plan and its rate.
+struct GrantedFlow {
+  Flow flow;
+  double rate = 0;  // Forward wire bytes per second. Zero holds the flow.
+  uint32_t frame_segments = 1;
+};
+
+// The flows and disk accesses of one plan. They advance together, at one *speed*: the fraction of
+// the plan per second.
+struct Transfer {
+  std::vector<Flow> flows;         // ListFlows() of the plan.
+  Grant grant;                     // One entry for each of `flows`.
+  std::vector<LinkDemand> demand;  // The links of the unreleased flows, then the disks.
+  size_t disk_count = 0;
+
+  std::span<const LinkDemand> disks() const { return std::span(demand).last(disk_count); }
+
+  std::vector<GrantedFlow> ListGrantedFlows() const {
+    std::vector<GrantedFlow> granted_flows;
+    granted_flows.reserve(flows.size());
+    for (size_t index = 0; index < flows.size(); ++index) {
+      granted_flows.push_back({.flow = flows[index],
+                               .rate = grant.flows[index].rate,
+                               .frame_segments = grant.flows[index].cost.frame_segments});
+    }
+    return granted_flows;
+  }
+};
+
+struct FlowRate {
+  uint32_t flow_index = 0;
+  double rate = 0;  // Forward wire bytes per second. Zero holds the flow.
+};
+
+// New rates for some flows of a transfer. Apply the changes of one transfer in order.
+struct RateChange {
+  TransferId transfer = 0;
+  std::vector<FlowRate> rates;
+  // The old rates stay charged, and the transfer gets no increase, until each decrease has been
+  // confirmed. If a sender does not confirm, fail the transfer.
+  bool is_decrease = false;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,372 @@
+#include "scheduling/transfer_scheduler.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "planning/flow_pace.h"
+
+namespace stripeline {
+namespace {
+
+// journal/scheduler-design.md has the measurements behind these constants.
+
+// At its target speed a transfer takes one in this many parts of its busiest link.
+constexpr double kTransfersPerLink = 3;
+// It takes more if its flows' allowances would otherwise exceed this part of its rates.
+constexpr double kMaxAllowanceFraction = 0.04;
+// A shorter transfer would lose too large a part of its grant to its start and end.
+constexpr Duration kMinTargetDuration = 1500ms;
+constexpr double kMaxOversubscription = 0.15;
+constexpr double kMinUnreservedFraction = 0.1;
+// Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
+constexpr double kMaxSpeedFactor = 8;
+// A flow takes at most this part of the unreserved rate of its path beyond what it needs.
+constexpr double kSurplusFraction = 0.1;
+
+constexpr double kRoundsPerTransfer = 40;
+constexpr Duration kMinRoundInterval = 25ms;
+constexpr Duration kMaxRoundInterval = 1s;
+// From the admission of a transfer until its nodes are ready to send.
+constexpr Duration kDispatchTime = 30ms;
+// A transfer that is late by this part of its time is no longer expected to end.
+constexpr double kOverdueFraction = 0.25;
+// A change costs messages, so it must move the transfer's end by this much for each flow.
+constexpr Duration kMinSavedTimePerFlow = 5ms;
+constexpr double kMaxIgnoredChange = 0.3;
+// A held transfer starts once this part of its solved speed is free.
+constexpr double kMinStartFraction = 0.4;
+// The weight of a transfer in the solver, relative to one of the next rank.
+constexpr double kRankWeight = 16;
+
+}  // namespace
+
+void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
+  remaining_fraction -= speed() * ToSeconds(now - std::exchange(progress_time, now));
+}
+
+double TransferScheduler::Entry::GetMinSpeedChange() const {
+  if (speed() == 0) return kMinStartFraction * solved_speed;
+  const double saved_s =
+      ToSeconds(kMinSavedTimePerFlow) * static_cast<double>(transfer.flows.size());
+  return speed() * std::min(kMaxIgnoredChange, saved_s * speed() / std::abs(remaining_fraction));
+}
+
+TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptions& options,
+                                     int concurrency_factor)
+    : topology_(&topology), ledger_(topology, options), concurrency_factor_(concurrency_factor) {
+  RefreshBudgets();
+}
+
+void TransferScheduler::RefreshBudgets() {
+  ledger_.RefreshBudgets();
+  unreserved_rates_.resize(topology_->link_id_limit());
+  remaining_bytes_.resize(topology_->link_id_limit());
+  next_round_time_ = now_;
+}
+
+void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
+  ledger_.SetCustomerLoad(link, rate);
+}
+
+Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
+  Transfer transfer{.flows = ListFlows(plan)};
+  transfer.grant = ledger_.CreateGrant(transfer.flows);
+  for (size_t index = 0; index < transfer.flows.size(); ++index) {
+    transfer.grant.flows[index].paced_bytes /= GetFlowTimeFraction(plan, transfer.flows[index]);
+  }
+  transfer.demand = ledger_.ComputeDemand(transfer.grant);
+  if (topology_->total_cap(LinkKind::kDisk) == 0) return transfer;
+  for (const auto& [link, bytes] : ComputeLinkBytes(plan, *topology_)) {
+    if (GetLinkKind(link) != LinkKind::kDisk || std::isinf(ledger_.GetBudget(link))) continue;
+    const auto disk_bytes = static_cast<float>(bytes);
+    transfer.demand.push_back({.link = link, .wire_bytes = disk_bytes, .paced_bytes = disk_bytes});
+    ++transfer.disk_count;
+  }
+  return transfer;
+}
+
+double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
+  double speed = 1 / ToSeconds(kMinTargetDuration);
+  for (const LinkDemand& entry : transfer.demand) {
+    const double budget = ledger_.GetBudget(entry.link);
+    const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
+                                             budget / kTransfersPerLink, budget);
+    speed = std::min(speed, (charge - entry.allowance_bytes) / entry.paced_bytes);
+  }
+  return std::max(speed, 0.0) / concurrency_factor_;
+}
+
+void TransferScheduler::BeginRound(TimePoint now) {
+  now_ = now;
+  ledger_.AdvanceTime(now);
+  double speed_sum = 0;
+  for (const auto& [id, entry] : entries_) {
+    entry->UpdateProgress(now);
+    RefreshDemand(*entry);
+    speed_sum += std::max(entry->speed(), entry->target_speed);
+  }
+  const double mean_duration_s = speed_sum > 0 ? static_cast<double>(size()) / speed_sum : 0;
+  const Duration interval = std::max(
+      kMinRoundInterval,
+      FromSeconds(std::min(mean_duration_s / kRoundsPerTransfer, ToSeconds(kMaxRoundInterval))));
+  next_round_time_ = now + std::max(interval, min_round_interval_);
+
+  std::ranges::fill(remaining_bytes_, 0);
+  const double lead_s = ToSeconds(interval + kDispatchTime);
+  for (const auto& [id, entry] : entries_) {
+    const double fraction = entry->remaining_fraction;
+    entry->is_ending = fraction < entry->speed() * lead_s && fraction > -kOverdueFraction &&
+                       entry->speed() > 0 && !HasOverloadedLink(*entry);
+    for (const LinkDemand& demand : entry->transfer.demand) {
+      remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
+    }
+  }
+  ComputeReservations(std::numeric_limits<int>::max());
+}
+
+void TransferScheduler::ComputeReservations(int max_rank) {
+  for (const LinkId link : topology_->links()) unreserved_rates_[link] = ledger_.GetBudget(link);
+  for (const auto& [id, entry] : entries_) {
+    if (!entry->is_ending && entry->rank <= max_rank) Reserve(*entry);
+  }
+}
+
+double TransferScheduler::GetMaxExcessRate(LinkId link) const {
+  return kMaxOversubscription * ledger_.GetBudget(link);
+}
+
+bool TransferScheduler::HasUnreservedRate(LinkId link) const {
+  return unreserved_rates_[link] > kMinUnreservedFraction * ledger_.GetBudget(link);
+}
+
+bool TransferScheduler::CanAdmit(const Transfer& transfer) const {
+  const double speed = GetTargetSpeed(transfer);
+  return speed > 0 && std::ranges::all_of(transfer.demand, [&](const LinkDemand& entry) {
+           return (speed * entry.paced_bytes) - unreserved_rates_[entry.link] <=
+                  GetMaxExcessRate(entry.link);
+         });
+}
+
+TransferId TransferScheduler::Add(Transfer transfer, int rank) {
+  const TransferId id = next_id_++;
+  Entry& entry = *(entries_[id] = std::make_unique<Entry>());
+  entry.id = id;
+  entry.rank = rank;
+  entry.target_speed = GetTargetSpeed(transfer);
+  entry.transfer = std::move(transfer);
+  entry.progress_time = now_;
+  Reserve(entry);
+  MarkChanged(entry);
+  return id;
+}
+
+void TransferScheduler::EndRound() {
+  std::vector<Entry*> entries;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry->is_ending && !entry->transfer.demand.empty()) entries.push_back(entry.get());
+  }
+  SolveSpeeds(entries, {});
+  // Transfers near their solved speed keep their rates, and the others share what is left.
+  std::vector<Entry*> changed_entries;
+  std::vector<Entry*> unchanged_entries;
+  for (Entry* entry : entries) {
+    const bool is_unchanged =
+        std::abs(entry->solved_speed - entry->speed()) < entry->GetMinSpeedChange() &&
+        !HasOverloadedLink(*entry);
+    if (is_unchanged) entry->solved_speed = entry->speed();
+    (is_unchanged ? unchanged_entries : changed_entries).push_back(entry);
+  }
+  SolveSpeeds(changed_entries, unchanged_entries);
+  LowerRates(entries);
+  pending_increases_.clear();
+  for (Entry* entry : entries) {
+    if (entry->NeedsIncrease()) pending_increases_.push_back({entry->id});
+    if (entry->announced_rates.empty()) RaiseFlowsOnIdleLinks(*entry);
+  }
+}
+
+std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
+  now_ = now;
+  std::erase_if(pending_increases_, [&](PendingIncrease& pending) {
+    if (pending.link != kNoLink && ledger_.GetFreeRate(pending.link) < pending.rate) return false;
+    Entry* entry = FindEntry(pending.id);
+    return entry == nullptr ||
+           (!entry->is_decreased && entry->unconfirmed_count == 0 && RaiseSpeed(*entry, pending));
+  });
+
+  std::vector<RateChange> changes;
+  for (const TransferId id : std::exchange(changed_ids_, {})) {
+    Entry* entry = FindEntry(id);
+    if (entry == nullptr) continue;
+    entry->is_changed = false;
+    const std::vector<FlowGrant>& flows = entry->transfer.grant.flows;
+    const bool is_new = entry->announced_rates.empty();
+    entry->announced_rates.resize(flows.size());
+    RateChange change{.transfer = id, .is_decrease = std::exchange(entry->is_decreased, false)};
+    for (uint32_t index = 0; index < flows.size(); ++index) {
+      const double rate = flows[index].rate;
+      if (std::exchange(entry->announced_rates[index], rate) == rate) continue;
+      if (!flows[index].is_released) change.rates.push_back({.flow_index = index, .rate = rate});
+    }
+    if (is_new || change.rates.empty()) continue;
+    if (change.is_decrease) ++entry->unconfirmed_count;
+    changes.push_back(std::move(change));
+  }
+  return changes;
+}
+
+void TransferScheduler::ReleaseFlow(TransferId id, size_t flow_index) {
+  Entry* entry = FindEntry(id);
+  if (entry == nullptr) return;
+  ledger_.ReleaseFlow(entry->transfer.grant, flow_index);
+  entry->has_stale_demand = true;
+}
+
+void TransferScheduler::Remove(TransferId id) {
+  if (const auto entry = entries_.extract(id)) ledger_.Release(entry.mapped()->transfer.grant);
+}
+
+void TransferScheduler::ConfirmDecrease(TransferId id) {
+  Entry* entry = FindEntry(id);
+  if (entry != nullptr && --entry->unconfirmed_count == 0 && !entry->is_decreased) {
+    ledger_.ConfirmDecrease(entry->transfer.grant);
+  }
+}
+
+const Transfer* TransferScheduler::Find(TransferId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : &entry->second->transfer;
+}
+
+TransferScheduler::Entry* TransferScheduler::FindEntry(TransferId id) {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second.get();
+}
+
+// The disks are busy until the last flow has ended.
+void TransferScheduler::RefreshDemand(Entry& entry) {
+  if (!std::exchange(entry.has_stale_demand, false)) return;
+  Transfer& transfer = entry.transfer;
+  std::vector<LinkDemand> demand = ledger_.ComputeDemand(transfer.grant);
+  if (demand.empty()) transfer.disk_count = 0;
+  demand.insert(demand.end(), transfer.disks().begin(), transfer.disks().end());
+  transfer.demand = std::move(demand);
+}
+
+void TransferScheduler::Reserve(const Entry& entry) {
+  for (const LinkDemand& demand : entry.transfer.demand) {
+    unreserved_rates_[demand.link] -=
+        (entry.target_speed * demand.paced_bytes) + demand.allowance_bytes;
+  }
+}
+
+bool TransferScheduler::HasOverloadedLink(const Entry& entry) const {
+  return std::ranges::any_of(entry.transfer.demand, [this](const LinkDemand& demand) {
+    return ledger_.IsOverloaded(demand.link);
+  });
+}
+
+void TransferScheduler::SolveSpeeds(std::span<Entry* const> entries,
+                                    std::span<Entry* const> unchanged_entries) {
+  std::vector<int> ranks;
+  for (const Entry* entry : entries) {
+    if (std::ranges::count(ranks, entry->rank) == 0) ranks.push_back(entry->rank);
+  }
+  std::vector<SpeedRequest> requests;
+  requests.reserve(entries.size());
+  for (Entry* entry : entries) {
+    entry->target_speed = GetTargetSpeed(entry->transfer);
+    const auto lower_rank_count =
+        std::ranges::count_if(ranks, [&](int rank) { return rank > entry->rank; });
+    requests.push_back({.demand = entry->transfer.demand,
+                        .weight = std::pow(kRankWeight, lower_rank_count),
+                        .max_speed = kMaxSpeedFactor * entry->target_speed});
+  }
+  for (const Entry* entry : unchanged_entries) {
+    requests.push_back({.demand = entry->transfer.demand, .max_speed = entry->speed()});
+  }
+  const std::vector<double> speeds = solver_.Solve(ledger_, requests);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index]->solved_speed = speeds[index];
+  }
+}
+
+// Lowers a flow to its solved rate only if a link on its path would otherwise exceed its budget
+// once the useful increases are made. The largest decreases come first.
+void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
+  excess_rates_.resize(topology_->link_id_limit());
+  for (const LinkId link : topology_->links()) excess_rates_[link] = -ledger_.GetFreeRate(link);
+  const auto add_excess = [&](const FlowGrant& flow, double old_rate, double new_rate) {
+    if (new_rate == old_rate) return;
+    const double count_change = (new_rate > 0 ? 1 : 0) - (old_rate > 0 ? 1 : 0);
+    ledger_.VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+      excess_rates_[link] += (ratio * (new_rate - old_rate)) + (count_change * allowance);
+    });
+  };
+  for (const auto& [id, entry] : entries_) {
+    const bool is_raised = !entry->is_ending && entry->NeedsIncrease();
+    const double speed = is_raised ? entry->solved_speed : 0;
+    for (const FlowGrant& flow : entry->transfer.grant.flows) {
+      const double rate = std::max(flow.rate, speed * flow.paced_bytes);
+      add_excess(flow, flow.charged_rate, entry->is_ending || flow.is_released ? 0 : rate);
+    }
+  }
+  std::ranges::sort(entries, {}, [](const Entry* entry) {
+    return std::pair(entry->speed() > 0 ? entry->solved_speed / entry->speed() : 0, entry->id);
+  });
+  for (Entry* entry : entries) {
+    Grant& grant = entry->transfer.grant;
+    for (FlowGrant& flow : grant.flows) {
+      const double rate = entry->solved_speed * flow.paced_bytes;
+      if (flow.rate <= rate) continue;
+      bool is_needed = false;
+      ledger_.VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
+        // Acknowledgements are too small a part of a link to slow their flow for.
+        is_needed |= excess_rates_[link] > 0 && (ratio >= 1 || ledger_.IsOverloaded(link));
+      });
+      if (!is_needed) continue;
+      add_excess(flow, std::exchange(flow.rate, rate), rate);
+      grant.speed = std::min(grant.speed, entry->solved_speed);
+      entry->is_decreased = true;
+      MarkChanged(*entry);
+    }
+  }
+}
+
+// Returns whether no further increase is useful. Otherwise records the link that blocks it.
+bool TransferScheduler::RaiseSpeed(Entry& entry, PendingIncrease& pending) {
+  entry.UpdateProgress(now_);
+  Grant& grant = entry.transfer.grant;
+  if (!entry.NeedsIncrease()) return true;
+  const LinkLedger::Reach reach = ledger_.GetReachableSpeed(grant, entry.solved_speed);
+  if (reach.speed > entry.speed() + entry.GetMinSpeedChange()) {
+    ledger_.RaiseSpeed(grant, reach.speed);
+    MarkChanged(entry);
+  }
+  if (reach.link == kNoLink) return true;
+  pending.link = reach.link;
+  pending.rate = std::nextafter(ledger_.GetFreeRate(reach.link), kUnlimitedRate);
+  return false;
+}
+
+// A flow within a rack starts at once and with a surplus if its links are idle. That fills its
+// chain while the other flows are still held, and later increases need no message for it.
+void TransferScheduler::RaiseFlowsOnIdleLinks(Entry& entry) {
+  if (entry.solved_speed == 0) return;
+  for (FlowGrant& flow : entry.transfer.grant.flows) {
+    if (topology_->rack_of(flow.source) != topology_->rack_of(flow.destination)) continue;
+    const double target_rate = entry.target_speed * flow.paced_bytes;
+    const double spare_rate = ledger_.GetFreePathRate(flow) - target_rate;
+    if (spare_rate <= 0) continue;
+    ledger_.RaiseFlowRate(flow, std::min(target_rate + (kSurplusFraction * spare_rate),
+                                         kMaxSpeedFactor * target_rate));
+  }
+}
+
+void TransferScheduler::MarkChanged(Entry& entry) {
+  if (!std::exchange(entry.is_changed, true)) changed_ids_.push_back(entry.id);
+}
+
+}  // namespace stripeline

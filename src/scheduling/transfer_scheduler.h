@@ -1,0 +1,140 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "scheduling/link_ledger.h"
+#include "scheduling/speed_solver.h"
+#include "scheduling/transfer.h"
+
+namespace stripeline {
+
+// Shares the links and disks of one traffic class among the transfers of archival, repair and
+// compaction. See docs/scheduling.md. The owner works in rounds:
+//
+//   if (now >= next_round_time()) { BeginRound(now); Add() the transfers that fit; EndRound(); }
+//   Poll(now), and send the rates that it returns.
+//
+// Does no I/O and reads no clock. Not thread-safe. Calls for an unknown transfer are ignored.
+class TransferScheduler {
+ public:
+  // `topology` must outlive the scheduler. `concurrency_factor` divides every target speed.
+  TransferScheduler(const Topology& topology, const LedgerOptions& options,
+                    int concurrency_factor = 1);
+  TransferScheduler(const TransferScheduler&) = delete;
+  TransferScheduler& operator=(const TransferScheduler&) = delete;
+
+  // Call after links were added or shares changed.
+  void RefreshBudgets();
+  void SetCustomerLoad(LinkId link, double rate);
+
+  Transfer CreateTransfer(const Plan& plan);
+  // Returns the speed at which `transfer` takes a fair part of its busiest link, or zero if a
+  // budget is too low for it.
+  double GetTargetSpeed(const Transfer& transfer) const;
+
+  TimePoint next_round_time() const { return next_round_time_; }
+  // Makes rounds, and with them rate changes, less frequent than they would be.
+  void SetMinRoundInterval(Duration interval) { min_round_interval_ = interval; }
+  // Computes the reservations of all ranks.
+  void BeginRound(TimePoint now);
+  // Reserves the target rates of the transfers up to `max_rank` that will outlast this round.
+  void ComputeReservations(int max_rank);
+  // Negative if `link` is oversubscribed.
+  double GetUnreservedRate(LinkId link) const { return unreserved_rates_[link]; }
+  // Returns how far the reservations may exceed the budget; the solver then slows the transfers.
+  double GetMaxExcessRate(LinkId link) const;
+  // Returns whether so much of `link` is unreserved that it is worth looking for a transfer.
+  bool HasUnreservedRate(LinkId link) const;
+  // Returns whether the reservations leave room for `transfer` at its target speed.
+  bool CanAdmit(const Transfer& transfer) const;
+  // A transfer of a lower `rank` is more urgent, and gets most of each link that they share.
+  TransferId Add(Transfer transfer, int rank = 0);
+  // Solves for new speeds, and lowers the flows whose capacity others need.
+  void EndRound();
+
+  // Raises speeds as far as capacity has become free. Returns the changes since the last call,
+  // except for transfers that were added since: Find() has their first rates.
+  std::vector<RateChange> Poll(TimePoint now);
+
+  // Frees the capacity of one flow. Call only once the sender can no longer transmit: its task has
+  // returned, its cancellation is acknowledged, or its lease and sockets have expired.
+  void ReleaseFlow(TransferId id, size_t flow_index);
+  // The same for all flows. Ends the transfer.
+  void Remove(TransferId id);
+  // Every sender has applied one RateChange with is_decrease.
+  void ConfirmDecrease(TransferId id);
+
+  // Returns null if the transfer has ended.
+  const Transfer* Find(TransferId id) const;
+  size_t size() const { return entries_.size(); }
+  // The wire bytes that the transfers have yet to put on each link, as of BeginRound().
+  std::span<const double> remaining_bytes() const { return remaining_bytes_; }
+  const LinkLedger& ledger() const { return ledger_; }
+
+ private:
+  struct Entry {
+    TransferId id = 0;
+    Transfer transfer;
+    int rank = 0;
+    double target_speed = 0;
+    double solved_speed = 0;
+    // The fraction that is left at `progress_time` if flows reach their rates. Negative once the
+    // transfer is late.
+    double remaining_fraction = 1;
+    TimePoint progress_time;
+    // Expected to end before the next round. Its links are planned for its successors.
+    bool is_ending = false;
+    bool has_stale_demand = false;
+    std::vector<double> announced_rates;  // Empty until the first Poll().
+    bool is_changed = false;
+    bool is_decreased = false;
+    int unconfirmed_count = 0;
+
+    double speed() const { return transfer.grant.speed; }
+    void UpdateProgress(TimePoint now);
+    // Returns the smallest change of speed that is worth its messages.
+    double GetMinSpeedChange() const;
+    bool NeedsIncrease() const { return solved_speed > speed() + GetMinSpeedChange(); }
+  };
+
+  // A transfer below its solved speed. It waits until `link` has `rate` free.
+  struct PendingIncrease {
+    TransferId id = 0;
+    LinkId link = kNoLink;
+    double rate = 0;
+  };
+
+  Entry* FindEntry(TransferId id);
+  void RefreshDemand(Entry& entry);
+  void Reserve(const Entry& entry);
+  bool HasOverloadedLink(const Entry& entry) const;
+  void SolveSpeeds(std::span<Entry* const> entries, std::span<Entry* const> unchanged_entries);
+  void LowerRates(std::vector<Entry*> entries);
+  bool RaiseSpeed(Entry& entry, PendingIncrease& pending);
+  void RaiseFlowsOnIdleLinks(Entry& entry);
+  void MarkChanged(Entry& entry);
+
+  const Topology* topology_;
+  LinkLedger ledger_;
+  SpeedSolver solver_;
+  int concurrency_factor_;
+  absl::btree_map<TransferId, std::unique_ptr<Entry>> entries_;
+  TransferId next_id_ = 1;
+  std::vector<PendingIncrease> pending_increases_;
+  std::vector<TransferId> changed_ids_;
+  // By LinkId.
+  std::vector<double> unreserved_rates_;
+  std::vector<double> remaining_bytes_;
+  std::vector<double> excess_rates_;  // Scratch space of LowerRates().
+  Duration min_round_interval_{};
+  TimePoint now_;
+  TimePoint next_round_time_;
+};
+
+}  // namespace stripeline
