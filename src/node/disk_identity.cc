@@ -92,10 +92,12 @@ absl::StatusOr<proto::FoundDisk> IdentifyDisk(const fs::path& path) {
 absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
   const fs::path path = fs::path(disk.path()) / kFileName;
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  std::string buffer;
-  ASSIGN_OR_RETURN(const std::span<char> text, file.ReadRange(0, kMaxFileBytes, buffer));
-  ASSIGN_OR_RETURN(const TomlTable table,
-                   TomlTable::Parse({text.data(), text.size()}, path.string()));
+  std::string text;
+  RETURN_IF_ERROR(file.ReadRange(0, kMaxFileBytes, [&](std::string_view part) {
+    text.append(part);
+    return absl::OkStatus();
+  }));
+  ASSIGN_OR_RETURN(const TomlTable table, TomlTable::Parse(text, path.string()));
   proto::FoundDisk current;
   RETURN_IF_ERROR(ReadIdentity(table, current));
   if (current.disk_id() == disk.disk_id()) return absl::OkStatus();

@@ -1,5 +1,6 @@
 #include "store/disk_queue.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -7,8 +8,12 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <cstdlib>
+#include <cstring>
 #include <memory>
 #include <utility>
+
+#include "base/file_descriptor.h"
 
 namespace stripeline {
 namespace {
@@ -41,6 +46,15 @@ constexpr int kMaxFailedReadCount = 16;
 
 thread_local DiskQueue* current_queue = nullptr;
 thread_local IoClass current_class = IoClass::kControl;
+
+// Returns how long the calling thread has waited for a CPU in all, or 0 if the kernel does not say.
+Duration GetCpuWait() {
+  thread_local const FileDescriptor file(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> text{};
+  if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  const char* second_field = std::strchr(text.data(), ' ');
+  return std::chrono::nanoseconds(second_field ? std::strtoll(second_field, nullptr, 10) : 0);
+}
 
 }  // namespace
 
@@ -130,7 +144,11 @@ absl::Status DiskQueue::RunRequest(DiskRequest request, absl::FunctionRef<absl::
   if (current_queue == nullptr) return call();
   request.io_class = current_class;
   current_queue->StartRequest(request);
+  // Background threads have a low CPU priority.
+  const bool may_wait = IsBackground(current_class) && request.operation != DiskOperation::kLookup;
+  const Duration earlier_cpu_wait = may_wait ? GetCpuWait() : Duration::zero();
   absl::Status status = call();
+  if (may_wait) request.cpu_wait = GetCpuWait() - earlier_cpu_wait;
   current_queue->FinishRequest(request, status);
   return status;
 }
@@ -139,7 +157,9 @@ DiskSpeed DiskQueue::GetCurrentSpeed() {
   return current_queue == nullptr ? DiskSpeed{} : current_queue->GetSpeed();
 }
 
-bool DiskQueue::IsQueueThread() { return current_queue != nullptr; }
+std::optional<IoClass> DiskQueue::GetCurrentClass() {
+  return current_queue == nullptr ? std::nullopt : std::optional(current_class);
+}
 
 void DiskQueue::StartRequest(DiskRequest& request) {
   std::unique_lock lock(mutex_);

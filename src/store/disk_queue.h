@@ -74,7 +74,7 @@ class DiskQueue {
   static absl::Status RunRequest(DiskRequest request, absl::FunctionRef<absl::Status()> call);
   // Returns the speed of the calling thread's disk; unknown on any other thread.
   static DiskSpeed GetCurrentSpeed();
-  static bool IsQueueThread();
+  static std::optional<IoClass> GetCurrentClass();
 
  private:
   struct Job {

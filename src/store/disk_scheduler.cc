@@ -8,6 +8,9 @@ namespace {
 // Archival may be ahead of its share by what it earns in this time: 6% of a 5 s window.
 constexpr Duration kShareBurstTime = 300ms;
 
+// A disk that has had no customer read for this long needs no backoff.
+constexpr Duration kReadIdleTime = 5s;
+
 // The floor: a class is overdue after this many times the length of its request. By IoClass.
 constexpr std::array<int, kIoClassCount> kMaxWaitFactors = {0, 0, 2, 4, 10, 20};
 
@@ -31,6 +34,7 @@ void DiskScheduler::Add(DiskRequest& request, TimePoint now) {
 TimePoint DiskScheduler::GetStartTime(const DiskRequest& request, TimePoint now) const {
   if (IsNeverDelayed(request)) return now;
   if (const TimePoint share_time = GetShareTime(request); now < share_time) return share_time;
+  if (IsBackground(request.io_class) && now < backoff_end_time_) return backoff_end_time_;
   if (const TimePoint overdue_time = GetOverdueTime(request); now < overdue_time) {
     return IsOccupied(IoClass::kControl) || MustYield(request, now) ? overdue_time : now;
   }
@@ -59,7 +63,7 @@ bool DiskScheduler::IsOccupied(IoClass highest_class) const {
 
 bool DiskScheduler::MustYield(const DiskRequest& request, TimePoint now) const {
   // Without seeks there is nothing to gain from idling the disk for a job of a higher class.
-  if (speed().access_time >= kMaxOverlapTime) {
+  if (speed().has_seeks()) {
     for (const IoClass other : {IoClass::kRepair, IoClass::kArchival}) {
       if (other < request.io_class && GetState(other).job_count > 0) return true;
     }
@@ -68,6 +72,7 @@ bool DiskScheduler::MustYield(const DiskRequest& request, TimePoint now) const {
   for (const DiskRequest* other : waiting_) {
     is_earlier &= other != &request;
     if (other == &request || now < GetShareTime(*other)) continue;
+    if (IsBackground(other->io_class) && now < backoff_end_time_) continue;
     if (other->io_class < request.io_class || GetOverdueTime(*other) <= now ||
         (is_earlier && other->io_class == request.io_class)) {
       return true;
@@ -89,6 +94,10 @@ void DiskScheduler::Start(DiskRequest& request, TimePoint now) {
     head_descriptor_ = request.descriptor;
     head_offset_ = request.offset + request.bytes;
     GetState(request.io_class).last_start_time = now;
+    if (IsBackground(request.io_class) &&
+        now < GetState(IoClass::kCustomerRead).last_start_time + kReadIdleTime) {
+      backoff_end_time_ = now + backoff_.GetInterval(request.bytes, request.is_sequential, now);
+    }
   }
   in_flight_.push_back(&request);
 }
@@ -99,11 +108,14 @@ void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimeP
   // Overlapping requests share the time, so the classes never add up to more than has passed.
   GetState(request.io_class).busy_time += now - std::max(request.start_time, last_finish_time_);
   last_finish_time_ = now;
-  const Duration time = now - request.start_time;
+  const Duration time = std::max(now - request.start_time - request.cpu_wait, Duration::zero());
   if (request.io_class == IoClass::kArchival) ChargeArchival(request, time);
+  if (!has_succeeded || request.operation >= DiskOperation::kWrite) return;
   const bool is_uncached = request.operation == DiskOperation::kUncachedRead;
-  if (has_succeeded && request.started_on_idle_disk &&
-      (is_uncached || request.operation == DiskOperation::kRead)) {
+  if (is_uncached && speed().bytes_per_s > 0) {
+    backoff_.RecordRead(speed().EstimateTime(request.bytes, /*is_sequential=*/false), time, now);
+  }
+  if (request.started_on_idle_disk) {
     meter_.RecordRead(request.bytes, request.is_sequential, is_uncached, time);
   }
 }
@@ -122,7 +134,7 @@ void DiskScheduler::ChargeArchival(const DiskRequest& request, Duration time) {
 }
 
 Duration DiskScheduler::EstimateReadWait(TimePoint now) const {
-  if (speed().access_time < kMaxOverlapTime) return {};
+  if (!speed().has_seeks()) return {};
   Duration work{};
   Duration elapsed{};
   size_t queued_read_count = GetState(IoClass::kCustomerRead).job_count;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "store/disk_backoff.h"
 #include "store/disk_speed.h"
 
 namespace stripeline {
@@ -39,6 +40,8 @@ struct DiskRequest {
   int descriptor = -1;
   uint64_t offset = 0;
   uint64_t bytes = 0;
+  // How long the thread waited for a CPU between Start and Finish, which is not the disk's time.
+  Duration cpu_wait{};
 
   // Set by the scheduler.
   TimePoint arrival_time;
@@ -51,7 +54,8 @@ struct DiskRequest {
 // Decides when each request to one disk starts, by disk time. Reads start at once. Any other
 // request starts when the disk has almost nothing in flight and no higher class is waiting, or when
 // its class has waited so long that it would fall below its floor. Archival also stays within its
-// share. See docs/disk-queue.md.
+// share, and background work backs off from a disk that stalls while customers read. See
+// docs/disk-queue.md.
 //
 // Does no I/O and never reads the clock. A request must stay in place from Add to Finish.
 class DiskScheduler {
@@ -98,6 +102,8 @@ class DiskScheduler {
   void ChargeArchival(const DiskRequest& request, Duration time);
 
   DiskSpeedMeter meter_;
+  DiskBackoff backoff_;
+  TimePoint backoff_end_time_;
   const double archival_share_;
   std::array<ClassState, kIoClassCount> classes_;
   std::vector<const DiskRequest*> waiting_;    // In order of arrival.

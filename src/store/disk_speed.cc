@@ -9,14 +9,14 @@
 namespace stripeline {
 namespace {
 
-// A request transfers for as long as an access takes, but not for less than this.
-constexpr Duration kMinTransferTime = 1ms;
 constexpr uint64_t kMinRequestBytes = 64 * kKiB;
-constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
+constexpr uint64_t kUnknownDiskRequestBytes = 256 * kKiB;
 // A run transfers for this many access times.
 constexpr int kAccessTimesPerRun = 8;
 constexpr uint64_t kMinRunBytes = 512 * kKiB;
 constexpr uint64_t kMaxRunBytes = 16 * kMiB;
+// With its checksums, this much payload is one request.
+constexpr uint64_t kFlashRunBytes = kMaxDiskRequestBytes - (32 * kKiB);
 
 constexpr size_t kMinSampleCount = 3;
 constexpr size_t kMaxSampleCount = 15;
@@ -35,12 +35,14 @@ Duration DiskSpeed::EstimateTime(uint64_t bytes, bool is_sequential) const {
 }
 
 uint64_t DiskSpeed::GetRequestBytes() const {
-  if (bytes_per_s == 0) return kMinRunBytes;
-  return GetTransferredBytes(bytes_per_s, std::max(access_time, kMinTransferTime), kMinRequestBytes,
-                             kMaxRequestBytes);
+  if (bytes_per_s == 0) return kUnknownDiskRequestBytes;
+  // Flash serves reads beside a long request, and a virtual disk limits the number of requests.
+  if (!has_seeks()) return kMaxDiskRequestBytes;
+  return GetTransferredBytes(bytes_per_s, access_time, kMinRequestBytes, kMaxDiskRequestBytes);
 }
 
 uint64_t DiskSpeed::GetRunBytes() const {
+  if (bytes_per_s > 0 && !has_seeks()) return kFlashRunBytes;
   return GetTransferredBytes(bytes_per_s, kAccessTimesPerRun * access_time, kMinRunBytes,
                              kMaxRunBytes);
 }
@@ -75,10 +77,13 @@ void DiskSpeedMeter::RecordRead(uint64_t bytes, bool is_sequential, bool is_unca
   if (!is_uncached) return;
   if (is_sequential) {
     rates_.Add(static_cast<double>(bytes) / ToSeconds(time));
-    speed_.bytes_per_s = rates_.GetMedian().value_or(0);
   } else if (bytes < kMinRequestBytes) {
     access_seconds_.Add(ToSeconds(time));
-    speed_.access_time = FromSeconds(access_seconds_.GetMedian().value_or(0));
+  }
+  const std::optional<double> access_seconds = access_seconds_.GetMedian();
+  const std::optional<double> rate = rates_.GetMedian();
+  if (access_seconds && rate) {
+    speed_ = {.access_time = FromSeconds(*access_seconds), .bytes_per_s = *rate};
   }
 }
 

@@ -5,8 +5,11 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "base/units.h"
 
 namespace stripeline {
+
+inline constexpr uint64_t kMaxDiskRequestBytes = 4 * kMiB;
 
 // A request takes `access_time`, unless it continues the previous one, plus its bytes at
 // `bytes_per_s`. Both are zero if the speed is unknown.
@@ -14,6 +17,7 @@ struct DiskSpeed {
   Duration access_time{};
   double bytes_per_s = 0;
 
+  bool has_seeks() const { return access_time >= 2ms; }
   Duration EstimateTime(uint64_t bytes, bool is_sequential) const;
 
   // The most that one system call transfers, and so what a customer read may have to wait for.

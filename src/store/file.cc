@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "base/saturating.h"
 #include "base/units.h"
 #include "store/disk_queue.h"
 
@@ -21,8 +23,9 @@ namespace fs = std::filesystem;
 
 // The alignment of O_DIRECT, and of what the kernel writes back.
 constexpr uint64_t kPageBytes = 4096;
-// An uncached read begins with a request of this size. It pays for the access, so a customer read
-// waits for an access or a transfer but not for both, and the two can be measured apart.
+// On a hard disk, an uncached read begins with a request of this size. It pays for the access, so a
+// customer read waits for an access or a transfer but not for both. On other disks only the first
+// read of a file does, so that the two can be measured apart.
 constexpr uint64_t kSeekRequestBytes = 16 * kKiB;
 // A shorter write is left to the next sync.
 constexpr uint64_t kMinWritebackBytes = 256 * kKiB;
@@ -58,6 +61,26 @@ absl::Status RunCall(DiskOperation operation, const char* name, const fs::path& 
   });
 }
 
+// Returns the calling thread's buffer for uncached reads, or an empty one if memory is exhausted.
+// It is in huge pages, since the kernel splits a request that has too many separate pages.
+std::span<char> GetTransferBuffer() {
+  static constexpr size_t kHugePageBytes = 2 * kMiB;
+  static constexpr size_t kMappedBytes = kMaxDiskRequestBytes + kHugePageBytes;
+  thread_local std::unique_ptr<void, void (*)(void*)> mapping(
+      nullptr, [](void* address) { munmap(address, kMappedBytes); });
+  if (!mapping) {
+    void* address =
+        mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) return {};
+    madvise(address, kMappedBytes, MADV_HUGEPAGE);
+    mapping.reset(address);
+  }
+  void* address = mapping.get();
+  size_t size = kMappedBytes;
+  return {static_cast<char*>(std::align(kHugePageBytes, kMaxDiskRequestBytes, address, size)),
+          kMaxDiskRequestBytes};
+}
+
 }  // namespace
 
 absl::StatusOr<File> File::Open(fs::path path, int flags) {
@@ -73,71 +96,78 @@ absl::StatusOr<File> File::Open(fs::path path, int flags) {
   return file;
 }
 
-void File::BypassPageCache() {
-  const bool is_direct = fcntl(descriptor(), F_SETFL, O_DIRECT) == 0;
-  cache_mode_ = is_direct ? CacheMode::kDirect : CacheMode::kEvicted;
+void File::SetCachePolicy(CachePolicy policy) {
+  // Only a file's owner may set O_NOATIME, and not every file system has O_DIRECT.
+  const int flags = fcntl(descriptor(), F_SETFL, O_NOATIME) == 0 ? O_NOATIME : 0;
+  if (policy == CachePolicy::kBypass) {
+    const bool is_direct = fcntl(descriptor(), F_SETFL, flags | O_DIRECT) == 0;
+    cache_mode_ = is_direct ? CacheMode::kDirect : CacheMode::kEvicted;
+  }
+  if (cache_mode_ != CacheMode::kDirect) posix_fadvise(descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
 
-absl::StatusOr<std::span<char>> File::ReadRange(uint64_t offset, uint64_t length,
-                                                std::string& buffer) const {
+absl::Status File::ReadRange(uint64_t offset, uint64_t length,
+                             absl::FunctionRef<absl::Status(std::string_view)> consume) const {
   if (cache_mode_ == CacheMode::kCached) {
-    buffer.resize(length);
-    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(offset, buffer));
-    return std::span(buffer).first(count);
+    // NOLINTNEXTLINE(modernize-avoid-c-arrays): a container would fill the bytes first.
+    const auto buffer = std::make_unique_for_overwrite<char[]>(length);
+    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(offset, {buffer.get(), length}));
+    return consume({buffer.get(), count});
   }
-  const uint64_t begin = AlignDownToPage(offset);
-  const uint64_t size = AlignUpToPage(offset + length) - begin;
-  buffer.resize(size + kPageBytes);
-  const auto address = reinterpret_cast<uintptr_t>(buffer.data());
-  const std::span<char> pages = std::span(buffer).subspan(AlignUpToPage(address) - address, size);
+  const std::span<char> buffer = GetTransferBuffer();
+  if (buffer.empty()) return MakeFileError("mmap a buffer for", path_);
+  const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
+  const uint64_t end = offset + length;
+  uint64_t max_size =
+      offset == 0 || speed.has_seeks() ? kSeekRequestBytes : speed.GetRequestBytes();
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
-  ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(begin, pages));
+  for (uint64_t position = AlignDownToPage(offset); position < end;) {
+    const uint64_t size = std::min(max_size, AlignUpToPage(end) - position);
+    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(position, buffer.first(size)));
+    std::string_view part(buffer.data(), std::min(count, end - position));
+    part.remove_prefix(std::min<uint64_t>(SubtractSaturating(offset, position), part.size()));
+    RETURN_IF_ERROR(consume(part));
+    // A short read also ends before a bad sector, which the caller then finds as a truncation.
+    if (count < size) break;
+    position += size;
+    max_size = speed.GetRequestBytes();
+  }
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
-  const uint64_t skipped = std::min(offset - begin, count);
-  return pages.subspan(skipped, std::min(length, count - skipped));
+  return absl::OkStatus();
 }
 
 absl::Status File::ReadAt(uint64_t offset, std::span<char> buffer) const {
-  std::string pages;
-  ASSIGN_OR_RETURN(const std::span<char> bytes, ReadRange(offset, buffer.size(), pages));
-  if (bytes.size() < buffer.size()) {
-    return absl::DataLossError(absl::StrFormat("pread %s: unexpected end of file: offset=%d",
-                                               path_.string(), offset + bytes.size()));
-  }
-  std::ranges::copy(bytes, buffer.begin());
-  return absl::OkStatus();
+  uint64_t count = 0;
+  RETURN_IF_ERROR(ReadRange(offset, buffer.size(), [&](std::string_view part) {
+    count += part.copy(buffer.data() + count, part.size());
+    return absl::OkStatus();
+  }));
+  if (count == buffer.size()) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat("pread %s: unexpected end of file: offset=%d",
+                                             path_.string(), offset + count));
 }
 
 absl::StatusOr<uint64_t> File::ReadUpTo(uint64_t offset, std::span<char> buffer) const {
   const bool is_cached = cache_mode_ == CacheMode::kCached;
-  const uint64_t request_bytes = is_cached ? 0 : DiskQueue::GetCurrentSpeed().GetRequestBytes();
-  uint64_t total = 0;
-  for (bool is_at_end = false; total < buffer.size() && !is_at_end;) {
-    uint64_t size = buffer.size() - total;
-    if (!is_cached) size = std::min(size, total == 0 ? kSeekRequestBytes : request_bytes);
-    const DiskRequest request{
-        .operation = is_cached ? DiskOperation::kRead : DiskOperation::kUncachedRead,
-        .descriptor = descriptor(),
-        .offset = offset + total,
-        .bytes = size};
-    RETURN_IF_ERROR(DiskQueue::RunRequest(request, [&] {
-      const ssize_t count =
-          pread(descriptor(), &buffer[total], size, static_cast<off_t>(request.offset));
-      if (count < 0) return MakeFileError("pread", path_);
-      total += count;
-      // A short read also ends before a bad sector, which the caller then finds as a truncation.
-      is_at_end = std::cmp_less(count, size);
-      return absl::OkStatus();
-    }));
-  }
-  return total;
+  const DiskRequest request{
+      .operation = is_cached ? DiskOperation::kRead : DiskOperation::kUncachedRead,
+      .descriptor = descriptor(),
+      .offset = offset,
+      .bytes = buffer.size()};
+  ssize_t count = 0;
+  RETURN_IF_ERROR(DiskQueue::RunRequest(request, [&] {
+    count = pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    return count < 0 ? MakeFileError("pread", path_) : absl::OkStatus();
+  }));
+  return count;
 }
 
 absl::Status File::WriteAt(uint64_t offset, std::string_view bytes) const {
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
-  const bool needs_writeback = bytes.size() >= kMinWritebackBytes && DiskQueue::IsQueueThread();
-  // A hard disk must have finished before the request ends, or the queue would take it for idle.
-  const bool must_wait = speed.access_time >= DiskScheduler::kMaxOverlapTime;
+  const std::optional<IoClass> io_class = DiskQueue::GetCurrentClass();
+  const bool needs_writeback = bytes.size() >= kMinWritebackBytes && io_class;
+  // The disk must have finished before the request ends, or the queue would take it for idle.
+  const bool must_wait = speed.has_seeks() || (io_class && IsBackground(*io_class));
   const unsigned flags = SYNC_FILE_RANGE_WRITE | (must_wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
   while (!bytes.empty()) {
     const DiskRequest request{

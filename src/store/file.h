@@ -7,6 +7,7 @@
 // descriptors or memory Unavailable. Every other error is DataLoss, because file systems report
 // damage under many numbers, such as EIO, EUCLEAN, EBADMSG and ELOOP.
 
+#include <absl/functional/function_ref.h>
 #include <sys/statvfs.h>
 
 #include <cstdint>
@@ -22,18 +23,22 @@
 
 namespace stripeline {
 
+enum class CachePolicy : uint8_t { kUse, kBypass };
+
 // An open file or directory. Const calls may run concurrently.
 class File {
  public:
   // `flags` are those of open(2). A new file is readable by its owner only.
   static absl::StatusOr<File> Open(std::filesystem::path path, int flags);
 
-  // Makes ReadRange read the disk, and leave nothing in the page cache.
-  void BypassPageCache();
+  // After this, a read fetches only its range and does not update the access time. With kBypass it
+  // reads the disk and leaves nothing in the page cache.
+  void SetCachePolicy(CachePolicy policy);
 
-  // Returns the range, cut at the end of the file, as a part of `buffer`.
-  absl::StatusOr<std::span<char>> ReadRange(uint64_t offset, uint64_t length,
-                                            std::string& buffer) const;
+  // Passes the range, cut at the end of the file, to `consume` in consecutive parts. A part is
+  // valid during that call, which must not read a file. Returns the first error of either side.
+  absl::Status ReadRange(uint64_t offset, uint64_t length,
+                         absl::FunctionRef<absl::Status(std::string_view)> consume) const;
   // Fills `buffer`, or returns DataLoss if the file ends first.
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const;
   // On a thread of a DiskQueue, long writes go to the disk at once, so that Sync stays short.
@@ -52,7 +57,7 @@ class File {
 
   explicit File(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Returns the number of bytes read, which is less only at the end of the file.
+  // One request. Returns the number of bytes read, which is less only at the end of the file.
   absl::StatusOr<uint64_t> ReadUpTo(uint64_t offset, std::span<char> buffer) const;
 
   FileDescriptor descriptor_;

@@ -1,8 +1,6 @@
 #include "store/piece_reader.h"
 
 #include <algorithm>
-#include <cstring>
-#include <span>
 
 #include "store/piece_format_1.h"
 
@@ -35,30 +33,41 @@ absl::Status PieceReader::ReadChunks(uint64_t offset, uint64_t length, ChunkBuff
 }
 
 absl::Status PieceReader::ReadCells(uint64_t begin, uint64_t end, ChunkBuffer& buffer) const {
+  buffer.payload.clear();
+  buffer.payload.reserve(AlignUpToChunk(end) - begin);
   // The header is checked whenever that takes no further access.
-  const uint64_t file_offset = begin == 0 ? 0 : GetCellOffset(begin);
-  ASSIGN_OR_RETURN(const std::span<char> range,
-                   file_.ReadRange(file_offset, GetCellOffset(AlignUpToChunk(end)) - file_offset,
-                                   buffer.payload));
-  std::string_view cells(range.data(), range.size());
-  if (begin == 0) {
-    const absl::StatusOr<BlockId> block_id = DecodePieceHeader(cells, info_.copy_id);
-    if (!block_id.ok()) return AddContext(block_id.status(), file_.path().string());
-    cells.remove_prefix(kPieceHeaderBytes);
-  }
-  // The chunks move to the front of the buffer that holds their cells.
-  uint64_t size = 0;
-  for (uint64_t offset = begin; offset < end; offset += kChunkBytes) {
+  bool expects_header = begin == 0;
+  const auto decode_record = [&](std::string_view record) -> absl::Status {
+    if (std::exchange(expects_header, false)) {
+      return AddContext(DecodePieceHeader(record, info_.copy_id).status(), file_.path().native());
+    }
+    const uint64_t offset = begin + buffer.payload.size();
     const std::optional<StoredChunk> chunk =
-        DecodeCell(info_.block_id, offset, cells, std::min(kChunkBytes, end - offset));
+        DecodeCell(info_.block_id, offset, record, std::min(kChunkBytes, end - offset));
     if (!chunk) return MakeTruncationError(offset);
     buffer.checksums.append(chunk->checksum);
-    std::memmove(&buffer.payload[size], chunk->bytes.data(), chunk->bytes.size());
-    size += chunk->bytes.size();
-    cells.remove_prefix(std::min<size_t>(kCellBytes, cells.size()));
-  }
-  buffer.payload.resize(size);
-  return absl::OkStatus();
+    buffer.payload.append(chunk->bytes);
+    return absl::OkStatus();
+  };
+  std::string split_record;  // The start of a record that the next part continues.
+  const auto decode_part = [&](std::string_view part) -> absl::Status {
+    while (!part.empty()) {
+      const uint64_t record_bytes = expects_header ? kPieceHeaderBytes : kCellBytes;
+      std::string_view record = part.substr(0, record_bytes - split_record.size());
+      part.remove_prefix(record.size());
+      if (record.size() < record_bytes) record = split_record.append(record);
+      if (record.size() < record_bytes) break;
+      RETURN_IF_ERROR(decode_record(record));
+      split_record.clear();
+    }
+    return absl::OkStatus();
+  };
+  const uint64_t file_offset = expects_header ? 0 : GetCellOffset(begin);
+  RETURN_IF_ERROR(
+      file_.ReadRange(file_offset, GetCellOffset(AlignUpToChunk(end)) - file_offset, decode_part));
+  // The last cell of a file may be short.
+  const bool is_complete = !expects_header && begin + buffer.payload.size() >= end;
+  return is_complete ? absl::OkStatus() : decode_record(split_record);
 }
 
 absl::Status PieceReader::ReadVersion1Chunks(uint64_t begin, uint64_t end,

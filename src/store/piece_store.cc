@@ -135,7 +135,7 @@ absl::StatusOr<PieceReader> PieceStore::OpenReader(CopyId copy_id, const PieceIn
   const bool is_version_1 = absl::IsNotFound(opened.status());
   if (is_version_1) opened = File::Open(pieces_ / copy_id.ToHex(), O_RDONLY);
   ASSIGN_OR_RETURN(File file, std::move(opened));
-  if (cache_policy == CachePolicy::kBypass) file.BypassPageCache();
+  file.SetCachePolicy(cache_policy);
   if (is_version_1) return PieceReader::OpenVersion1(std::move(file), copy_id);
   if (expected == nullptr) return PieceReader::Open(std::move(file), copy_id);
   return PieceReader::OpenAs(std::move(file), *expected);

@@ -23,8 +23,6 @@
 
 namespace stripeline {
 
-enum class CachePolicy : uint8_t { kUse, kBypass };
-
 // Stores one disk's checksummed pieces, one file per copy. The directories are the only index, so
 // memory does not grow with the number of pieces.
 //
