@@ -13,15 +13,15 @@ constexpr uint64_t kMinRunBytes = 128 * kKiB;
 
 }  // namespace
 
-ScannedCopy ScannedCopy::Create(IndexedDisk disk, IoClass io_class, const PieceInfo& info,
+ScannedCopy ScannedCopy::Create(IndexedDisk disk, JobPriority priority, const PieceInfo& info,
                                 bool needs_digests) {
-  STRIPELINE_CHECK(IsBackground(io_class));
-  auto scanner =
-      disk.disk->MakeResident<PieceScanner>(io_class, disk.disk->store(), info, needs_digests);
-  return {.disk = std::move(disk), .io_class = io_class, .scanner = std::move(scanner)};
+  STRIPELINE_CHECK(IsBackground(priority.io_class));
+  auto scanner = disk.disk->MakeResident<PieceScanner>(priority.io_class, disk.disk->store(), info,
+                                                       needs_digests);
+  return {.disk = std::move(disk), .priority = priority, .scanner = std::move(scanner)};
 }
 
-absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, IoClass io_class,
+absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, JobPriority priority,
                                                 const proto::SourceCopy& source,
                                                 bool needs_digests) {
   PieceInfo info{.length = source.length()};
@@ -32,7 +32,7 @@ absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, IoClass io
   ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(source.copy_id()));
   ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(source.block_id()));
   ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, disks.FindDisk(source.disk_index()));
-  return Create({source.disk_index(), std::move(disk)}, io_class, info, needs_digests);
+  return Create({source.disk_index(), std::move(disk)}, priority, info, needs_digests);
 }
 
 Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
@@ -43,7 +43,7 @@ Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
     return scanner.DigestMore(*disk.ReserveRun(remaining_bytes, kMinRunBytes));
   };
   for (bool is_complete = false; !is_complete;) {
-    CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.io_class, digest_run));
+    CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.priority, digest_run));
   }
   proto::CopyReport report;
   report.set_copy_id(scanner.info().copy_id.ToBytes());
@@ -66,10 +66,10 @@ Task<absl::StatusOr<proto::CopyReport>> VerifySource(ScannedCopy copy, uint32_t 
   co_return report;
 }
 
-Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, IoClass io_class,
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, JobPriority priority,
                                                      const proto::SourceCopy& source) {
   CO_ASSIGN_OR_RETURN(ScannedCopy copy,
-                      ScannedCopy::Create(disks, io_class, source, /*needs_digests=*/true));
+                      ScannedCopy::Create(disks, priority, source, /*needs_digests=*/true));
   co_return co_await VerifySource(std::move(copy), source.crc32c());
 }
 

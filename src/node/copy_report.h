@@ -11,16 +11,16 @@
 
 namespace stripeline {
 
-// A copy that background work reads. Its scanner is used only in jobs of `io_class`, which run one
+// A copy that background work reads. Its scanner is used only in jobs of `priority`, which run one
 // at a time.
 struct ScannedCopy {
-  static ScannedCopy Create(IndexedDisk disk, IoClass io_class, const PieceInfo& info,
+  static ScannedCopy Create(IndexedDisk disk, JobPriority priority, const PieceInfo& info,
                             bool needs_digests);
-  static absl::StatusOr<ScannedCopy> Create(const DiskSet& disks, IoClass io_class,
+  static absl::StatusOr<ScannedCopy> Create(const DiskSet& disks, JobPriority priority,
                                             const proto::SourceCopy& source, bool needs_digests);
 
   IndexedDisk disk;
-  IoClass io_class;
+  JobPriority priority;
   std::shared_ptr<PieceScanner> scanner;
 };
 
@@ -29,7 +29,7 @@ Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy);
 
 // As ReportCopy, and compares the result with the block record's checksum. Errors name the copy.
 Task<absl::StatusOr<proto::CopyReport>> VerifySource(ScannedCopy copy, uint32_t expected_crc32c);
-Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, IoClass io_class,
+Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, JobPriority priority,
                                                      const proto::SourceCopy& source);
 
 }  // namespace stripeline

@@ -7,27 +7,27 @@
 
 namespace stripeline {
 
-absl::StatusOr<OutputFile> OutputFile::Create(DiskSet& disks, IoClass io_class,
+absl::StatusOr<OutputFile> OutputFile::Create(DiskSet& disks, JobPriority priority,
                                               const proto::OutputCopy& output) {
-  STRIPELINE_CHECK(IsBackground(io_class));
+  STRIPELINE_CHECK(IsBackground(priority.io_class));
   PieceInfo info{.length = output.length()};
   ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(output.copy_id()));
   ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(output.block_id()));
   absl::StatusOr<IndexedDisk> disk =
       disks.ChooseDisk(info.copy_id, info.length, SpaceClass::kMaintenance);
   RETURN_IF_ERROR(AttributeToDisk(disk.status()));
-  return OutputFile(*std::move(disk), io_class, info);
+  return OutputFile(*std::move(disk), priority, info);
 }
 
-OutputFile::OutputFile(IndexedDisk disk, IoClass io_class, const PieceInfo& info)
+OutputFile::OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info)
     : disk_(std::move(disk)),
-      io_class_(io_class),
+      priority_(priority),
       info_(info),
       writer_(disk_.disk->MakeResident<Writer>(
-          io_class, absl::UnavailableError("the output file is not open"))) {}
+          priority.io_class, absl::UnavailableError("the output file is not open"))) {}
 
 Task<absl::Status> OutputFile::Open() {
-  co_return AttributeToDisk(co_await disk().Run(io_class_, [&] {
+  co_return AttributeToDisk(co_await disk().Run(priority_, [&] {
     *writer_ = disk().store().CreatePiece(info_.copy_id, info_.block_id, info_.length,
                                           SpaceClass::kMaintenance);
     return writer_->status();
@@ -35,16 +35,16 @@ Task<absl::Status> OutputFile::Open() {
 }
 
 Task<absl::Status> OutputFile::Write(uint64_t offset, std::string_view bytes) {
-  co_return AttributeToDisk(co_await disk().Run(io_class_, [&] {
+  co_return AttributeToDisk(co_await disk().Run(priority_, [&] {
     return writer_->ok() ? (**writer_)->WritePayload(offset, bytes) : writer_->status();
   }));
 }
 
 Task<absl::StatusOr<proto::CopyReport>> OutputFile::Commit() {
   CO_RETURN_IF_ERROR(AttributeToDisk(co_await disk().Run(
-      io_class_, [&] { return writer_->ok() ? (**writer_)->Commit() : writer_->status(); })));
+      priority_, [&] { return writer_->ok() ? (**writer_)->Commit() : writer_->status(); })));
   absl::StatusOr<proto::CopyReport> report =
-      co_await ReportCopy(ScannedCopy::Create(disk_, io_class_, info_, /*needs_digests=*/true));
+      co_await ReportCopy(ScannedCopy::Create(disk_, priority_, info_, /*needs_digests=*/true));
   // An absent file was deleted, which says nothing about the disk.
   if (absl::IsDataLoss(report.status())) co_return AttributeToDisk(report.status());
   co_return report;
@@ -52,7 +52,7 @@ Task<absl::StatusOr<proto::CopyReport>> OutputFile::Commit() {
 
 Task<void> OutputFile::Close() {
   // If the disk refuses the job, the last owner of the writer removes the file.
-  (co_await disk().Run(io_class_, [&] {
+  (co_await disk().Run(priority_, [&] {
     *writer_ = absl::CancelledError();
     return absl::OkStatus();
   })).IgnoreError();

@@ -15,7 +15,7 @@ namespace stripeline {
 // of the calls, so writes need not wait for Open. Errors are attributed to the disk.
 class OutputFile {
  public:
-  static absl::StatusOr<OutputFile> Create(DiskSet& disks, IoClass io_class,
+  static absl::StatusOr<OutputFile> Create(DiskSet& disks, JobPriority priority,
                                            const proto::OutputCopy& output);
 
   Task<absl::Status> Open();
@@ -31,10 +31,10 @@ class OutputFile {
  private:
   using Writer = absl::StatusOr<std::unique_ptr<PieceWriter>>;
 
-  OutputFile(IndexedDisk disk, IoClass io_class, const PieceInfo& info);
+  OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info);
 
   IndexedDisk disk_;
-  IoClass io_class_;
+  JobPriority priority_;
   PieceInfo info_;
   std::shared_ptr<Writer> writer_;  // Used only in jobs.
 };

@@ -40,7 +40,7 @@ void SourceStream::StartNextRun() {
 
 Task<void> SourceStream::ReadRun(ScannedCopy copy, uint64_t offset, std::shared_ptr<Run> run) {
   run->bytes = co_await copy.disk.disk->Run(
-      copy.io_class, [&] { return copy.scanner->ReadVerified(offset, *run->size, run->buffer); });
+      copy.priority, [&] { return copy.scanner->ReadVerified(offset, *run->size, run->buffer); });
   run->finished.Set();
 }
 

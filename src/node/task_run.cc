@@ -25,7 +25,7 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
     : context_(context),
       request_(std::move(request)),
       incarnation_(context.incarnation),
-      io_class_(GetIoClass(task_class)),
+      priority_(GetIoClass(task_class), Clock::now()),
       sizes_(sizes),
       connections_(std::move(connections)) {
   for (const proto::TaskStep& step : request_.task().steps()) {
@@ -210,11 +210,11 @@ absl::Status TaskRun::FindFiles() {
     const bool is_verified =
         std::ranges::count(task.verified_source_indexes(), ports_.sources.size()) > 0;
     ASSIGN_OR_RETURN(ScannedCopy copy,
-                     ScannedCopy::Create(context_.disks, io_class_, source, is_verified));
+                     ScannedCopy::Create(context_.disks, priority_, source, is_verified));
     ports_.sources.push_back(std::move(copy));
   }
   for (const proto::OutputCopy& output : task.outputs()) {
-    ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(context_.disks, io_class_, output));
+    ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(context_.disks, priority_, output));
     ports_.outputs.push_back(std::move(file));
   }
   return absl::OkStatus();

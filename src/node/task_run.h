@@ -78,7 +78,7 @@ class TaskRun {
   NodeContext& context_;
   const proto::RunTaskRequest request_;
   const uint64_t incarnation_;
-  const IoClass io_class_;
+  const JobPriority priority_;
   const TaskBufferSizes sizes_;
   const ConnectionOwners connections_;
   std::vector<const proto::TaskFlow*> incoming_flows_;

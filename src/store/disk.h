@@ -38,8 +38,8 @@ class Disk : public std::enable_shared_from_this<Disk> {
   DiskQueue& queue() { return queue_; }
 
   template <std::invocable Function>
-  auto Run(IoClass io_class, Function function) {
-    return queue_.Run(io_class, std::move(function));
+  auto Run(JobPriority priority, Function function) {
+    return queue_.Run(priority, std::move(function));
   }
 
   // Returns an object that keeps the disk alive and is destroyed in a job of `io_class`, since even

@@ -85,7 +85,7 @@ void DiskQueue::Stop() {
   threads_.clear();
 }
 
-Task<absl::Status> DiskQueue::Execute(IoClass io_class, std::function<void()> function) {
+Task<absl::Status> DiskQueue::Execute(JobPriority priority, std::function<void()> function) {
   const Executor executor = co_await asio::this_coro::executor;
   absl::Status result;
   const auto submit = [&](auto handler) {
@@ -95,7 +95,7 @@ Task<absl::Status> DiskQueue::Execute(IoClass io_class, std::function<void()> fu
       if (refusal.ok()) function();
       asio::post(executor, std::move(*resume));
     };
-    Submit(io_class, {.run = run, .is_refusable = io_class != IoClass::kControl});
+    Submit(priority, {.run = run, .is_refusable = priority.io_class != IoClass::kControl});
   };
   co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(submit, asio::use_awaitable);
   co_return result;
@@ -105,7 +105,7 @@ void DiskQueue::Post(IoClass io_class, std::function<void()> function) {
   Submit(io_class, {.run = [function = std::move(function)](const absl::Status&) { function(); }});
 }
 
-void DiskQueue::Submit(IoClass io_class, Job job) {
+void DiskQueue::Submit(JobPriority priority, Job job) {
   std::unique_lock lock(mutex_);
   const absl::Status refusal = job.is_refusable ? availability_ : absl::OkStatus();
   if (!refusal.ok() || is_stopping_) {
@@ -113,9 +113,9 @@ void DiskQueue::Submit(IoClass io_class, Job job) {
     job.run(refusal);
     return;
   }
-  Lane& lane = lanes_[static_cast<size_t>(io_class)];
-  lane.jobs.push_back(std::move(job));
-  scheduler_.AddJob(io_class);
+  Lane& lane = lanes_[static_cast<size_t>(priority.io_class)];
+  lane.jobs.emplace(priority.task_time, std::move(job));
+  scheduler_.AddJob(priority.io_class);
   lock.unlock();
   lane.has_job.notify_one();
 }
@@ -129,8 +129,7 @@ void DiskQueue::RunJobs(IoClass io_class) {
     lane.has_job.wait(lock, [&] { return is_stopping_ || !lane.jobs.empty(); });
     if (lane.jobs.empty()) return;
     {
-      const Job job = std::move(lane.jobs.front());
-      lane.jobs.pop_front();
+      const Job job = std::move(lane.jobs.extract(lane.jobs.begin()).mapped());
       lock.unlock();
       job.run(absl::OkStatus());
     }
@@ -198,12 +197,12 @@ void DiskQueue::SetUnavailable(const absl::Status& status) {
     availability_ = status;
     if (status.ok()) return;
     for (size_t index = 0; index < kIoClassCount; ++index) {
-      for (Job& job : std::exchange(lanes_[index].jobs, {})) {
+      for (auto& [task_time, job] : std::exchange(lanes_[index].jobs, {})) {
         if (job.is_refusable) {
           scheduler_.RemoveJob(static_cast<IoClass>(index));
           refused_jobs.push_back(std::move(job));
         } else {
-          lanes_[index].jobs.push_back(std::move(job));
+          lanes_[index].jobs.emplace(task_time, std::move(job));
         }
       }
     }

@@ -5,8 +5,8 @@
 #include <array>
 #include <condition_variable>
 #include <cstdint>
-#include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -28,9 +28,20 @@ struct DiskQueueOptions {
   std::function<void(IoClass)> prepare_thread;
 };
 
+// Within its class, a job runs after those with an earlier `task_time`. So a busy disk finishes its
+// oldest task first, as do the other disks of that stripe, instead of delaying all tasks alike.
+struct JobPriority {
+  // NOLINTNEXTLINE(google-explicit-constructor): most jobs belong to no task.
+  JobPriority(IoClass job_class, TimePoint time = {}) : io_class(job_class), task_time(time) {}
+
+  IoClass io_class;
+  TimePoint task_time;
+};
+
 // The threads of one disk. A job is a blocking function of one IoClass. Each system call that it
 // makes through store/file.h waits for the DiskScheduler, so a long job delays a customer read by
-// one request at most. A background class has one thread, and so runs its jobs in order.
+// one request at most. A background class has one thread, and so runs jobs of equal priority in
+// order.
 //
 // Thread-safe. No method waits for the disk, except Stop.
 class DiskQueue {
@@ -40,9 +51,9 @@ class DiskQueue {
 
   // Runs `function`, which returns a Status or StatusOr, and resumes the caller on its event loop.
   template <std::invocable Function, typename Result = std::invoke_result_t<Function>>
-  Task<Result> Run(IoClass io_class, Function function) {
+  Task<Result> Run(JobPriority priority, Function function) {
     std::optional<Result> result;
-    const absl::Status refusal = co_await Execute(io_class, [&] { result.emplace(function()); });
+    const absl::Status refusal = co_await Execute(priority, [&] { result.emplace(function()); });
     if (!result) co_return refusal;
     co_return *std::move(result);
   }
@@ -84,12 +95,12 @@ class DiskQueue {
   };
 
   struct Lane {
-    std::deque<Job> jobs;
+    std::multimap<TimePoint, Job> jobs;  // By task time.
     std::condition_variable has_job;
   };
 
-  Task<absl::Status> Execute(IoClass io_class, std::function<void()> function);
-  void Submit(IoClass io_class, Job job);
+  Task<absl::Status> Execute(JobPriority priority, std::function<void()> function);
+  void Submit(JobPriority priority, Job job);
   void RunJobs(IoClass io_class);
   void StartRequest(DiskRequest& request);
   void FinishRequest(const DiskRequest& request, const absl::Status& status);
