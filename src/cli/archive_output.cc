@@ -78,6 +78,7 @@ json ConvertToJson(const proto::JobStatus& status) {
     shapes.push_back({{"chains", shape.chains()},
                       {"hops", shape.hops()},
                       {"feeds", shape.feeds()},
+                      {"recombined", shape.recombined()},
                       {"stripes", shape.stripes()}});
   }
   json share_overrides = json::object();

@@ -26,6 +26,13 @@ bool IsPieceIndex(int index) { return index >= 0 && index < kStripePieceCount; }
 
 }  // namespace
 
+uint8_t MultiplyCoefficients(uint8_t left, uint8_t right) { return gf_mul(left, right); }
+
+uint8_t DivideCoefficients(uint8_t dividend, uint8_t divisor) {
+  STRIPELINE_CHECK(divisor != 0);
+  return gf_mul(dividend, gf_inv(divisor));
+}
+
 const CoefficientRow& GetParityCoefficients(int row) {
   STRIPELINE_CHECK(row >= 0 && row < kParityPieceCount);
   return GetGeneratorMatrix()[kDataPieceCount + row];

@@ -21,6 +21,18 @@ inline constexpr int kStripePieceCount = kDataPieceCount + kParityPieceCount;
 // The coefficient of each of ten input pieces in one output piece.
 using CoefficientRow = std::array<uint8_t, kDataPieceCount>;
 
+// Field arithmetic, in which addition is XOR. `divisor` must not be zero.
+uint8_t MultiplyCoefficients(uint8_t left, uint8_t right);
+uint8_t DivideCoefficients(uint8_t dividend, uint8_t divisor);
+
+// sum += factor * row.
+inline void AddScaledRow(uint8_t factor, const CoefficientRow& row, CoefficientRow& sum) {
+  if (factor == 0) return;
+  for (size_t index = 0; index < row.size(); ++index) {
+    sum[index] ^= factor == 1 ? row[index] : MultiplyCoefficients(factor, row[index]);
+  }
+}
+
 // Returns the coefficients of the data blocks in parity `row`, which is in [0, 4).
 const CoefficientRow& GetParityCoefficients(int row);
 

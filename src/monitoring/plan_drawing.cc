@@ -54,9 +54,7 @@ struct Layout {
 Layout ComputeLayout(const Plan& plan, const std::vector<Flow>& flows, const Topology& topology) {
   Layout layout;
   const auto add_node = [&](NodeId node) { layout.AddNode(node, topology.rack_of(node)); };
-  for (const Chain& chain : plan.chains) {
-    for (const Hop& hop : chain.hops) add_node(hop.node);
-  }
+  for (const PlanStep& step : plan.steps) add_node(step.node);
   for (const PlanOutput& output : plan.outputs) add_node(output.node);
   for (const Flow& flow : flows) {
     add_node(flow.source);
@@ -67,22 +65,31 @@ Layout ComputeLayout(const Plan& plan, const std::vector<Flow>& flows, const Top
 
 std::string DescribeNode(const Plan& plan, NodeId node) {
   InputMask inputs = 0;
-  for (const Chain& chain : plan.chains) {
-    for (const Hop& hop : chain.hops) {
-      if (hop.node != node) continue;
-      inputs |= hop.local_inputs;
-      for (const Feed& feed : hop.feeds) inputs |= 1U << feed.input;
-    }
+  bool has_step = false;
+  for (const PlanStep& step : plan.steps) {
+    if (step.node != node) continue;
+    inputs |= step.GetFoldedInputs();
+    has_step = true;
   }
   std::vector<std::string> roles;
-  if (inputs != 0) roles.push_back(absl::StrCat("folds ", std::popcount(inputs)));
+  if (has_step)
+    roles.push_back(inputs == 0 ? "relay" : absl::StrCat("folds ", std::popcount(inputs)));
   for (size_t row = 0; row < plan.outputs.size(); ++row) {
     if (plan.outputs[row].node == node) roles.push_back(absl::StrCat("parity ", row));
   }
   return roles.empty() ? "holder" : absl::StrJoin(roles, ", ");
 }
 
-std::string DrawFlow(const Flow& flow, const Layout& layout) {
+// A chain starts at each step that receives no partial.
+const char* ChooseColor(const Plan& plan, const Flow& flow) {
+  if (flow.kind == FlowKind::kMove) return kMoveColor;
+  const size_t chain_count =
+      std::count_if(plan.steps.begin(), plan.steps.begin() + flow.step + 1,
+                    [](const PlanStep& step) { return step.partials.empty(); });
+  return kChainColors[(chain_count - 1) % kChainColors.size()];
+}
+
+std::string DrawFlow(const Flow& flow, const char* color, const Layout& layout) {
   const Position from = layout.positions.at(flow.source);
   const Position to = layout.positions.at(flow.destination);
   const int from_y = from.GetTop() + (kNodeHeight / 2);
@@ -105,8 +112,6 @@ std::string DrawFlow(const Flow& flow, const Layout& layout) {
     path = absl::StrFormat("M%d %d H%d V%d H%d V%d", from_x, from_y, gap_x, gap_y,
                            to.GetLeft() + (kNodeWidth / 4), to_bottom);
   }
-  const char* color =
-      flow.kind == FlowKind::kMove ? kMoveColor : kChainColors[flow.chain % kChainColors.size()];
   const bool is_raw = flow.kind == FlowKind::kFeed || flow.kind == FlowKind::kMove;
   return absl::StrFormat(
       R"svg(<path class="flow" d="%s" stroke="%s" stroke-dasharray="%s" marker-end="url(#arrow)">)svg"
@@ -144,7 +149,7 @@ std::string DrawPlan(const Plan& plan, const Topology& topology) {
         position.GetLeft(), position.GetTop(), kNodeWidth, kNodeHeight, kNodeWidth / 2,
         EscapeHtml(topology.node(node).name), kNodeWidth / 2, DescribeNode(plan, node));
   }
-  for (const Flow& flow : flows) svg += DrawFlow(flow, layout);
+  for (const Flow& flow : flows) svg += DrawFlow(flow, ChooseColor(plan, flow), layout);
   return svg + "</svg>";
 }
 

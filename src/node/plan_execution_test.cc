@@ -6,6 +6,7 @@
 
 #include "node/node_cluster_test_support.h"
 #include "placement/random.h"
+#include "planning/chain.h"
 #include "tests/support/random_plan.h"
 #include "tests/support/reference_encoder.h"
 
@@ -157,18 +158,20 @@ TEST_F(PlanExecutionTest, ADecodeChainRebuildsShortAndLongPieces) {
     blocks.push_back(MakeRandomBytes(index * 9001, index));
   }
   pieces_ = EncodeWithIsal(blocks);
-  plan_ = {.kind = PlanKind::kDecode, .chains = {{.rows = 0b1111, .end = pieces_.back().size()}}};
+  plan_ = {.kind = PlanKind::kDecode};
+  Chain chain{.rows = 0b1111, .end = pieces_.back().size()};
   std::vector<std::string> contents;
   for (uint8_t piece = 0; piece < kStripePieceCount; ++piece) {
     if (piece == 0 || piece == 1 || piece == 9 || piece == 12) {
       plan_.outputs.push_back({piece, pieces_[piece].size(), piece});
       continue;
     }
-    plan_.chains[0].hops.push_back(
+    chain.hops.push_back(
         {.node = piece, .local_inputs = static_cast<InputMask>(1U << plan_.inputs.size())});
     plan_.inputs.push_back({piece, pieces_[piece].size(), {piece, kNoNode, kNoNode}});
     contents.push_back(pieces_[piece]);
   }
+  AppendChain(chain, plan_);
   bindings_ = cluster_.StoreInputs(plan_, contents);
   requests_ = NodeCluster::CompileRequests(plan_, bindings_, kFastRate);
   EXPECT_EQ(RunRequests().size(), 4);

@@ -21,12 +21,15 @@ constexpr uint64_t kTaskMemoryBytes = 16 * kMiB;
 class TaskServiceTest : public testing::Test {
  protected:
   TaskServiceTest() {
-    plan_ = {
-        .kind = PlanKind::kCopy,
-        .inputs = {{.length = contents_.size(), .holders = {kSender, kNoNode, kNoNode}}},
-        .outputs = {{.length = contents_.size(), .node = kReceiver}},
-        .chains = {
-            {.rows = 1, .end = contents_.size(), .hops = {{.node = kSender, .local_inputs = 1}}}}};
+    plan_ = {.kind = PlanKind::kCopy,
+             .inputs = {{.length = contents_.size(), .holders = {kSender, kNoNode, kNoNode}}},
+             .outputs = {{.length = contents_.size(), .node = kReceiver}},
+             .steps = {{.node = kSender,
+                        .rows = 1,
+                        .delivered_rows = 1,
+                        .local_inputs = 1,
+                        .end = contents_.size(),
+                        .coefficients = {{{1}}}}}};
     bindings_ = cluster_.StoreInputs(plan_, {contents_});
     SetInitialRate(kFastRate);
   }
@@ -149,7 +152,7 @@ TEST_F(TaskServiceTest, AFlowNeverQueuesBehindOneThatIsStillUnread) {
   // A short flow fits the socket buffer of a receiver whose task never arrives.
   const std::string short_contents = contents_.substr(0, 1000);
   Plan short_plan = plan_;
-  short_plan.inputs[0].length = short_plan.outputs[0].length = short_plan.chains[0].end = 1000;
+  short_plan.inputs[0].length = short_plan.outputs[0].length = short_plan.steps[0].end = 1000;
   const TaskRequests unread = NodeCluster::CompileRequests(
       short_plan, cluster_.StoreInputs(short_plan, {short_contents}), kFastRate);
   ASSERT_FALSE(cluster_.Run(cluster_.RunTask(kSender, unread.at(kSender))).has_failure());

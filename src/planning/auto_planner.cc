@@ -148,8 +148,8 @@ class PlanSelection {
   PlanSelection(StripeProblem& problem, Plan plan)
       : problem_(problem), best_(PricePlan(std::move(plan))) {}
 
-  void TryChains(std::vector<Chain> chains) {
-    absl::StatusOr<Plan> plan = PlacePieces(problem_, std::move(chains));
+  void TryChains(const std::vector<Chain>& chains) {
+    absl::StatusOr<Plan> plan = PlacePieces(problem_, chains);
     if (!plan.ok()) return;
     PricedPlan priced = PricePlan(*std::move(plan));
     if (priced.cost < best_.cost) best_ = std::move(priced);
@@ -198,7 +198,9 @@ double GetRepeatedReadCost(const StripeProblem& problem, const Plan& plan) {
   double cost = 0;
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
     const NodeId node = plan.kept[input].node;
-    const size_t read_count = plan.chains.size() + (IsReadInFull(plan, input, node) ? 0 : 1);
+    const size_t fold_count = std::ranges::count_if(
+        plan.steps, [&](const PlanStep& step) { return HasBit(step.GetFoldedInputs(), input); });
+    const size_t read_count = fold_count + (IsReadInFull(plan, input, node) ? 0 : 1);
     cost += static_cast<double>((read_count - 1) * problem.length(input)) *
             problem.costs().GetDiskPrice(node);
   }
@@ -232,7 +234,7 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
   const CostModel& costs = problem.costs();
   const EncoderCandidates candidates = ListEncoderCandidates(problem);
   Route route = ChooseRackRoute(problem, candidates);
-  ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(route.chains)));
+  ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, route.chains));
   const bool is_peak_bound = costs.peak_weight() >= kMinParallelPeakWeight &&
                              route.peak_cost > kMinPeakFraction * route.byte_cost;
   const bool is_disk_bound =

@@ -47,15 +47,12 @@ double DestinationChooser::GetTypicalPrice() const {
   return rack_prices_[std::min(kTypicalRank, rack_prices_.size() - 1)].price;
 }
 
-void DestinationChooser::SetChains(const Plan& plan) {
+void DestinationChooser::SetSteps(const Plan& plan) {
   hop_bytes_.clear();
-  hop_bytes_.reserve(kStripeBlockCount * plan.chains.size());
-  for (const Chain& chain : plan.chains) {
-    for (const Hop& hop : chain.hops) {
-      const size_t partial_width = &hop == &chain.hops.front() ? 0 : std::popcount(chain.rows);
-      hop_bytes_.emplace_back(hop.node,
-                              (partial_width + hop.feeds.size()) * (chain.end - chain.begin));
-    }
+  hop_bytes_.reserve(plan.steps.size());
+  for (const PlanStep& step : plan.steps) {
+    const size_t row_count = (step.partials.size() * std::popcount(step.rows)) + step.feeds.size();
+    hop_bytes_.emplace_back(step.node, row_count * (step.end - step.begin));
   }
 }
 

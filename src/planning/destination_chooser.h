@@ -67,7 +67,7 @@ class DestinationChooser {
   PricedRacks ListRacks(uint64_t length);
 
   // Sets the bytes that nodes receive as hops, which count in the peak term.
-  void SetChains(const Plan& plan);
+  void SetSteps(const Plan& plan);
   // `excluded` must outlive the chooser.
   void SetExcluded(std::span<const NodeId> excluded) { excluded_ = excluded; }
 

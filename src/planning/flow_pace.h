@@ -17,9 +17,8 @@ namespace stripeline {
 inline double GetFlowTimeFraction(const Plan& plan, const Flow& flow) {
   constexpr double kMinFraction = 1.0 / 32;
   if (flow.kind == FlowKind::kMove) return 1;
-  const Chain& chain = plan.chains[flow.chain];
-  const int row_count = flow.kind == FlowKind::kPartial ? std::popcount(chain.rows) : 1;
-  const double full_bytes = row_count * static_cast<double>(chain.end - chain.begin);
+  const PlanStep& step = plan.steps[flow.step];
+  const double full_bytes = std::popcount(flow.rows) * static_cast<double>(step.end - step.begin);
   return std::clamp(static_cast<double>(flow.bytes) / full_bytes, kMinFraction, 1.0);
 }
 

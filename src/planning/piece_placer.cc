@@ -105,11 +105,12 @@ class PiecePlacer {
   // Returns for each row the node that computes it, if the row may stay in that node's rack.
   std::array<NodeId, kStripeParityCount> FindLocalRows() const {
     std::array<NodeId, kStripeParityCount> last_hops = {kNoNode, kNoNode, kNoNode, kNoNode};
-    for (const Chain& chain : plan_.chains) {
-      const size_t row = std::countr_zero(chain.rows);
-      const RackId rack = topology().rack_of(chain.hops.back().node);
-      if (chain.end - chain.begin == problem_.max_length() && !HasNodeInRack(last_hops, rack)) {
-        last_hops[row] = chain.hops.back().node;
+    for (const PlanStep& step : plan_.steps) {
+      if (step.delivered_rows == 0) continue;
+      const size_t row = std::countr_zero(step.delivered_rows);
+      const RackId rack = topology().rack_of(step.node);
+      if (step.end - step.begin == problem_.max_length() && !HasNodeInRack(last_hops, rack)) {
+        last_hops[row] = step.node;
       }
     }
     return last_hops;
@@ -283,10 +284,14 @@ class PiecePlacer {
 
 }  // namespace
 
-absl::StatusOr<Plan> PlacePieces(StripeProblem& problem, std::vector<Chain> chains) {
+absl::StatusOr<Plan> PlacePieces(StripeProblem& problem, const std::vector<Chain>& chains) {
   Plan plan = problem.MakeEmptyPlan();
-  plan.chains = std::move(chains);
-  problem.destinations().SetChains(plan);
+  for (const Chain& chain : chains) AppendChain(chain, plan);
+  return PlacePlanPieces(problem, std::move(plan));
+}
+
+absl::StatusOr<Plan> PlacePlanPieces(StripeProblem& problem, Plan plan) {
+  problem.destinations().SetSteps(plan);
   if (PiecePlacer(problem, plan).PlaceAll()) return plan;
   PiecePlacer placer(problem, plan);
   placer.ReserveParityRacks();

@@ -13,42 +13,64 @@ std::string FormatMask(uint32_t mask) {
   return text;
 }
 
-std::string FormatChain(const Chain& chain, const Topology& topology) {
-  std::string text = absl::StrFormat("chain rows=%s bytes=[%d,%d):", FormatMask(chain.rows),
-                                     chain.begin, chain.end);
-  for (const Hop& hop : chain.hops) {
-    absl::StrAppendFormat(&text, "%s%s[%s", &hop == &chain.hops.front() ? " " : " -> ",
-                          topology.node(hop.node).name, FormatMask(hop.local_inputs));
-    for (const Feed& feed : hop.feeds) {
-      absl::StrAppendFormat(&text, " +%d@%s", feed.input, topology.node(feed.source).name);
-    }
-    text += "]";
+std::string FormatStep(const PlanStep& step, const Topology& topology) {
+  std::string text =
+      absl::StrFormat("%s rows=%s bytes=[%d,%d) inputs=[%s", topology.node(step.node).name,
+                      FormatMask(step.rows), step.begin, step.end, FormatMask(step.local_inputs));
+  for (const Feed& feed : step.feeds) {
+    absl::StrAppendFormat(&text, " +%d@%s", feed.input, topology.node(feed.source).name);
   }
-  return text + "\n";
+  text += "]";
+  for (const Partial& partial : step.partials) {
+    absl::StrAppendFormat(&text, " %s=%d", partial.matrix == kIdentityMatrix ? "adds" : "mixes",
+                          partial.step);
+  }
+  if (step.delivered_rows != 0) text += " delivers=" + FormatMask(step.delivered_rows);
+  return text;
 }
 
 }  // namespace
 
 bool IsReadInFull(const Plan& plan, size_t input, NodeId node) {
-  const auto reads_input = [&](const Hop& hop) {
-    return (hop.node == node && HasBit(hop.local_inputs, input)) ||
-           std::ranges::any_of(hop.feeds, [&](const Feed& feed) {
-             return feed.input == input && feed.source == node;
-           });
+  const auto is_its_feed = [&](const Feed& feed) {
+    return feed.input == input && feed.source == node;
   };
   const uint64_t length = plan.inputs[input].length;
-  return std::ranges::any_of(plan.chains, [&](const Chain& chain) {
-    return chain.ClipLength(length) == length && std::ranges::any_of(chain.hops, reads_input);
+  return std::ranges::any_of(plan.steps, [&](const PlanStep& step) {
+    return step.ClipLength(length) == length &&
+           ((step.node == node && HasBit(step.local_inputs, input)) ||
+            std::ranges::any_of(step.feeds, is_its_feed));
   });
 }
 
+InputMatrix ComputeOutputCoefficients(const Plan& plan) {
+  absl::InlinedVector<int, kStripeBlockCount> source_indexes;
+  for (const PlanInput& input : plan.inputs) source_indexes.push_back(input.piece_index);
+  InputMatrix matrix{};
+  for (size_t row = 0; row < std::min(plan.outputs.size(), matrix.size()); ++row) {
+    const int piece_index = plan.outputs[row].piece_index;
+    switch (plan.kind) {
+      case PlanKind::kEncode:
+        matrix[row] = GetParityCoefficients(piece_index - kDataPieceCount);
+        break;
+      case PlanKind::kDecode:
+        matrix[row] = GetDecodeCoefficients(source_indexes, piece_index).value();
+        break;
+      case PlanKind::kCopy:
+        matrix[row] = {1};
+        break;
+    }
+  }
+  return matrix;
+}
+
 PlanShape GetPlanShape(const Plan& plan) {
-  PlanShape shape;
-  for (const Chain& chain : plan.chains) {
-    ++shape.chain_count;
-    for (const Hop& hop : chain.hops) {
-      ++shape.hop_count;
-      shape.feed_count += static_cast<int>(hop.feeds.size());
+  PlanShape shape{.hop_count = static_cast<int>(plan.steps.size())};
+  for (const PlanStep& step : plan.steps) {
+    if (step.partials.empty()) ++shape.chain_count;
+    shape.feed_count += static_cast<int>(step.feeds.size());
+    for (const Partial& partial : step.partials) {
+      shape.is_recombined |= partial.matrix != kIdentityMatrix;
     }
   }
   return shape;
@@ -56,7 +78,9 @@ PlanShape GetPlanShape(const Plan& plan) {
 
 std::string FormatPlan(const Plan& plan, const Topology& topology) {
   std::string text;
-  for (const Chain& chain : plan.chains) text += FormatChain(chain, topology);
+  for (size_t index = 0; index < plan.steps.size(); ++index) {
+    absl::StrAppendFormat(&text, "step %d: %s\n", index, FormatStep(plan.steps[index], topology));
+  }
   text += "outputs:";
   for (const PlanOutput& output : plan.outputs) text += " " + topology.node(output.node).name;
   if (!plan.kept.empty()) text += "\nkept:";

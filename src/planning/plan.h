@@ -3,12 +3,14 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "base/saturating.h"
 #include "striping/block.h"
 #include "topology/topology.h"
 
@@ -20,7 +22,12 @@ using RowMask = uint8_t;
 
 constexpr bool HasBit(uint32_t mask, size_t index) { return ((mask >> index) & 1U) != 0; }
 
-// The coefficients follow from the kind and the piece indexes, so a plan holds none.
+// Matrices over GF(2^8), indexed by [row][input] and by [row][row of another step].
+using InputMatrix = std::array<CoefficientRow, kStripeParityCount>;
+using RowMatrix = std::array<std::array<uint8_t, kStripeParityCount>, kStripeParityCount>;
+
+inline constexpr RowMatrix kIdentityMatrix = {{{1}, {0, 1}, {0, 0, 1}, {0, 0, 0, 1}}};
+
 enum class PlanKind : uint8_t {
   kEncode,  // Inputs are pieces 0 to 9 and outputs pieces 10 to 13, in order.
   kDecode,  // Any ten pieces give one to four others.
@@ -40,31 +47,47 @@ struct PlanOutput {
   NodeId node = kNoNode;
 };
 
-// The raw bytes of one input in the chain's range, sent by another holder to a hop.
+// The raw bytes of one input in a step's range, sent to the step by another holder.
 struct Feed {
   uint8_t input = 0;
   NodeId source = kNoNode;
 };
 
-// A node that folds `local_inputs` (at least one) and its feeds into the chain's partial rows.
-struct Hop {
-  NodeId node = kNoNode;
-  InputMask local_inputs = 0;
-  absl::InlinedVector<Feed, kStripeBlockCount> feeds;
+using Feeds = absl::InlinedVector<Feed, kStripeBlockCount>;
+
+// The rows of an earlier step, which has the same range and another node, times `matrix`.
+struct Partial {
+  uint8_t step = 0;
+  RowMatrix matrix = kIdentityMatrix;
 };
 
-// Computes bytes [begin, end) of `rows`. Each input is folded exactly once, even if it has no bytes
-// in the range. A node is at most one hop of a chain, but may also feed it and be in other chains.
-// The last hop delivers each row to its output node, which may be itself.
-struct Chain {
+// Computes bytes [begin, end) of `rows` on one node: the sum of its partials and of its local
+// inputs and feeds times `coefficients`. Matrix entries of other rows and inputs are ignored.
+struct PlanStep {
+  NodeId node = kNoNode;
   RowMask rows = 0;
+  // The rows that are complete. Row i goes to the node of output i, which may be `node`.
+  RowMask delivered_rows = 0;
+  InputMask local_inputs = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
-  std::vector<Hop> hops;
+  Feeds feeds;
+  InputMatrix coefficients{};
+  absl::InlinedVector<Partial, 1> partials;
 
   // Returns how many of the first `length` bytes of a piece are in the range.
-  uint64_t ClipLength(uint64_t length) const { return std::clamp(length, begin, end) - begin; }
+  uint64_t ClipLength(uint64_t length) const { return ClipRangeLength(begin, end - begin, length); }
+
+  // Returns the local inputs and those of the feeds.
+  InputMask GetFoldedInputs() const {
+    InputMask inputs = local_inputs;
+    for (const Feed& feed : feeds) inputs |= 1U << feed.input;
+    return inputs;
+  }
 };
+
+// Steps are indexed by one byte.
+inline constexpr size_t kMaxPlanStepCount = 256;
 
 // The replica of an input that becomes the stripe's data piece. If `move_source` is set, `node`
 // holds no replica yet and receives a new copy from that holder.
@@ -75,14 +98,14 @@ struct KeptReplica {
   bool is_move() const { return move_source != kNoNode; }
 };
 
-// How to compute and store a linear combination of pieces. The chains cover each byte of each
-// output exactly once, so several chains may deliver disjoint ranges of one output. If every output
-// is empty, one chain with an empty range covers all rows. See ValidatePlan().
+// How to compute and store a linear combination of pieces: an acyclic graph of steps, which deliver
+// each byte of each output exactly once. An empty output is delivered by one step with an empty
+// range. See ValidatePlan().
 struct Plan {
   PlanKind kind = PlanKind::kEncode;
   absl::InlinedVector<PlanInput, kStripeBlockCount> inputs;
   absl::InlinedVector<PlanOutput, kStripeParityCount> outputs;
-  std::vector<Chain> chains;
+  std::vector<PlanStep> steps;
   absl::InlinedVector<KeptReplica, kStripeBlockCount> kept;  // kEncode only: one per input.
 };
 
@@ -90,11 +113,15 @@ struct Plan {
 // replica, if it is kept.
 bool IsReadInFull(const Plan& plan, size_t input, NodeId node);
 
-// Counts over all chains of a plan.
+// Returns the coefficients of the inputs in each output, which follow from the plan's kind and its
+// piece indexes. Those must be valid.
+InputMatrix ComputeOutputCoefficients(const Plan& plan);
+
 struct PlanShape {
-  int chain_count = 0;
-  int hop_count = 0;
+  int chain_count = 0;  // Steps that receive no partial.
+  int hop_count = 0;    // All steps.
   int feed_count = 0;
+  bool is_recombined = false;  // Whether a step mixes the rows of another.
 
   auto operator<=>(const PlanShape&) const = default;
 };

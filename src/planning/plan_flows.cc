@@ -1,5 +1,7 @@
 #include "planning/plan_flows.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <bit>
 #include <span>
@@ -9,40 +11,59 @@
 namespace stripeline {
 namespace {
 
-// Calls `visit(Flow)` for each transfer of one chain, including empty ones and those to self.
+// Calls `visit(RowMask)` with the sender's rows in each flow of `partial`.
 template <typename Visitor>
-void VisitChainTransfers(const Plan& plan, size_t chain_index, const Visitor& visit) {
-  const Chain& chain = plan.chains[chain_index];
-  uint64_t folded_length = 0;
-  for (size_t hop_index = 0; hop_index < chain.hops.size(); ++hop_index) {
-    const Hop& hop = chain.hops[hop_index];
+void VisitPartialRows(const PlanStep& sender, const Partial& partial, const PlanStep& receiver,
+                      const Visitor& visit) {
+  if (sender.rows == receiver.rows && partial.matrix == kIdentityMatrix) {
+    visit(sender.rows);
+    return;
+  }
+  for (size_t column = 0; column < kStripeParityCount; ++column) {
+    bool is_used = false;
+    for (size_t row = 0; row < kStripeParityCount; ++row) {
+      is_used |= HasBit(receiver.rows, row) && partial.matrix[row][column] != 0;
+    }
+    if (is_used && HasBit(sender.rows, column)) visit(1U << column);
+  }
+}
+
+// Calls `visit(Flow)` for each transfer of the steps, including empty ones and those to self.
+template <typename Visitor>
+void VisitStepTransfers(const Plan& plan, const Visitor& visit) {
+  absl::FixedArray<uint64_t> row_lengths(plan.steps.size(), 0);
+  for (size_t step_index = 0; step_index < plan.steps.size(); ++step_index) {
+    const PlanStep& step = plan.steps[step_index];
     const auto emit = [&](FlowKind kind, size_t index, NodeId source, NodeId destination,
-                          uint64_t bytes) {
+                          uint64_t row_length, RowMask rows = 1) {
       visit(Flow{.kind = kind,
-                 .chain = static_cast<uint8_t>(chain_index),
-                 .hop = static_cast<uint8_t>(hop_index),
+                 .step = static_cast<uint8_t>(step_index),
                  .index = static_cast<uint8_t>(index),
+                 .rows = rows,
                  .source = source,
                  .destination = destination,
-                 .bytes = bytes});
+                 .bytes = std::popcount(rows) * row_length});
     };
-    for (uint32_t mask = hop.local_inputs; mask != 0; mask &= mask - 1) {
-      folded_length = std::max(folded_length, plan.inputs[std::countr_zero(mask)].length);
+    uint64_t& length = row_lengths[step_index];
+    for (const Partial& partial : step.partials) {
+      const PlanStep& sender = plan.steps[partial.step];
+      const uint64_t sent_length = row_lengths[partial.step];
+      length = std::max(length, sent_length);
+      VisitPartialRows(sender, partial, step, [&](RowMask rows) {
+        emit(FlowKind::kPartial, partial.step, sender.node, step.node, sent_length, rows);
+      });
     }
-    for (const Feed& feed : hop.feeds) {
-      const uint64_t length = plan.inputs[feed.input].length;
-      folded_length = std::max(folded_length, length);
-      emit(FlowKind::kFeed, feed.input, feed.source, hop.node, chain.ClipLength(length));
+    for (uint32_t mask = step.GetFoldedInputs(); mask != 0; mask &= mask - 1) {
+      length = std::max(length, step.ClipLength(plan.inputs[std::countr_zero(mask)].length));
     }
-    if (hop_index + 1 < chain.hops.size()) {
-      emit(FlowKind::kPartial, 0, hop.node, chain.hops[hop_index + 1].node,
-           std::popcount(chain.rows) * chain.ClipLength(folded_length));
-      continue;
+    for (const Feed& feed : step.feeds) {
+      emit(FlowKind::kFeed, feed.input, feed.source, step.node,
+           step.ClipLength(plan.inputs[feed.input].length));
     }
     for (size_t row = 0; row < plan.outputs.size(); ++row) {
-      if (!HasBit(chain.rows, row)) continue;
+      if (!HasBit(step.delivered_rows, row)) continue;
       const PlanOutput& output = plan.outputs[row];
-      emit(FlowKind::kDelivery, row, hop.node, output.node, chain.ClipLength(output.length));
+      emit(FlowKind::kDelivery, row, step.node, output.node, step.ClipLength(output.length));
     }
   }
 }
@@ -52,9 +73,7 @@ void VisitFlows(const Plan& plan, const Visitor& visit) {
   const auto visit_if_sent = [&](const Flow& flow) {
     if (flow.bytes > 0 && flow.source != flow.destination) visit(flow);
   };
-  for (size_t index = 0; index < plan.chains.size(); ++index) {
-    VisitChainTransfers(plan, index, visit_if_sent);
-  }
+  VisitStepTransfers(plan, visit_if_sent);
   for (size_t index = 0; index < plan.kept.size(); ++index) {
     if (!plan.kept[index].is_move()) continue;
     visit_if_sent({.kind = FlowKind::kMove,
@@ -74,14 +93,12 @@ constexpr int kAccessesPerReclaim = kReplicaCount - 1;
 // Calls `visit(NodeId, bytes, further accesses)` for each read and write.
 template <typename Visitor>
 void VisitDiskAccesses(const Plan& plan, const Visitor& visit) {
-  for (const Chain& chain : plan.chains) {
-    for (const Hop& hop : chain.hops) {
-      for (uint32_t mask = hop.local_inputs; mask != 0; mask &= mask - 1) {
-        visit(hop.node, chain.ClipLength(plan.inputs[std::countr_zero(mask)].length), 0);
-      }
-      for (const Feed& feed : hop.feeds) {
-        visit(feed.source, chain.ClipLength(plan.inputs[feed.input].length), 0);
-      }
+  for (const PlanStep& step : plan.steps) {
+    for (uint32_t mask = step.local_inputs; mask != 0; mask &= mask - 1) {
+      visit(step.node, step.ClipLength(plan.inputs[std::countr_zero(mask)].length), 0);
+    }
+    for (const Feed& feed : step.feeds) {
+      visit(feed.source, step.ClipLength(plan.inputs[feed.input].length), 0);
     }
   }
   const auto visit_new_copy = [&](NodeId node, uint64_t length) {

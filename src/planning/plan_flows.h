@@ -9,28 +9,29 @@
 namespace stripeline {
 
 enum class FlowKind : uint8_t {
-  kFeed,      // Input `index` to hop `hop`.
-  kPartial,   // All rows of the chain from hop `hop` to the next.
-  kDelivery,  // Output `index` from the last hop, `hop`, to its node.
-  kMove,      // The whole of input `index` to its kept node. `chain` and `hop` are zero.
+  kFeed,      // Input `index` to `step`.
+  kPartial,   // `rows` of step `index` to `step`.
+  kDelivery,  // Output `index` from `step` to its node.
+  kMove,      // The whole of input `index` to its kept node. `step` is zero.
 };
 
 // One stream of payload between two different nodes.
 //
-// A partial carries, for each row, the chain's range up to the end of the longest input folded so
-// far; the rest is zero and is not sent.
+// A partial that is added unchanged is one flow. Otherwise each row that the receiver uses is a
+// flow, since a node multiplies only inputs of one row. A row ends with the longest input that was
+// folded into its step; the rest is zero and is not sent.
 struct Flow {
   FlowKind kind = FlowKind::kFeed;
-  uint8_t chain = 0;
-  uint8_t hop = 0;
+  uint8_t step = 0;
   uint8_t index = 0;
+  RowMask rows = 1;  // Has one bit unless the kind is kPartial.
   NodeId source = kNoNode;
   NodeId destination = kNoNode;
   uint64_t bytes = 0;
 };
 
-// Returns the flows of a valid plan: for each chain and hop its feeds, then its partial or
-// deliveries; then the moves. Omits transfers of zero bytes and deliveries of a hop to itself.
+// Returns the flows of a valid plan: for each step its partials, feeds and deliveries; then the
+// moves. Omits transfers of zero bytes and deliveries of a step to its own node.
 std::vector<Flow> ListFlows(const Plan& plan);
 
 // Returns the payload bytes of a valid plan on each link that it uses, in LinkId order. Disks

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <utility>
 
 namespace stripeline {
 namespace {
 
 constexpr size_t kPieceCount = kStripePieceCount;
-// Flow::chain is one byte, and no useful plan comes near this.
-constexpr size_t kMaxChainCount = 64;
 
 template <typename... Arguments>
 absl::Status MakeError(const absl::FormatSpec<Arguments...>& format,
@@ -26,13 +25,13 @@ absl::Status ValidateCounts(const Plan& plan) {
   if (plan.inputs.size() == (plan.kind == PlanKind::kCopy ? 1 : kStripeBlockCount) &&
       plan.outputs.size() >= (is_encode ? kStripeParityCount : 1) &&
       plan.outputs.size() <= kStripeParityCount &&
-      plan.kept.size() == (is_encode ? kStripeBlockCount : 0) && !plan.chains.empty() &&
-      plan.chains.size() <= kMaxChainCount) {
+      plan.kept.size() == (is_encode ? kStripeBlockCount : 0) && !plan.steps.empty() &&
+      plan.steps.size() <= kMaxPlanStepCount) {
     return absl::OkStatus();
   }
-  return MakeError("counts do not fit the kind: kind=%d inputs=%d outputs=%d kept=%d chains=%d",
+  return MakeError("counts do not fit the kind: kind=%d inputs=%d outputs=%d kept=%d steps=%d",
                    static_cast<int>(plan.kind), plan.inputs.size(), plan.outputs.size(),
-                   plan.kept.size(), plan.chains.size());
+                   plan.kept.size(), plan.steps.size());
 }
 
 absl::Status ValidatePieceIndexes(const Plan& plan) {
@@ -75,7 +74,7 @@ absl::Status ValidateNodesAndLengths(const Plan& plan, const Topology& topology)
   return absl::OkStatus();
 }
 
-// Adds `input`, read on `node`, to the inputs that a chain has folded.
+// Adds `input`, read on `node`, to the inputs that a step has folded.
 absl::Status RecordFold(const Plan& plan, size_t input, NodeId node, uint32_t& folded) {
   if (input >= plan.inputs.size()) return MakeError("unknown input: input=%d", input);
   if (!IsHolder(plan.inputs[input], node)) {
@@ -86,41 +85,85 @@ absl::Status RecordFold(const Plan& plan, size_t input, NodeId node, uint32_t& f
   return absl::OkStatus();
 }
 
-absl::Status ValidateHop(const Plan& plan, const Hop& hop, uint32_t& folded) {
-  if (hop.local_inputs == 0) return MakeError("hop folds no local input: node=%d", hop.node);
-  for (uint32_t mask = hop.local_inputs; mask != 0; mask &= mask - 1) {
-    RETURN_IF_ERROR(RecordFold(plan, std::countr_zero(mask), hop.node, folded));
+absl::Status ValidateStep(const Plan& plan, size_t index, const Topology& topology) {
+  const PlanStep& step = plan.steps[index];
+  if (step.node >= topology.node_count()) return MakeError("unknown node: node=%d", step.node);
+  if (step.rows == 0 || (step.rows >> plan.outputs.size()) != 0 ||
+      (step.delivered_rows & ~step.rows) != 0 || step.begin > step.end) {
+    return MakeError("bad rows or range: rows=%#x delivered_rows=%#x begin=%d end=%d", step.rows,
+                     step.delivered_rows, step.begin, step.end);
   }
-  for (const Feed& feed : hop.feeds) {
-    if (feed.source == hop.node) return MakeError("hop feeds itself: node=%d", hop.node);
+  uint32_t folded = 0;
+  for (uint32_t mask = step.local_inputs; mask != 0; mask &= mask - 1) {
+    RETURN_IF_ERROR(RecordFold(plan, std::countr_zero(mask), step.node, folded));
+  }
+  for (const Feed& feed : step.feeds) {
+    if (feed.source == step.node) return MakeError("step feeds itself: node=%d", step.node);
     RETURN_IF_ERROR(RecordFold(plan, feed.input, feed.source, folded));
+  }
+  for (const Partial& partial : step.partials) {
+    const PlanStep& sender = plan.steps[std::min<size_t>(partial.step, index)];
+    if (sender.node == step.node || sender.begin != step.begin || sender.end != step.end) {
+      return MakeError(
+          "a partial needs an earlier step with the same range on another node: step=%d",
+          partial.step);
+    }
+    if (std::ranges::count(step.partials, partial.step, &Partial::step) > 1) {
+      return MakeError("two partials come from one step: step=%d", partial.step);
+    }
   }
   return absl::OkStatus();
 }
 
-absl::Status ValidateChain(const Plan& plan, const Chain& chain) {
-  if (chain.rows == 0 || (chain.rows >> plan.outputs.size()) != 0 || chain.begin > chain.end) {
-    return MakeError("bad rows or range: rows=%#x begin=%d end=%d", chain.rows, chain.begin,
-                     chain.end);
-  }
-  uint32_t folded = 0;
-  for (const Hop& hop : chain.hops) {
-    if (std::ranges::count(chain.hops, hop.node, &Hop::node) > 1) {
-      return MakeError("node is two hops of one chain: node=%d", hop.node);
+// Returns the coefficient of each input in each row of a valid step, given the same for the earlier
+// steps in `results`. Rows that the step does not compute are zero.
+InputMatrix EvaluateStep(const PlanStep& step, std::span<const InputMatrix> results) {
+  InputMatrix result{};
+  const InputMask folded = step.GetFoldedInputs();
+  for (size_t row = 0; row < kStripeParityCount; ++row) {
+    if (!HasBit(step.rows, row)) continue;
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      if (HasBit(folded, input)) result[row][input] = step.coefficients[row][input];
     }
-    RETURN_IF_ERROR(ValidateHop(plan, hop, folded));
+    for (const Partial& partial : step.partials) {
+      for (size_t column = 0; column < kStripeParityCount; ++column) {
+        AddScaledRow(partial.matrix[row][column], results[partial.step][column], result[row]);
+      }
+    }
   }
-  if (const size_t input = std::countr_one(folded); input < plan.inputs.size()) {
-    return MakeError("input is not folded: input=%d", input);
+  return result;
+}
+
+absl::Status ValidateSteps(const Plan& plan, const Topology& topology) {
+  const InputMatrix expected = ComputeOutputCoefficients(plan);
+  absl::InlinedVector<InputMatrix, 2 * kStripeBlockCount> results;
+  std::bitset<kMaxPlanStepCount> is_used;
+  for (size_t index = 0; index < plan.steps.size(); ++index) {
+    if (const absl::Status status = ValidateStep(plan, index, topology); !status.ok()) {
+      return AddContext(status, absl::StrCat("step ", index));
+    }
+    const PlanStep& step = plan.steps[index];
+    is_used[index] = step.delivered_rows != 0;
+    for (const Partial& partial : step.partials) is_used[partial.step] = true;
+    const InputMatrix& actual = results.emplace_back(EvaluateStep(step, results));
+    for (size_t row = 0; row < kStripeParityCount; ++row) {
+      if (!HasBit(step.delivered_rows, row) || actual[row] == expected[row]) continue;
+      const size_t input =
+          std::ranges::mismatch(actual[row], expected[row]).in1 - actual[row].begin();
+      return MakeError("wrong coefficient: step=%d row=%d input=%d actual=%d expected=%d", index,
+                       row, input, actual[row][input], expected[row][input]);
+    }
   }
-  return absl::OkStatus();
+  if (is_used.count() == plan.steps.size()) return absl::OkStatus();
+  return MakeError("a step neither delivers a row nor sends a partial: unused_step_count=%d",
+                   plan.steps.size() - is_used.count());
 }
 
 // A row's ranges must tile [0, end). They may exceed a short output, up to the longest output.
 absl::Status ValidateCoverage(const Plan& plan, size_t row) {
   absl::InlinedVector<std::pair<uint64_t, uint64_t>, kStripeParityCount> ranges;
-  for (const Chain& chain : plan.chains) {
-    if (HasBit(chain.rows, row)) ranges.emplace_back(chain.begin, chain.end);
+  for (const PlanStep& step : plan.steps) {
+    if (HasBit(step.delivered_rows, row)) ranges.emplace_back(step.begin, step.end);
   }
   std::ranges::sort(ranges);
   uint64_t covered_end = 0;
@@ -133,7 +176,7 @@ absl::Status ValidateCoverage(const Plan& plan, size_t row) {
   }
   const uint64_t max_length = std::ranges::max(plan.outputs, {}, &PlanOutput::length).length;
   if (ranges.empty() || covered_end < plan.outputs[row].length || covered_end > max_length) {
-    return MakeError("chains do not cover the row exactly: row=%d covered_end=%d length=%d", row,
+    return MakeError("steps do not cover the row exactly: row=%d covered_end=%d length=%d", row,
                      covered_end, plan.outputs[row].length);
   }
   return absl::OkStatus();
@@ -173,11 +216,7 @@ absl::Status ValidateAllRules(const Plan& plan, const Topology& topology, int ma
   RETURN_IF_ERROR(ValidateCounts(plan));
   RETURN_IF_ERROR(ValidatePieceIndexes(plan));
   RETURN_IF_ERROR(ValidateNodesAndLengths(plan, topology));
-  for (size_t index = 0; index < plan.chains.size(); ++index) {
-    if (const absl::Status status = ValidateChain(plan, plan.chains[index]); !status.ok()) {
-      return AddContext(status, absl::StrCat("chain ", index));
-    }
-  }
+  RETURN_IF_ERROR(ValidateSteps(plan, topology));
   for (size_t row = 0; row < plan.outputs.size(); ++row) {
     RETURN_IF_ERROR(ValidateCoverage(plan, row));
   }

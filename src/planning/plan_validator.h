@@ -10,8 +10,9 @@ namespace stripeline {
 
 // Returns InvalidArgument with the first violated rule unless:
 //  - inputs and outputs fit the plan's kind, and all nodes exist;
-//  - the chains cover each byte of each output exactly once;
-//  - each chain folds each input exactly once, read from one of its holders;
+//  - the steps form an acyclic graph and read each input from one of its holders;
+//  - they deliver each byte of each output exactly once, and the coefficients along the graph
+//    multiply out to ComputeOutputCoefficients();
 //  - kEncode: the kept and parity nodes pass ValidateStripePlacement();
 //  - kDecode, kCopy: the output nodes are distinct and hold no input.
 // Does not look at node states.

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "planning/chain.h"
 #include "planning/planner_test_support.h"
 
 namespace stripeline {
@@ -22,9 +23,11 @@ class PlanValidatorTest : public PlannerFixture {
     for (const uint8_t input : {2, 3, 4, 7, 8, 9}) {
       first.feeds.push_back({.input = input, .source = input % 5U});
     }
-    plan.chains = {{.rows = 0b1111,
-                    .end = kBlockLength,
-                    .hops = {first, {.node = 1, .local_inputs = 0b1000010}}}};
+    plan.steps.clear();
+    AppendChain({.rows = 0b1111,
+                 .end = kBlockLength,
+                 .hops = {first, {.node = 1, .local_inputs = 0b1000010}}},
+                plan);
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
       plan.kept[input] = {.node = plan.inputs[input].holders[2]};
     }
@@ -57,26 +60,50 @@ TEST_F(PlanValidatorTest, FlowsCarryNoPadding) {
 }
 
 TEST_F(PlanValidatorTest, RejectsWrongFolds) {
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].hops[0].feeds.pop_back(); }),
-              HasSubstr("not folded: input=9"));
-  EXPECT_THAT(
-      GetError([](Plan& plan) { plan.chains[0].hops[1].feeds = {{.input = 0, .source = 0}}; }),
-      HasSubstr("folded twice: input=0"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].hops[0].feeds[0].source = 3; }),
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].feeds.pop_back(); }),
+              HasSubstr("wrong coefficient: step=1 row=0 input=9 actual=0"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].feeds = {{.input = 0, .source = 0}}; }),
+              HasSubstr("wrong coefficient: step=1 row=0 input=0 actual=0"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].feeds[0] = plan.steps[0].feeds[1]; }),
+              HasSubstr("folded twice: input=3"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].feeds[0].source = 3; }),
               HasSubstr("does not hold"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].hops[0].feeds[0].input = 10; }),
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].feeds[0].input = 10; }),
               HasSubstr("unknown input"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].hops[1].node = 0; }), HasSubstr("two hops"));
   EXPECT_THAT(GetError([](Plan& plan) { std::swap(plan.inputs[0], plan.inputs[5]); }),
               HasSubstr("out of order"));
 }
 
+TEST_F(PlanValidatorTest, RejectsWrongCoefficients) {
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].coefficients[2][5] ^= 1; }),
+              HasSubstr("wrong coefficient: step=1 row=2 input=5"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].partials[0].matrix[3][1] = 7; }),
+              HasSubstr("wrong coefficient: step=1 row=3 input=0"));
+}
+
+TEST_F(PlanValidatorTest, RejectsAMalformedGraph) {
+  for (const uint8_t sender : {1, 200}) {
+    EXPECT_THAT(GetError([&](Plan& plan) { plan.steps[1].partials[0].step = sender; }),
+                HasSubstr("earlier step"));
+  }
+  EXPECT_THAT(GetError([](Plan& plan) { --plan.steps[0].end; }), HasSubstr("same range"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].partials.resize(3); }),
+              HasSubstr("two partials"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps.push_back(plan.steps[0]); }),
+              HasSubstr("unused_step_count=1"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].node = 100; }), HasSubstr("unknown node"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].rows = 0b11111; }), HasSubstr("bad rows"));
+}
+
 TEST_F(PlanValidatorTest, RejectsWrongCoverage) {
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].rows = 0b0111; }), HasSubstr("row=3"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].rows = 0b11111; }), HasSubstr("bad rows"));
-  EXPECT_THAT(GetError([](Plan& plan) { --plan.chains[0].end; }), HasSubstr("do not cover"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains[0].begin = 1; }), HasSubstr("gap"));
-  EXPECT_THAT(GetError([](Plan& plan) { plan.chains.push_back(plan.chains[0]); }),
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[0].rows = 0b0111; }), HasSubstr("row=3"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].delivered_rows = 0b0111; }),
+              HasSubstr("row=3"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].end = --plan.steps[0].end; }),
+              HasSubstr("do not cover"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps[1].begin = plan.steps[0].begin = 1; }),
+              HasSubstr("gap"));
+  EXPECT_THAT(GetError([](Plan& plan) { plan.steps.push_back(plan.steps[1]); }),
               HasSubstr("overlap"));
   EXPECT_THAT(GetError([](Plan& plan) { --plan.outputs[2].length; }), HasSubstr("output length"));
 }

@@ -115,8 +115,9 @@ TEST_F(PlannerTest, TwoCoreRacksSendTwoParitiesFromTheCheaperUplink) {
     const Plan plan = MakePlan(blocks);
     EXPECT_EQ(CountCrossings(plan), 2);
     EXPECT_EQ(GetLinkLoad(plan, GetUplinkOut(expensive_rack)), 0);
-    ASSERT_EQ(plan.chains.size(), 2);
-    for (const Chain& chain : plan.chains) EXPECT_GT(chain.hops.size(), 1);
+    EXPECT_EQ(GetPlanShape(plan).chain_count, 2);
+    for (const PlanStep& step : plan.steps)
+      EXPECT_TRUE(step.delivered_rows == 0 || !step.partials.empty());
   }
 }
 
@@ -124,9 +125,9 @@ TEST_F(PlannerTest, SecondCoreImportsABlockOnlyInAStripeOfEqualLengths) {
   StripeBlocks blocks = MakeBlocks([](RackId input) { return Racks{0, 1, input + 2}; });
   blocks[0].holders[1] = kNoNode;
   blocks[0].length /= 2;
-  EXPECT_EQ(MakePlan(blocks).chains.size(), 2);
+  EXPECT_EQ(GetPlanShape(MakePlan(blocks)).chain_count, 2);
   blocks[1].length /= 4;
-  EXPECT_EQ(MakePlan(blocks).chains.size(), 1);
+  EXPECT_EQ(GetPlanShape(MakePlan(blocks)).chain_count, 1);
 }
 
 TEST_F(PlannerTest, OneCoreRackSendsThreeParities) {

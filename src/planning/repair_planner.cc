@@ -133,7 +133,7 @@ absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const
       plan.outputs[row] = {.piece_index = target, .length = pieces[target].length, .node = node};
     }
   }
-  plan.chains.push_back(BuildDecodeChain(plan, context, seed));
+  AppendChain(BuildDecodeChain(plan, context, seed), plan);
   return plan;
 }
 
@@ -161,9 +161,10 @@ absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destin
     plan.outputs.push_back({.length = block.length, .node = destination});
   }
   const size_t row_count = std::min(destinations.size(), kStripeParityCount);
-  plan.chains.push_back({.rows = static_cast<RowMask>((1U << row_count) - 1),
-                         .end = block.length,
-                         .hops = {{.node = source, .local_inputs = 1}}});
+  AppendChain({.rows = static_cast<RowMask>((1U << row_count) - 1),
+               .end = block.length,
+               .hops = {{.node = source, .local_inputs = 1}}},
+              plan);
   RETURN_IF_ERROR(ValidatePlan(plan, costs.topology()));
   return plan;
 }

@@ -69,7 +69,7 @@ TEST_F(RepairPlannerTest, RejectsBadTargetsAndTooFewPieces) {
 TEST_F(RepairPlannerTest, CopyReadsTheCheapestLiveHolder) {
   const Block block{.length = 10, .holders = {GetNode(kFirstSlowRack, 0), 5, 0}};
   const auto get_source = [&] {
-    return PlanCopy(block, std::array{1U}, context_).value().chains[0].hops[0].node;
+    return PlanCopy(block, std::array{1U}, context_).value().steps[0].node;
   };
   EXPECT_EQ(get_source(), 0);
   topology_.SetNodeState(0, {.alive = false});

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "placement/random.h"
+#include "planning/chain.h"
 #include "planning/cost_model.h"
 #include "planning/destination_chooser.h"
 #include "planning/plan.h"
@@ -70,7 +71,7 @@ class StripeProblem {
   // Returns the cheapest source of each input for `encoder`: itself where it holds the input.
   InputSources ChooseSources(const Holder& encoder) const;
 
-  // Returns a kEncode plan with inputs and outputs, but no chains or nodes.
+  // Returns a kEncode plan with inputs and outputs, but no steps or nodes.
   Plan MakeEmptyPlan() const;
 
  private:

@@ -5,38 +5,24 @@
 #include <string>
 #include <utility>
 
-#include "coding/reed_solomon.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {
 namespace {
 
-// Returns the coefficients of the inputs in each output.
-std::vector<CoefficientRow> ComputeCoefficients(const Plan& plan) {
-  std::vector<int> source_indexes;
-  for (const PlanInput& input : plan.inputs) source_indexes.push_back(input.piece_index);
-  std::vector<CoefficientRow> rows;
-  for (const PlanOutput& output : plan.outputs) {
-    switch (plan.kind) {
-      case PlanKind::kEncode:
-        rows.push_back(GetParityCoefficients(output.piece_index - kDataPieceCount));
-        break;
-      case PlanKind::kDecode:
-        rows.push_back(GetDecodeCoefficients(source_indexes, output.piece_index).value());
-        break;
-      case PlanKind::kCopy:
-        rows.push_back({1});
-        break;
-    }
-  }
-  return rows;
+// Returns the position of `row` among the rows of `step`.
+uint32_t GetRowPosition(const PlanStep& step, size_t row) {
+  return std::popcount(step.rows & ((1U << row) - 1));
 }
 
-uint32_t CountRows(const Chain& chain) { return std::popcount(chain.rows); }
-
-// Returns the position of `output` among the rows of `chain`.
-uint32_t GetRowPosition(const Chain& chain, size_t output) {
-  return std::popcount(chain.rows & ((1U << output) - 1));
+// Returns the entries of one column of `matrix` in the rows of `step`.
+template <typename Matrix>
+std::string GetColumn(const PlanStep& step, const Matrix& matrix, size_t column) {
+  std::string entries;
+  for (size_t row = 0; row < matrix.size(); ++row) {
+    if (HasBit(step.rows, row)) entries += static_cast<char>(matrix[row][column]);
+  }
+  return entries;
 }
 
 // Returns the position of the entry with `copy_id`, and whether it was added.
@@ -53,13 +39,13 @@ std::pair<uint32_t, bool> FindOrAddCopy(Copies& copies, CopyId copy_id) {
 class PlanCompiler {
  public:
   PlanCompiler(const Plan& plan, const PlanBindings& bindings)
-      : plan_(plan), bindings_(bindings), coefficients_(ComputeCoefficients(plan)) {}
+      : plan_(plan), bindings_(bindings), task_steps_(plan.steps.size()) {}
 
   std::map<NodeId, proto::NodeTask> Compile() && {
     // Declared first, because an empty copy is the output of no step.
     for (size_t output = 0; output < plan_.outputs.size(); ++output) DeclareOutput(output);
     for (size_t input = 0; input < plan_.kept.size(); ++input) DeclareKeptReplica(input);
-    for (size_t chain = 0; chain < plan_.chains.size(); ++chain) AddLocalWork(chain);
+    for (size_t index = 0; index < plan_.steps.size(); ++index) AddLocalWork(index);
     const std::vector<Flow> flows = ListFlows(plan_);
     for (size_t index = 0; index < flows.size(); ++index) AddFlow(flows[index], index);
     return std::move(tasks_);
@@ -115,14 +101,6 @@ class PlanCompiler {
     }
   }
 
-  std::string GetCoefficients(const Chain& chain, size_t input) const {
-    std::string column;
-    for (size_t output = 0; output < plan_.outputs.size(); ++output) {
-      if (HasBit(chain.rows, output)) column += static_cast<char>(coefficients_[output][input]);
-    }
-    return column;
-  }
-
   proto::TaskStep& AddStep(NodeId node, uint64_t offset, uint64_t length, uint32_t row_count) {
     proto::TaskStep& step = *tasks_[node].add_steps();
     step.set_offset(offset);
@@ -131,39 +109,46 @@ class PlanCompiler {
     return step;
   }
 
-  // Returns the step of a hop, created on first use and extended to at least `length` bytes. A hop
-  // that has no bytes in the chain's range gets no step.
-  proto::TaskStep& ExtendHopStep(size_t chain_index, size_t hop, uint64_t length) {
-    const Chain& chain = plan_.chains[chain_index];
-    proto::TaskStep*& step = hop_steps_[{chain_index, hop}];
-    if (step == nullptr) step = &AddStep(chain.hops[hop].node, chain.begin, 0, CountRows(chain));
-    step->set_length(std::max(step->length(), length));
-    return *step;
+  // Returns the task's step for one of the plan's, created on first use and extended to at least
+  // `length` bytes. A step that has no bytes in its range is left out.
+  proto::TaskStep& ExtendStep(size_t index, uint64_t length) {
+    const PlanStep& step = plan_.steps[index];
+    proto::TaskStep*& task_step = task_steps_[index];
+    if (task_step == nullptr) {
+      task_step = &AddStep(step.node, step.begin, 0, std::popcount(step.rows));
+    }
+    task_step->set_length(std::max(task_step->length(), length));
+    return *task_step;
   }
 
-  // Adds the folds of local replicas, and the rows that the last hop stores itself.
-  void AddLocalWork(size_t chain_index) {
-    const Chain& chain = plan_.chains[chain_index];
-    for (size_t hop = 0; hop < chain.hops.size(); ++hop) {
-      for (size_t input = 0; input < plan_.inputs.size(); ++input) {
-        const uint64_t length = chain.ClipLength(plan_.inputs[input].length);
-        if (!HasBit(chain.hops[hop].local_inputs, input) || length == 0) continue;
-        proto::StepInput& step_input = *ExtendHopStep(chain_index, hop, length).add_inputs();
-        step_input.set_source_index(DeclareSource(chain.hops[hop].node, input));
-        step_input.set_coefficients(GetCoefficients(chain, input));
-      }
+  // Adds the folds of local replicas, and the rows that the step stores itself.
+  void AddLocalWork(size_t index) {
+    const PlanStep& step = plan_.steps[index];
+    for (size_t input = 0; input < plan_.inputs.size(); ++input) {
+      const uint64_t length = step.ClipLength(plan_.inputs[input].length);
+      if (!HasBit(step.local_inputs, input) || length == 0) continue;
+      proto::StepInput& step_input = *ExtendStep(index, length).add_inputs();
+      step_input.set_source_index(DeclareSource(step.node, input));
+      step_input.set_coefficients(GetColumn(step, step.coefficients, input));
     }
     for (size_t output = 0; output < plan_.outputs.size(); ++output) {
-      const uint64_t length = chain.ClipLength(plan_.outputs[output].length);
-      if (!HasBit(chain.rows, output) || length == 0 ||
-          plan_.outputs[output].node != chain.hops.back().node) {
+      const uint64_t length = step.ClipLength(plan_.outputs[output].length);
+      if (!HasBit(step.delivered_rows, output) || length == 0 ||
+          plan_.outputs[output].node != step.node) {
         continue;
       }
-      proto::StepOutput& step_output =
-          *ExtendHopStep(chain_index, chain.hops.size() - 1, length).add_outputs();
+      proto::StepOutput& step_output = *ExtendStep(index, length).add_outputs();
       step_output.set_output_index(DeclareOutput(output));
-      step_output.set_first_row(GetRowPosition(chain, output));
+      step_output.set_first_row(GetRowPosition(step, output));
     }
+  }
+
+  // Returns the coefficients with which a step adds `flow`, or none if it adds the rows unchanged.
+  std::string GetPartialCoefficients(const Flow& flow) const {
+    const PlanStep& step = plan_.steps[flow.step];
+    const Partial& partial = *std::ranges::find(step.partials, flow.index, &Partial::step);
+    if (flow.rows == step.rows && partial.matrix == kIdentityMatrix) return "";
+    return GetColumn(step, partial.matrix, std::countr_zero(flow.rows));
   }
 
   // Adds a step that sends `input` unchanged, and returns its output.
@@ -181,25 +166,27 @@ class PlanCompiler {
   }
 
   void AddFlow(const Flow& flow, size_t index) {
-    const Chain& chain = plan_.chains[flow.chain];
-    const uint32_t row_count = flow.kind == FlowKind::kPartial ? CountRows(chain) : 1;
+    const PlanStep& step = plan_.steps[flow.step];
+    const uint32_t row_count = std::popcount(flow.rows);
     const uint64_t row_length = flow.bytes / row_count;
     proto::StepOutput* sender = nullptr;
     proto::StepInput* receiver = nullptr;
     switch (flow.kind) {
       case FlowKind::kFeed:
-        sender = &AddSendStep(flow, chain.begin);
-        receiver = ExtendHopStep(flow.chain, flow.hop, row_length).add_inputs();
-        receiver->set_coefficients(GetCoefficients(chain, flow.index));
+        sender = &AddSendStep(flow, step.begin);
+        receiver = ExtendStep(flow.step, row_length).add_inputs();
+        receiver->set_coefficients(GetColumn(step, step.coefficients, flow.index));
         break;
       case FlowKind::kPartial:
-        sender = ExtendHopStep(flow.chain, flow.hop, row_length).add_outputs();
-        receiver = ExtendHopStep(flow.chain, flow.hop + 1, row_length).add_inputs();
+        sender = ExtendStep(flow.index, row_length).add_outputs();
+        sender->set_first_row(GetRowPosition(plan_.steps[flow.index], std::countr_zero(flow.rows)));
+        receiver = ExtendStep(flow.step, row_length).add_inputs();
+        receiver->set_coefficients(GetPartialCoefficients(flow));
         break;
       case FlowKind::kDelivery:
-        sender = ExtendHopStep(flow.chain, flow.hop, row_length).add_outputs();
-        sender->set_first_row(GetRowPosition(chain, flow.index));
-        receiver = &AddStoreStep(flow, chain.begin, DeclareOutput(flow.index));
+        sender = ExtendStep(flow.step, row_length).add_outputs();
+        sender->set_first_row(GetRowPosition(step, flow.index));
+        receiver = &AddStoreStep(flow, step.begin, DeclareOutput(flow.index));
         break;
       case FlowKind::kMove:
         sender = &AddSendStep(flow, 0);
@@ -222,10 +209,9 @@ class PlanCompiler {
 
   const Plan& plan_;
   const PlanBindings& bindings_;
-  const std::vector<CoefficientRow> coefficients_;
   std::map<NodeId, proto::NodeTask> tasks_;
-  // By chain and hop. Points into `tasks_`.
-  std::map<std::pair<size_t, size_t>, proto::TaskStep*> hop_steps_;
+  // Parallel to Plan::steps. Points into `tasks_`.
+  std::vector<proto::TaskStep*> task_steps_;
 };
 
 }  // namespace

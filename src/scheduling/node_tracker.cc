@@ -80,11 +80,9 @@ bool NodeTracker::CanRunPlan(const Plan& plan) const {
     require_alive(kept.node);
     if (kept.is_move()) require_alive(kept.move_source);
   }
-  for (const Chain& chain : plan.chains) {
-    for (const Hop& hop : chain.hops) {
-      require_alive(hop.node);
-      for (const Feed& feed : hop.feeds) require_alive(feed.source);
-    }
+  for (const PlanStep& step : plan.steps) {
+    require_alive(step.node);
+    for (const Feed& feed : step.feeds) require_alive(feed.source);
   }
   return can_run;
 }

@@ -195,7 +195,7 @@ Plan ApplyReroutes(const Candidate& candidate, const PlanFit& fit) {
   for (const Reroute& reroute : fit.reroutes) {
     const Flow& flow = candidate.transfer.flows[reroute.flow_index];
     if (flow.kind == FlowKind::kFeed) {
-      auto& feeds = plan.chains[flow.chain].hops[flow.hop].feeds;
+      auto& feeds = plan.steps[flow.step].feeds;
       std::ranges::find(feeds, flow.index, &Feed::input)->source = reroute.node;
     } else {
       plan.outputs[flow.index].node = reroute.node;

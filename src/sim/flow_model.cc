@@ -309,7 +309,7 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
   };
   for (const GrantedFlow& granted : admission.flows) check_node(granted.flow.source);
   for (const KeptReplica& kept : admission.plan.kept) check_node(kept.node);
-  for (const Chain& chain : admission.plan.chains) check_node(chain.hops.back().node);
+  for (const PlanStep& step : admission.plan.steps) check_node(step.node);
   for (const PlanOutput& output : admission.plan.outputs) {
     check_node(output.node);
     if (nodes_[output.node].disk_full_count == 0) continue;

@@ -1,6 +1,7 @@
 #include "sim/model_flow.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "planning/flow_pace.h"
@@ -31,14 +32,13 @@ std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
 
 Duration GetChainFillTime(std::span<const ModelFlow> flows) {
   double longest_s = 0;
-  double chain_s = 0;
-  uint8_t chain = 0;
+  std::array<double, kMaxPlanStepCount> arrival_s{};
   for (const ModelFlow& flow : flows) {
     if (flow.flow.kind != FlowKind::kPartial || flow.rate <= 0) continue;
-    if (flow.flow.chain != chain) chain_s = 0;
-    chain = flow.flow.chain;
-    chain_s += static_cast<double>(ChooseRecordBytes(flow.flow.bytes)) / flow.rate;
-    longest_s = std::max(longest_s, chain_s);
+    const double record_s = static_cast<double>(ChooseRecordBytes(flow.flow.bytes)) / flow.rate;
+    double& step_s = arrival_s[flow.flow.step];
+    step_s = std::max(step_s, arrival_s[flow.flow.index] + record_s);
+    longest_s = std::max(longest_s, step_s);
   }
   return FromSeconds(longest_s);
 }

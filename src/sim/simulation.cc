@@ -49,6 +49,7 @@ void AddRunFields(const ModelResult& result, json& report) {
     shapes.push_back({{"chains", shape.chain_count},
                       {"hops", shape.hop_count},
                       {"feeds", shape.feed_count},
+                      {"recombined", shape.is_recombined},
                       {"stripes", count}});
   }
   json& skipped = report["skipped"] = json::array();

@@ -88,7 +88,7 @@ inline absl::StatusOr<Plan> GenerateRandomPlan(const Topology& topology, const S
   for (const RowMask rows : row_sets) {
     if (rows != 0) random_plan::DrawChainsForRows(problem, rows, chains);
   }
-  ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, std::move(chains)));
+  ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, chains));
   random_plan::DrawMoves(problem, plan);
   return plan;
 }

@@ -50,7 +50,8 @@ void AddAttemptCounts(const BatchProgress& progress, proto::JobRecord& record) {
   for (const proto::PlanShapeCount& count : record.plan_shapes()) {
     shapes[{.chain_count = static_cast<int>(count.chains()),
             .hop_count = static_cast<int>(count.hops()),
-            .feed_count = static_cast<int>(count.feeds())}] += count.stripes();
+            .feed_count = static_cast<int>(count.feeds()),
+            .is_recombined = count.recombined()}] += count.stripes();
   }
   record.clear_plan_shapes();
   for (const auto& [shape, stripe_count] : shapes) {
@@ -58,6 +59,7 @@ void AddAttemptCounts(const BatchProgress& progress, proto::JobRecord& record) {
     count.set_chains(shape.chain_count);
     count.set_hops(shape.hop_count);
     count.set_feeds(shape.feed_count);
+    count.set_recombined(shape.is_recombined);
     count.set_stripes(stripe_count);
   }
 }
