@@ -7,6 +7,8 @@
 #include "node/node_cluster_test_support.h"
 #include "placement/random.h"
 #include "planning/chain.h"
+#include "planning/plan_validator.h"
+#include "planning/recombination.h"
 #include "tests/support/random_plan.h"
 #include "tests/support/reference_encoder.h"
 
@@ -17,6 +19,7 @@ constexpr uint64_t kFastRate = 1'000'000'000;
 constexpr int kRackCount = 6;
 constexpr int kNodesPerRack = 3;
 constexpr int kNodeCount = kRackCount * kNodesPerRack;
+constexpr std::array<uint64_t, 9> kLengths = {0, 1, 63, 65, 4095, 4097, 16'384, 131'073, 300'001};
 
 class PlanExecutionTest : public testing::Test {
  protected:
@@ -26,14 +29,49 @@ class PlanExecutionTest : public testing::Test {
     std::vector<NodeId> nodes(kNodeCount);
     std::iota(nodes.begin(), nodes.end(), 0);
     StripeBlocks blocks;
-    std::vector<std::string> contents;
     for (Block& block : blocks) {
       random.Shuffle(nodes);
       block = {.length = static_cast<uint32_t>(draw_length()),
                .holders = {nodes[0], nodes[1], nodes[2]}};
-      contents.push_back(MakeRandomBytes(block.length, random.DrawBits()));
     }
-    plan_ = GenerateRandomPlan(topology_, blocks, seed).value();
+    PreparePlan(GenerateRandomPlan(topology_, blocks, seed).value(), random);
+  }
+
+  // The same with a recombined plan. Rack 0 holds all blocks, and only its uplink is expensive.
+  void PrepareRecombinedStripe(const std::function<uint64_t()>& draw_length, uint64_t seed) {
+    SeededRandom random(seed);
+    std::array<RackId, kStripeBlockCount> partners = {1, 1, 1, 2, 2, 2, 3, 4, 1, 2};
+    if (seed % 2 == 0) partners[8] = partners[9] = 3;
+    random.Shuffle(partners);
+    const auto draw_node = [&](RackId rack) {
+      return topology_.nodes_in_rack(rack)[random.DrawIndex(kNodesPerRack)];
+    };
+    StripeBlocks blocks;
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      blocks[input] = {.length = static_cast<uint32_t>(draw_length()),
+                       .holders = {draw_node(0), draw_node(partners[input]), kNoNode}};
+    }
+    std::vector<double> prices(topology_.link_id_limit());
+    for (const LinkId link : topology_.links()) {
+      prices[link] = (IsUplink(link) ? 10 : 0) + random.DrawFraction();
+    }
+    prices[GetUplinkOut(0)] = 1000;
+    const PlanningContext context{.topology = &topology_, .prices = prices};
+    StripeProblem problem(blocks, context, true, seed);
+    const EncoderCandidates racks = ListEncoderCandidates(problem);
+    const auto& source = *std::ranges::find(racks, kAllInputs, &EncoderCandidate::rack_inputs);
+    const Plan plan = BuildRecombinedSteps(problem, racks, source).value_or(Plan());
+    ASSERT_TRUE(GetPlanShape(plan).is_recombined);
+    PreparePlan(PlacePlanPieces(problem, plan).value(), random);
+  }
+
+  void PreparePlan(Plan plan, SeededRandom& random) {
+    plan_ = std::move(plan);
+    EXPECT_EQ(ValidatePlan(plan_, topology_), absl::OkStatus());
+    std::vector<std::string> contents;
+    for (const PlanInput& input : plan_.inputs) {
+      contents.push_back(MakeRandomBytes(input.length, random.DrawBits()));
+    }
     pieces_ = EncodeWithIsal(contents);
     bindings_ = cluster_.StoreInputs(plan_, contents);
     requests_ = NodeCluster::CompileRequests(plan_, bindings_, kFastRate);
@@ -120,7 +158,6 @@ TEST_F(PlanExecutionTest, BlocksOfOneShortLengthGiveThePlainEncoding) {
 }
 
 TEST_F(PlanExecutionTest, AnyPlanOverUnequalBlocksGivesThePlainEncoding) {
-  constexpr std::array<uint64_t, 9> kLengths = {0, 1, 63, 65, 4095, 4097, 16'384, 131'073, 300'001};
   for (uint64_t seed = 0; seed < 30; ++seed) {
     SeededRandom random(seed);
     PrepareStripe([&] { return kLengths[random.DrawIndex(kLengths.size())]; }, seed);
@@ -133,6 +170,32 @@ TEST_F(PlanExecutionTest, BlocksLongerThanEveryBufferDoNotDeadlock) {
   PrepareStripe([] { return 6 * kMiB + 1; }, 1);
   EXPECT_TRUE(RunAndVerify().ok());
   ExpectOutputsEqualPieces();
+}
+
+TEST_F(PlanExecutionTest, ARecombinedPlanOverUnequalBlocksGivesThePlainEncoding) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SeededRandom random(seed);
+    PrepareRecombinedStripe([&] { return kLengths[random.DrawIndex(kLengths.size())]; }, seed);
+    EXPECT_TRUE(RunAndVerify().ok()) << "seed=" << seed;
+    ExpectOutputsEqualPieces();
+  }
+}
+
+TEST_F(PlanExecutionTest, TwoFlowsToARelayDoNotDeadlock) {
+  PrepareRecombinedStripe([] { return 6 * kMiB + 1; }, 1);
+  EXPECT_TRUE(RunAndVerify().ok());
+  ExpectOutputsEqualPieces();
+}
+
+TEST_F(PlanExecutionTest, AWrongCoefficientOnTheRelayBlocksTheCommit) {
+  for (uint64_t row = 0; row < 3; ++row) {
+    PrepareRecombinedStripe([] { return 20'000; }, row);
+    const NodeId relay = std::ranges::find(plan_.steps, 0, &PlanStep::local_inputs)->node;
+    auto& steps = *requests_[relay].mutable_task()->mutable_steps();
+    const auto step = std::ranges::find(steps, 3, &proto::TaskStep::row_count);
+    step->mutable_inputs(0)->mutable_coefficients()->at(row) ^= 1;
+    EXPECT_TRUE(absl::IsDataLoss(RunAndVerify())) << "row=" << row;
+  }
 }
 
 TEST_F(PlanExecutionTest, ASkippedFoldBlocksTheCommit) {

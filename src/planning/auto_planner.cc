@@ -10,6 +10,7 @@
 #include "planning/parallel_chains.h"
 #include "planning/piece_placer.h"
 #include "planning/plan_flows.h"
+#include "planning/recombination.h"
 
 namespace stripeline {
 namespace {
@@ -46,20 +47,6 @@ struct Route {
   }
 };
 
-ChainRequest MakeRackRequest(const StripeProblem& problem, const EncoderCandidate& rack,
-                             RowMask rows) {
-  ChainRequest request{.rows = rows,
-                       .end = problem.max_length(),
-                       .sources = problem.ChooseSources(*rack.encoder),
-                       .hop_inputs = 0};
-  for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    if (problem.topology().rack_of(request.sources[input]) == rack.encoder->rack) {
-      request.hop_inputs |= 1U << input;
-    }
-  }
-  return request;
-}
-
 // Returns the rack for which importing its missing blocks costs least, if that is less than
 // sending it a parity from `first`.
 const EncoderCandidate* FindSecondCore(const StripeProblem& problem,
@@ -86,8 +73,8 @@ Route BuildTwoCoreRoute(const StripeProblem& problem, const EncoderCandidate* se
     std::swap(sender, keeper);
   }
   Route route;
-  route.AddChain(problem, MakeRackRequest(problem, *sender, kAllRows & ~kSecondCoreRow));
-  route.AddChain(problem, MakeRackRequest(problem, *keeper, kSecondCoreRow));
+  route.AddChain(problem, MakeRackRequest(problem, *sender->encoder, kAllRows & ~kSecondCoreRow));
+  route.AddChain(problem, MakeRackRequest(problem, *keeper->encoder, kSecondCoreRow));
   return route;
 }
 
@@ -106,7 +93,7 @@ bool AddPrefix(const StripeProblem& problem, const EncoderCandidates& candidates
     }
   }
   if (prefix == nullptr) return false;
-  const ChainRequest prefix_request = MakeRackRequest(problem, *prefix, kAllRows);
+  const ChainRequest prefix_request = MakeRackRequest(problem, *prefix->encoder, kAllRows);
   const InputMask prefix_inputs = prefix_request.hop_inputs & imported;
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
     if (HasBit(prefix_inputs, input)) {
@@ -128,7 +115,7 @@ Route BuildOneCoreRoute(const StripeProblem& problem, const ChainRequest& reques
 
 Route ChooseRackRoute(const StripeProblem& problem, const EncoderCandidates& candidates) {
   const EncoderCandidate& first = FindCheapestEncoder(candidates);
-  ChainRequest request = MakeRackRequest(problem, first, kAllRows);
+  ChainRequest request = MakeRackRequest(problem, *first.encoder, kAllRows);
   Route best = BuildOneCoreRoute(problem, request);
   const auto keep_if_cheaper = [&](Route route) {
     if (route.GetCost() < best.GetCost()) best = std::move(route);
@@ -148,8 +135,9 @@ class PlanSelection {
   PlanSelection(StripeProblem& problem, Plan plan)
       : problem_(problem), best_(PricePlan(std::move(plan))) {}
 
-  void TryChains(const std::vector<Chain>& chains) {
-    absl::StatusOr<Plan> plan = PlacePieces(problem_, chains);
+  void TryChains(const std::vector<Chain>& chains) { TryPlan(PlacePieces(problem_, chains)); }
+
+  void TryPlan(absl::StatusOr<Plan> plan) {
     if (!plan.ok()) return;
     PricedPlan priced = PricePlan(*std::move(plan));
     if (priced.cost < best_.cost) best_ = std::move(priced);
@@ -239,17 +227,22 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
                              route.peak_cost > kMinPeakFraction * route.byte_cost;
   const bool is_disk_bound =
       GetRepeatedReadCost(problem, plan) > kMinRepeatedReadFraction * route.byte_cost;
-  if (!is_peak_bound && !is_disk_bound && !CanOverrun(problem)) return plan;
+  std::optional<Plan> recombined;
+  if (route.chains.size() == 1) {
+    recombined = BuildRecombinedSteps(problem, candidates, FindCheapestEncoder(candidates));
+  }
+  if (!recombined && !is_peak_bound && !is_disk_bound && !CanOverrun(problem)) return plan;
 
   PlanSelection selection(problem, std::move(plan));
   // A route's cost leaves out moves, the peak on the uplinks of feeds, and grants that stay unused.
   if (costs.GetOverrunWeight(selection.peak_s()) > 0) {
     for (const EncoderCandidate& rack : candidates) {
       selection.TryChains(
-          BuildOneCoreRoute(problem, MakeRackRequest(problem, rack, kAllRows)).chains);
+          BuildOneCoreRoute(problem, MakeRackRequest(problem, *rack.encoder, kAllRows)).chains);
     }
   }
   if (is_disk_bound) TrySingleReadChain(problem, selection);
+  if (recombined) selection.TryPlan(PlacePlanPieces(problem, *std::move(recombined)));
   if (is_peak_bound) TryParallelChains(problem, selection);
   return selection.TakePlan();
 }

@@ -42,6 +42,7 @@ StripingOptions ApplyStrategy(const BatchOptions& options) {
   }
   if (options.strategy == Strategy::kEar || options.strategy == Strategy::kCentralPriced) {
     striping.max_core_racks = 1;
+    striping.recombines = false;
     striping.link_aware = UsesPrices(options.strategy);
   } else {
     striping.policy = StripePolicy::kSequential;

@@ -207,6 +207,19 @@ class SectionBuilder {
 
 }  // namespace
 
+ChainRequest MakeRackRequest(const StripeProblem& problem, const Holder& encoder, RowMask rows) {
+  ChainRequest request{.rows = rows,
+                       .end = problem.max_length(),
+                       .sources = problem.ChooseSources(encoder),
+                       .hop_inputs = 0};
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    if (problem.topology().rack_of(request.sources[input]) == encoder.rack) {
+      request.hop_inputs |= 1U << input;
+    }
+  }
+  return request;
+}
+
 PricedChain BuildChain(const StripeProblem& problem, const ChainRequest& request) {
   PricedChain result{.chain = {.rows = request.rows, .begin = request.begin, .end = request.end}};
   double prefix_bytes = 0;
@@ -216,7 +229,7 @@ PricedChain BuildChain(const StripeProblem& problem, const ChainRequest& request
     prefix_bytes = prefix.exit_bytes();
   }
   const size_t prefix_hop_count = result.chain.hops.size();
-  SectionBuilder rest(problem, request, kAllInputs & ~request.prefix_inputs, true, result);
+  SectionBuilder rest(problem, request, request.inputs & ~request.prefix_inputs, true, result);
   rest.AppendHops();
 
   const NodeId entry = result.chain.hops[prefix_hop_count].node;
@@ -229,7 +242,7 @@ PricedChain BuildChain(const StripeProblem& problem, const ChainRequest& request
   const auto get_uplink_time = [&](NodeId node, LinkKind kind) {
     return problem.costs().GetSecondsPerByte(MakeLinkId(problem.topology().rack_of(node), kind));
   };
-  const double imported_bytes = problem.SumLengths(kAllInputs & ~request.hop_inputs);
+  const double imported_bytes = problem.SumLengths(request.inputs & ~request.hop_inputs);
   result.uplink_peak_s = std::max(
       {prefix_bytes * get_uplink_time(result.chain.hops.front().node, LinkKind::kUplinkOut),
        (prefix_bytes + imported_bytes) * get_uplink_time(entry, LinkKind::kUplinkIn),

@@ -11,6 +11,7 @@ struct ChainRequest {
   RowMask rows = kAllRows;
   uint64_t begin = 0;
   uint64_t end = 0;
+  InputMask inputs = kAllInputs;
   InputSources sources{};
   // Inputs whose sources may become hops. The others arrive as feeds.
   InputMask hop_inputs = kAllInputs;
@@ -18,6 +19,9 @@ struct ChainRequest {
   // may be a source both of these and of other inputs.
   InputMask prefix_inputs = 0;
 };
+
+// Returns the request for a chain whose hops are in the rack of `encoder`.
+ChainRequest MakeRackRequest(const StripeProblem& problem, const Holder& encoder, RowMask rows);
 
 struct PricedChain {
   Chain chain;

@@ -18,12 +18,6 @@ double SumCosts(const StripeProblem& problem, InputMask inputs, const InputPrice
   return cost;
 }
 
-bool CanStoreParity(const StripeProblem& problem, RackId rack) {
-  return std::ranges::any_of(problem.topology().nodes_in_rack(rack), [&](NodeId node) {
-    return problem.topology().CanStore(node, problem.max_length());
-  });
-}
-
 // `exit_prices` holds the lowest price at which each input leaves any rack.
 EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& rack,
                               const InputPrices& exit_prices) {
@@ -42,7 +36,7 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
   }
   const InputMask missing = kAllInputs & ~rack.inputs;
   EncoderCandidate candidate{.rack_inputs = rack.inputs,
-                             .can_store_parity = CanStoreParity(problem, rack.rack),
+                             .can_store_parity = problem.CanStoreParity(rack.rack),
                              .import_cost = SumCosts(problem, missing, prices),
                              .total_cost = kUnlimitedRate};
   const auto length = static_cast<double>(problem.max_length());

@@ -54,6 +54,11 @@ double StripeProblem::SumLengths(InputMask inputs) const {
   return static_cast<double>(bytes);
 }
 
+bool StripeProblem::CanStoreParity(RackId rack) const {
+  return std::ranges::any_of(topology().nodes_in_rack(rack),
+                             [&](NodeId node) { return topology().CanStore(node, max_length_); });
+}
+
 InputSources StripeProblem::ChooseSources(const Holder& encoder) const {
   const double entry_price = costs_.GetPrice(GetUplinkIn(encoder.rack));
   // The bytes chosen so far from each of racks(), so that no slow uplink gets too many.

@@ -68,6 +68,8 @@ class StripeProblem {
   // In an order that depends on the seed.
   std::span<const Holder* const> holders_of(size_t input) const { return input_holders_[input]; }
 
+  bool CanStoreParity(RackId rack) const;
+
   // Returns the cheapest source of each input for `encoder`: itself where it holds the input.
   InputSources ChooseSources(const Holder& encoder) const;
 

@@ -9,7 +9,7 @@
 namespace stripeline {
 
 // The locality policy. Assigns each block of `indexes` to a source rack that holds it, so that the
-// racks' uplinks finish together, and writes the stripes to `stripes`, which must be empty.
+// racks' uplinks finish together, and appends the stripes to `stripes`.
 // Every block must have a live holder.
 //
 // Returns the few blocks for which no rack has nine others, with blocks of one rack adjacent.

@@ -6,6 +6,7 @@
 #include "placement/enum_names.h"
 #include "placement/random.h"
 #include "striping/locality.h"
+#include "striping/recombination_grouping.h"
 
 namespace stripeline {
 namespace {
@@ -110,6 +111,9 @@ absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const 
     if (options.policy == StripePolicy::kRandom) SeededRandom(options.seed).Shuffle(indexes);
     if (options.policy == StripePolicy::kLocality) {
       const LocalityInput input(topology, link_rates, blocks, options);
+      if (options.recombines) {
+        indexes = GroupForRecombination(input, std::move(indexes), striping.stripes);
+      }
       indexes = GroupByLocality(input, indexes, striping.stripes);
     }
     GroupConsecutiveBlocks(indexes, striping);

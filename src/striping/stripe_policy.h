@@ -31,6 +31,8 @@ struct StripingOptions {
   // kLocality: 1 or 2, and whether link rates influence the grouping.
   int max_core_racks = 2;
   bool link_aware = true;
+  // kLocality: whether the planner can recombine stripes.
+  bool recombines = true;
 };
 
 // Every block is in exactly one stripe or is skipped, except that kList omits unlisted blocks.

@@ -108,7 +108,7 @@ TEST_F(StripePolicyTest, ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut) {
     return topology_.rack_of(std::ranges::min(block.holders)) >= kFirstSlowRack;
   });
   const auto slow_stripe_count = std::ranges::count_if(
-      Build().value().stripes,
+      Build({.recombines = false}).value().stripes,
       [](const StripeGroup& stripe) { return stripe.source_rack >= kFirstSlowRack; });
   EXPECT_NEAR(slow_stripe_count, slow_only_count / 10.0, 1);
 }
