@@ -49,8 +49,6 @@ def upgrade_backend(cluster: Cluster) -> None:
     nodes = cluster.list_processes("node")
     for rack in sorted({node["rack"] for node in nodes}):
         restart_processes(cluster, *(node["name"] for node in nodes if node["rack"] == rack))
-    for archiver in cluster.list_processes("archiver"):
-        restart_processes(cluster, archiver["name"])
 
 
 def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
@@ -85,6 +83,9 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
         others = [gateway for other, gateway in gateways.items() if other != name]
         with repeat_in_background([*create_load(others, name), lambda: run_job(cluster)]):
             restart_processes(cluster, name)
+    with repeat_in_background(create_load(list(gateways.values()), "archivers")):
+        for archiver in cluster.list_processes("archiver"):
+            restart_processes(cluster, archiver["name"])
 
     run_job(cluster)
     send_for_each_key(client, client.get_object)

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
@@ -105,6 +106,8 @@ json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
           {"index", IsStriped(block) ? json(block.piece_index()) : json()},
           {"deleted", block.deleted()},
           {"deleted_bytes", GetDeletedBytes(block)},
+          {"original_id", EncodeHex(GetOriginalId(block))},
+          {"trailer_length", block.trailer_length()},
           {"packed", block.is_packed()},
           {"open", block.is_open()},
           {"bucket", block.bucket()},

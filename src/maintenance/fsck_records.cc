@@ -1,4 +1,3 @@
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
 
 #include <set>
@@ -7,7 +6,9 @@
 #include "coding/reed_solomon.h"
 #include "maintenance/fsck.h"
 #include "maintenance/group_lookup.h"
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/limits.h"
 
 namespace stripeline {
 namespace {
@@ -83,15 +84,23 @@ void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
   report_error("unsafe_placement", CheckPlacement(context, group));
 }
 
-// Returns the kind of problem that `extent` has, or null. `block` may be null.
+struct CheckedBlock {
+  proto::BlockRecord record;
+  ByteRanges live_ranges;  // By the offsets of extents. Empty if the block is unknown.
+};
+
+// Returns the kind of problem that `extent` has, or null. Compaction would remove a frame that
+// overlaps a hole.
 const char* FindExtentProblem(const FsckContext& context, const proto::Extent& extent,
-                              const proto::BlockRecord* block) {
-  if (block == nullptr || block->deleted() || block->length() < extent.offset() + extent.length()) {
+                              const CheckedBlock& checked) {
+  if (!FindStoredOffset(checked.live_ranges, extent.offset() - extent.header_length(),
+                        extent.header_length() + extent.length())) {
     return "broken_object";
   }
+  const proto::BlockRecord& block = checked.record;
   const bool is_readable =
-      (IsStriped(*block) && !context.report.undecodable_stripe_ids.contains(block->stripe_id())) ||
-      GetLossMargin(ProtectionGroup::FromBlock(*block), context.cluster.topology()) >= 0;
+      (IsStriped(block) && !context.report.undecodable_stripe_ids.contains(block.stripe_id())) ||
+      GetLossMargin(ProtectionGroup::FromBlock(block), context.cluster.topology()) >= 0;
   return is_readable ? nullptr : "unreadable_object";
 }
 
@@ -118,14 +127,14 @@ struct ObjectExtent {
 };
 
 Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
+                                const proto::LiveBlock& block,
                                 std::span<const ObjectExtent> extents) {
-  proto::LookupBlocksRequest request;
-  for (const ObjectExtent& entry : extents) request.add_block_ids(entry.extent->block_id());
-  CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
-  absl::flat_hash_map<std::string, const proto::BlockRecord*> blocks;
-  for (const proto::BlockRecord& block : found.blocks()) blocks[block.block_id()] = &block;
+  CO_ASSIGN_OR_RETURN(const ByteRanges live_ranges, DecodeRanges(block.live_runs()));
+  const CheckedBlock checked{
+      .record = block.block(),
+      .live_ranges = MapToOriginal(GetKeptRanges(block.block()), live_ranges)};
   for (const auto& [object, extent] : extents) {
-    const char* kind = FindExtentProblem(context, *extent, blocks[extent->block_id()]);
+    const char* kind = FindExtentProblem(context, *extent, checked);
     if (kind == nullptr) continue;
     CO_RETURN_IF_ERROR(
         co_await ConfirmObjectProblem(context, kind, bucket, object->key(), extent->block_id()));
@@ -136,14 +145,21 @@ Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
 Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
                                 const proto::DumpObjectsResponse& page) {
   context.report.object_count += page.objects_size();
-  std::vector<ObjectExtent> extents;
+  std::map<std::string, std::vector<ObjectExtent>> extents;  // By block ID.
   for (const proto::ObjectRecord& object : page.objects()) {
-    for (const proto::Extent& extent : object.extents()) extents.push_back({&object, &extent});
+    for (const proto::Extent& extent : object.extents())
+      extents[extent.block_id()].push_back({&object, &extent});
   }
-  for (std::span remaining(extents); !remaining.empty();) {
-    const size_t count = std::min<size_t>(remaining.size(), kGroupPageSize);
-    CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, remaining.first(count)));
-    remaining = remaining.subspan(count);
+  for (auto next = extents.begin(); next != extents.end();) {
+    proto::LookupLiveRangesRequest request;
+    for (size_t count = 0; count < kMaxLiveRangeLookups && next != extents.end(); ++count, ++next) {
+      request.add_block_ids(next->first);
+    }
+    CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(request));
+    for (int index = 0; index < found.blocks_size(); ++index) {
+      CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, found.blocks(index),
+                                               extents.at(request.block_ids(index))));
+    }
   }
   co_return absl::OkStatus();
 }

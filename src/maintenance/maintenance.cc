@@ -1,5 +1,6 @@
 #include "maintenance/maintenance.h"
 
+#include "maintenance/compactor.h"
 #include "maintenance/rebalancer.h"
 #include "maintenance/repair_finder.h"
 #include "maintenance/repairer.h"
@@ -16,6 +17,8 @@ Task<void> RunMaintenance(MaintenanceServices services) {
   finder.Start();
   Spawn(services.executor, rebalancer.RunForever());
   Spawn(services.executor, scrubber.RunForever());
+  Compactor compactor(services, metrics, repairer);
+  Spawn(services.executor, compactor.RunForever());
   co_await repairer.RunForever();
 }
 

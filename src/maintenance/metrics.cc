@@ -10,6 +10,13 @@ MaintenanceMetrics::MaintenanceMetrics(const MetricFactory& factory)
                                      "Steps of repair, drain and compaction, by kind and result")),
       written_bytes(factory.AddCounter("repair_written_bytes_total",
                                        "Payload of the copies that those steps have committed")),
+      compacted_bytes(factory.AddCounter("compaction_rewritten_bytes_total",
+                                         "Length of the shortened blocks that were committed")),
+      compaction_cross_rack_bytes(
+          factory.AddCounter("compaction_cross_rack_bytes_total",
+                             "Payload between racks in the plans that compaction has started")),
+      compaction_passes(factory.AddCounter(
+          "compaction_passes_total", "Finished passes over everything that holds deleted bytes")),
       scrubbed_bytes(factory.AddCounter("scrub_bytes_total", "Payload that the scrub has read")),
       scrub_bad_copies(factory.AddCounter("scrub_bad_copies_total",
                                           "Absent or corrupt copies that the scrub has found")),

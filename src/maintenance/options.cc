@@ -34,7 +34,10 @@ absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& 
   }
   if (auto value = table.Find("scrub_rate")) options.scrub_rate = value->AsRate();
   if (auto value = table.Find("compaction_threshold")) {
-    options.compaction_threshold = value->AsShare();
+    options.compaction.threshold = value->AsShare();
+  }
+  if (auto value = table.Find("max_deleted_age")) {
+    options.compaction.max_deleted_age = value->AsPositiveDuration();
   }
   RETURN_IF_ERROR(table.Finish());
   ASSIGN_OR_RETURN(options.placement, GetPlacementOptions(config));

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "config/cluster_config.h"
 #include "placement/placement.h"
+#include "protocol/compaction/compaction_policy.h"
 
 namespace stripeline {
 
@@ -24,8 +25,7 @@ struct MaintenanceOptions {
   // Each node's copies are verified once in this time, unless that would exceed scrub_rate.
   Duration scrub_interval = 10min;
   double scrub_rate = 8 * kMiB;  // Bytes per second and node.
-  // A stripe is compacted once this fraction of its data bytes is deleted.
-  double compaction_threshold = 0.5;
+  CompactionPolicy compaction;
   Duration compaction_interval = 10s;
 
   // From `[cluster]` and `[archive]`.

@@ -33,8 +33,6 @@ void RepairFinder::Start() {
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanDamagedBlocks, kScanInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanMisplacedBlocks, kScanInterval));
   Spawn(services_.executor, RepeatScan(&RepairFinder::ScanLeavingNodes, kScanInterval));
-  Spawn(services_.executor,
-        RepeatScan(&RepairFinder::ScanSparseStripes, services_.options.compaction_interval));
 }
 
 Task<void> RepairFinder::RepeatScan(Scan scan, Duration min_interval) {
@@ -109,16 +107,6 @@ Task<absl::Status> RepairFinder::EnqueueMisplacedBlocks(const proto::ListBlocksR
   }
   if (stale.block_ids().empty()) co_return absl::OkStatus();
   co_return (co_await services_.meta.Call(std::move(stale))).status();
-}
-
-Task<absl::Status> RepairFinder::ScanSparseStripes() {
-  return services_.meta.VisitPages(proto::ListSparseStripesRequest(), [this](const auto& page) {
-    for (const proto::StripeDetail& detail : page.stripes()) {
-      if (ShouldCompact(detail.stripe(), services_.options.compaction_threshold)) {
-        repairer_.EnqueueCompaction(detail.stripe().stripe_id());
-      }
-    }
-  });
 }
 
 Task<absl::Status> RepairFinder::ScanLeavingNodes() {

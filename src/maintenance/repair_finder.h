@@ -27,7 +27,6 @@ class RepairFinder {
   Task<void> RepeatScan(Scan scan, Duration min_interval);
   Task<absl::Status> ScanDamagedBlocks();
   Task<absl::Status> ScanMisplacedBlocks();
-  Task<absl::Status> ScanSparseStripes();
   Task<absl::Status> ScanLeavingNodes();
   Task<absl::Status> UpdateOutages();
 

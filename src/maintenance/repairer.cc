@@ -143,6 +143,18 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
   }
 }
 
+PlanningContext Repairer::GetPlanningContext() {
+  const uint64_t revision = services_.runner.directory().topology_revision();
+  if (std::exchange(topology_revision_, revision) != revision) {
+    placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
+    prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
+    plan_counts_.resize(prices_.size());
+  }
+  return {.topology = &topology(),
+          .prices = prices_,
+          .max_pieces_per_rack = services_.options.max_pieces_per_rack};
+}
+
 absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
     const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
   return ChooseRepairStep(group, MakeContext(group, excluded_nodes));
@@ -150,19 +162,10 @@ absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
 
 RepairContext Repairer::MakeContext(const ProtectionGroup& group,
                                     const std::vector<NodeId>& excluded_nodes) {
-  const uint64_t revision = services_.runner.directory().topology_revision();
-  if (std::exchange(topology_revision_, revision) != revision) {
-    placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
-    prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
-    plan_counts_.resize(prices_.size());
-  }
-  return {.planning = {.topology = &topology(),
-                       .prices = prices_,
-                       .max_pieces_per_rack = services_.options.max_pieces_per_rack},
+  return {.planning = GetPlanningContext(),
           .placer = placer_.get(),
           .lost_nodes = outages_.ListLeavingNodes(group, topology()),
           .excluded_nodes = excluded_nodes,
-          .compaction_threshold = services_.options.compaction_threshold,
           .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 

@@ -26,6 +26,9 @@ class Repairer {
   // For groups that may have to wait for long: queues `group` only if it has a next step now.
   void EnqueueIfRepairable(const ProtectionGroup& group);
   void EnqueueCompaction(const std::string& stripe_id);
+  // For compaction's own attempts. The context is valid until the caller suspends.
+  PlanningContext GetPlanningContext();
+  Task<void> AbortAttempt(std::string attempt_id);
 
   // Moves the copy of `group` on `source`, at the lowest priority. Returns whether it did.
   Task<bool> MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination);
@@ -60,7 +63,6 @@ class Repairer {
                                 std::vector<NodeId>& excluded_nodes);
   Task<absl::Status> AdoptCopy(const RepairStep& step);
   Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
-  Task<void> AbortAttempt(std::string attempt_id);
   Task<absl::Status> SetCompacting(std::string stripe_id, bool is_compacting);
 
   const MaintenanceServices& services_;

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <utility>
 
 #include "node/copy_report.h"
+#include "node/copy_shortener.h"
 #include "node/disk_calls.h"
 
 namespace stripeline {
@@ -31,7 +33,12 @@ class Adoption {
     proto::OfferFilesRequest offer = empty_offer_;
     for (const CopyId copy_id : std::vector(result_.examined_ids)) {
       const auto file = co_await disk_.Run(IoClass::kRepair, [&] { return DescribeFile(copy_id); });
-      if (CheckRead(copy_id, file.status())) *offer.add_files() = *file;
+      if (!CheckRead(copy_id, file.status())) continue;
+      if (file->origin) {
+        origins_[file->copy.copy_id()] = *file->origin;
+        (*offer.mutable_origins())[offer.files_size()].set_block_id(file->origin->block_id());
+      }
+      *offer.add_files() = file->copy;
     }
     if (offer.files().empty()) co_return std::move(result_);
     CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(offer)));
@@ -42,14 +49,21 @@ class Adoption {
   }
 
  private:
-  absl::StatusOr<proto::VerifiedCopy> DescribeFile(CopyId copy_id) const {
+  struct DescribedFile {
+    proto::VerifiedCopy copy;
+    std::optional<proto::BlockOrigin> origin;
+  };
+
+  absl::StatusOr<DescribedFile> DescribeFile(CopyId copy_id) const {
     ASSIGN_OR_RETURN(const PieceReader reader, disk_.store().OpenPiece(copy_id));
     // A process that has crashed may not have synced its name.
     RETURN_IF_ERROR(disk_.store().SyncPieceEntry(copy_id));
     proto::VerifiedCopy file;
     file.set_copy_id(copy_id.ToBytes());
     file.set_block_id(reader.info().block_id.ToBytes());
-    return file;
+    file.set_length(reader.info().length);
+    ASSIGN_OR_RETURN(auto origin, ReadOrigin(reader));
+    return DescribedFile{.copy = std::move(file), .origin = std::move(origin)};
   }
 
   Task<absl::Status> OfferVerifiedFile(proto::VerifiedCopy file) {
@@ -58,15 +72,17 @@ class Adoption {
     source.set_copy_id(file.copy_id());
     source.set_block_id(file.block_id());
     source.set_length(file.length());
-    source.set_crc32c(file.crc32c());
     source.set_disk_index(disk_index_);
-    const auto report = co_await VerifySource(context_.disks, IoClass::kRepair, source);
+    CO_ASSIGN_OR_RETURN(ScannedCopy copy, ScannedCopy::Create(context_.disks, IoClass::kRepair,
+                                                              source, /*needs_digests=*/true));
+    const auto report = co_await ReportCopy(std::move(copy));
     if (!CheckRead(copy_id, report.status())) co_return absl::OkStatus();
     file.set_crc32c(report->crc32c());
     file.set_disk_index(report->disk_index());
     file.set_fingerprint(report->fingerprint());
     proto::OfferFilesRequest offer = empty_offer_;
     *offer.add_files() = file;
+    if (origins_.contains(file.copy_id())) (*offer.mutable_origins())[0] = origins_[file.copy_id()];
     CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(offer)));
     if (response.adopted_count() > 0) {
       spdlog::info("adopted: copy_id={} block_id={}", EncodeHex(file.copy_id()),
@@ -90,6 +106,7 @@ class Adoption {
   const DiskIndex disk_index_;
   MetaClient& meta_;
   proto::OfferFilesRequest empty_offer_;
+  std::map<std::string, proto::BlockOrigin> origins_;  // By copy ID.
   AdoptionResult result_;
 };
 

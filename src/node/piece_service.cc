@@ -13,6 +13,7 @@
 #include "coding/piece_limits.h"
 #include "coding/range_checksum.h"
 #include "node/copy_report.h"
+#include "node/copy_shortener.h"
 #include "node/disk_calls.h"
 #include "node/task_failure.h"
 
@@ -56,6 +57,7 @@ void PieceService::RegisterCustomerMethods(RpcServer& server) {
 
 void PieceService::RegisterMaintenanceMethods(RpcServer& server, IoClass delete_class) {
   server.Register<proto::VerifyCopiesRequest>(std::bind_front(&PieceService::VerifyCopies, this));
+  server.Register<proto::ShortenCopyRequest>(std::bind_front(&ShortenCopy, std::ref(context_)));
   server.Register<proto::DeleteCopiesRequest>(
       std::bind_front(&PieceService::DeleteCopies, this, delete_class));
   server.Register<proto::ListPiecesRequest>(std::bind_front(&PieceService::ListPieces, this));

@@ -5,7 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support import archival
 from support.cluster import wait_until
+from support.compaction import delete_sample
 from support.objects import upload_objects, verify_objects
+from support.s3 import delete_objects
 from support.storage import get_space, list_piece_files, list_stripes, run_fsck, wait_until_settled
 
 KIB = 1024
@@ -20,27 +22,38 @@ def test_space_of_deleted_archived_objects_comes_back(create_cluster) -> None:
     objects = upload_objects(s3, BUCKET, [64 * KIB] * 70)
     cluster.run("archive", "run", "--older-than", "0s")
     stripes = list_stripes(cluster)
-    for stripe, deleted_count in zip(stripes, (10, 8, 8, 8, 8, 8, 1), strict=True):
-        keys = [piece["key"] for piece in stripe["pieces"][:deleted_count]]
-        s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys]})
-        for key in keys:
-            del objects[key]
+    deleted_keys = [
+        piece["key"]
+        for stripe, deleted_count in zip(stripes, (10, 8, 8, 8, 8, 8, 1), strict=True)
+        for piece in stripe["pieces"][:deleted_count]
+    ]
+    delete_objects(s3, BUCKET, deleted_keys)
+    objects = {key: body for key, body in objects.items() if key not in deleted_keys}
 
-    wait_until(lambda: get_space(cluster)["stripe_count"] == 1, "compaction")
+    # The ten remaining blocks of five stripes form a new one.
+    wait_until(lambda: get_space(cluster)["stripe_count"] == 2, "compaction")
     wait_until_settled(cluster)
     assert get_space(cluster)["deleted_archived_bytes"] == 64 * KIB
     sparse_stripes = cluster.run_json("stripe", "list", "--with-deleted")["stripes"]
     assert [stripe["id"] for stripe in sparse_stripes] == [stripes[-1]["id"]]
-    assert len(list_piece_files(cluster)) == 14 + 10 * 3
+    assert len(list_piece_files(cluster)) == 2 * 14
     assert run_fsck(cluster)["ok"]
     verify_objects(s3, BUCKET, objects)
 
-    # The surviving blocks are replicated again, so the next job packs them into a new stripe.
-    cluster.run("archive", "run", "--older-than", "0s")
-    assert len(list_piece_files(cluster)) == 2 * 14
     # The deleted block is still pinned: its stripe decodes around four other pieces.
     cluster.stop(*(piece["node"] for piece in stripes[-1]["pieces"][1:5]))
     verify_objects(s3, BUCKET, objects)
+
+
+def test_blocks_that_cannot_fill_a_stripe_are_replicated(create_cluster) -> None:
+    cluster = create_cluster(settings=FAST_COMPACTION)
+    objects = archival.upload_blocks(cluster, [64 * KIB] * 10, BUCKET)
+    archival.run_job(cluster)
+    delete_sample(cluster, BUCKET, objects, 0.8)
+    wait_until(lambda: get_space(cluster)["stripe_count"] == 0, "compaction")
+    wait_until_settled(cluster)
+    assert len(list_piece_files(cluster)) == 2 * 3
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
 def test_an_attempt_survives_the_delete_and_overwrite_of_its_blocks(create_cluster) -> None:

@@ -6,10 +6,12 @@ from pathlib import Path
 
 from support import archival
 from support.cluster import Cluster, wait_until
+from support.compaction import delete_sample, wait_for_compaction
 from support.objects import verify_objects
 from support.restore import restore_metadata
 from support.s3 import delete_objects
 from support.storage import (
+    list_blocks,
     list_stripes,
     run_fsck,
     wait_until_evacuated,
@@ -81,6 +83,42 @@ def test_deletes_and_compaction_after_the_backup(create_cluster, tmp_path: Path)
     restore_metadata(cluster, tmp_path / "backup")
     cluster.start()
     finish_recovery(cluster, objects, deleted_keys)
+
+
+def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
+    create_cluster, tmp_path: Path
+) -> None:
+    cluster = create_cluster(pack_objects=True, settings=SETTINGS)
+    objects = archival.upload_blocks(cluster, [3000] * 600)
+    archival.run_job(cluster)
+    delete_sample(cluster, BUCKET, objects, 0.3)
+    wait_for_compaction(cluster)
+    objects |= archival.upload_blocks(cluster, [3000] * 100, prefix="replicated-")
+    # Each bucket has its own open block, which then grows and has another history.
+    histories = ("grown", "sealed", "archived", "compacted")
+    in_open_blocks = {name: archival.upload_blocks(cluster, [3001], name) for name in histories}
+    assert {block["bucket"] for block in list_blocks(cluster) if block["open"]} >= set(histories)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+
+    for name in histories:
+        sizes = [3000] * (1 if name == "grown" else 300)
+        later_objects = archival.upload_blocks(cluster, sizes, name, prefix="later-")
+    for name in ("archived", "compacted"):
+        assert archival.run_job(cluster, "--bucket", name)["archived_blocks"] > 0
+    delete_sample(cluster, "compacted", later_objects, 0.6)
+    deleted_keys: set[str] = set()
+    for _ in range(2):
+        deleted_keys.update(delete_sample(cluster, BUCKET, objects, 0.4))
+        wait_for_compaction(cluster)
+    for index in range(4):
+        cluster.run("drain", f"r5n{index}")
+
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.start()
+    finish_recovery(cluster, objects, deleted_keys)
+    for name, expected in in_open_blocks.items():
+        expected |= archival.upload_blocks(cluster, [3000], name, prefix="after-restore-")
+        verify_objects(cluster.create_s3_client(), name, expected)
 
 
 def test_files_on_nodes_added_after_the_backup(create_cluster, tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 // Drives repair, drain, compaction and the scrub, as src/maintenance does.
 
 #include "pricing/link_prices.h"
+#include "protocol/compaction/compaction_policy.h"
 #include "protocol/copy_messages.h"
 #include "protocol/metadata/block_copies.h"
 #include "tests/simulation/leader.h"
@@ -11,7 +12,6 @@ namespace {
 // Short, so that repairs race with nodes that come back.
 constexpr Duration kRepairDelay = 4s;
 constexpr size_t kMaxConcurrentRepairs = 6;
-constexpr double kCompactionThreshold = 0.5;
 
 }  // namespace
 
@@ -57,7 +57,12 @@ Coroutine<> Leader::FindRepairs() {
                       process_.now());
   }
   for (const proto::StripeDetail& detail : sparse->stripes()) {
-    if (!ShouldCompact(detail.stripe(), kCompactionThreshold)) continue;
+    if (!IsMostlyDeleted(detail.stripe()) && !detail.stripe().compacting()) continue;
+    if (!detail.stripe().compacting()) {
+      (co_await CallMeta(
+           MakeCompactingRequest(directory_.epoch(), detail.stripe().stripe_id(), true)))
+          .IgnoreError();
+    }
     repair_queue_.Add({.is_stripe = true, .id = detail.stripe().stripe_id()}, process_.now());
   }
 }
@@ -101,7 +106,6 @@ Coroutine<absl::Status> Leader::RunNextStep(RepairQueue::Entry entry, bool& is_d
       ChooseRepairStep(*group, {.planning = {.topology = &topology, .prices = prices},
                                 .placer = &placer,
                                 .lost_nodes = lost_nodes_,
-                                .compaction_threshold = kCompactionThreshold,
                                 .generate_id = [this] { return world_.timeline.DrawId(); }}));
   if (!step) co_return absl::OkStatus();
   is_done = false;

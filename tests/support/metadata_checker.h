@@ -8,7 +8,9 @@
 #include <set>
 #include <string>
 
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/holes.h"
 #include "protocol/metadata/object_codec.h"
 #include "protocol/metadata/reader.h"
 
@@ -31,7 +33,8 @@ class ConsistencyChecker {
     Expect(owned_ranges_.empty(), "an object refers to a block that is absent or deleted");
     Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
     for (const Table table :
-         {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe}) {
+         {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe,
+          Table::kSparseBlock, Table::kForward, Table::kHoles}) {
       const std::string prefix = MakeKey(table);
       const auto keys = state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX);
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
@@ -59,18 +62,25 @@ class ConsistencyChecker {
 
   // Every byte of a data block has one owner or counts as deleted.
   void CheckOwnedBytes(const proto::BlockRecord& block) {
-    const auto entry = owned_ranges_.extract(block.block_id());
+    const auto entry = owned_ranges_.extract(GetOriginalId(block));
     Expect(static_cast<bool>(entry), "a block has no owner");
     if (!entry) return;
-    uint64_t offset = 0;
-    uint64_t owned_bytes = 0;
+    ByteRanges owned;
     for (const auto& [begin, end] : entry.mapped()) {
-      Expect(begin >= offset, "a block's byte has two owners");
-      owned_bytes += end - begin;
-      offset = end;
+      Expect(owned.empty() || begin >= owned.back().end, "a block's byte has two owners");
+      AppendRange(owned, {.begin = begin, .end = end});
     }
-    Expect(offset <= block.length() && owned_bytes + block.deleted_bytes() == block.length(),
+    const auto current = state_.FindCurrentBlock(entry.key()).value_or(proto::BlockRecord());
+    Expect(current.block_id() == block.block_id(), "extents are forwarded to another block");
+    Expect(owned == MapToOriginal(GetKeptRanges(current), ListLiveRanges(state_, block)),
+           "a block's holes are not its bytes without an owner");
+    Expect(SumLengths(owned) + block.deleted_bytes() == GetDataLength(block),
            "a block's length is not its owned and its deleted bytes");
+    if (block.has_origin()) ExpectKey(Table::kForward, entry.key());
+    const std::string prefix = MakeKey(Table::kHoles, block.block_id());
+    for (const std::string& key : state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX)) {
+      expected_keys_[Table::kHoles].insert(key);
+    }
   }
 
   void Count(const char* counter, uint64_t amount) {
@@ -90,7 +100,8 @@ class ConsistencyChecker {
     }
     for (const auto& release : state_.List<proto::ReleaseRecord>(MakeKey(Table::kRelease))) {
       for (const std::string& block_id : release.block_ids()) {
-        owned_ranges_[block_id].emplace(0, state_.GetBlock(block_id).length());
+        owned_ranges_[block_id].emplace(
+            0, GetDataLength(state_.FindCurrentBlock(block_id).value_or(proto::BlockRecord())));
       }
       for (const proto::Extent& frame : release.frames()) AddOwner(frame);
     }
@@ -109,7 +120,10 @@ class ConsistencyChecker {
                "a deleted block is neither in a stripe nor pinned");
       } else {
         ExpectKey(Table::kUnarchived, block.write_sequence());
+        if (block.deleted_bytes() > 0 && !block.is_open())
+          ExpectKey(Table::kSparseBlock, block.block_id());
       }
+      if (block.copies_size() < 3) ExpectKey(Table::kDamaged, block.block_id());
       Count("replicated_block_count", 1);
       Count("replicated_bytes", block.length());
     } else {

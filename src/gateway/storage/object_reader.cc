@@ -3,7 +3,37 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/compaction/block_origin.h"
+
 namespace stripeline::gateway {
+namespace {
+
+// As ReadSlice, for an offset in the original block. Follows the bytes if compaction moves them.
+Task<absl::StatusOr<std::string>> ReadExtentSlice(Backend& backend,
+                                                  std::shared_ptr<const ExtentBlock> block,
+                                                  uint64_t offset, uint64_t length) {
+  while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
+    auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length);
+    if (!absl::IsNotFound(bytes.status())) co_return bytes;
+    proto::LookupBlocksRequest request;
+    request.add_block_ids(block->original_id);
+    request.set_follow_forwarding(true);
+    CO_ASSIGN_OR_RETURN(const auto found, co_await backend.meta().Call(std::move(request)));
+    if (found.blocks().empty() || found.blocks(0).block_id() == block->location->block.block_id())
+      break;
+    block = std::make_shared<ExtentBlock>(found.blocks(0), block->location->is_cached);
+  }
+  co_return absl::NotFoundError(absl::StrCat("ReadExtentSlice: the range is deleted: block_id=",
+                                             EncodeHex(block->original_id), " offset=", offset));
+}
+
+}  // namespace
+
+ExtentBlock::ExtentBlock(const proto::BlockRecord& block, bool is_cached)
+    : original_id(GetOriginalId(block)),
+      kept_ranges(GetKeptRanges(block)),
+      location(
+          std::make_shared<BlockLocation>(BlockLocation{.block = block, .is_cached = is_cached})) {}
 
 ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& lookup,
                            uint64_t offset, uint64_t length)
@@ -47,8 +77,7 @@ void ObjectReader::SkipFinishedExtents() {
 void ObjectReader::AddLocations(
     const google::protobuf::RepeatedPtrField<proto::BlockRecord>& blocks) {
   for (const proto::BlockRecord& block : blocks) {
-    locations_[block.block_id()] =
-        std::make_shared<BlockLocation>(BlockLocation{.block = block, .is_cached = is_cached_});
+    locations_[GetOriginalId(block)] = std::make_shared<ExtentBlock>(block, is_cached_);
   }
 }
 
@@ -59,13 +88,14 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
   const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
   slice->slot = std::move(slot);
   Spawn(backend_.executor(),
-        [slice,
-         read = ReadSlice(backend_, locations_.at(extent.block_id()),
-                          extent.offset() + offset_in_extent_, length)]() mutable -> Task<void> {
+        [slice, read = ReadExtentSlice(backend_, locations_.at(extent.block_id()),
+                                       extent.offset() + offset_in_extent_,
+                                       length)]() mutable -> Task<void> {
           slice->bytes = co_await std::move(read);
           slice->finished.Set();
         });
-  backend_.reporter().RecordRead(extent.block_id(), length);
+  backend_.reporter().RecordRead(locations_.at(extent.block_id())->location->block.block_id(),
+                                 length);
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));
   offset_in_extent_ += length;
   unrequested_bytes_ -= length;
@@ -75,6 +105,7 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
 
 Task<absl::Status> ObjectReader::LookUpBlocks() {
   proto::LookupBlocksRequest request;
+  request.set_follow_forwarding(true);
   const int end_index = std::min(object_.extents_size(), extent_index_ + kBlockLookupCount);
   for (int index = extent_index_; index < end_index; ++index) {
     request.add_block_ids(object_.extents(index).block_id());

@@ -11,11 +11,21 @@
 #include "gateway/storage/backend.h"
 #include "gateway/storage/slice_reader.h"
 #include "gateway/storage/transfer_window.h"
+#include "protocol/compaction/byte_ranges.h"
 
 namespace stripeline::gateway {
 
 // How many block records a reader looks up at a time.
 inline constexpr int kBlockLookupCount = 16;
+
+// The block that holds the extents which name `original_id`.
+struct ExtentBlock {
+  ExtentBlock(const proto::BlockRecord& block, bool is_cached);
+
+  std::string original_id;
+  ByteRanges kept_ranges;
+  std::shared_ptr<BlockLocation> location;
+};
 
 // Streams a range of an object, reading ahead within a TransferWindow. It may be destroyed at any
 // time between calls.
@@ -54,7 +64,7 @@ class ObjectReader {
   int extent_index_ = 0;
   uint64_t offset_in_extent_;
   uint64_t unrequested_bytes_;
-  absl::flat_hash_map<std::string, std::shared_ptr<BlockLocation>> locations_;  // By block ID.
+  absl::flat_hash_map<std::string, std::shared_ptr<ExtentBlock>> locations_;  // By original ID.
   std::deque<std::shared_ptr<PendingSlice>> slices_;
 };
 

@@ -1,9 +1,12 @@
 // Adds files that the copy index does not list to the blocks that need them. Metadata that was
 // restored or rolled back names replicas that archival, repair and compaction have since replaced.
 
+#include "coding/reed_solomon.h"
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/attempts.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/blocks.h"
+#include "protocol/metadata/compaction.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/operations.h"
 
@@ -58,6 +61,38 @@ absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
   return absl::OkStatus();
 }
 
+// While deletes are frozen, a listed copy may be on a node that has left since the backup.
+bool IsBlockReadable(Transaction& state, const proto::BlockRecord& block) {
+  const auto has_readable_copy = [&](const proto::BlockRecord& piece) {
+    return std::ranges::any_of(piece.copies(), [&](const proto::BlockCopy& copy) {
+      return copy.state() != proto::COPY_DAMAGED &&
+             (!state.AreDeletesFrozen() || state.IsCopyAvailable(copy));
+    });
+  };
+  if (has_readable_copy(block)) return true;
+  const std::optional<proto::StripeRecord> stripe = state.FindStripe(block.stripe_id());
+  return stripe && std::ranges::count_if(state.GetStripeDetail(*stripe).pieces(),
+                                         has_readable_copy) >= kDataPieceCount;
+}
+
+// A sealed block only loses live bytes, so any shortened file of it, even of an aborted attempt,
+// holds every object that has not been deleted. Returns the block that `file` would create.
+std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
+                                                  const proto::BlockRecord& source,
+                                                  const proto::BlockOrigin& origin,
+                                                  const proto::VerifiedCopy& file) {
+  if (GetOriginalId(source) != origin.block_id() || IsBlockReadable(state, source))
+    return std::nullopt;
+  if (file.fingerprint().empty()) {
+    proto::BlockRecord unverified;
+    unverified.set_length(file.length());
+    return unverified;
+  }
+  absl::StatusOr<proto::BlockRecord> block = MakeShortenedBlock(state, source, origin, file);
+  if (!block.ok() || block->deleted()) return std::nullopt;
+  return *std::move(block);
+}
+
 }  // namespace
 
 absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
@@ -70,16 +105,23 @@ absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
                                                       node->declaration().name()));
   }
   proto::OfferFilesResponse response;
-  for (proto::VerifiedCopy file : request.files()) {
+  for (int index = 0; index < request.files_size(); ++index) {
+    proto::VerifiedCopy file = request.files(index);
     RETURN_IF_ERROR(CheckId("copy_id", file.copy_id()));
     file.set_node_id(request.node_id());
-    const std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
+    std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
+    std::optional<proto::BlockRecord> replaced;
+    if (!block && request.origins().contains(index)) {
+      const proto::BlockOrigin& origin = request.origins().at(index);
+      replaced = state.FindCurrentBlock(origin.block_id());
+      if (replaced) block = MakeReplacement(state, *replaced, origin, file);
+    }
     if (!block || !IsFileNeeded(state, *block, file)) continue;
     if (file.fingerprint().empty()) {
       file.set_length(block->length());
-      file.set_crc32c(block->crc32c());
       *response.add_needed_files() = std::move(file);
     } else if (CheckContents(*block, file).ok()) {
+      if (replaced) ReplaceBlock(state, *replaced, *block);
       RETURN_IF_ERROR(AdoptFile(state, *block, file));
       response.set_adopted_count(response.adopted_count() + 1);
     }

@@ -24,14 +24,6 @@ struct AppendedRange {
 };
 using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
 
-// From here on the store holds records that an earlier build would misread.
-void RaiseFormatVersion(Transaction& state) {
-  auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
-  if (cluster.format_version() == kFormatVersion) return;
-  cluster.set_format_version(kFormatVersion);
-  state.Put(kClusterKey, cluster);
-}
-
 bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
   const proto::WrittenBlock& written = append.block();
   const auto has_holder = [&](const auto& copy) { return CheckCopyHolder(state, copy).ok(); };
@@ -45,7 +37,7 @@ bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
   InsertBlock(state, block);
   auto write = state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, block.block_id()));
   FinishOperation(state, write, proto::OPERATION_COMMITTED);
-  RaiseFormatVersion(state);
+  state.RaiseFormatVersion();
   return true;
 }
 

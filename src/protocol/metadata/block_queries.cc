@@ -18,7 +18,9 @@ absl::StatusOr<proto::LookupBlocksResponse> LookupBlocks(
   RETURN_IF_ERROR(CheckCount("block_ids", request.block_ids_size(), kMaxPageEntries));
   proto::LookupBlocksResponse response;
   for (const std::string& block_id : request.block_ids()) {
-    if (auto block = state.FindBlock(block_id)) *response.add_blocks() = *std::move(block);
+    auto block =
+        request.follow_forwarding() ? state.FindCurrentBlock(block_id) : state.FindBlock(block_id);
+    if (block) *response.add_blocks() = *std::move(block);
   }
   return response;
 }

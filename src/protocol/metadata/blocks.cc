@@ -1,8 +1,10 @@
 #include "protocol/metadata/blocks.h"
 
 #include "coding/reed_solomon.h"
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/colocated_blocks.h"
+#include "protocol/metadata/holes.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -86,14 +88,33 @@ void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
   }
 }
 
+void UpdateSparseIndex(Transaction& state, const proto::BlockRecord& before,
+                       const proto::BlockRecord& after) {
+  const auto is_sparse = [](const proto::BlockRecord& block) {
+    return block.deleted_bytes() > 0 && !block.is_open() && IsArchivable(block);
+  };
+  if (is_sparse(after) && !is_sparse(before)) {
+    state.PutBytes(MakeKey(Table::kSparseBlock, after.block_id()));
+  } else if (is_sparse(before) && !is_sparse(after)) {
+    state.Delete(MakeKey(Table::kSparseBlock, before.block_id()));
+  }
+}
+
+// A block that a restore has created from one file lacks replicas without having damaged ones.
+bool NeedsRepair(const proto::BlockRecord& block) {
+  return CountBlockCopies(block, proto::COPY_DAMAGED) > 0 ||
+         (!block.copies().empty() && block.copies_size() < GetRequiredCopyCount(block));
+}
+
 void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                    proto::TombstoneCause cause) {
   UpdateCopyIndex(state, before, after, cause);
   UpdateUnarchivedIndex(state, before, after);
   UpdateColocatedIndex(state, before, after);
-  if (CountBlockCopies(after, proto::COPY_DAMAGED) > 0) {
+  UpdateSparseIndex(state, before, after);
+  if (NeedsRepair(after)) {
     state.PutBytes(MakeKey(Table::kDamaged, after.block_id()));
-  } else if (CountBlockCopies(before, proto::COPY_DAMAGED) > 0) {
+  } else if (NeedsRepair(before)) {
     state.Delete(MakeKey(Table::kDamaged, before.block_id()));
   }
   if (CountBlockCopies(after, proto::COPY_SPARE) > 0) {
@@ -106,11 +127,13 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
 void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                 proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
   UpdateIndexes(state, before, after, cause);
+  if (after.has_origin()) after.mutable_origin()->clear_kept_runs();
   state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
 
 void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64_t length) {
   auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+  if (stripe.deleted_bytes() == 0) stripe.set_first_deleted_at_unix_ms(state.now_unix_ms());
   stripe.set_deleted_bytes(stripe.deleted_bytes() + length);
   // Blocks are never empty, so equal byte counts mean that all ten are deleted.
   if (stripe.deleted_bytes() < stripe.data_bytes()) {
@@ -178,22 +201,44 @@ void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_i
   UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
 }
 
-void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t /*offset*/,
-                  uint64_t length) {
-  proto::BlockRecord after = block;
-  after.set_deleted_bytes(block.deleted_bytes() + length);
-  if (after.deleted_bytes() < block.length()) {
-    // The version stays, so that a stream of deletes does not abort every repair of the block.
-    StoreBlock(state, block, after);
-  } else if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
+void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
+                  proto::TombstoneCause cause) {
+  if (block.deleted()) return;
+  EraseHoles(state, block);
+  if (block.has_origin()) state.Delete(MakeKey(Table::kForward, block.origin().block_id()));
+  if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
+    proto::BlockRecord after = block;
     after.set_deleted(true);
+    after.set_deleted_bytes(block.length());
     after.clear_bucket();
     after.clear_key();
-    UpdateBlock(state, block, after, proto::TOMBSTONE_OBJECT_DELETED);
+    after.clear_origin();
+    UpdateBlock(state, block, after, cause);
   } else {
-    EraseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
+    EraseBlock(state, block, cause);
   }
-  if (IsStriped(block)) ReleaseStripeBytes(state, block.stripe_id(), length);
+  if (IsStriped(block)) {
+    ReleaseStripeBytes(state, block.stripe_id(), block.length() - block.deleted_bytes());
+  }
+}
+
+void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
+                  uint64_t length) {
+  // After a restore, an object may name bytes that compaction has already removed.
+  const ByteRanges holes =
+      MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}});
+  if (holes.empty()) return;
+  proto::BlockRecord after = block;
+  after.set_deleted_bytes(GetDeletedBytes(block) + SumLengths(holes));
+  if (after.deleted_bytes() >= GetDataLength(block)) {
+    ReleaseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
+    return;
+  }
+  if (block.deleted_bytes() == 0) after.set_first_deleted_at_unix_ms(state.now_unix_ms());
+  AddHoles(state, block.block_id(), holes);
+  // The version stays, so that a stream of deletes does not abort every repair of the block.
+  StoreBlock(state, block, after);
+  if (IsStriped(block)) ReleaseStripeBytes(state, block.stripe_id(), SumLengths(holes));
 }
 
 }  // namespace stripeline::metadata

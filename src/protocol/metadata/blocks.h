@@ -37,9 +37,12 @@ void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);
 // Marks a live or spare copy DAMAGED. Ignores any other copy.
 void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id);
 
-// Counts the bytes [offset, offset + length) of a data block, which no object uses any more, as
-// deleted. A block without other bytes stays until its stripe is retired or its attempt ends, and
-// is otherwise erased.
+// Deletes a data block. It stays until its stripe is retired or its attempt ends, and is otherwise
+// erased.
+void ReleaseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
+
+// Makes a hole of the bytes at [offset, offset + length) of the original block, and releases a
+// block without other bytes. `block` is a result of FindCurrentBlock.
 void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
                   uint64_t length);
 

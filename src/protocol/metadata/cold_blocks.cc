@@ -84,7 +84,10 @@ absl::StatusOr<proto::ListPackedBlocksResponse> ListPackedBlocks(
                          if (extent.header_length() != 0) block_ids.insert(extent.block_id());
                        }
                      }));
-  response.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
+  for (const std::string& block_id : block_ids) {
+    const auto forward = state.Find<proto::ForwardRecord>(MakeKey(Table::kForward, block_id));
+    response.add_block_ids(forward ? forward->block_id() : block_id);
+  }
   return response;
 }
 

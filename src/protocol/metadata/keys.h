@@ -25,6 +25,9 @@ enum class Table : char {
   kBlockReads = 'r',       // block ID -> BlockReadRecord
   kUnarchived = 'u',       // write sequence -> UnarchivedRecord
   kDamaged = 'd',          // block ID -> nothing
+  kHoles = 'h',            // block ID, segment offset -> HoleRecord
+  kForward = 'f',          // original block ID -> ForwardRecord
+  kSparseBlock = 'y',      // block ID -> nothing
   kColocated = 'l',        // live copies in one rack, block ID -> nothing
   kCopy = 'c',             // node ID, copy ID -> CopyRecord
   kTombstone = 't',        // node ID, copy ID -> CopyRecord

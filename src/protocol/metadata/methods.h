@@ -83,6 +83,9 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(IndexColocatedBlocks, MetaAck,               kTransaction) \
   X(CommitRepair,      AttemptResult,            kTransaction) \
   X(ListSparseStripes, ListStripesResponse,      kScan)        \
+  X(ListSparseBlocks,  ListBlocksResponse,       kScan)        \
+  X(LookupLiveRanges,  LookupLiveRangesResponse, kScan)        \
+  X(CommitCompaction,  AttemptResult,            kTransaction) \
   X(SetCompacting,     MetaAck,                  kRecorded)    \
   X(RetireStripe,      MetaAck,                  kTransaction) \
   X(CollectGarbage,    CollectGarbageResponse,   kTransaction) \

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/compaction/block_origin.h"
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/limits.h"
@@ -16,7 +17,8 @@ constexpr int kMaxLookupBlocks = 1024;
 
 bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
   if (object.extents().empty()) return false;
-  const std::optional<proto::BlockRecord> block = state.FindBlock(object.extents(0).block_id());
+  const std::optional<proto::BlockRecord> block =
+      state.FindCurrentBlock(object.extents(0).block_id());
   return block && IsStriped(*block);
 }
 
@@ -32,7 +34,7 @@ absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRe
     const bool is_past_range = request.length() != 0 && extent_begin > request.offset() &&
                                extent_begin - request.offset() >= request.length();
     if (is_past_range || response.blocks_size() >= max_block_count) break;
-    std::optional<proto::BlockRecord> block = state.FindBlock(extent.block_id());
+    std::optional<proto::BlockRecord> block = state.FindCurrentBlock(extent.block_id());
     if (!block) {
       return absl::DataLossError("the object's block has no record: block_id=" +
                                  EncodeHex(extent.block_id()));
@@ -156,7 +158,7 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   RETURN_IF_ERROR(AddRequestedBlocks(state, request, response));
   const bool has_first_block =
       !response.blocks().empty() &&
-      response.blocks(0).block_id() == response.object().extents(0).block_id();
+      GetOriginalId(response.blocks(0)) == response.object().extents(0).block_id();
   response.set_archived(has_first_block ? IsStriped(response.blocks(0))
                                         : IsArchived(state, response.object()));
   if (request.with_stripes()) AddStripes(state, response);

@@ -49,6 +49,23 @@ absl::StatusOr<proto::NodeRecord> Reader::GetNode(NodeId node_id) const {
   return *std::move(node);
 }
 
+std::optional<proto::BlockRecord> Reader::FindCurrentBlock(std::string_view block_id) const {
+  std::optional<proto::BlockRecord> block = FindBlock(block_id);
+  if (block && !block->deleted()) {
+    AddKeptRuns(*block);
+  } else if (auto forward = Find<proto::ForwardRecord>(MakeKey(Table::kForward, block_id))) {
+    block = GetBlock(forward->block_id());
+    block->mutable_origin()->mutable_kept_runs()->Swap(forward->mutable_kept_runs());
+  }
+  return block;
+}
+
+void Reader::AddKeptRuns(proto::BlockRecord& block) const {
+  if (!block.has_origin()) return;
+  *block.mutable_origin()->mutable_kept_runs() =
+      Get<proto::ForwardRecord>(MakeKey(Table::kForward, block.origin().block_id())).kept_runs();
+}
+
 proto::StripeDetail Reader::GetStripeDetail(proto::StripeRecord stripe) const {
   proto::StripeDetail detail;
   for (const std::string& block_id : stripe.block_ids()) *detail.add_pieces() = GetBlock(block_id);

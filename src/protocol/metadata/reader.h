@@ -79,6 +79,9 @@ class Reader {
   std::optional<proto::BlockRecord> FindBlock(std::string_view block_id) const {
     return Find<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
   }
+  // Returns the block that holds the extents which name `block_id`, with its kept_runs.
+  std::optional<proto::BlockRecord> FindCurrentBlock(std::string_view block_id) const;
+  void AddKeptRuns(proto::BlockRecord& block) const;
   proto::BlockRecord GetBlock(std::string_view block_id) const {
     return Get<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
   }

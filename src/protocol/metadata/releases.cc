@@ -15,12 +15,12 @@ constexpr int kMaxReleasedExtents = 256;
 void Release(Transaction& state, const proto::ReleaseRecord& record) {
   // A block may be absent: an object that fsck reports as broken can still be deleted.
   for (const std::string& block_id : record.block_ids()) {
-    if (const std::optional<proto::BlockRecord> block = state.FindBlock(block_id)) {
-      ReleaseRange(state, *block, 0, block->length());
+    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id)) {
+      ReleaseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
     }
   }
   for (const proto::Extent& frame : record.frames()) {
-    if (const std::optional<proto::BlockRecord> block = state.FindBlock(frame.block_id())) {
+    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(frame.block_id())) {
       ReleaseRange(state, *block, frame.offset() - frame.header_length(),
                    frame.header_length() + frame.length());
     }

@@ -42,7 +42,6 @@ class RepairTest : public MetadataTest {
     const RepairContext context{.planning = {.topology = &topology_, .prices = prices},
                                 .placer = &placer,
                                 .lost_nodes = lost_nodes_,
-                                .compaction_threshold = 0.5,
                                 .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
     std::vector<Kind> kinds;
     while (const std::optional<ProtectionGroup> group = FindGroup(id)) {
@@ -191,8 +190,8 @@ TEST_F(RepairTest, CompactionRetiresAStripeOnlyOnceItsBlocksAreReplicated) {
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre());
   for (int index = 4; index < 8; ++index) DeleteObject(std::to_string(index));
   EXPECT_TRUE(absl::IsFailedPrecondition(Try(MakeRetireRequest(kEpoch, stripe_id)).status()));
-  EXPECT_THAT(*RunSteps(stripe_id),
-              ElementsAre(Kind::kStartCompaction, Kind::kCopy, Kind::kCopy, Kind::kRetireStripe));
+  Call(MakeCompactingRequest(kEpoch, stripe_id, true));
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kCopy, Kind::kRetireStripe));
   EXPECT_EQ(CountBlockCopies(LookUp("8").blocks(0), proto::COPY_LIVE), 3);
   EXPECT_EQ(Call(proto::SelectColdBlocksRequest()).blocks_size(), 2);
 }

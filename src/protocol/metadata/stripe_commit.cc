@@ -1,5 +1,7 @@
 // The transaction that makes a stripe visible and turns the other replicas into spares.
 
+#include "protocol/metadata/stripe_commit.h"
+
 #include <algorithm>
 #include <set>
 
@@ -17,22 +19,6 @@ namespace {
 constexpr size_t kMaxStripesPerCommit = 200;
 
 using Blocks = std::vector<proto::BlockRecord>;
-
-absl::Status CheckShape(const proto::StripeCommit& commit) {
-  if (commit.pieces_size() != kStripePieceCount) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("has %d pieces, expected %d", commit.pieces_size(), kStripePieceCount));
-  }
-  std::set<std::string_view> ids;
-  for (const proto::VerifiedCopy& piece : commit.pieces()) {
-    RETURN_IF_ERROR(CheckId("block_id", piece.block_id()));
-    if (!ids.insert(piece.block_id()).second || !ids.insert(piece.copy_id()).second) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("block_id=", EncodeHex(piece.block_id()), " or its copy is named twice"));
-    }
-  }
-  return absl::OkStatus();
-}
 
 absl::StatusOr<Blocks> LoadDataBlocks(const Reader& state, const proto::StripeCommit& commit,
                                       proto::AttemptResult& result) {
@@ -148,6 +134,43 @@ void CountInJob(Transaction& state, const proto::StripeRecord& stripe, const Blo
   }
 }
 
+absl::Status PublishStripe(Transaction& state, const proto::CommitStripesRequest& request,
+                           const proto::StripeCommit& commit, proto::AttemptResult& result) {
+  RETURN_IF_ERROR(CheckStripeShape(commit));
+  ASSIGN_OR_RETURN(const Blocks data_blocks, LoadDataBlocks(state, commit, result));
+  ASSIGN_OR_RETURN(Blocks pieces,
+                   PrepareStripe(state, commit, data_blocks, request.max_pieces_per_rack()));
+  StoreStripe(state, commit, data_blocks, pieces);
+  if (request.reclaim_spares()) TombstoneSpares(state, pieces);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckStripeShape(const proto::StripeCommit& commit) {
+  if (commit.pieces_size() != kStripePieceCount) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("has %d pieces, expected %d", commit.pieces_size(), kStripePieceCount));
+  }
+  std::set<std::string_view> ids;
+  for (const proto::VerifiedCopy& piece : commit.pieces()) {
+    RETURN_IF_ERROR(CheckId("block_id", piece.block_id()));
+    if (!ids.insert(piece.block_id()).second || !ids.insert(piece.copy_id()).second) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("block_id=", EncodeHex(piece.block_id()), " or its copy is named twice"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Blocks> PrepareStripe(Transaction& state, const proto::StripeCommit& commit,
+                                     const Blocks& data_blocks, uint32_t max_pieces_per_rack) {
+  ASSIGN_OR_RETURN(Blocks pieces, MakePieces(state, commit, data_blocks));
+  RETURN_IF_ERROR(CheckStripeSpread(state, pieces, max_pieces_per_rack));
+  RETURN_IF_ERROR(CheckParity(state, commit));
+  return pieces;
+}
+
 void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Blocks& data_blocks,
                  Blocks& pieces) {
   proto::StripeRecord stripe;
@@ -155,11 +178,17 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
   stripe.set_job_id(commit.job_id());
   stripe.set_committed_at_unix_ms(state.now_unix_ms());
   stripe.set_parity_length(pieces.back().length());
+  int64_t first_deleted_at_unix_ms = state.now_unix_ms();
   for (int index = 0; index < kStripePieceCount; ++index) {
     stripe.add_block_ids(pieces[index].block_id());
     if (index < kDataPieceCount) {
       stripe.set_data_bytes(stripe.data_bytes() + pieces[index].length());
       stripe.set_deleted_bytes(stripe.deleted_bytes() + GetDeletedBytes(pieces[index]));
+      if (GetDeletedBytes(pieces[index]) > 0) {
+        const int64_t unix_ms = pieces[index].first_deleted_at_unix_ms();
+        if (unix_ms != 0) first_deleted_at_unix_ms = std::min(first_deleted_at_unix_ms, unix_ms);
+        stripe.set_first_deleted_at_unix_ms(first_deleted_at_unix_ms);
+      }
       UpdateBlock(state, data_blocks[index], pieces[index], proto::TOMBSTONE_CAUSE_UNSPECIFIED);
     } else {
       InsertBlock(state, pieces[index]);
@@ -169,20 +198,6 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
   state.AddSpace(proto::SpaceCounters::kStripeCountFieldNumber, 1);
   CountInJob(state, stripe, pieces);
 }
-
-absl::Status PublishStripe(Transaction& state, const proto::CommitStripesRequest& request,
-                           const proto::StripeCommit& commit, proto::AttemptResult& result) {
-  RETURN_IF_ERROR(CheckShape(commit));
-  ASSIGN_OR_RETURN(const Blocks data_blocks, LoadDataBlocks(state, commit, result));
-  ASSIGN_OR_RETURN(Blocks pieces, MakePieces(state, commit, data_blocks));
-  RETURN_IF_ERROR(CheckStripeSpread(state, pieces, request.max_pieces_per_rack()));
-  RETURN_IF_ERROR(CheckParity(state, commit));
-  StoreStripe(state, commit, data_blocks, pieces);
-  if (request.reclaim_spares()) TombstoneSpares(state, pieces);
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 absl::StatusOr<proto::AttemptResults> CommitStripes(Transaction& state,
                                                     const proto::CommitStripesRequest& request) {

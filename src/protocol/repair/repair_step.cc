@@ -75,11 +75,6 @@ proto::RetireStripeRequest MakeRetireRequest(uint64_t epoch, const std::string& 
   return request;
 }
 
-bool ShouldCompact(const proto::StripeRecord& stripe, double compaction_threshold) {
-  return stripe.compacting() || static_cast<double>(stripe.deleted_bytes()) >=
-                                    compaction_threshold * static_cast<double>(stripe.data_bytes());
-}
-
 ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string& copy_id) {
   proto::SourceCopy source;
   source.set_copy_id(copy_id);

@@ -26,7 +26,6 @@ struct RepairContext {
   std::set<NodeId> lost_nodes;
   // Nodes that must not receive copies, such as those on which an earlier step failed.
   std::vector<NodeId> excluded_nodes;
-  double compaction_threshold = 1;
   bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
   // Also the source of seeds.
   std::function<RawId()> generate_id = RawId::Generate;
@@ -73,8 +72,6 @@ absl::StatusOr<std::optional<RepairStep>> ChooseRepairStep(const ProtectionGroup
 proto::SetCompactingRequest MakeCompactingRequest(uint64_t epoch, const std::string& stripe_id,
                                                   bool is_compacting);
 proto::RetireStripeRequest MakeRetireRequest(uint64_t epoch, const std::string& stripe_id);
-
-bool ShouldCompact(const proto::StripeRecord& stripe, double compaction_threshold);
 
 ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string& copy_id);
 

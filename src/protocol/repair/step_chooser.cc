@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
+#include "protocol/compaction/compaction_policy.h"
 #include "protocol/copy_messages.h"
 #include "protocol/metadata/block_copies.h"
 
@@ -34,7 +35,7 @@ StepChooser::Choice StepChooser::Choose() const {
     if (ListRetainedNodes(piece).empty()) missing_indexes.push_back(piece.piece_index());
   }
   if (!missing_indexes.empty()) return RepairStripe(missing_indexes);
-  if (ShouldCompact(*group_.stripe, context_.compaction_threshold)) return Compact();
+  if (group_.stripe->compacting()) return Compact();
   return DropObsoleteCopies();
 }
 
@@ -163,7 +164,7 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
 
 bool StepChooser::CanCompactInsteadOfRepair() const {
   const bool is_due =
-      (group_.stripe && ShouldCompact(*group_.stripe, context_.compaction_threshold)) ||
+      (group_.stripe && (group_.stripe->compacting() || IsMostlyDeleted(*group_.stripe))) ||
       GetLossMargin(group_, topology_) < 0;
   return is_due && std::ranges::all_of(std::span(group_.blocks).first(kDataPieceCount),
                                        [&](const proto::BlockRecord& piece) {

@@ -1,0 +1,212 @@
+#include "maintenance/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <utility>
+
+#include "maintenance/group_lookup.h"
+#include "maintenance/verification.h"
+#include "planning/plan_flows.h"
+
+namespace stripeline {
+namespace {
+
+// The blocks of a window of stripes are regrouped together. A larger one gives closer lengths, but
+// its old stripes are freed only at its end, so it is at most this fraction of all stripes.
+constexpr int64_t kStripesPerWindowStripe = 32;
+constexpr int64_t kMaxWindowStripeCount = 500;
+// The next pass waits this many times as long as the listings of the last one took.
+constexpr int kScanIdleFactor = 4;
+// Fewer than ten blocks are left without a new stripe, and they are in at most this many old ones.
+constexpr size_t kMaxLeftoverStripeCount = kDataPieceCount - 1;
+constexpr size_t kNodesPerAttempt = 6;
+constexpr Duration kGrantTimeout = 10min;
+constexpr size_t kReportBytes = 80;
+// The source is read, and the new copy written and read back, in the disk share of archival.
+constexpr int kShorteningTimeoutFactor = 4;
+
+}  // namespace
+
+Task<void> Compactor::RunForever() {
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    Duration scan_time = attempt_time_ = {};
+    if (services_.runner.directory().is_settled()) {
+      if (const absl::Status status = co_await RunPass(); status.ok()) {
+        scan_time = Clock::now() - start_time - attempt_time_;
+        metrics_.compaction_passes.Increment();
+      } else {
+        spdlog::warn("compaction: {}", status.ToString());
+      }
+    }
+    co_await Sleep(std::max(services_.options.compaction_interval, kScanIdleFactor * scan_time));
+  }
+}
+
+Task<absl::Status> Compactor::RunPass() {
+  if (services_.cluster.view().cluster().deletes_frozen()) co_return absl::OkStatus();
+  due_stripe_ids_.clear();
+  new_stripe_count_ = 0;
+  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
+      proto::ListSparseBlocksRequest(), std::bind_front(&Compactor::CompactBlocks, this)));
+  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
+      proto::ListSparseStripesRequest(), std::bind_front(&Compactor::AddDueStripes, this)));
+  CO_RETURN_IF_ERROR(co_await CompactDueStripes());
+  // Leftovers get one more pass to find other blocks.
+  co_return new_stripe_count_ == 0 ? co_await ReplicateDueStripes() : absl::OkStatus();
+}
+
+size_t Compactor::GetConcurrency() const {
+  return 1 + (topology().node_count() / kNodesPerAttempt);
+}
+
+Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& page) {
+  Groups groups;
+  for (const proto::BlockRecord& block : page.blocks()) {
+    if (policy().IsDue(block, GetUnixMilliseconds()) && CanShorten(block, topology())) {
+      groups.push_back({block.block_id()});
+    }
+  }
+  co_await CompactGroups(std::move(groups));
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& page) {
+  const int64_t window_size =
+      std::min(services_.cluster.view().space().stripe_count() / kStripesPerWindowStripe,
+               kMaxWindowStripeCount);
+  for (const proto::StripeDetail& detail : page.stripes()) {
+    if (detail.stripe().compacting()) repairer_.EnqueueCompaction(detail.stripe().stripe_id());
+    if (detail.stripe().compacting() || !policy().IsDue(detail.stripe(), GetUnixMilliseconds()))
+      continue;
+    due_stripe_ids_.insert(due_stripe_ids_.begin(), detail.stripe().stripe_id());
+    if (++window_stripe_count_ < window_size) continue;
+    window_stripe_count_ = 0;
+    CO_RETURN_IF_ERROR(co_await CompactDueStripes());
+    due_stripe_ids_.resize(std::min(due_stripe_ids_.size(), kMaxLeftoverStripeCount));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Compactor::CompactDueStripes() {
+  while (!due_stripe_ids_.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        const auto stripes,
+        co_await LookupStripeGroups(services_.meta, std::exchange(due_stripe_ids_, {})));
+    for (const ProtectionGroup& stripe : stripes) due_stripe_ids_.push_back(stripe.id());
+    const size_t committed_count = co_await CompactGroups(
+        RegroupBlocks(stripes, topology(), services_.options.max_pieces_per_rack));
+    if (committed_count == 0) break;
+    new_stripe_count_ += committed_count;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Compactor::ReplicateDueStripes() {
+  CO_ASSIGN_OR_RETURN(const auto groups,
+                      co_await LookupStripeGroups(services_.meta, due_stripe_ids_));
+  size_t stripe_count = 0;
+  for (const ProtectionGroup& group : groups) {
+    if (!group.stripe || !policy().ShouldReplicate(*group.stripe, GetUnixMilliseconds())) continue;
+    CO_RETURN_IF_ERROR(
+        (co_await services_.meta.Call(MakeCompactingRequest(epoch(), group.id(), true))).status());
+    repairer_.EnqueueCompaction(group.id());
+    if (++stripe_count == kMaxLeftoverStripeCount) break;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<size_t> Compactor::CompactGroups(Groups groups) {
+  const TimePoint start_time = Clock::now();
+  size_t next_index = 0;
+  size_t committed_count = 0;
+  const auto run_worker = [&]() -> Task<void> {
+    while (next_index < groups.size()) {
+      const std::vector<std::string>& block_ids = groups[next_index++];
+      // A job would skip a selected block whose ID has changed.
+      if (block_ids.size() == 1 && services_.is_job_running()) continue;
+      const absl::Status status = co_await CompactGroup(block_ids);
+      committed_count += status.ok() ? 1 : 0;
+      metrics_.steps.Add({{"step", "shorten"}, {"result", status.ok() ? "done" : "failed"}})
+          .Increment();
+      spdlog::info("compaction block_count={} first_block_id={}: {}", block_ids.size(),
+                   EncodeHex(block_ids.front()), status.ToString());
+    }
+  };
+  std::vector<Task<void>> workers(GetConcurrency());
+  std::ranges::generate(workers, std::cref(run_worker));
+  co_await WhenAll(std::move(workers));
+  attempt_time_ += Clock::now() - start_time;
+  co_return committed_count;
+}
+
+Task<absl::Status> Compactor::CompactGroup(const std::vector<std::string>& block_ids) {
+  proto::LookupLiveRangesRequest request;
+  request.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
+  CO_ASSIGN_OR_RETURN(const auto blocks, co_await services_.meta.Call(std::move(request)));
+  CO_ASSIGN_OR_RETURN(
+      CompactionAttempt attempt,
+      CompactionAttempt::Create(blocks, repairer_.GetPlanningContext(), RawId::Generate));
+  const absl::Status status = co_await RunAttempt(attempt);
+  if (!status.ok()) co_await repairer_.AbortAttempt(attempt.id());
+  co_return status;
+}
+
+Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
+  CO_RETURN_IF_ERROR((co_await services_.meta.Call(attempt.MakeOpenRequest(epoch()))).status());
+  std::vector<Task<absl::Status>> shortenings;
+  for (const auto& shortening : attempt.shortenings()) {
+    shortenings.push_back(ShortenCopy(attempt, shortening));
+  }
+  for (const absl::Status& status : co_await WhenAll(std::move(shortenings))) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  PlanResult result;
+  if (attempt.stripe() != nullptr) {
+    CO_ASSIGN_OR_RETURN(result, co_await EncodeStripe(*attempt.stripe()));
+  }
+  CO_ASSIGN_OR_RETURN(const auto commit,
+                      co_await services_.meta.Call(attempt.MakeCommit(epoch(), std::move(result))));
+  if (commit.state() != proto::OPERATION_COMMITTED) co_return absl::AbortedError(commit.cause());
+  metrics_.compacted_bytes.Increment(static_cast<double>(attempt.rewritten_bytes()));
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<PlanResult>> Compactor::EncodeStripe(const StripeAttempt& stripe) {
+  const std::optional<TransferId> grant = co_await services_.runner.AcquireGrant(
+      stripe.plan(), /*rank=*/std::numeric_limits<int>::max(), kGrantTimeout);
+  if (!grant) co_return absl::DeadlineExceededError("the links of the plan had no capacity");
+  for (const Flow& flow : ListFlows(stripe.plan())) {
+    if (topology().rack_of(flow.source) == topology().rack_of(flow.destination)) continue;
+    metrics_.compaction_cross_rack_bytes.Increment(static_cast<double>(flow.bytes));
+  }
+  const auto execution = services_.runner.CreateExecution(stripe.plan(), stripe.bindings(), *grant);
+  PlanResult result = co_await execution->Run();
+  services_.runner.ReleaseGrant(*grant);
+  if (result.failure) co_return result.failure->status;
+  co_return result;
+}
+
+Task<absl::Status> Compactor::ShortenCopy(CompactionAttempt& attempt,
+                                          const CompactionAttempt::Shortening& shortening) {
+  const proto::SourceCopy& source = shortening.request.source();
+  proto::VerifyCopiesRequest scan;
+  *scan.add_copies() = source;
+  const ControlOptions options{.expected_response_bytes = kReportBytes,
+                               .timeout = kShorteningTimeoutFactor * GetVerifyTimeout(scan)};
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await services_.runner.channel().Call<proto::ShortenCopyResponse>(
+                          shortening.node, shortening.request, options));
+  if (response.failure().has_bad_copy_id()) {
+    CO_RETURN_IF_ERROR(co_await ReportBadCopy(services_.meta, shortening.node, source.copy_id(),
+                                              response.failure().message()));
+  }
+  if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());
+  attempt.AddShortenedCopy(shortening, response);
+  co_return absl::OkStatus();
+}
+
+}  // namespace stripeline
