@@ -63,7 +63,8 @@ Task<void> BatchRun::Run() {
     has_events_.Reset();
     SynchronizeEngine();
     const TimePoint now = Clock::now();
-    engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled());
+    engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
+                       now < services_.directory.links_idle_at());
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
@@ -110,7 +111,8 @@ Task<void> BatchRun::UpdateAdmissionLimit() {
   const TimePoint start = Clock::now();
   co_await Sleep(0s);
   const TimePoint now = Clock::now();
-  admission_limit_.Update(now - start, executions_.size());
+  admission_limit_.Update(now - start, services_.directory.GetMedianTaskLoopDelay(now),
+                          executions_.size());
   engine_->SetAttemptLimit(admission_limit_.limit());
   engine_->SetMinRoundInterval(admission_limit_.GetMinRoundInterval());
   next_limit_update_ = now + AdmissionLimit::kUpdateInterval;

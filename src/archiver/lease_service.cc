@@ -14,6 +14,18 @@ namespace {
 // Short, because a lease counts from when its request was first sent.
 constexpr Duration kLeaseCallTimeout = 1500ms;
 constexpr Duration kMainLoopTimeout = 30s;
+constexpr Duration kProbeTimeout = 200ms;
+
+// Sends a request that the lease port does not serve. A running leader rejects it, one that is
+// slow, paused or cut off does not answer, and a closed port gives Unavailable.
+Task<bool> HasLeaderExited(RpcClient& client, const proto::LeaseRecord& lease) {
+  const proto::GetJobStatusRequest request;
+  const Address address{
+      .host = lease.host(), .port = static_cast<uint16_t>(lease.port()), .name = lease.name()};
+  const auto response = co_await client.Call<proto::GetJobStatusResponse>(
+      address, request, {.timeout = kProbeTimeout});
+  co_return absl::IsUnavailable(response.status());
+}
 
 }  // namespace
 
@@ -46,12 +58,17 @@ Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor execut
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   MetaClient meta(executor, context.tls, context.config);
+  RpcClient leader_client(executor, context.tls);
   LeaderElection election(RawId::Generate().ToBytes(), context.process.name,
                           context.process.address);
   while (true) {
+    const bool has_leader_exited =
+        election.IsRenewalOverdue(Clock::now()) &&
+        co_await HasLeaderExited(leader_client, election.observed_lease());
     const TimePoint sent_at = Clock::now();
     if (IsMainLoopResponsive(sent_at)) {
-      const auto response = co_await meta.Call(election.MakeRequest(sent_at), kLeaseCallTimeout);
+      const auto response =
+          co_await meta.Call(election.MakeRequest(sent_at, has_leader_exited), kLeaseCallTimeout);
       if (response.ok()) election.OnResponse(*response, sent_at, Clock::now());
       Publish(election, AddContext(response.status(), "AcquireLease"));
     }

@@ -8,6 +8,7 @@
 
 #include "client/cluster_view.h"
 #include "client/node_disks.h"
+#include "protocol/archival/lease_timing.h"
 #include "scheduling/read_notice_budget.h"
 
 namespace stripeline {
@@ -18,6 +19,12 @@ constexpr Duration kMinSettleTimeout = 2500ms;
 // After a restart of the whole cluster, the wait goes on while nodes keep joining.
 constexpr Duration kJoinInterval = 1s;
 constexpr Duration kMaxSettleTimeout = 30s;
+// A node that has been silent for this long has no lease and no flow.
+constexpr Duration kMaxSendingSilence =
+    kMaxHeartbeatAgeForRenewal + kNodeLeaseDuration + kMaxRetransmissionTime;
+// In a window that spans two leaders, this pause leaves room for the first one's allowances and
+// control messages.
+constexpr Duration kTakeoverPause = kCapWindow / 2;
 constexpr Duration kLoadRefreshInterval = 500ms;
 // Measured disk speeds vary all the time, and each change of the topology refreshes every budget.
 constexpr Duration kDiskRefreshInterval = 2s;
@@ -154,7 +161,7 @@ void NodeDirectory::RebuildTopology() {
 bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology& view_topology,
                                  TimePoint now) {
   bool has_changed = false;
-  bool is_any_node_down = false;
+  bool is_any_node_awaited = topology_.node_count() == 0;
   for (NodeId node = 0; node < topology_.node_count(); ++node) {
     const NodeSession session = leases_->FindSession(node, now).value_or(NodeSession{});
     if (const uint64_t known = std::exchange(known_sessions_[node], session.session);
@@ -170,14 +177,16 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     state.free_bytes += view.statuses(static_cast<int>(node)).load().reserve_bytes();
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
-    is_any_node_down |= !state.alive && !state.draining;
+    const std::chrono::milliseconds silence(view.statuses(static_cast<int>(node)).silent_ms());
+    is_any_node_awaited |= !state.alive && silence < kMaxSendingSilence;
     if (state.alive != topology_.node_state(node).alive) {
       has_changed = true;
       if (state.alive) last_node_join_ = now;
     }
     topology_.SetNodeState(node, state);
   }
-  const bool is_settled = ComputeIsSettled(topology_.node_count() > 0 && !is_any_node_down, now);
+  if (!is_any_node_awaited) links_idle_at_ = std::min(links_idle_at_, now + kTakeoverPause);
+  const bool is_settled = ComputeIsSettled(!is_any_node_awaited, now);
   return std::exchange(is_settled_, is_settled) != is_settled || has_changed;
 }
 

@@ -32,8 +32,12 @@ class NodeDirectory {
     std::function<void(NodeId)> on_session_end = [](NodeId) {};
   };
 
-  explicit NodeDirectory(std::shared_ptr<NodeLeases> leases, ConfiguredShares shares = {})
-      : leases_(std::move(leases)), configured_shares_(std::move(shares)) {}
+  // At `links_idle_at` the grants of earlier leaders have expired even on unreachable nodes.
+  explicit NodeDirectory(std::shared_ptr<NodeLeases> leases, ConfiguredShares shares = {},
+                         TimePoint links_idle_at = {})
+      : leases_(std::move(leases)),
+        configured_shares_(std::move(shares)),
+        links_idle_at_(links_idle_at) {}
 
   // `subscriber`'s targets must live as long as the directory.
   void Subscribe(Subscriber subscriber) { subscribers_.push_back(std::move(subscriber)); }
@@ -69,6 +73,12 @@ class NodeDirectory {
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
   // Until then a node that is not alive in topology() may well be running.
   bool is_settled() const { return is_settled_; }
+  // Nothing may be granted before this. It moves forward once every node that could hold a lease of
+  // an earlier leader has exchanged it for one of this leader.
+  TimePoint links_idle_at() const { return links_idle_at_; }
+  Duration GetMedianTaskLoopDelay(TimePoint now) const {
+    return leases_->GetMedianTaskLoopDelay(now);
+  }
 
   // Grow when links or shares change, and when node states or loads change.
   uint64_t topology_revision() const { return topology_revision_; }
@@ -97,6 +107,7 @@ class NodeDirectory {
 
   std::shared_ptr<NodeLeases> leases_;
   ConfiguredShares configured_shares_;
+  TimePoint links_idle_at_;
   std::vector<NodeDisks> disks_;  // By NodeId.
   TimePoint next_disk_refresh_;
   std::optional<TimePoint> leading_since_;

@@ -59,6 +59,11 @@ class NodeLeases {
     return issuer_.AbandonSession(node, session);
   }
 
+  Duration GetMedianTaskLoopDelay(TimePoint now) const {
+    const std::scoped_lock lock(mutex_);
+    return issuer_.GetMedianTaskLoopDelay(now);
+  }
+
   uint64_t epoch() const { return issuer_.epoch(); }
 
  private:

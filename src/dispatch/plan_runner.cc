@@ -4,11 +4,8 @@
 
 namespace stripeline {
 
-PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options,
-                       TimePoint links_idle_at)
-    : channel_(channel),
-      scheduler_(channel.directory().topology(), ledger_options),
-      links_idle_at_(links_idle_at) {
+PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options)
+    : channel_(channel), scheduler_(channel.directory().topology(), ledger_options) {
   channel.directory().Subscribe({.on_topology_change = [this] { scheduler_.RefreshBudgets(); }});
 }
 
@@ -41,13 +38,12 @@ std::shared_ptr<PlanExecution> PlanRunner::CreateExecution(const Plan& plan, Pla
 }
 
 Task<void> PlanRunner::RunScheduler() {
-  co_await SleepUntil(links_idle_at_);
   while (!waiting_plans_.empty() || scheduler_.size() > 0) {
     has_events_.Reset();
     const TimePoint now = Clock::now();
     if (now >= scheduler_.next_round_time()) {
       scheduler_.BeginRound(now);
-      AdmitWaitingPlans();
+      if (now >= directory().links_idle_at()) AdmitWaitingPlans();
       scheduler_.EndRound();
     }
     for (RateChange& change : scheduler_.Poll(now)) {

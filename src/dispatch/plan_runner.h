@@ -22,8 +22,8 @@ namespace stripeline {
 // Used from one event loop. It lives as long as `channel`.
 class PlanRunner {
  public:
-  // `ledger_options` are those of `channel`. Nothing is granted before `links_idle_at`.
-  PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, TimePoint links_idle_at);
+  // `ledger_options` are those of `channel`.
+  PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options);
 
   // Waits up to `timeout` for capacity on the plan's links. A plan of a lower `rank` is more
   // urgent, and does not wait for the others. The caller bounds the number of concurrent calls, and
@@ -54,7 +54,6 @@ class PlanRunner {
 
   ControlChannel& channel_;
   TransferScheduler scheduler_;
-  TimePoint links_idle_at_;
   std::multimap<int, WaitingPlan*> waiting_plans_;  // By rank, then in order of arrival.
   absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
   bool is_scheduler_running_ = false;

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <functional>
 #include <utility>
 
@@ -12,6 +11,7 @@
 #include "net/rpc_status.h"
 #include "node/history_file.h"
 #include "node/reconciler.h"
+#include "protocol/archival/lease_timing.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -142,7 +142,9 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   request.set_incarnation(context_.incarnation);
   MeasureTraffic();
   disks_.ReportLoad(*request.mutable_load() = traffic_);
+  const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
+  last_heartbeat_at_ = sent_at;
   disks_.NoteRecordChecksum(response.record_checksum());
   const proto::LeaseRecord& leader = response.archiver();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();
@@ -195,32 +197,39 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
   while (true) {
     const TimePoint started_at = Clock::now();
     const uint64_t epoch = archiver_epoch_;
+    const TimePoint expiry = context_.grants.expiry();
     bool is_new_session = false;
     // Without a lease the node gets no tasks, which is right until it is reconciled.
-    if (archiver_address_ && reconciled_incarnation_ == context_.incarnation) {
+    if (archiver_address_ && reconciled_incarnation_ == context_.incarnation &&
+        started_at < last_heartbeat_at_ + kMaxHeartbeatAgeForRenewal) {
       is_new_session = co_await RenewLease(*archiver_address_);
     }
     // The leader uses a session only after the node has echoed it.
     const bool must_echo = is_new_session && !was_new_session;
     was_new_session = is_new_session;
+    const bool is_retry = context_.grants.expiry() == expiry && started_at < expiry;
     if (!must_echo && epoch == archiver_epoch_) {
-      co_await renewal_possible_.WaitUntil(started_at + kRenewalInterval);
+      co_await renewal_possible_.WaitUntil(started_at +
+                                           (is_retry ? kRenewalInterval / 2 : kRenewalInterval));
     }
   }
 }
 
 Task<bool> NodeAgent::RenewLease(Address archiver) {
   const TimePoint requested_at = Clock::now();
-  const GrantLease held = grants_.GetLease(requested_at);
+  const GrantLease held = context_.grants.GetLease(requested_at);
   proto::RenewLeaseRequest request;
   request.set_node_id(context_.node_id);
   request.set_incarnation(context_.incarnation);
   request.set_epoch(held.epoch);
   request.set_session(held.session);
+  request.set_task_loop_delay_ms(ToMilliseconds(tasks_.GetLoopDelay()));
   const auto response = co_await archiver_client_.Call<proto::RenewLeaseResponse>(
       std::move(archiver), request, {.timeout = kRenewalTimeout});
   if (!response.ok()) {
     spdlog::debug("lease renewal failed: {}", ToStd(response.status().message()));
+    // A heartbeat's answer names the leader's successor.
+    if (held != GrantLease{}) is_heartbeat_due_.Set();
     co_return false;
   }
   const GrantLease lease{.epoch = response->epoch(), .session = response->session()};
@@ -229,10 +238,7 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
                                      .incarnation = context_.incarnation,
                                      .bytes_per_s = response->read_notice_bytes_per_s(),
                                      .expiry = requested_at + duration});
-  grants_.ApplyRenewal(lease, requested_at, duration);
-  // Queued before the session is echoed, and so before any task of that session arrives.
-  asio::post(context_.executors.task,
-             [=, this] { tasks_.ApplyRenewal(lease, requested_at, duration); });
+  tasks_.ApplyRenewal(lease, requested_at, duration);
   co_return lease != held;
 }
 

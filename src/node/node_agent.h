@@ -57,7 +57,7 @@ class NodeAgent {
   RpcClient archiver_client_;
   DiskManager disks_;
 
-  GrantHolder grants_;  // The task loop has its own copy.
+  TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
   TrafficSample last_traffic_;
   proto::NodeLoad traffic_;  // Only the rates are set.
   Semaphore heartbeat_lock_{1};

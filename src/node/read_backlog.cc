@@ -19,6 +19,9 @@ constexpr Duration kSubscriptionDuration = kSubscriptionInterval + 1s;
 constexpr Duration kMinNoticeTime = 2ms;
 // Limits the error if a link is faster than declared.
 constexpr Duration kMaxBacklog = 1s;
+// The task thread has a low priority and may be preempted with the lock held. Reads and lease
+// renewals then go on without updating the prediction.
+constexpr Duration kLockTimeout = 1ms;
 
 Duration GetTransferTime(uint64_t payload_bytes, double bytes_per_s) {
   return FromSeconds(static_cast<double>(payload_bytes) * kSegmentWireBytes / kSegmentPayloadBytes /
@@ -50,8 +53,8 @@ absl::Status ReadBacklog::Start(RackLinks links) {
 }
 
 void ReadBacklog::RenewPermit(RackChannel::Permit permit) {
-  const std::scoped_lock lock(mutex_);
-  if (!channel_) return;
+  const std::unique_lock lock(mutex_, kLockTimeout);
+  if (!lock || !channel_) return;
   channel_->SetPermit(std::move(permit));
   // On an idle node, subscriptions would fill the socket's buffer.
   ReceiveMessages();
@@ -61,7 +64,8 @@ void ReadBacklog::RecordResponse(uint64_t payload_bytes, TimePoint now) {
   if (links_.uplink_bytes_per_s == 0) return;
   const Duration uplink_time = GetTransferTime(payload_bytes, links_.uplink_bytes_per_s);
   const bool needs_notice = channel_ && uplink_time >= kMinNoticeTime;
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock(mutex_, kLockTimeout);
+  if (!lock) return;
   if (needs_notice) {
     ReceiveMessages();
     std::vector<size_t> subscribers;

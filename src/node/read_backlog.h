@@ -48,7 +48,7 @@ class ReadBacklog {
 
   RackLinks links_;
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   std::unique_ptr<RackChannel> channel_;  // Null if the node's link is slower than the uplink.
   std::vector<TimePoint> subscription_end_times_;  // By the channel's peer index.
   TimePoint next_subscription_time_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 #include <vector>
 
@@ -179,8 +181,20 @@ Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connectio
 
 void TaskService::ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
   context_.grants.ApplyRenewal(lease, requested_at, duration);
-  RemoveTasksWithoutLease();
-  lease_changed_.NotifyAll();
+  const TimePoint now = Clock::now();
+  TimePoint none_queued = TimePoint::max();
+  renewal_queued_at_.compare_exchange_strong(none_queued, now);
+  asio::post(context_.executors.task, [this, now] {
+    renewal_delay_ = Clock::now() - now;
+    renewal_queued_at_ = TimePoint::max();
+    RemoveTasksWithoutLease();
+    lease_changed_.NotifyAll();
+  });
+}
+
+Duration TaskService::GetLoopDelay() const {
+  const TimePoint now = Clock::now();
+  return std::max(renewal_delay_.load(), now - std::min(now, renewal_queued_at_.load()));
 }
 
 Task<void> TaskService::WatchLease() {

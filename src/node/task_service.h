@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 
@@ -25,8 +26,11 @@ class TaskService {
   // Serves a connection whose first byte, already read, was kFlowMarker.
   Task<void> AcceptFlow(Socket socket);
 
-  // Applies the reply to a lease request that was sent at `requested_at`.
+  // Applies the reply to a lease request that was sent at `requested_at`. Thread-safe.
   void ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration);
+  // Returns how long the latest renewal waited, or has been waiting, for the task loop.
+  // Thread-safe.
+  Duration GetLoopDelay() const;
 
   // Starts the timers that end leases and idle connections.
   void Start();
@@ -50,6 +54,8 @@ class TaskService {
   void RemoveTasksWithoutLease();
 
   NodeContext& context_;
+  std::atomic<TimePoint> renewal_queued_at_ = TimePoint::max();
+  std::atomic<Duration> renewal_delay_{};
   // Tasks that run, or whose result has not been fetched.
   absl::flat_hash_map<uint64_t, std::shared_ptr<TaskRun>> tasks_;
   RecentSet<uint64_t> removed_task_ids_;

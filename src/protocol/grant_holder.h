@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <mutex>
 
 #include "base/clock.h"
 
@@ -20,20 +21,32 @@ struct GrantLease {
 //
 // A lease is timed from when the node requested it, so it ends on the node no later than the issuer
 // assumes, whatever the delay of the reply.
+//
+// Thread-safe, so that a renewal takes effect even while the task thread gets no CPU time.
 class GrantHolder {
  public:
   // Returns the lease to name in a renewal request: none if it has expired.
-  GrantLease GetLease(TimePoint now) const { return now < expiry_ ? lease_ : GrantLease{}; }
+  GrantLease GetLease(TimePoint now) const {
+    const std::scoped_lock lock(mutex_);
+    return now < expiry_ ? lease_ : GrantLease{};
+  }
 
-  bool Holds(GrantLease lease, TimePoint now) const { return now < expiry_ && lease == lease_; }
+  bool Holds(GrantLease lease, TimePoint now) const {
+    const std::scoped_lock lock(mutex_);
+    return now < expiry_ && lease == lease_;
+  }
 
   // When the owner must reset the sockets of all tasks, unless a renewal comes first.
-  TimePoint expiry() const { return expiry_; }
+  TimePoint expiry() const {
+    const std::scoped_lock lock(mutex_);
+    return expiry_;
+  }
 
   // Applies the reply to a request sent at `requested_at`. Ignores a reply that was overtaken by
   // the reply to a later request. Afterwards the owner aborts the tasks whose lease it no longer
   // holds.
   void ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
+    const std::scoped_lock lock(mutex_);
     if (requested_at < last_requested_at_) return;
     last_requested_at_ = requested_at;
     lease_ = lease;
@@ -41,6 +54,7 @@ class GrantHolder {
   }
 
  private:
+  mutable std::mutex mutex_;
   GrantLease lease_;
   TimePoint last_requested_at_ = TimePoint::min();
   TimePoint expiry_ = TimePoint::min();

@@ -4,43 +4,47 @@
 #include <cstddef>
 
 #include "base/clock.h"
+#include "base/wire_cost.h"
+#include "scheduling/batch_types.h"
 
 namespace stripeline {
 
-// Limits the attempts in flight when the leader's CPU, and not the links, is the bottleneck. More
-// attempts then only lengthen every queue and need more rate changes each. See
-// journal/archiver-scale.md.
+// Limits the attempts in flight when CPU time, and not a link or disk, is the bottleneck. More
+// attempts then only lengthen every queue, those of reads included. See journal/archiver-scale.md
+// and journal/leases.md.
 class AdmissionLimit {
  public:
-  static constexpr size_t kMinimum = 750;
-  static constexpr size_t kMaximum = 20'000;
+  // Also the lowest limit that the leader's own delay causes: its work is batched better with more.
+  static constexpr size_t kInitialLimit = 750;
+  static constexpr size_t kMinLimit = 8;
   static constexpr Duration kUpdateInterval = 100ms;
-  static constexpr Duration kMaxLoopDelay = 20ms;
   static constexpr Duration kOverloadRoundInterval = 500ms;
 
-  // `loop_delay` is how long ready work waits for the event loop.
-  void Update(Duration loop_delay, size_t attempt_count) {
-    overloaded_update_count_ = std::max(0, overloaded_update_count_ - 1);
-    if (loop_delay > kMaxLoopDelay) {
-      limit_ = std::max(kMinimum, limit_ - (limit_ / 4));
-      if (attempt_count >= kMinimum / 2) overloaded_update_count_ = kOverloadMemoryUpdates;
-    } else if (attempt_count + (limit_ / 8) >= limit_) {
-      limit_ = std::min(kMaximum, limit_ + (limit_ / 8));
+  // The delays are how long ready work waits for the event loop of the leader and of a typical
+  // node. Flows miss their rates if either exceeds the pacing slack.
+  void Update(Duration leader_delay, Duration node_delay, size_t attempt_count) {
+    const size_t step = limit_ / 8;
+    min_round_interval_ = std::max(min_round_interval_ - kUpdateInterval, Duration::zero());
+    if (leader_delay > kPacingSlack && attempt_count >= kInitialLimit / 2) {
+      min_round_interval_ = kOverloadRoundInterval;
+    }
+    if (node_delay > kPacingSlack) {
+      const size_t count = std::min(limit_, attempt_count + step);
+      limit_ = std::max(kMinLimit, count - (count / 8));
+    } else if (leader_delay > kPacingSlack && limit_ >= kInitialLimit) {
+      limit_ = std::max(kInitialLimit, limit_ - (2 * step));
+    } else if (limit_ < kInitialLimit || attempt_count + step >= limit_) {
+      limit_ = std::min(kMaxAttemptsInFlight, limit_ + step);
     }
   }
 
   size_t limit() const { return limit_; }
-
   // Rate changes are half of all messages, and gain nothing while the links wait for the leader.
-  Duration GetMinRoundInterval() const {
-    return overloaded_update_count_ > 0 ? kOverloadRoundInterval : Duration::zero();
-  }
+  Duration GetMinRoundInterval() const { return min_round_interval_; }
 
  private:
-  static constexpr int kOverloadMemoryUpdates = 10;
-
-  int overloaded_update_count_ = 0;
-  size_t limit_ = kMinimum;
+  size_t limit_ = kInitialLimit;
+  Duration min_round_interval_{};
 };
 
 }  // namespace stripeline

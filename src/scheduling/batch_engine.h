@@ -29,8 +29,7 @@ struct EngineOptions {
   // The time after which the job is stopped, if any. An uplink that is busy for most of it counts
   // as a bottleneck, even if slower links determine when the batch would end.
   std::optional<Duration> window;
-  // Bounds the attempts between admission and commit, and with them memory and reserved space.
-  size_t max_attempts_in_flight = 20'000;
+  size_t max_attempts_in_flight = kMaxAttemptsInFlight;
   // Runs this many times the attempts, each that much slower. 1 is fastest if flows reach their
   // rates (journal/scheduling.md); more helps where one flow cannot, as on a long round trip.
   int concurrency_factor = 1;

@@ -18,6 +18,9 @@ namespace stripeline {
 // Names one attempt of a BatchEngine. Never reused.
 using AttemptId = TransferId;
 
+// Bounds the attempts between admission and commit, and with them memory and reserved space.
+inline constexpr size_t kMaxAttemptsInFlight = 20'000;
+
 // An attempt that is to be started now. A flow with a rate of zero is held until a RateChange.
 struct Admission {
   AttemptId attempt = 0;

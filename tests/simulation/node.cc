@@ -33,7 +33,7 @@ void Node::OnCrash() {
   }
   incarnation_ = 0;
   leader_index_.reset();
-  grants_ = {};
+  grants_.ApplyRenewal({}, now(), {});
   tasks_.clear();
   running_task_ids_.clear();
   deleted_copy_ids_.clear();

@@ -15,10 +15,20 @@ LeaderElection::LeaderElection(std::string holder_id, std::string name, const Ad
   request_.set_duration_ms(ToMilliseconds(kLeadershipDuration));
 }
 
-proto::AcquireLeaseRequest LeaderElection::MakeRequest(TimePoint now) const {
+bool LeaderElection::IsRenewalOverdue(TimePoint now) const {
+  return state_ == State::kStandby && observed_lease_.duration_ms() > 0 &&
+         now >= revision_observed_at_ + kLeadershipRenewalInterval;
+}
+
+TimePoint LeaderElection::GetObservedLeaseExpiry() const {
+  return revision_observed_at_ + std::chrono::milliseconds(observed_lease_.duration_ms()) +
+         kClockDriftAllowance;
+}
+
+proto::AcquireLeaseRequest LeaderElection::MakeRequest(TimePoint now,
+                                                       bool has_leader_exited) const {
   proto::AcquireLeaseRequest request = request_;
-  const Duration duration = std::chrono::milliseconds(observed_lease_.duration_ms());
-  if (state_ == State::kStandby && now >= revision_observed_at_ + duration + kClockDriftAllowance) {
+  if (state_ == State::kStandby && (has_leader_exited || now >= GetObservedLeaseExpiry())) {
     request.set_expired_revision(observed_lease_.revision());
   }
   return request;
@@ -29,6 +39,7 @@ void LeaderElection::OnResponse(const proto::AcquireLeaseResponse& response, Tim
   const proto::LeaseRecord& lease = response.lease();
   if (state_ == State::kDeposed || sent_at < last_answered_request_at_) return;
   last_answered_request_at_ = sent_at;
+  const TimePoint previous_lease_expiry = std::max(now, GetObservedLeaseExpiry());
   if (lease.revision() != observed_lease_.revision()) revision_observed_at_ = now;
   observed_lease_ = lease;
 
@@ -40,8 +51,8 @@ void LeaderElection::OnResponse(const proto::AcquireLeaseResponse& response, Tim
   if (state_ == State::kStandby) {
     state_ = State::kLeader;
     epoch_ = lease.epoch();
-    // The previous leader's node leases have expired, but paused nodes may still retransmit.
-    links_idle_at_ = epoch_ == 1 ? now : now + kMaxRetransmissionTime;
+    // Node leases end with their leader's lease, but paused nodes may still retransmit.
+    links_idle_at_ = epoch_ == 1 ? now : previous_lease_expiry + kMaxRetransmissionTime;
   }
   valid_until_ = std::max(valid_until_, sent_at + kLeadershipDuration);
 }

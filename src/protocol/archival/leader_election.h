@@ -20,7 +20,11 @@ class LeaderElection {
   // `holder_id` is 16 fresh random bytes. Nodes send their heartbeats to `address`.
   LeaderElection(std::string holder_id, std::string name, const Address& address);
 
-  proto::AcquireLeaseRequest MakeRequest(TimePoint now) const;
+  // With `has_leader_exited`, a standby claims the observed lease before it expires. A wrong claim
+  // aborts the stripes in flight, but is safe: epochs fence commits, and see links_idle_at().
+  proto::AcquireLeaseRequest MakeRequest(TimePoint now, bool has_leader_exited = false) const;
+  // Returns whether a standby should check that the leader's process still exists.
+  bool IsRenewalOverdue(TimePoint now) const;
 
   // `sent_at` is when the request was first sent.
   void OnResponse(const proto::AcquireLeaseResponse& response, TimePoint sent_at, TimePoint now);
@@ -38,6 +42,8 @@ class LeaderElection {
   TimePoint links_idle_at() const { return links_idle_at_; }
 
  private:
+  TimePoint GetObservedLeaseExpiry() const;
+
   proto::AcquireLeaseRequest request_;
   State state_ = State::kStandby;
   proto::LeaseRecord observed_lease_;

@@ -1,6 +1,7 @@
 #include "protocol/archival/lease_issuer.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "protocol/archival/lease_timing.h"
 
@@ -28,6 +29,7 @@ absl::StatusOr<proto::RenewLeaseResponse> LeaseIssuer::RenewLease(
              .earlier_sessions_expiry = std::max(lease.expiry, lease.earlier_sessions_expiry)};
   }
   lease.expiry = std::max(lease.expiry, now + std::chrono::milliseconds(duration_ms));
+  lease.task_loop_delay = std::chrono::milliseconds(request.task_loop_delay_ms());
 
   proto::RenewLeaseResponse response;
   response.set_epoch(epoch_);
@@ -42,6 +44,17 @@ std::optional<NodeSession> LeaseIssuer::FindSession(NodeId node, TimePoint now) 
   const NodeLease& lease = found->second;
   if (!lease.is_echoed || lease.is_abandoned || now >= lease.expiry) return std::nullopt;
   return lease.current;
+}
+
+Duration LeaseIssuer::GetMedianTaskLoopDelay(TimePoint now) const {
+  std::vector<Duration> delays;
+  for (const auto& [node, lease] : leases_) {
+    if (now < lease.expiry) delays.push_back(lease.task_loop_delay);
+  }
+  if (delays.empty()) return {};
+  const auto median = delays.begin() + (std::ssize(delays) / 2);
+  std::ranges::nth_element(delays, median);
+  return *median;
 }
 
 TimePoint LeaseIssuer::AbandonSession(NodeId node, uint64_t session) {

@@ -41,11 +41,15 @@ class LeaseIssuer {
   // Never renews `session` again. Returns the time from which none of its traffic is on any link.
   TimePoint AbandonSession(NodeId node, uint64_t session);
 
+  // Of the nodes that hold a lease; zero if there are none.
+  Duration GetMedianTaskLoopDelay(TimePoint now) const;
+
   uint64_t epoch() const { return epoch_; }
 
  private:
   struct NodeLease {
     NodeSession current;
+    Duration task_loop_delay{};
     bool is_echoed = false;
     bool is_abandoned = false;
     TimePoint expiry;

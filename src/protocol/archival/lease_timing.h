@@ -15,6 +15,10 @@ inline constexpr Duration kLeadershipRenewalInterval = 250ms;
 // A node may send until this long after it sent its last acknowledged heartbeat.
 inline constexpr Duration kNodeLeaseDuration = 2s;
 
+// A node renews its lease only this long after its last answered heartbeat to the metadata service.
+// A new leader therefore need not wait for a node that the service has not heard from for longer.
+inline constexpr Duration kMaxHeartbeatAgeForRenewal = 7s;
+
 // Covers the rate difference between two monotonic clocks over one lease, up to 1%.
 inline constexpr Duration kClockDriftAllowance = 50ms;
 

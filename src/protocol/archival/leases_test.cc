@@ -42,6 +42,16 @@ TEST(LeaderElectionTest, LeadershipCountsFromTheRequestAndWaitsForEarlierFlows) 
   EXPECT_EQ(election.links_idle_at(), kStart + 1s + kMaxRetransmissionTime);
 }
 
+TEST(LeaderElectionTest, AnEarlyTakeoverWaitsForTheRestOfThePreviousLease) {
+  LeaderElection election = MakeElection();
+  election.OnResponse(MakeAnswer(false, 1, 10), kStart, kStart);
+  EXPECT_FALSE(election.IsRenewalOverdue(kStart + 100ms));
+  EXPECT_TRUE(election.IsRenewalOverdue(kStart + 1s));
+  EXPECT_EQ(election.MakeRequest(kStart + 1s, /*has_leader_exited=*/true).expired_revision(), 10);
+  election.OnResponse(MakeAnswer(true, 2, 11), kStart + 1s, kStart + 1s);
+  EXPECT_GE(election.links_idle_at(), kStart + kLeadershipDuration + kMaxRetransmissionTime);
+}
+
 TEST(LeaderElectionTest, LeaderIsDeposedForGoodByAnotherEpoch) {
   for (const bool is_acquired : {false, true}) {
     LeaderElection election = MakeElection();
