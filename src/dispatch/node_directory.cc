@@ -201,7 +201,6 @@ bool NodeDirectory::ComputeIsSettled(bool are_all_nodes_up, TimePoint now) {
 
 void NodeDirectory::RefreshLoads(const proto::ClusterView& view) {
   std::vector<double> customer_samples(customer_rates_.size());
-  std::vector<double> repair_samples(repair_rates_.size());
   const size_t node_count = std::min<size_t>(topology_.node_count(), view.statuses_size());
   for (NodeId node = 0; node < node_count; ++node) {
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
@@ -209,11 +208,8 @@ void NodeDirectory::RefreshLoads(const proto::ClusterView& view) {
     const proto::NodeLoad& load = status.load();
     AddNodeLoad(topology_, node, load.customer_in_bytes_per_second(),
                 load.customer_out_bytes_per_second(), customer_samples);
-    AddNodeLoad(topology_, node, load.repair_in_bytes_per_second(),
-                load.repair_out_bytes_per_second(), repair_samples);
   }
   UpdateAverages(customer_samples, customer_rates_);
-  UpdateAverages(repair_samples, repair_rates_);
 }
 
 }  // namespace stripeline

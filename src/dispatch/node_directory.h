@@ -92,7 +92,9 @@ class NodeDirectory {
   // Bytes per second by LinkId, averaged over a few seconds. An uplink's rate is the sum over the
   // rack's nodes, since gateways are outside the racks.
   const std::vector<double>& customer_rates() const { return customer_rates_; }
+  // As granted. The nodes' counters would not tell which bytes stay within a rack.
   const std::vector<double>& repair_rates() const { return repair_rates_; }
+  void SetRepairRate(LinkId link, double rate) { repair_rates_[link] = rate; }
 
  private:
   void AdoptTopology(const proto::ClusterView& view, const Topology& view_topology);

@@ -42,6 +42,7 @@ Task<void> PlanRunner::RunScheduler() {
     has_events_.Reset();
     const TimePoint now = Clock::now();
     if (now >= scheduler_.next_round_time()) {
+      PublishRates();
       scheduler_.BeginRound(now);
       if (now >= directory().links_idle_at()) AdmitWaitingPlans();
       scheduler_.EndRound();
@@ -60,7 +61,14 @@ Task<void> PlanRunner::RunScheduler() {
     }
     co_await has_events_.WaitUntil(scheduler_.next_round_time());
   }
+  PublishRates();
   is_scheduler_running_ = false;
+}
+
+void PlanRunner::PublishRates() {
+  for (const LinkId link : directory().topology().links()) {
+    channel_.directory().SetRepairRate(link, scheduler_.ledger().GetGrantedRate(link));
+  }
 }
 
 void PlanRunner::AdmitWaitingPlans() {

@@ -51,6 +51,7 @@ class PlanRunner {
   // Runs while plans wait or hold grants.
   Task<void> RunScheduler();
   void AdmitWaitingPlans();
+  void PublishRates();
 
   ControlChannel& channel_;
   TransferScheduler scheduler_;

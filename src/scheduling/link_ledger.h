@@ -104,6 +104,7 @@ class LinkLedger {
   size_t link_id_limit() const { return links_.size(); }
   double GetCap(LinkId link) const;
   double GetBudget(LinkId link) const { return links_[link].budget; }
+  double GetGrantedRate(LinkId link) const { return links_[link].rate; }
   double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }
   double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
   double GetPeakAllowance(LinkId link) const { return links_[link].peak_allowance; }
