@@ -188,8 +188,6 @@ void FlowModel::StartAttempt(Admission admission) {
   attempt.flows = ListModelFlows(admission);
   for (const ModelFlow& flow : attempt.flows) meter_.ChangeRate(flow.flow, flow.cost, 0, flow.rate);
   attempt.progress_time = now_ + kDispatchLatency + GetChainFillTime(attempt.flows);
-  if (std::getenv("STRIPELINE_CREDIT_MODEL") != nullptr)
-    result_.admitted_plans.push_back(admission.plan);
   attempt.admission = std::move(admission);
   UpdateSpeed(attempt);
   FailIfNodeUnusable(attempt);

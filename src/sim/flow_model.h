@@ -31,7 +31,6 @@ struct ModelResult {
   uint64_t rate_change_count = 0;  // Of single flows.
   double cap_peak_ratio = 0;
   std::vector<LinkUsage> links;  // The busy links, most loaded first.
-  std::vector<Plan> admitted_plans;
   std::vector<std::string> promise_violations;
 };
 

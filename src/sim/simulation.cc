@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <sstream>
 #include <utility>
 
 #include "planning/bounds.h"
-#include "sim/credit_model.h"
 #include "sim/forecast.h"
 #include "sim/scenario_events.h"
 #include "sim/workload.h"
@@ -134,22 +132,6 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   report["bottleneck_links"] = forecast.bottleneck_links;
   report["faults_fired"] = FormatFaults(fired_faults);
   AddRunFields(result, report);
-  // "MAX_QUEUE_S PERIOD_S EXCHANGE_COUNT BUFFER_BYTES" runs the same plans again under credits.
-  if (const char* setting = std::getenv("STRIPELINE_CREDIT_MODEL")) {
-    CreditOptions credit;
-    std::istringstream(setting) >> credit.max_queue_s >> credit.period_s >> credit.exchange_count >>
-        credit.buffer_bytes;
-    TransferScheduler budgets(
-        initial_topology,
-        {.mean_block_bytes = static_cast<double>(result.progress.selected_bytes) /
-                             static_cast<double>(result.progress.selected_blocks)});
-    for (const LinkId link : initial_topology.links())
-      budgets.SetCustomerLoad(link, customer_rates[link]);
-    constexpr double kStartAndCommitSeconds = 0.45;
-    report["credit_elapsed_s"] =
-        kStartAndCommitSeconds +
-        SimulateCredits(initial_topology, budgets, result.admitted_plans, credit);
-  }
   AddUplinkUse(result, model->topology(), report);
   if (initial_topology.total_cap(LinkKind::kDisk) > 0)
     AddDiskFields(result, initial_topology, report);
