@@ -42,6 +42,11 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
   options.window = window;
   options.customer_rates = services.directory.customer_rates();
   Topology topology = services.directory.topology();
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    if (!topology.node_state(node).alive && services.directory.GetSilence(node) < kMaxShortOutage) {
+      options.returning_nodes.push_back(node);
+    }
+  }
   run->topology_revision_ = services.directory.topology_revision();
   CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {
     for (Block& block : run->segment_.blocks) ExcludeUnknownHolders(topology, block);

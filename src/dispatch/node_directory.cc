@@ -127,6 +127,7 @@ void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology
   if (HaveSameDeclarations(view_topology, declared_topology_)) return;
   declared_topology_ = view_topology;
   disks_.resize(view_topology.node_count());
+  silences_.resize(view_topology.node_count());
   known_sessions_.resize(view_topology.node_count());
   customer_rates_.resize(view_topology.link_id_limit());
   repair_rates_.resize(view_topology.link_id_limit());
@@ -177,8 +178,8 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     state.free_bytes += view.statuses(static_cast<int>(node)).load().reserve_bytes();
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
-    const std::chrono::milliseconds silence(view.statuses(static_cast<int>(node)).silent_ms());
-    is_any_node_awaited |= !state.alive && silence < kMaxSendingSilence;
+    silences_[node] = std::chrono::milliseconds(view.statuses(static_cast<int>(node)).silent_ms());
+    is_any_node_awaited |= !state.alive && silences_[node] < kMaxSendingSilence;
     if (state.alive != topology_.node_state(node).alive) {
       has_changed = true;
       if (state.alive) last_node_join_ = now;

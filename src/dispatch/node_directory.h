@@ -70,6 +70,9 @@ class NodeDirectory {
     return node < known_sessions_.size() && known_sessions_[node] != 0;
   }
 
+  // The time since the node's last heartbeat, as of the last Refresh.
+  Duration GetSilence(NodeId node) const { return silences_[node]; }
+
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
   // Until then a node that is not alive in topology() may well be running.
   bool is_settled() const { return is_settled_; }
@@ -124,6 +127,7 @@ class NodeDirectory {
   std::deque<ShareOverrides> pending_overrides_;  // Each includes the changes before it.
   Topology topology_;
   std::vector<Address> addresses_;
+  std::vector<Duration> silences_;
   std::vector<uint64_t> known_sessions_;  // As told to the subscribers; 0 for none.
 
   TimePoint next_load_refresh_;

@@ -63,7 +63,11 @@ absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topolo
   LinkLedger ledger(topology, options.ledger);
   SetCustomerLoads(options.customer_rates, topology, ledger);
   const std::vector<double> rates = GetGroupingRates(topology, blocks, ledger);
-  ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, rates, blocks, options.batch));
+  // Stripes that were grouped around a short outage would stay expensive after it.
+  NodeTracker nodes(topology);
+  for (const NodeId node : options.returning_nodes) nodes.ExpectReturn(node);
+  ASSIGN_OR_RETURN(Batch batch,
+                   PrepareBatch(nodes.GetExpectedTopology(), rates, blocks, options.batch));
   return std::unique_ptr<BatchEngine>(
       new BatchEngine(std::move(topology), std::move(blocks), std::move(batch), options));
 }
@@ -81,6 +85,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
       pool_(GetContext()),
       completed_bytes_(topology_.link_id_limit()) {
   options_.batch.striping.listed_stripes = {};
+  for (const NodeId node : options.returning_nodes) nodes_.ExpectReturn(node);
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
   queue_.SkipRemainder();
 }
@@ -209,8 +214,9 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   queue_.RequeueDueRetries(now);
   transfers_.BeginRound(now);
   if (!is_paused_) {
-    queue_.RegroupBlocks(GetPayloadRates(topology_, ledger()),
-                         queue_.queued_count() + pool_.size());
+    if (queue_.NeedsRegrouping(queue_.open_count() - attempts_.size())) {
+      queue_.RegroupBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
+    }
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
   }
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());

@@ -26,6 +26,8 @@ struct EngineOptions {
   LedgerOptions ledger;
   // The load at the start, by LinkId; may be empty. See BatchEngine::SetCustomerLoad().
   std::vector<double> customer_rates;
+  // The nodes that have been down for less than kMaxShortOutage.
+  std::vector<NodeId> returning_nodes;
   // The time after which the job is stopped, if any. An uplink that is busy for most of it counts
   // as a bottleneck, even if slower links determine when the batch would end.
   std::optional<Duration> window;

@@ -348,6 +348,18 @@ TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {
   for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
 }
 
+TEST(BatchEngineTest, PlansNoStripeAroundAShortOutageWhileThereIsOtherWork) {
+  EngineDriver driver(6000);
+  driver.engine->SetNodeState(3, {.alive = false});
+  driver.RunFor(3s);
+  ASSERT_FALSE(driver.admissions.empty());
+  for (const Admission& admission : driver.admissions) {
+    for (const BlockIndex index : admission.stripe.blocks) {
+      EXPECT_EQ(std::ranges::count(driver.engine->blocks()[index].holders, 3), 0);
+    }
+  }
+}
+
 TEST(BatchEngineTest, SkipsOnlyTheBlocksWithoutALiveReplica) {
   EngineDriver driver(201);
   for (const NodeId node : driver.engine->blocks()[0].holders) {

@@ -13,9 +13,13 @@ namespace {
 
 // A backlog that is 1% longer than the batch's raises a link's price by this many percent.
 constexpr double kBacklogGain = 4;
+// This part of the solution's price does not depend on the backlog.
+constexpr double kFixedPriceFraction = 0.2;
 // A link is priced as if it had this many more blocks, which keeps new work off a slow link near
 // the end of the batch.
 constexpr double kMarginBlockCount = 4;
+// The planner counts payload only, so a price includes that of acknowledgements and handshakes.
+constexpr double kReverseByteFraction = 0.08;
 constexpr double kWindowBusyFraction = 0.9;
 
 // Headers, an acknowledgement for every two segments in the other direction, and pacing slack.
@@ -119,11 +123,17 @@ double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   const double excess = ((bytes * max_price / reference_backlog_s_) - 1);
   const double price = solution_.prices[link];
   const double feedback = std::max(price, mean_price_) * std::exp(kBacklogGain * excess);
-  return std::min(max_price, (price + feedback) / 2);
+  return std::min(max_price,
+                  (kFixedPriceFraction * price) + ((1 - kFixedPriceFraction) * feedback));
 }
 
 void LinkPricer::UpdatePrice(LinkId link) {
-  if (!std::isinf(ledger_->GetBudget(link))) prices_[link] = ComputePrice(link, 0);
+  if (std::isinf(ledger_->GetBudget(link))) return;
+  const double price = prices_[link] = ComputePrice(link, 0);
+  if (GetLinkKind(link) == LinkKind::kDisk) return;
+  const double reverse_price = ComputePrice(GetReverseLink(link), 0);
+  prices_[link] += kReverseByteFraction * reverse_price;
+  prices_[GetReverseLink(link)] = reverse_price + (kReverseByteFraction * price);
 }
 
 }  // namespace stripeline

@@ -58,7 +58,7 @@ TEST_F(LinkPricerTest, UplinkPriceFollowsItsBacklog) {
 
 TEST_F(LinkPricerTest, SlowLinkThatOutlastsTheBatchIsPricedAsTheOnlyBottleneck) {
   AddPlannedBlocks(GetNodeOutLink(0), 10'000);
-  EXPECT_DOUBLE_EQ(GetCostPerSecond(GetNodeOutLink(0)), 1);
+  EXPECT_NEAR(GetCostPerSecond(GetNodeOutLink(0)), 1, 1e-3);
 }
 
 }  // namespace

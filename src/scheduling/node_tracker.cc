@@ -24,13 +24,18 @@ void VisitNewPieces(const Plan& plan, Visitor visit) {
 }  // namespace
 
 void NodeTracker::ReadReportedStates() {
-  nodes_.resize(topology_->node_count());
+  nodes_.resize(topology_->node_count(), {.reported = {.alive = false}});
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     SetReportedState(node, topology_->node_state(node));
   }
 }
 
 void NodeTracker::SetReportedState(NodeId node, const NodeState& state) {
+  if (state.alive) {
+    outage_starts_.erase(node);
+  } else if (nodes_.at(node).reported.alive) {
+    ExpectReturn(node);
+  }
   nodes_.at(node).reported = state;
   PublishState(node);
 }
@@ -53,6 +58,9 @@ void NodeTracker::SuspendWrites(NodeId node, TimePoint now) {
 }
 
 void NodeTracker::AdvanceTime(TimePoint now) {
+  for (auto& [node, start] : outage_starts_) start = std::min(start, now);
+  std::erase_if(outage_starts_,
+                [&](const auto& entry) { return now > entry.second + kMaxShortOutage; });
   for (auto entry = write_suspension_ends_.begin(); entry != write_suspension_ends_.end();) {
     const auto [node, end] = *entry;
     if (now < end) {
@@ -67,6 +75,23 @@ void NodeTracker::AdvanceTime(TimePoint now) {
     nodes_[node].is_excluded = false;
     PublishState(node);
     return true;
+  });
+}
+
+Topology NodeTracker::GetExpectedTopology() const {
+  Topology topology = *topology_;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    NodeState state = topology.node_state(node);
+    state.alive = nodes_[node].reported.alive || outage_starts_.contains(node);
+    topology.SetNodeState(node, state);
+  }
+  return topology;
+}
+
+bool NodeTracker::HasHolderDownSince(const Block& block, TimePoint time) const {
+  return std::ranges::any_of(block.holders, [&](NodeId holder) {
+    const auto outage = outage_starts_.find(holder);
+    return outage != outage_starts_.end() && outage->second >= time;
   });
 }
 

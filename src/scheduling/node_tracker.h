@@ -6,9 +6,13 @@
 
 #include "base/clock.h"
 #include "planning/plan.h"
+#include "striping/block.h"
 #include "topology/topology.h"
 
 namespace stripeline {
+
+// A node that has been down for less than this is expected back.
+inline constexpr Duration kMaxShortOutage = 60s;
 
 // Maintains the node states that the planner sees: as reported, less the disk space reserved for
 // attempts in flight, and with nodes that recently failed an attempt shown as dead.
@@ -26,6 +30,14 @@ class NodeTracker {
   // Shows `node` as full for longer than the retries of one stripe last. It remains a source.
   void SuspendWrites(NodeId node, TimePoint now);
   void AdvanceTime(TimePoint now);
+
+  // Counts the outage of `node` from the next AdvanceTime(). Otherwise a node that is down from the
+  // start is not expected back.
+  void ExpectReturn(NodeId node) { outage_starts_.try_emplace(node, TimePoint::max()); }
+  // Returns the topology with the nodes that are expected back shown as alive.
+  Topology GetExpectedTopology() const;
+  // Returns whether a holder of `block` went down at `time` or later and is still down.
+  bool HasHolderDownSince(const Block& block, TimePoint time) const;
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;
@@ -47,6 +59,7 @@ class NodeTracker {
   Topology* topology_;
   std::vector<NodeRecord> nodes_;
   std::vector<NodeId> excluded_nodes_;
+  std::map<NodeId, TimePoint> outage_starts_;  // Of the nodes that are expected back.
   std::map<NodeId, TimePoint> write_suspension_ends_;
 };
 

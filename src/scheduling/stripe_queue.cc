@@ -118,10 +118,13 @@ void StripeQueue::RemoveBlock(BlockIndex index) {
   if (stripes_[stripe].state == StripeState::kWaiting) DissolveStripe(stripe);
 }
 
-void StripeQueue::RegroupBlocks(std::span<const double> link_rates, size_t waiting_stripe_count) {
+bool StripeQueue::NeedsRegrouping(size_t waiting_stripe_count) const {
   const size_t min_count = std::clamp<size_t>(waiting_stripe_count * kRegroupBlocksPerWaitingStripe,
                                               kStripeBlockCount, kRegroupBlockCount);
-  if (!has_new_ungrouped_ || ungrouped_.size() < min_count) return;
+  return has_new_ungrouped_ && ungrouped_.size() >= min_count;
+}
+
+void StripeQueue::RegroupBlocks(const Topology& topology, std::span<const double> link_rates) {
   const size_t kept_count = ungrouped_.size() - std::min(ungrouped_.size(), kRegroupBlockCount);
   std::vector<BlockIndex> indexes(ungrouped_.begin() + static_cast<ptrdiff_t>(kept_count),
                                   ungrouped_.end());
@@ -133,7 +136,7 @@ void StripeQueue::RegroupBlocks(std::span<const double> link_rates, size_t waiti
   for (const BlockIndex index : indexes) subset.push_back(blocks_[index]);
 
   options_.striping.seed = MixBits(options_.striping.seed);
-  const absl::StatusOr<Batch> batch = PrepareBatch(*topology_, link_rates, subset, options_);
+  const absl::StatusOr<Batch> batch = PrepareBatch(topology, link_rates, subset, options_);
   if (!batch.ok()) {
     for (const BlockIndex index : indexes) SkipBlock(index, "failed", batch.status().ToString());
     return;
@@ -152,18 +155,6 @@ void StripeQueue::SkipRemainder() {
   for (const BlockIndex index : std::exchange(ungrouped_, {})) {
     SkipBlock(index, GetSkipReasonName(SkipReason::kRemainder), "fewer than ten blocks were left");
   }
-}
-
-std::vector<StripeGroup> StripeQueue::SampleOpenStripes(size_t count) const {
-  const size_t stride = (open_count_ / count) + 1;
-  std::vector<StripeGroup> sample;
-  size_t open_index = 0;
-  for (StripeIndex stripe = 0; stripe < groups_.size(); ++stripe) {
-    if (stripes_[stripe].state != StripeState::kFinished && open_index++ % stride == 0) {
-      sample.push_back(groups_[stripe]);
-    }
-  }
-  return sample;
 }
 
 void StripeQueue::FillProgress(BatchProgress& progress) const {

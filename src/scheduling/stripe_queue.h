@@ -41,14 +41,13 @@ class StripeQueue {
   void UpdateBlock(BlockIndex index, const Block& block);
   // The block's stripe is dissolved now, or when the caller returns it.
   void RemoveBlock(BlockIndex index);
-  // Forms stripes from the ungrouped blocks once they are many, or a large part of the work that
-  // is left. Waiting gives better stripes, but one that needs a slow link must not come last.
-  void RegroupBlocks(std::span<const double> link_rates, size_t waiting_stripe_count);
+  // Returns whether the ungrouped blocks are many, or a large part of the work that is left.
+  // Waiting gives better stripes, but one that needs a slow link must not come last.
+  bool NeedsRegrouping(size_t waiting_stripe_count) const;
+  void RegroupBlocks(const Topology& topology, std::span<const double> link_rates);
   // Skips the ungrouped blocks if no stripe is left that could add to them.
   void SkipRemainder();
 
-  // Returns up to `count` stripes spread evenly over those that are not finished.
-  std::vector<StripeGroup> SampleOpenStripes(size_t count) const;
   // Fills the block counts and the skipped blocks.
   void FillProgress(BatchProgress& progress) const;
   std::optional<std::string> GetSkipReason(BlockIndex index) const;

@@ -14,6 +14,8 @@ namespace {
 
 // At its target speed a transfer takes one in this many parts of its busiest link.
 constexpr double kTransfersPerLink = 3;
+// A plan needs the disks of at least 14 nodes at once, which only small parts allow.
+constexpr double kTransfersPerDisk = 8;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
 constexpr double kMaxAllowanceFraction = 0.04;
 // A shorter transfer would lose too large a part of its grant to its start and end.
@@ -33,7 +35,7 @@ constexpr Duration kDispatchTime = 30ms;
 // A transfer that is late by this part of its time is no longer expected to end.
 constexpr double kOverdueFraction = 0.25;
 // A change costs messages, so it must move the transfer's end by this much for each flow.
-constexpr Duration kMinSavedTimePerFlow = 5ms;
+constexpr Duration kMinSavedTimePerFlow = 10ms;
 constexpr double kMaxIgnoredChange = 0.3;
 // A held transfer starts once this part of its solved speed is free.
 constexpr double kMinStartFraction = 0.4;
@@ -91,8 +93,10 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
   double speed = 1 / ToSeconds(kMinTargetDuration);
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
+    const double part_count =
+        GetLinkKind(entry.link) == LinkKind::kDisk ? kTransfersPerDisk : kTransfersPerLink;
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
-                                             budget / kTransfersPerLink, budget);
+                                             budget / part_count, budget);
     speed = std::min(speed, (charge - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(speed, 0.0) / concurrency_factor_;

@@ -21,6 +21,7 @@ constexpr Duration kReclaimLatency = 30ms;
 constexpr Duration kHeartbeatTimeout = 3s;
 // The lease of an unreachable node, then the retransmissions of its kernel.
 constexpr Duration kLeaseExpiry = 2s + kMaxRetransmissionTime;
+constexpr Duration kArchiverTakeoverTime = 1s;
 constexpr Duration kMetaFailoverTime = 3s;
 
 // Events are handled in batches of this duration, as on the archiver's event loop.
@@ -79,9 +80,7 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
-    if (!link_slowdowns_.empty()) {
-      for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
-    }
+    UpdateSlowedAttempts();
   }
   result_.elapsed = std::max(result_.elapsed, now_);
   result_.progress = engine_->GetProgress();
@@ -119,7 +118,7 @@ void FlowModel::SetDiskFull(NodeId node, bool is_full) {
 
 void FlowModel::SetLinkSlowdown(LinkId link, double factor) {
   if (factor < 1) {
-    link_slowdowns_[link] = factor;
+    link_slowdowns_[link].factor = factor;
   } else {
     link_slowdowns_.erase(link);
   }
@@ -139,9 +138,10 @@ void FlowModel::SetCustomerRates(const std::vector<double>& rates, double read_b
 
 void FlowModel::FailOverArchiver() {
   for (Attempt* attempt : ListAttempts()) {
-    FailAfter(*attempt, kLeaseExpiry, {.cause = "archiver failover", .counts_toward_limit = false});
+    FailAfter(*attempt, kArchiverTakeoverTime,
+              {.cause = "archiver failover", .counts_toward_limit = false});
   }
-  archiver_ready_time_ = now_ + kLeaseExpiry + planning_time_;
+  archiver_ready_time_ = now_ + kArchiverTakeoverTime + planning_time_;
 }
 
 void FlowModel::FailOverMeta() { meta_ready_time_ = now_ + kMetaFailoverTime; }
@@ -219,12 +219,14 @@ void FlowModel::UpdateProgress(Attempt& attempt) const {
   attempt.progress_time = now_;
 }
 
-double FlowModel::GetDeliveredFraction(const Flow& flow) const {
+double FlowModel::GetDeliveredFraction(AttemptId id, const Flow& flow) {
   double fraction = 1;
   topology_.VisitPath(flow.source, flow.destination, [&](LinkId link) {
     fraction = std::min<double>(fraction, pacing_efficiencies_[link]);
     if (link_slowdowns_.empty() || !link_slowdowns_.contains(link)) return;
-    const double real_rate = topology_.link_rate(link) * link_slowdowns_.at(link);
+    LinkSlowdown& slowdown = link_slowdowns_.at(link);
+    slowdown.attempt_ids.insert(id);
+    const double real_rate = topology_.link_rate(link) * slowdown.factor;
     const double free_rate =
         std::max(real_rate - customer_rates_[link], kMinArchivalFraction * real_rate);
     if (meter_.GetRate(link) > free_rate) {
@@ -232,6 +234,17 @@ double FlowModel::GetDeliveredFraction(const Flow& flow) const {
     }
   });
   return fraction;
+}
+
+void FlowModel::UpdateSlowedAttempts() {
+  for (auto& [link, slowdown] : link_slowdowns_) {
+    const double rate = meter_.GetRate(link);
+    if (std::exchange(slowdown.granted_rate, rate) == rate) continue;
+    for (const AttemptId id : std::exchange(slowdown.attempt_ids, {})) {
+      if (const auto entry = attempts_.find(id); entry != attempts_.end())
+        UpdateSpeed(*entry->second);
+    }
+  }
 }
 
 void FlowModel::UpdateSpeed(Attempt& attempt) {
@@ -242,8 +255,9 @@ void FlowModel::UpdateSpeed(Attempt& attempt) {
   for (const ModelFlow& flow : attempt.flows) {
     if (flow.is_stopped) continue;
     attempt.next_release = std::min(attempt.next_release, flow.release_progress);
-    attempt.speed = std::min(attempt.speed, GetDeliveredFraction(flow.flow) * flow.rate *
-                                                flow.end_progress / flow.cost.wire_bytes);
+    attempt.speed =
+        std::min(attempt.speed, GetDeliveredFraction(attempt.admission.attempt, flow.flow) *
+                                    flow.rate * flow.end_progress / flow.cost.wire_bytes);
   }
   const double remaining = std::max(0.0, attempt.next_release - attempt.progress);
   SetPhase(attempt, Phase::kTransferring,

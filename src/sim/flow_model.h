@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <queue>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -96,6 +97,12 @@ class FlowModel {
     int disk_full_count = 0;
   };
 
+  struct LinkSlowdown {
+    double factor = 1;
+    double granted_rate = 0;  // When the speeds of `attempt_ids` were last updated.
+    std::set<AttemptId> attempt_ids;
+  };
+
   using PhaseEnd = std::pair<Duration, AttemptId>;
 
   FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine);
@@ -105,7 +112,9 @@ class FlowModel {
   void StartAttempt(Admission admission);
   void ChangeRates(const RateChange& change);
   void UpdateProgress(Attempt& attempt) const;
-  double GetDeliveredFraction(const Flow& flow) const;
+  // Also records `id` under the slowed links of `flow`.
+  double GetDeliveredFraction(AttemptId id, const Flow& flow);
+  void UpdateSlowedAttempts();
   void UpdateSpeed(Attempt& attempt);
   void SetPhase(Attempt& attempt, Phase phase, Duration end);
   void EndPhase(Attempt& attempt);
@@ -126,7 +135,7 @@ class FlowModel {
   size_t unusable_node_count_ = 0;
   std::vector<double> customer_rates_;
   std::vector<float> pacing_efficiencies_;
-  absl::flat_hash_map<LinkId, double> link_slowdowns_;
+  std::map<LinkId, LinkSlowdown> link_slowdowns_;
   absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
