@@ -1,0 +1,70 @@
+"""Recombined stripes on a cluster in which two blocks in five exist only in slow racks."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support import archival
+from support.cluster import Cluster, wait_until
+from support.objects import verify_objects
+from support.storage import run_fsck
+
+BLOCK_COUNT = 400
+SLOW_RACKS = ("r2", "r3", "r4", "r5")
+
+
+def create_two_rack_cluster(create_cluster: Callable[..., Cluster]) -> Cluster:
+    return create_cluster(
+        uplink_overrides=dict.fromkeys(SLOW_RACKS, "500Mbit/s"),
+        **archival.create_slow_topology(
+            4e6, '[cluster]\nplacement = "two-rack"\nlink_aware = false'
+        ),
+    )
+
+
+def list_nodes(cluster: Cluster, *racks: str) -> list[str]:
+    return [node["name"] for node in cluster.list_processes("node") if node["rack"] in racks]
+
+
+def verify_recombined_job(cluster: Cluster, objects: dict[str, bytes]) -> None:
+    status = archival.wait_for_job(cluster)
+    assert status["archived_blocks"] == BLOCK_COUNT
+    assert any(shape["recombined"] for shape in status["plan_shapes"]), status["plan_shapes"]
+    archival.verify_archived_cluster(cluster, objects)
+    assert run_fsck(cluster)["ok"]
+
+
+def test_recombined_parities_decode_the_blocks_of_a_lost_rack(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = create_two_rack_cluster(create_cluster)
+    objects = archival.upload_blocks(cluster, [archival.BLOCK_SIZE - 7 * index for index in range(BLOCK_COUNT)])
+    archival.start_job(cluster)
+    verify_recombined_job(cluster, objects)
+
+    cluster.stop(*list_nodes(cluster, SLOW_RACKS[0]))
+    verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
+
+
+@pytest.mark.parametrize("racks", [("r0", "r1"), SLOW_RACKS[:1]], ids=["relays", "slow-rack"])
+def test_job_finishes_after_a_crash_during_the_transfers(
+    create_cluster: Callable[..., Cluster],
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    racks: tuple[str, ...],
+) -> None:
+    monkeypatch.setenv("STRIPELINE_STOP_POINT_DIRECTORY", str(tmp_path))
+    cluster = create_two_rack_cluster(create_cluster)
+    objects = archival.upload_blocks(cluster, [archival.BLOCK_SIZE] * BLOCK_COUNT)
+    stop_point = tmp_path / "flow-ended"
+    stop_point.touch()
+    leader = archival.start_job(cluster)["leader"]
+    wait_until(lambda: not stop_point.exists(), "the first flow to end")
+
+    cluster.stop(*list_nodes(cluster, *racks))
+    cluster.resume(leader)
+    cluster.start()
+
+    verify_recombined_job(cluster, objects)
+    assert archival.get_job_status(cluster)["failed_attempts"] > 0
