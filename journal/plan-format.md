@@ -13,11 +13,10 @@ night has 1.8 million stripes and the scheduler plans each more than once.
 | Format | Expresses | Why not, or why |
 |---|---|---|
 | One chain of all four rows | Partial parities | No second core rack: 3.00 crossings against 2.01 on lab-three-rack, 1.51x the bound against 1.01x |
-| A general DAG of linear combinations | Everything, recombination included | Validation becomes matrix algebra and every node needs coefficients per edge. The one known gain is in [recombination](recombination.md). Not built. |
+| A general DAG of linear combinations | Everything, recombination included | Validation becomes matrix algebra and every node needs coefficients per edge. Built later, for [recombination](recombination.md); see the last section. |
 | **Chains with row subsets, byte ranges and feeds** | All shapes of docs/planning.md | Validated by bit masks: each input once per chain, ranges tile each row |
 
-A plan holds piece indexes and no coefficients. The task compiler derives them from the plan's kind, so
-a planner bug cannot produce a wrong coefficient, and a repair with a wrong index fails validation.
+The first format was the last of these. It held piece indexes and no coefficients; 559ebe8 has it.
 
 ## What each feature gains by itself
 
@@ -48,3 +47,20 @@ That takes 0.5 ms against 10 to 17 us for a usual plan.
 With unequal blocks, the bytes beyond the second-longest block depend on one block only, and a second
 holder of it could compute its own parity there. I estimate 3% of the bytes in lab-node-bound, for two
 more chains and twice the deliveries, each of which costs a reserve on its links.
+
+## From chains to a graph of steps
+
+Recombination needs a node that mixes rows, coefficients other than the code's, and a step with two successors.
+
+| Option | Why not, or why |
+|---|---|
+| Chains plus a special recombination record | A second path through flows, validator, compiler and model |
+| **Steps with an input matrix, and a matrix on each edge** | One path. The validator multiplies the matrices out, which replaces "each input once per chain". `Chain` remains as the builders' shorthand for a path. |
+| The same, with matrices in the node's protocol | One flow in place of two into the relay, but nodes of 683996b would refuse the task during an upgrade |
+
+I expected to change the node. It already multiplied any one-row flow by a column of coefficients, for feeds, so
+the compiler sends a mixed edge as one flow per row and the node is unchanged. With all 24 nodes on 683996b and a new
+archiver, a job of 40 stripes recombined four, had no failed attempt and read back exactly.
+
+A usual plan takes 10 to 12 us, as before. In batches with many recombined stripes the mean is 34 to 40 us, since both
+plans are placed and priced.

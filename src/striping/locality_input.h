@@ -63,8 +63,6 @@ class LocalityInput {
   // time that the uplink needs for its parities.
   bool has_slow_nodes(RackId rack) const { return has_slow_nodes_[rack]; }
 
-  bool is_node_bound(RackId rack) const { return is_node_bound_[rack]; }
-
   // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
   // rack to keep replicas in, and node links with slack.
   bool AllowsTwoCores(const BlockRacks& racks, RackId source) const {

@@ -17,6 +17,16 @@ constexpr double kRecombinedLoadRatio = 2.0 / 3;
 constexpr double kMinSlowTimeRatio = 1.05;
 // A stripe's shortest block is at least this fraction of its longest.
 constexpr double kMinLengthRatio = 0.8;
+// Node links in slow racks send 16 blocks for a recombined stripe. A rack gains only if that takes
+// less time than its uplink needs for three.
+constexpr double kMinNodeToUplinkRatio = 16.0 / 3;
+
+bool HasFastNodeLinks(const Topology& topology, RackId rack) {
+  double node_cap = 0;
+  for (const NodeId node : topology.nodes_in_rack(rack))
+    node_cap += topology.link_cap(GetNodeOutLink(node));
+  return node_cap > kMinNodeToUplinkRatio * topology.link_cap(GetUplinkOut(rack));
+}
 
 // Returns whether each rack is slow. The slow racks are the largest set of the slowest ones whose
 // exclusive blocks could set the batch's time, even after smaller sets have gained by
@@ -133,11 +143,15 @@ class RecombinationGrouper {
         is_slow_(std::move(is_slow)),
         slot_count_(input.options().max_pieces_per_rack - 1),
         loads_(is_slow_.size()),
-        stripes_(stripes) {}
+        stripes_(stripes) {
+    for (RackId rack = 0; rack < is_slow_.size(); ++rack) {
+      is_source_.push_back(is_slow_[rack] && HasFastNodeLinks(input.topology(), rack));
+    }
+  }
 
   bool IsCandidate(BlockIndex index) const {
     const BlockRacks racks = input_.GetRacks(index);
-    return racks.count == 2 && (IsSource(racks.racks[0]) || IsSource(racks.racks[1]));
+    return racks.count == 2 && (is_source_[racks.racks[0]] || is_source_[racks.racks[1]]);
   }
 
   // `indexes` are candidates of similar length, the longest first.
@@ -160,7 +174,7 @@ class RecombinationGrouper {
          --min_slow_count) {
       std::vector<RackId> sources;
       for (RackId rack = 0; rack < is_slow_.size(); ++rack) {
-        if (IsSource(rack) && !rack_pairs[rack].empty()) sources.push_back(rack);
+        if (is_source_[rack] && !rack_pairs[rack].empty()) sources.push_back(rack);
       }
       while (!sources.empty()) {
         const auto source = std::ranges::min_element(sources, {}, [&](RackId rack) {
@@ -172,8 +186,6 @@ class RecombinationGrouper {
   }
 
  private:
-  bool IsSource(RackId rack) const { return is_slow_[rack] && !input_.is_node_bound(rack); }
-
   bool FormStripe(RackId source, std::vector<RackPair*>& pairs, size_t min_slow_count) {
     std::ranges::sort(pairs, std::greater(), [](const RackPair* pair) {
       return std::pair(pair->is_slow && !pair->blocks.empty(), pair->blocks.size());
@@ -191,6 +203,7 @@ class RecombinationGrouper {
 
   const LocalityInput& input_;
   std::vector<bool> is_slow_;
+  std::vector<bool> is_source_;
   size_t slot_count_;  // The blocks that a rack can keep beside a parity.
   std::vector<double> loads_;
   std::vector<StripeGroup>& stripes_;

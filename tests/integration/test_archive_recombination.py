@@ -39,7 +39,9 @@ def test_recombined_parities_decode_the_blocks_of_a_lost_rack(
     create_cluster: Callable[..., Cluster],
 ) -> None:
     cluster = create_two_rack_cluster(create_cluster)
-    objects = archival.upload_blocks(cluster, [archival.BLOCK_SIZE - 7 * index for index in range(BLOCK_COUNT)])
+    objects = archival.upload_blocks(
+        cluster, [archival.BLOCK_SIZE - 7 * index for index in range(BLOCK_COUNT)]
+    )
     archival.start_job(cluster)
     verify_recombined_job(cluster, objects)
 
