@@ -14,6 +14,9 @@ LITERAL = -1
 _FRAME_START = struct.Struct("<4sI36xHH")
 _FRAME_MAGIC = b"SLF1"
 _FRAME_CHECKSUM_BYTES = 4
+# A shortened block ends with its origin and then: the origin's length, a block ID, magic.
+_TRAILER_END = struct.Struct("<I16x8s")
+_TRAILER_MAGIC = b"SHORTEN1"
 
 
 class Fragment(NamedTuple):
@@ -43,11 +46,17 @@ def _identify_fragment(file: PieceFile, position: int, length: int) -> Fragment:
     return Fragment(position, length, 0, 0)
 
 
+def _read_trailer_length(file: PieceFile) -> int:
+    end = file.read(max(file.length - _TRAILER_END.size, 0), _TRAILER_END.size)
+    origin_length, magic = _TRAILER_END.unpack(end.ljust(_TRAILER_END.size, b"\0"))
+    return min(origin_length + _TRAILER_END.size, file.length) if magic == _TRAILER_MAGIC else 0
+
+
 def read_fragments(file: PieceFile, position: int = 0) -> Iterator[Fragment]:
     """Yields the whole frames from `position` on. A block without frames is one fragment."""
     if file.read(0, len(_FRAME_MAGIC)) != _FRAME_MAGIC:
         if position == 0 and file.length > 0:
-            yield _identify_fragment(file, 0, file.length)
+            yield _identify_fragment(file, 0, file.length - _read_trailer_length(file))
         return
     while position + _FRAME_START.size <= file.length:
         header = file.read(position, _FRAME_START.size).ljust(_FRAME_START.size, b"\0")
