@@ -49,7 +49,8 @@ def _identify_fragment(file: PieceFile, position: int, length: int) -> Fragment:
 def _read_trailer_length(file: PieceFile) -> int:
     end = file.read(max(file.length - _TRAILER_END.size, 0), _TRAILER_END.size)
     origin_length, magic = _TRAILER_END.unpack(end.ljust(_TRAILER_END.size, b"\0"))
-    return min(origin_length + _TRAILER_END.size, file.length) if magic == _TRAILER_MAGIC else 0
+    length: int = min(origin_length + _TRAILER_END.size, file.length)
+    return length if magic == _TRAILER_MAGIC else 0
 
 
 def read_fragments(file: PieceFile, position: int = 0) -> Iterator[Fragment]:

@@ -326,6 +326,18 @@ def test_compaction_must_protect_every_live_value_throughout(
     assert packed.run_checks() == expected_checks
 
 
+@pytest.mark.parametrize(
+    ("magic", "expected"), [(b"SHORTEN1", set()), (bytes(8), {"stored-bytes"})]
+)
+def test_only_a_trailer_may_follow_a_value_without_a_frame(
+    archival: ScriptedArchival, magic: bytes, expected: set[str]
+) -> None:
+    value = archival.put_value()
+    payload = generate_content(value.tag, value.size) + struct.pack("<9xI16x8s", 9, magic)
+    archival.write_block(payload, PARITY_NODES[:3])
+    assert archival.run_checks() == expected
+
+
 def test_reference_encoder_matches_isa_l() -> None:
     isal = ctypes.CDLL("libisal.so.2")
     length = 999
