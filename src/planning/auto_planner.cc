@@ -23,9 +23,11 @@ constexpr double kMinPeakFraction = 0.5;
 // In a stripe that is less full than this, two chains must not import blocks: their sources are
 // usually hops of the other chain, so short feeds would keep their grants to the end.
 constexpr double kMinFillForImports = 0.9;
-// Reading each block once doubles the crossings or more, so it is tried only if the other reads are
-// this much of a route's cost.
-constexpr double kMinRepeatedReadFraction = 0.4;
+// Reading each block once adds at least this many crossings.
+constexpr double kMinSingleReadCrossings = 4;
+// Other core racks are tried if placing the pieces adds this much to a route's cost.
+constexpr double kMinPlacementCostFraction = 0.2;
+constexpr int kMinCoreInputCount = kStripeBlockCount - 1;
 constexpr int kRangeSplitAttemptCount = 8;
 
 // Chains before their pieces are placed.
@@ -180,9 +182,9 @@ bool CanOverrun(const StripeProblem& problem) {
   });
 }
 
-// Returns the part of the plan's cost that reading every block once would save at most.
-double GetRepeatedReadCost(const StripeProblem& problem, const Plan& plan) {
-  if (problem.topology().total_cap(LinkKind::kDisk) == 0) return 0;
+// Returns whether reading every block once may save more disk time than its crossings cost.
+bool HasCostlyRepeatedReads(const StripeProblem& problem, const Plan& plan) {
+  if (problem.topology().total_cap(LinkKind::kDisk) == 0) return false;
   double cost = 0;
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
     const NodeId node = plan.kept[input].node;
@@ -192,7 +194,11 @@ double GetRepeatedReadCost(const StripeProblem& problem, const Plan& plan) {
     cost += static_cast<double>((read_count - 1) * problem.length(input)) *
             problem.costs().GetDiskPrice(node);
   }
-  return cost;
+  const RackId rack = problem.topology().rack_of(plan.steps.front().node);
+  const double crossing_price =
+      problem.costs().GetPrice(GetUplinkOut(rack)) + problem.costs().GetPrice(GetUplinkIn(rack));
+  return cost >
+         kMinSingleReadCrossings * crossing_price * static_cast<double>(problem.max_length());
 }
 
 // Chooses the kept replicas first and folds those, wherever they are.
@@ -205,6 +211,53 @@ void TrySingleReadChain(StripeProblem& problem, PlanSelection& selection) {
     request.sources[input] = kept.is_move() ? kept.move_source : kept.node;
   }
   selection.TryChains({BuildChain(problem, request).chain});
+}
+
+// A route expects each chain's rack to store a parity, and cheap racks the others. Returns what the
+// placement of `plan` costs beyond that, because racks ran out of slots.
+double GetUnexpectedPlacementCost(const StripeProblem& problem, const Route& route,
+                                  const Plan& plan) {
+  const CostModel& costs = problem.costs();
+  const Topology& topology = problem.topology();
+  const auto get_chain_rack = [&](const Chain& chain) {
+    return topology.rack_of(chain.hops.back().node);
+  };
+  const auto get_output_rack = [&](const PlanOutput& output) {
+    return topology.rack_of(output.node);
+  };
+  double price = 0;
+  for (const Chain& chain : route.chains) {
+    const RackId rack = get_chain_rack(chain);
+    if (std::ranges::count(plan.outputs, rack, get_output_rack) == 0)
+      price += costs.GetPrice(GetUplinkOut(rack));
+  }
+  for (const PlanOutput& output : plan.outputs) {
+    const RackId rack = get_output_rack(output);
+    if (std::ranges::count(route.chains, rack, get_chain_rack) > 0) continue;
+    price +=
+        std::max(costs.GetPrice(GetUplinkIn(rack)) - problem.destinations().GetTypicalPrice(), 0.0);
+  }
+  for (const KeptReplica& kept : plan.kept) {
+    if (kept.is_move()) price += costs.GetPathPrice(kept.move_source, kept.node);
+  }
+  return price * static_cast<double>(problem.max_length());
+}
+
+// Tries every rack that holds nearly all blocks, alone and with each other such rack.
+void TryOtherCores(const StripeProblem& problem, const EncoderCandidates& candidates,
+                   PlanSelection& selection) {
+  absl::InlinedVector<const EncoderCandidate*, kReplicaCount> cores;
+  for (const EncoderCandidate& rack : candidates) {
+    if (std::popcount(rack.rack_inputs) < kMinCoreInputCount &&
+        &rack != &FindCheapestEncoder(candidates))
+      continue;
+    selection.TryChains(
+        BuildOneCoreRoute(problem, MakeRackRequest(problem, *rack.encoder, kAllRows)).chains);
+    for (const EncoderCandidate* other : cores) {
+      selection.TryChains(BuildTwoCoreRoute(problem, &rack, other).chains);
+    }
+    cores.push_back(&rack);
+  }
 }
 
 void TryParallelChains(StripeProblem& problem, PlanSelection& selection) {
@@ -225,13 +278,16 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
   ASSIGN_OR_RETURN(Plan plan, PlacePieces(problem, route.chains));
   const bool is_peak_bound = costs.peak_weight() >= kMinParallelPeakWeight &&
                              route.peak_cost > kMinPeakFraction * route.byte_cost;
-  const bool is_disk_bound =
-      GetRepeatedReadCost(problem, plan) > kMinRepeatedReadFraction * route.byte_cost;
+  const bool is_disk_bound = HasCostlyRepeatedReads(problem, plan);
+  const bool is_slot_bound = GetUnexpectedPlacementCost(problem, route, plan) >
+                             kMinPlacementCostFraction * route.byte_cost;
   std::optional<Plan> recombined;
   if (route.chains.size() == 1) {
     recombined = BuildRecombinedSteps(problem, candidates, FindCheapestEncoder(candidates));
   }
-  if (!recombined && !is_peak_bound && !is_disk_bound && !CanOverrun(problem)) return plan;
+  if (!recombined && !is_peak_bound && !is_disk_bound && !is_slot_bound && !CanOverrun(problem)) {
+    return plan;
+  }
 
   PlanSelection selection(problem, std::move(plan));
   // A route's cost leaves out moves, the peak on the uplinks of feeds, and grants that stay unused.
@@ -241,6 +297,7 @@ absl::StatusOr<Plan> PlanAuto(StripeProblem& problem) {
           BuildOneCoreRoute(problem, MakeRackRequest(problem, *rack.encoder, kAllRows)).chains);
     }
   }
+  if (is_slot_bound) TryOtherCores(problem, candidates, selection);
   if (is_disk_bound) TrySingleReadChain(problem, selection);
   if (recombined) selection.TryPlan(PlacePlanPieces(problem, *std::move(recombined)));
   if (is_peak_bound) TryParallelChains(problem, selection);

@@ -12,6 +12,7 @@
 #include "planning/planner.h"
 #include "planning/stripe_sample.h"
 #include "pricing/price_solver.h"
+#include "striping/refinement.h"
 
 namespace stripeline {
 namespace {
@@ -133,16 +134,6 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
   stripes = std::move(ordered);
 }
 
-absl::StatusOr<Batch> GroupAndSolve(const Topology& topology, std::span<const double> link_rates,
-                                    std::span<const Block> blocks, const BatchOptions& options) {
-  ASSIGN_OR_RETURN(Striping striping,
-                   BuildStripes(topology, link_rates, blocks, ApplyStrategy(options)));
-  Batch batch{.stripes = std::move(striping.stripes), .skipped = std::move(striping.skipped)};
-  OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed, batch.stripes);
-  batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
-  return batch;
-}
-
 // Returns whether `batch` has stripes with two core racks, but its plans mostly miss their saving.
 bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> blocks,
                                const Batch& batch) {
@@ -166,17 +157,36 @@ bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> 
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
                                    std::span<const Block> blocks, const BatchOptions& options) {
   RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
-  ASSIGN_OR_RETURN(Batch batch, GroupAndSolve(topology, link_rates, blocks, options));
-  if (blocks.size() > kMaxRegroupedBlockCount ||
-      !HasIneffectiveSecondCores(topology, blocks, batch)) {
+  const auto solve = [&](Striping striping) {
+    Batch batch{.stripes = std::move(striping.stripes), .skipped = std::move(striping.skipped)};
+    OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed,
+                 batch.stripes);
+    batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
     return batch;
+  };
+  StripingOptions striping_options = ApplyStrategy(options);
+  ASSIGN_OR_RETURN(Striping initial, BuildStripes(topology, link_rates, blocks, striping_options));
+  Batch best = solve(std::move(initial));
+  const auto try_striping = [&](Striping striping, double max_makespan_ratio) {
+    Batch batch = solve(std::move(striping));
+    if (batch.solution.makespan_s < max_makespan_ratio * best.solution.makespan_s)
+      best = std::move(batch);
+  };
+  if (options.strategy == Strategy::kAuto && striping_options.policy == StripePolicy::kLocality) {
+    const LocalityInput input(topology, link_rates, blocks, striping_options);
+    // The search knows neither node links, disks nor recombination, so the solver decides.
+    if (auto stripes = RefineStripes(input, best.stripes)) {
+      try_striping({.stripes = *std::move(stripes), .skipped = best.skipped}, 1);
+    }
   }
-  BatchOptions one_core_options = options;
-  one_core_options.striping.max_core_racks = 1;
-  ASSIGN_OR_RETURN(Batch one_core, GroupAndSolve(topology, link_rates, blocks, one_core_options));
-  const bool is_shorter =
-      one_core.solution.makespan_s < kMaxOneCoreMakespanRatio * batch.solution.makespan_s;
-  return std::move(is_shorter ? one_core : batch);
+  if (blocks.size() <= kMaxRegroupedBlockCount &&
+      HasIneffectiveSecondCores(topology, blocks, best)) {
+    striping_options.max_core_racks = 1;
+    ASSIGN_OR_RETURN(Striping one_core,
+                     BuildStripes(topology, link_rates, blocks, striping_options));
+    try_striping(std::move(one_core), kMaxOneCoreMakespanRatio);
+  }
+  return best;
 }
 
 BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_rates,

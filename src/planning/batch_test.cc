@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "planning/bounds.h"
+#include "planning/plan_flows.h"
+#include "planning/planner.h"
 #include "striping/cluster_test_support.h"
 
 namespace stripeline {
@@ -10,6 +12,7 @@ namespace {
 
 using test_cluster::kBlockLength;
 using test_cluster::kFirstSlowRack;
+using test_cluster::MakeRacks;
 using test_cluster::PlaceBlocks;
 
 constexpr double kFastCap = 50 * kBytesPerMegabit * kDefaultLinkShare;
@@ -18,6 +21,20 @@ class BatchTest : public ::testing::Test {
  protected:
   Batch Prepare(const BatchOptions& options = {}) const {
     return PrepareBatch(topology_, topology_.GetLinkCaps(), blocks_, options).value();
+  }
+
+  std::vector<Plan> PlanStripes(const Batch& batch) const {
+    const PlanningContext context{.topology = &topology_,
+                                  .prices = batch.solution.prices,
+                                  .peak_weight = batch.solution.peak_weight};
+    std::vector<Plan> plans;
+    plans.reserve(batch.stripes.size());
+    for (const StripeGroup& stripe : batch.stripes) {
+      plans.push_back(
+          PlanStripe(Strategy::kAuto, GatherBlocks(stripe, blocks_), context, plans.size())
+              .value());
+    }
+    return plans;
   }
 
   Topology topology_ = test_cluster::MakeUnevenTopology();
@@ -68,6 +85,59 @@ TEST_F(BatchTest, AutoIsFasterThanEveryBaseline) {
       EXPECT_LT(auto_s, 1.03 * batch.solution.makespan_s) << GetStrategyName(strategy);
     }
   }
+}
+
+TEST_F(BatchTest, SlowRacksFillTheirSlotsWithReplicasAndReceiveFewPieces) {
+  topology_ = BuildTopology({MakeRacks(5, 6, 1500, 400), MakeRacks(3, 3, 300, 30)}).value();
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kAnyNode, 4000);
+  const Batch batch = Prepare({.striping = {.max_pieces_per_rack = 2}});
+  EXPECT_LT(batch.solution.makespan_s, 1.5 * ComputeLocalityUplinkBound(topology_, blocks_));
+  std::vector<int> stripe_counts(blocks_.size());
+  for (const StripeGroup& stripe : batch.stripes) {
+    for (const BlockIndex index : stripe.blocks) ++stripe_counts[index];
+  }
+  EXPECT_EQ(stripe_counts, std::vector(blocks_.size(), 1));
+}
+
+TEST_F(BatchTest, BlocksOfTwoSlowRacksAreSpreadOverEnoughStripesToAvoidMoves) {
+  constexpr RackId kFastRackCount = 6;
+  topology_ =
+      BuildTopology({MakeRacks(kFastRackCount, 8, 1000, 50), MakeRacks(2, 8, 100, 2)}).value();
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 16000);
+  // Seven such blocks fit a stripe: 3/7 transfers each, against 6/10 with moves and the bound's
+  // 0.3.
+  EXPECT_LT(Prepare().solution.makespan_s, 1.6 * ComputeLocalityUplinkBound(topology_, blocks_));
+}
+
+TEST_F(BatchTest, ReadsEachBlockOnceOnlyWhereDisksAreScarce) {
+  const auto compute_read_ratio = [&](double disk_rate) {
+    for (NodeId node = 0; node < topology_.node_count(); ++node) {
+      topology_.SetNodeDisks(node, {.rate = disk_rate});
+    }
+    uint64_t read_bytes = 0;
+    for (const Plan& plan : PlanStripes(Prepare())) read_bytes += ComputeDiskReadBytes(plan);
+    return static_cast<double>(read_bytes) / static_cast<double>(blocks_.size() * kBlockLength);
+  };
+  EXPECT_LT(compute_read_ratio(kFastCap / 1000), 1.5);
+  EXPECT_GT(compute_read_ratio(kFastCap * 1000), 2.7);
+}
+
+TEST_F(BatchTest, EmptierNodesKeepMoreReplicasAndStoreMoreParities) {
+  const auto is_emptier = [](NodeId node) { return node % 2 == 0; };
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(
+        node, {.capacity_bytes = 10 * kGiB, .free_bytes = (is_emptier(node) ? 8 : 2) * kGiB});
+  }
+  const Batch batch = Prepare();
+  size_t kept_count = 0;
+  size_t parity_count = 0;
+  for (const Plan& plan : PlanStripes(batch)) {
+    kept_count += std::ranges::count_if(plan.kept, is_emptier, &KeptReplica::node);
+    parity_count += std::ranges::count_if(plan.outputs, is_emptier, &PlanOutput::node);
+  }
+  EXPECT_GT(2 * kept_count, 11 * batch.stripes.size());
+  EXPECT_GT(parity_count, 3 * batch.stripes.size());
+  EXPECT_LT(batch.solution.makespan_s, 1.1 * ComputeLocalityUplinkBound(topology_, blocks_));
 }
 
 TEST_F(BatchTest, EmptyBatchTakesNoTime) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "striping/core_grouping.h"
+#include "striping/slot_shortage.h"
 
 namespace stripeline {
 namespace {
@@ -70,8 +71,9 @@ class SourceAssignment {
   std::vector<BlockIndex> CloseRack(RackId rack, std::vector<BlockIndex>& ungrouped) {
     is_closed_[rack] = true;
     std::vector<BlockIndex>& blocks = rack_blocks_[rack];
-    input_.SortByDescendingLength(blocks);
     const std::vector<RackId> open_racks = ListOpenRacks();
+    PullFillers(rack, open_racks);
+    input_.SortByDescendingLength(blocks);
     if (!open_racks.empty() && ShouldRoundUp(rack, open_racks.front()))
       PullBlocks(rack, open_racks);
     PushRemainder(rack);
@@ -137,12 +139,43 @@ class SourceAssignment {
 
   void MoveBlock(RackId from, size_t position, RackId to) {
     std::vector<BlockIndex>& blocks = rack_blocks_[from];
-    const BlockIndex index = blocks[position];
-    const BlockRacks racks = input_.GetRacks(index);
+    AddBlock(blocks[position], from, to);
     blocks.erase(blocks.begin() + static_cast<ptrdiff_t>(position));
+  }
+
+  // The caller removes the block from the list of `from`.
+  void AddBlock(BlockIndex index, RackId from, RackId to) {
+    const BlockRacks racks = input_.GetRacks(index);
     loads_[from] -= GetLoad(index, racks, from);
     rack_blocks_[to].push_back(index);
     loads_[to] += GetLoad(index, racks, to);
+  }
+
+  // Takes blocks that can be kept outside the racks whose slots the rack's own blocks overfill.
+  void PullFillers(RackId rack, std::span<const RackId> donors) {
+    const SlotShortage shortage = FindSlotShortage(input_, rack, rack_blocks_[rack]);
+    if (shortage.filler_count == 0) return;
+    const auto is_filler = [&](BlockIndex index) {
+      const BlockRacks racks = input_.GetRacks(index);
+      return racks.Contains(rack) &&
+             std::ranges::any_of(racks, [&](RackId other) { return !shortage.is_full[other]; });
+    };
+    double available_count = 0;
+    for (const RackId donor : donors)
+      available_count += static_cast<double>(std::ranges::count_if(rack_blocks_[donor], is_filler));
+    // Every donor gives the same fraction of its fillers.
+    const double fraction = shortage.filler_count / std::max(available_count, 1.0);
+    double due_count = 0;
+    for (const RackId donor : donors) {
+      std::erase_if(rack_blocks_[donor], [&](BlockIndex index) {
+        if (!is_filler(index)) return false;
+        due_count += fraction;
+        if (due_count < 1) return false;
+        --due_count;
+        AddBlock(index, donor, rack);
+        return true;
+      });
+    }
   }
 
   void PushRemainder(RackId rack) {

@@ -17,6 +17,7 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
       options_(&options),
       blocks_(blocks),
       source_rates_(topology.rack_count(), 1.0),
+      receive_rates_(topology.rack_count(), 1.0),
       read_rates_(topology.rack_count(), 1.0),
       is_node_bound_(topology.rack_count()),
       has_slow_nodes_(topology.rack_count()) {
@@ -31,6 +32,7 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
     const double encoding_rate = node_rate_sum / kNodeBytesPerUplinkByte;
     const auto node_count = static_cast<double>(topology.nodes_in_rack(rack).size());
     source_rates_[rack] = std::max(source_rates_[rack], std::min(uplink_rate, encoding_rate));
+    receive_rates_[rack] = std::max(receive_rates_[rack], link_rates[GetUplinkIn(rack)]);
     is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * uplink_rate;
     has_slow_nodes_[rack] = encoding_rate < node_count * uplink_rate;
   }

@@ -46,6 +46,8 @@ class LocalityInput {
 
   // The bytes per second of parity that the rack can produce and send.
   double source_rate(RackId rack) const { return source_rates_[rack]; }
+  // The bytes per second that its uplink can receive.
+  double receive_rate(RackId rack) const { return receive_rates_[rack]; }
   // The bytes per second at which a customer can read from one of the rack's nodes.
   double read_rate(RackId rack) const { return read_rates_[rack]; }
 
@@ -66,7 +68,14 @@ class LocalityInput {
   // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
   // rack to keep replicas in, and node links with slack.
   bool AllowsTwoCores(const BlockRacks& racks, RackId source) const {
-    return options_->max_core_racks >= 2 && racks.count == kReplicaCount && !is_node_bound_[source];
+    return racks.count == kReplicaCount && AllowsTwoCores(source);
+  }
+  bool AllowsTwoCores(RackId source) const {
+    return options_->max_core_racks >= 2 && !is_node_bound_[source];
+  }
+
+  int CountSlots(RackId rack) const {
+    return CountRackSlots(*topology_, rack, options_->max_pieces_per_rack);
   }
 
   void SortByDescendingLength(std::vector<BlockIndex>& indexes) const;
@@ -76,6 +85,7 @@ class LocalityInput {
   const StripingOptions* options_;
   std::span<const Block> blocks_;
   std::vector<double> source_rates_;
+  std::vector<double> receive_rates_;
   std::vector<double> read_rates_;
   std::vector<bool> is_node_bound_;
   std::vector<bool> has_slow_nodes_;
