@@ -1,6 +1,5 @@
 #include "archiver/job_forecast.h"
 
-#include <limits>
 #include <utility>
 
 #include "archiver/selection.h"
@@ -50,8 +49,8 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
   CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
   SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0,
                          SelectionLoader::Purpose::kForecast);
-  CO_ASSIGN_OR_RETURN(Segment segment,
-                      co_await loader.LoadSegment(std::numeric_limits<BlockIndex>::max()));
+  CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSegment(kMaxModelBlockCount + 1));
+  CO_RETURN_IF_ERROR(CheckModelBlockCount(segment.blocks.size()));
   if (segment.blocks.empty()) co_return MakeResponse(segment, {}, window);
 
   // The model applies the load to the whole job, so traffic that has already ended must not count.

@@ -89,7 +89,9 @@ void LinkPricer::Refresh(std::span<const double> running_bytes, size_t open_stri
   }
   reference_backlog_s_ = (weighted_bytes + 1e-6) / weighted_budget;
   if (weighted_bytes == 0) reference_backlog_s_ = std::max(solution_.makespan_s, 1e-3);
-  for (const LinkId link : topology_->links()) UpdatePrice(link);
+  for (const LinkId link : topology_->links()) {
+    if (GetLinkKind(link) == LinkKind::kDisk || link < GetReverseLink(link)) UpdatePrice(link);
+  }
   stale_links_.Clear();
 }
 
@@ -127,6 +129,7 @@ double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
                   (kFixedPriceFraction * price) + ((1 - kFixedPriceFraction) * feedback));
 }
 
+// Updates both directions.
 void LinkPricer::UpdatePrice(LinkId link) {
   if (std::isinf(ledger_->GetBudget(link))) return;
   const double price = prices_[link] = ComputePrice(link, 0);

@@ -5,7 +5,7 @@
 namespace stripeline {
 namespace {
 
-constexpr int kSweepCount = 12;
+constexpr int kSweepCount = 5;
 
 }  // namespace
 

@@ -27,7 +27,7 @@ constexpr double kMaxSpeedFactor = 8;
 // A flow takes at most this part of the unreserved rate of its path beyond what it needs.
 constexpr double kSurplusFraction = 0.1;
 
-constexpr double kRoundsPerTransfer = 40;
+constexpr double kRoundsPerTransfer = 30;
 constexpr Duration kMinRoundInterval = 25ms;
 constexpr Duration kMaxRoundInterval = 1s;
 // From the admission of a transfer until its nodes are ready to send.
@@ -66,10 +66,12 @@ void TransferScheduler::RefreshBudgets() {
   unreserved_rates_.resize(topology_->link_id_limit());
   remaining_bytes_.resize(topology_->link_id_limit());
   next_round_time_ = now_;
+  have_budgets_changed_ = true;
 }
 
 void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
   ledger_.SetCustomerLoad(link, rate);
+  have_budgets_changed_ = true;
 }
 
 Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
@@ -105,16 +107,18 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
 void TransferScheduler::BeginRound(TimePoint now) {
   now_ = now;
   ledger_.AdvanceTime(now);
+  const bool have_budgets_changed = std::exchange(have_budgets_changed_, false);
   double speed_sum = 0;
   for (const auto& [id, entry] : entries_) {
     entry->UpdateProgress(now);
-    RefreshDemand(*entry);
+    if (RefreshDemand(*entry) || have_budgets_changed)
+      entry->target_speed = GetTargetSpeed(entry->transfer);
     speed_sum += std::max(entry->speed(), entry->target_speed);
   }
   const double mean_duration_s = speed_sum > 0 ? static_cast<double>(size()) / speed_sum : 0;
-  const Duration interval = std::max(
-      kMinRoundInterval,
-      FromSeconds(std::min(mean_duration_s / kRoundsPerTransfer, ToSeconds(kMaxRoundInterval))));
+  const double interval_s =
+      std::min(mean_duration_s / kRoundsPerTransfer, ToSeconds(kMaxRoundInterval));
+  const Duration interval = std::max(kMinRoundInterval, FromSeconds(interval_s));
   next_round_time_ = now + std::max(interval, min_round_interval_);
 
   std::ranges::fill(remaining_bytes_, 0);
@@ -249,14 +253,15 @@ TransferScheduler::Entry* TransferScheduler::FindEntry(TransferId id) {
   return entry == entries_.end() ? nullptr : entry->second.get();
 }
 
-// The disks are busy until the last flow has ended.
-void TransferScheduler::RefreshDemand(Entry& entry) {
-  if (!std::exchange(entry.has_stale_demand, false)) return;
+// Returns whether the demand has changed. The disks are busy until the last flow has ended.
+bool TransferScheduler::RefreshDemand(Entry& entry) {
+  if (!std::exchange(entry.has_stale_demand, false)) return false;
   Transfer& transfer = entry.transfer;
   std::vector<LinkDemand> demand = ledger_.ComputeDemand(transfer.grant);
   if (demand.empty()) transfer.disk_count = 0;
   demand.insert(demand.end(), transfer.disks().begin(), transfer.disks().end());
   transfer.demand = std::move(demand);
+  return true;
 }
 
 void TransferScheduler::Reserve(const Entry& entry) {
@@ -281,7 +286,6 @@ void TransferScheduler::SolveSpeeds(std::span<Entry* const> entries,
   std::vector<SpeedRequest> requests;
   requests.reserve(entries.size());
   for (Entry* entry : entries) {
-    entry->target_speed = GetTargetSpeed(entry->transfer);
     const auto lower_rank_count =
         std::ranges::count_if(ranks, [&](int rank) { return rank > entry->rank; });
     requests.push_back({.demand = entry->transfer.demand,

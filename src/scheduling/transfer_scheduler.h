@@ -111,7 +111,7 @@ class TransferScheduler {
   };
 
   Entry* FindEntry(TransferId id);
-  void RefreshDemand(Entry& entry);
+  bool RefreshDemand(Entry& entry);
   void Reserve(const Entry& entry);
   bool HasOverloadedLink(const Entry& entry) const;
   void SolveSpeeds(std::span<Entry* const> entries, std::span<Entry* const> unchanged_entries);
@@ -132,6 +132,7 @@ class TransferScheduler {
   std::vector<double> unreserved_rates_;
   std::vector<double> remaining_bytes_;
   std::vector<double> excess_rates_;  // Scratch space of LowerRates().
+  bool have_budgets_changed_ = false;
   Duration min_round_interval_{};
   TimePoint now_;
   TimePoint next_round_time_;

@@ -1,9 +1,12 @@
 #include "sim/flow_model.h"
 
+#include <absl/strings/str_format.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
+#include "base/units.h"
 #include "planning/plan_validator.h"
 
 namespace stripeline {
@@ -36,6 +39,16 @@ constexpr double kMinArchivalFraction = 0.1;
 constexpr double kDefaultReadBytes = 48 * 1024;
 
 }  // namespace
+
+absl::Status CheckModelBlockCount(size_t block_count) {
+  if (block_count <= kMaxModelBlockCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "too many blocks to model: block_count>=%d max_block_count=%d. Model a part of the data; "
+      "time grows in proportion. At the ceiling of %.0f stripes/s, these blocks take at least %s",
+      block_count, kMaxModelBlockCount, kMaxStripesPerSecond,
+      FormatDuration(FromSeconds(static_cast<double>(block_count) / kStripeBlockCount /
+                                 kMaxStripesPerSecond))));
+}
 
 absl::StatusOr<std::unique_ptr<FlowModel>> FlowModel::Create(
     Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
@@ -302,7 +315,8 @@ void FlowModel::ReleaseFinishedFlows(Attempt& attempt) {
     return;
   }
   engine_->ReleaseFlows(id);
-  SetPhase(attempt, Phase::kCommitting, std::max(now_, meta_ready_time_) + kCommitLatency);
+  meta_ready_time_ = std::max(now_, meta_ready_time_) + FromSeconds(1 / kMaxStripesPerSecond);
+  SetPhase(attempt, Phase::kCommitting, meta_ready_time_ + kCommitLatency);
 }
 
 void FlowModel::StopFlow(ModelFlow& flow, double progress) {

@@ -20,6 +20,15 @@
 
 namespace stripeline {
 
+// About ten minutes of CPU time and 3 GB of memory.
+inline constexpr size_t kMaxModelBlockCount = 40'000'000;
+// What one leader and its metadata service commit and reclaim, whatever the links; see
+// docs/performance.md.
+inline constexpr double kMaxStripesPerSecond = 600;
+
+// Returns InvalidArgument above kMaxModelBlockCount.
+absl::Status CheckModelBlockCount(size_t block_count);
+
 // Times count from the start command.
 struct ModelResult {
   BatchProgress progress;
@@ -144,7 +153,7 @@ class FlowModel {
   Duration now_{};
   Duration planning_time_{};
   Duration archiver_ready_time_{};
-  Duration meta_ready_time_{};
+  Duration meta_ready_time_{};  // For the next commit.
   std::optional<Duration> window_;
   ModelResult result_;
 };

@@ -88,6 +88,11 @@ Forecast SummarizeRun(const ModelResult& result, const Topology& topology,
                        .stripe_count = result.progress.committed_stripes,
                        .elapsed = result.elapsed,
                        .skipped = result.progress.skipped};
+  const Duration commit_time =
+      FromSeconds(static_cast<double>(forecast.stripe_count) / kMaxStripesPerSecond);
+  if (!result.links.empty() && ToSeconds(commit_time) > GetBusySeconds(result.links.front())) {
+    forecast.bottleneck_links.emplace_back("archiver.stripe-rate");
+  }
   for (const LinkUsage& usage : result.links) {
     if (forecast.bottleneck_links.size() == kMaxBottleneckCount ||
         GetBusySeconds(usage) < kBottleneckFraction * GetBusySeconds(result.links.front())) {
@@ -98,7 +103,8 @@ Forecast SummarizeRun(const ModelResult& result, const Topology& topology,
   if (window && result.elapsed > *window) {
     forecast.is_window_met = false;
     forecast.bytes_left_at_window_end = forecast.archived_bytes - result.archived_bytes_in_window;
-    forecast.required_shares = ComputeRequiredShares(result, topology, *window);
+    if (commit_time < *window)
+      forecast.required_shares = ComputeRequiredShares(result, topology, *window);
   }
   return forecast;
 }

@@ -39,7 +39,8 @@ struct Forecast {
   // The rest is set only with a window.
   bool is_window_met = true;
   uint64_t bytes_left_at_window_end = 0;
-  std::vector<RequiredShare> required_shares;  // Highest first; empty if the window is met.
+  // Highest first. Empty if the window is met, or if the stripe rate alone would miss it.
+  std::vector<RequiredShare> required_shares;
 };
 
 // Runs the batch through the model. Takes CPU time linear in the block count, so call it off the

@@ -46,6 +46,22 @@ json Simulate(const Scenario& scenario, Strategy strategy = Strategy::kAuto) {
   return SimulateScenario(scenario, strategy).value();
 }
 
+TEST(SimulationTest, RefusesTooManyBlocksBeforePlacingThem) {
+  Scenario scenario = MakeScenario();
+  scenario.data.cold_bytes *= 1'000'000;
+  EXPECT_THAT(std::string(SimulateScenario(scenario, Strategy::kAuto).status().message()),
+              HasSubstr("too many blocks"));
+}
+
+TEST(SimulationTest, TheStripeRateLimitsSmallBlocksOnFastLinks) {
+  const std::string text =
+      absl::StrReplaceAll(kScenario, {{"\"1MiB", "\"64KiB"}, {"_mbit_s = ", "_mbit_s = 1000"}});
+  const json report = Simulate(ParseScenario(text + "window = \"5s\"", "test.toml").value());
+  EXPECT_GT(report["elapsed_s"], 4800 / kMaxStripesPerSecond);
+  EXPECT_EQ(report["bottleneck_links"][0], "archiver.stripe-rate");
+  EXPECT_TRUE(report["required_shares"].empty());
+}
+
 TEST(ScenarioTest, NamesTheLineAndCauseOfBadInput) {
   const auto get_error = [](const char* from, const char* to) {
     const std::string text = absl::StrReplaceAll(kScenario, {{from, to}});

@@ -8,11 +8,11 @@
 #include "base/wire_cost.h"
 #include "placement/placement.h"
 #include "placement/random.h"
+#include "sim/flow_model.h"
 
 namespace stripeline {
 namespace {
 
-constexpr size_t kMaxBlockCount = 1'000'000'000;
 constexpr size_t kBlockLengthSampleSize = 1000;
 constexpr double kMinDiskUsedFraction = 1e-3;
 
@@ -135,11 +135,7 @@ absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
   const uint64_t max_size =
       lengths.empty() ? std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes
                       : std::ranges::max(lengths);
-  if (data.cold_bytes / max_size > kMaxBlockCount) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("GenerateWorkload: too many blocks: cold_size=", data.cold_bytes,
-                     " block_size=", max_size, " max_block_count=", kMaxBlockCount));
-  }
+  RETURN_IF_ERROR(CheckModelBlockCount(data.cold_bytes / max_size));
   ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(data.placement));
   const ReplicaPlacer placer(topology,
                              {.policy = policy,
@@ -148,7 +144,8 @@ absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
                               .is_link_aware = data.is_link_aware});
   std::vector<Block> blocks;
   blocks.reserve((data.cold_bytes / max_size) + 1);
-  for (uint64_t bytes = 0; bytes < data.cold_bytes && blocks.size() < kMaxBlockCount;) {
+  for (uint64_t bytes = 0; bytes < data.cold_bytes;) {
+    RETURN_IF_ERROR(CheckModelBlockCount(blocks.size() + 1));
     const uint64_t length = lengths.empty() ? DrawSize(data.block_sizes, random)
                                             : lengths[random.DrawIndex(lengths.size())];
     ASSIGN_OR_RETURN(const ReplicaNodes holders, placer.ChooseReplicas(random.DrawBits(), length));
