@@ -31,6 +31,10 @@ NodeId FindFailedNode(const PlanFailure& failure, const proto::LookupBlocksRespo
   return is_disk_suspect ? failure.node : failure.GetFailedNode();
 }
 
+std::pair<DiskMask, DiskMask> GetAvoidedDisks(const NodeState& state) {
+  return {state.unavailable_disks, state.slow_disks};
+}
+
 }  // namespace
 
 Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
@@ -46,10 +50,11 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
     if (!topology.node_state(node).alive && services.directory.GetSilence(node) < kMaxShortOutage) {
       options.returning_nodes.push_back(node);
     }
+    run->avoided_disks_.push_back(GetAvoidedDisks(topology.node_state(node)));
   }
   run->topology_revision_ = services.directory.topology_revision();
   CO_ASSIGN_OR_RETURN(run->engine_, co_await services.planning_pool.Run([&] {
-    for (Block& block : run->segment_.blocks) ExcludeUnknownHolders(topology, block);
+    run->segment_.table.ExcludeUnusableHolders(topology, run->segment_.blocks);
     run->segment_.table.BuildIndex();
     return BatchEngine::Create(std::move(topology), std::move(run->segment_.blocks), options);
   }));
@@ -134,12 +139,26 @@ void BatchRun::SynchronizeEngine() {
   }
   if (state_revision_ == directory.state_revision()) return;
   state_revision_ = directory.state_revision();
+  avoided_disks_.resize(topology.node_count());
+  bool have_disks_changed = false;
   for (NodeId node = 0; node < topology.node_count(); ++node) {
-    engine_->SetNodeState(node, topology.node_state(node));
+    const NodeState& state = topology.node_state(node);
+    engine_->SetNodeState(node, state);
+    have_disks_changed |=
+        std::exchange(avoided_disks_[node], GetAvoidedDisks(state)) != GetAvoidedDisks(state);
   }
+  if (have_disks_changed) UpdateHolders();
   for (const LinkId link : topology.links()) {
     engine_->SetCustomerLoad(link,
                              directory.customer_rates()[link] + directory.repair_rates()[link]);
+  }
+}
+
+void BatchRun::UpdateHolders() {
+  for (BlockIndex index = 0; index < segment_.table.block_count(); ++index) {
+    Block block = engine_->blocks()[index];
+    const ReplicaNodes holders = segment_.table.GetUsableHolders(index, engine_->topology());
+    if (std::exchange(block.holders, holders) != holders) engine_->UpdateBlock(index, block);
   }
 }
 
@@ -263,7 +282,7 @@ void BatchRun::RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse&
   absl::StatusOr<Block> block = segment_.table.UpdateBlock(index, *record);
   if (!block.ok()) return;
   block->read_rate = engine_->blocks()[index].read_rate;
-  ExcludeUnknownHolders(engine_->topology(), *block);
+  block->holders = segment_.table.GetUsableHolders(index, engine_->topology());
   engine_->UpdateBlock(index, *block);
 }
 

@@ -58,6 +58,7 @@ class BatchRun {
 
   Task<void> UpdateAdmissionLimit();
   void SynchronizeEngine();
+  void UpdateHolders();
   void StartAttempt(Admission admission);
   Task<void> RunAttempt(Attempt attempt);
   Task<void> OpenAttempt(Attempt& attempt);
@@ -82,6 +83,8 @@ class BatchRun {
   std::optional<Plan> latest_plan_;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;
+  // The unavailable and the slow disks by NodeId, as applied to the engine's blocks.
+  std::vector<std::pair<DiskMask, DiskMask>> avoided_disks_;
   AdmissionLimit admission_limit_;
   TimePoint next_limit_update_;
   bool is_paused_ = false;

@@ -5,9 +5,26 @@
 
 namespace stripeline {
 
-void ExcludeUnknownHolders(const Topology& topology, Block& block) {
-  for (NodeId& holder : block.holders) {
-    if (holder >= topology.node_count()) holder = kNoNode;
+ReplicaNodes BlockTable::GetUsableHolders(BlockIndex index, const Topology& topology) const {
+  constexpr ReplicaNodes kNoHolders = {kNoNode, kNoNode, kNoNode};
+  const Entry& entry = entries_[index];
+  ReplicaNodes holders = entry.holders;
+  ReplicaNodes fast_holders = kNoHolders;
+  for (size_t replica = 0; replica < holders.size(); ++replica) {
+    const DiskIndex disk = entry.disk_indexes[replica];
+    if (holders[replica] >= topology.node_count() ||
+        topology.node_state(holders[replica]).unavailable_disks[disk]) {
+      holders[replica] = kNoNode;
+    } else if (!topology.node_state(holders[replica]).slow_disks[disk]) {
+      fast_holders[replica] = holders[replica];
+    }
+  }
+  return fast_holders == kNoHolders ? holders : fast_holders;
+}
+
+void BlockTable::ExcludeUnusableHolders(const Topology& topology, std::span<Block> blocks) const {
+  for (BlockIndex index = 0; index < blocks.size(); ++index) {
+    blocks[index].holders = GetUsableHolders(index, topology);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -15,9 +16,6 @@
 
 namespace stripeline {
 
-// Removes the holders that registered after `topology` was taken.
-void ExcludeUnknownHolders(const Topology& topology, Block& block);
-
 // The IDs of a batch's blocks and their live replicas, by BlockIndex: 88 bytes a block.
 class BlockTable {
  public:
@@ -26,6 +24,12 @@ class BlockTable {
   absl::StatusOr<Block> UpdateBlock(BlockIndex index, const proto::BlockRecord& record);
 
   BlockId GetBlockId(BlockIndex index) const { return entries_[index].block_id; }
+
+  // Leaves out the holders whose replica is on an unavailable disk, those that registered after
+  // `topology` was taken and, if another remains, those whose replica is on a slow disk.
+  ReplicaNodes GetUsableHolders(BlockIndex index, const Topology& topology) const;
+  // Applies that to `blocks`, which is indexed like the table.
+  void ExcludeUnusableHolders(const Topology& topology, std::span<Block> blocks) const;
 
   // Call BuildIndex once, after the last AppendBlock and off the event loop, to enable FindBlock.
   void BuildIndex();

@@ -62,7 +62,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
                           .customer_rates = services.directory.customer_rates(),
                           .window = window};
   CO_ASSIGN_OR_RETURN(Forecast forecast, co_await services.planning_pool.Run([&] {
-    for (Block& block : request.blocks) ExcludeUnknownHolders(request.topology, block);
+    segment.table.ExcludeUnusableHolders(request.topology, request.blocks);
     return ComputeForecast(std::move(request));
   }));
   co_return MakeResponse(segment, std::move(forecast), window);

@@ -42,12 +42,14 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
 
 }  // namespace
 
-// `meta` does not know a file's format. One of version 1 is recognized only on its own machine.
-std::string GetPieceFileName(const std::string& disk_path, const std::string& copy_id) {
+// `meta` does not know a file's format. One of version 1 is recognized only on its own machine,
+// and only if `is_disk_available`, since the lookup would hang with the disk.
+std::string GetPieceFileName(const std::string& disk_path, bool is_disk_available,
+                             const std::string& copy_id) {
   const std::string name = EncodeHex(copy_id);
   const std::string version_1_path = absl::StrCat(disk_path, "/pieces/", name);
   std::error_code ignored;
-  if (std::filesystem::exists(version_1_path, ignored)) return version_1_path;
+  if (is_disk_available && std::filesystem::exists(version_1_path, ignored)) return version_1_path;
   return absl::StrCat(disk_path, "/pieces/", name.substr(0, 2), "/", name);
 }
 
@@ -83,14 +85,18 @@ json DescribeCopy(const ClusterViewWatcher& cluster, NodeId node_id, DiskIndex d
                                       : proto::NodeRecord::default_instance();
   const std::string disk_path = std::cmp_less(disk_index, node.disks_size())
                                     ? node.disks(static_cast<int>(disk_index)).path()
-                                    : "";
+                                    : node.declaration().data_directory();
   return {
       {"id", EncodeHex(copy_id)},
       {"node", node.declaration().name()},
       {"rack", node.declaration().rack_name()},
       {"disk", disk_index},
       {"state", absl::AsciiStrToLower(absl::StripPrefix(proto::CopyState_Name(state), "COPY_"))},
-      {"file", GetPieceFileName(disk_path, copy_id)}};
+      {"file",
+       GetPieceFileName(disk_path,
+                        !disk_path.empty() &&
+                            !cluster.topology().node_state(node_id).unavailable_disks[disk_index],
+                        copy_id)}};
 }
 
 json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {

@@ -72,6 +72,8 @@ void UpdateAverages(const std::vector<double>& samples, std::vector<double>& ave
 void NodeDirectory::Refresh(const proto::ClusterView& view, const Topology& view_topology,
                             TimePoint now) {
   if (topology_version_ != view.cluster().topology_version()) AdoptTopology(view, view_topology);
+  if (now >= next_load_refresh_) slow_disks_ = FindSlowDisks(view, view_topology);
+  slow_disks_.resize(view_topology.node_count());
   bool has_changed = RefreshNodes(view, view_topology, now);
   if (now >= next_load_refresh_) {
     next_load_refresh_ = now + kLoadRefreshInterval;
@@ -90,7 +92,7 @@ bool NodeDirectory::RefreshDisks(const proto::ClusterView& view) {
   for (NodeId node = 0; node < std::min<size_t>(disks_.size(), view.statuses_size()); ++node) {
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
     if (!status.reported()) continue;
-    const NodeDisks disks = SumServingDisks(status.load());
+    const NodeDisks disks = SumServingDisks(status.load(), slow_disks_[node].disks);
     const auto [low_rate, high_rate] = std::minmax(disks.rate, disks_[node].rate);
     if (high_rate <= kMinDiskRateChange * low_rate) continue;
     disks_[node] = disks;
@@ -176,10 +178,13 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     NodeState state = view_topology.node_state(node);
     // Tasks may use the reserve.
     state.free_bytes += view.statuses(static_cast<int>(node)).load().reserve_bytes();
+    state.slow_disks = slow_disks_[node].disks;
+    if (slow_disks_[node].is_whole_node) state.free_bytes = 0;
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
     silences_[node] = std::chrono::milliseconds(view.statuses(static_cast<int>(node)).silent_ms());
     is_any_node_awaited |= !state.alive && silences_[node] < kMaxSendingSilence;
+    has_changed |= state.unavailable_disks != topology_.node_state(node).unavailable_disks;
     if (state.alive != topology_.node_state(node).alive) {
       has_changed = true;
       if (state.alive) last_node_join_ = now;

@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "dispatch/node_leases.h"
 #include "dispatch/share_overrides.h"
+#include "dispatch/slow_disks.h"
 #include "proto/meta.pb.h"
 #include "topology/topology.h"
 
@@ -113,7 +114,8 @@ class NodeDirectory {
   std::shared_ptr<NodeLeases> leases_;
   ConfiguredShares configured_shares_;
   TimePoint links_idle_at_;
-  std::vector<NodeDisks> disks_;  // By NodeId.
+  std::vector<NodeDisks> disks_;       // By NodeId.
+  std::vector<SlowDisks> slow_disks_;  // By NodeId.
   TimePoint next_disk_refresh_;
   std::optional<TimePoint> leading_since_;
   TimePoint last_node_join_;

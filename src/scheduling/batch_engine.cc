@@ -177,7 +177,9 @@ LinkUsage BatchEngine::GetLinkUsage(LinkId link) const {
   return {.link = link,
           .cap = ledger().GetCap(link),
           .budget = ledger().GetBudget(link),
-          .granted_rate = ledger().GetCharge(link),
+          // The ledger holds no charges for disks, whose queues enforce their caps.
+          .granted_rate = GetLinkKind(link) == LinkKind::kDisk ? transfers_.GetPacedRate(link)
+                                                               : ledger().GetCharge(link),
           .customer_rate = ledger().GetCustomerLoad(link),
           .completed_bytes = completed_bytes_[link],
           .remaining_bytes = pricer_.GetBacklogBytes(link)};

@@ -64,6 +64,7 @@ TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptio
 void TransferScheduler::RefreshBudgets() {
   ledger_.RefreshBudgets();
   unreserved_rates_.resize(topology_->link_id_limit());
+  paced_rates_.resize(topology_->link_id_limit());
   remaining_bytes_.resize(topology_->link_id_limit());
   next_round_time_ = now_;
   have_budgets_changed_ = true;
@@ -122,12 +123,14 @@ void TransferScheduler::BeginRound(TimePoint now) {
   next_round_time_ = now + std::max(interval, min_round_interval_);
 
   std::ranges::fill(remaining_bytes_, 0);
+  std::ranges::fill(paced_rates_, 0);
   const double lead_s = ToSeconds(interval + kDispatchTime);
   for (const auto& [id, entry] : entries_) {
     const double fraction = entry->remaining_fraction;
     entry->is_ending = fraction < entry->speed() * lead_s && fraction > -kOverdueFraction &&
                        entry->speed() > 0 && !HasOverloadedLink(*entry);
     for (const LinkDemand& demand : entry->transfer.demand) {
+      if (fraction > 0) paced_rates_[demand.link] += entry->speed() * demand.paced_bytes;
       remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
     }
   }

@@ -75,6 +75,8 @@ class TransferScheduler {
   size_t size() const { return entries_.size(); }
   // The wire bytes that the transfers have yet to put on each link, as of BeginRound().
   std::span<const double> remaining_bytes() const { return remaining_bytes_; }
+  // The payload rate of the transfers on `link`, as of BeginRound().
+  double GetPacedRate(LinkId link) const { return paced_rates_[link]; }
   const LinkLedger& ledger() const { return ledger_; }
 
  private:
@@ -131,6 +133,7 @@ class TransferScheduler {
   // By LinkId.
   std::vector<double> unreserved_rates_;
   std::vector<double> remaining_bytes_;
+  std::vector<double> paced_rates_;
   std::vector<double> excess_rates_;  // Scratch space of LowerRates().
   bool have_budgets_changed_ = false;
   Duration min_round_interval_{};

@@ -1,6 +1,7 @@
 """A node with several disks, which fail, hang, move and are replaced while it runs."""
 
 import os
+import re
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
@@ -9,6 +10,14 @@ from typing import Any
 import pytest
 
 from conftest import ClusterFactory
+from support.archival import (
+    create_slow_topology,
+    get_job_status,
+    start_job,
+    upload_blocks,
+    wait_for_job,
+    wait_for_stripes_in_flight,
+)
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
@@ -27,11 +36,12 @@ class DiskCluster:
         create_cluster: ClusterFactory,
         paths: list[Path],
         repair_delay: str = "1s",
+        quarantine: str = "0s",
         **topology: Any,
     ) -> None:
         settings = f"""[cluster]\nmax_block_size = {BLOCK_SIZE}
                        [maintenance]\nrepair_delay = "{repair_delay}"\nscrub_interval = "1000h"
-                       [meta]\nquarantine = "0s"
+                       [meta]\nquarantine = "{quarantine}"
                     """
         topology = {"rack_count": 4, "nodes_per_rack": 1} | topology
         self.cluster: Cluster = create_cluster(
@@ -238,3 +248,62 @@ def test_a_node_with_100_disks_takes_part_in_archival(create_cluster, tmp_path) 
     assert sum(file_counts) == 40 and max(file_counts) < 10
     assert run_fsck(cluster)["problems"] == []
     verify_objects(s3, BUCKET, objects)
+
+
+@pytest.mark.parametrize("fault", ["fail", "hang"])
+def test_a_job_goes_around_a_faulty_disk(create_disk, create_cluster, paths, fault) -> None:
+    disk, *_ = [create_disk(path.name) for path in paths]
+    topology = create_slow_topology(settings='[maintenance]\nrepair_delays = ["1s", "1h"]')
+    cluster = create_cluster(rack_count=6, nodes_per_rack=3, node_disks={NODE: paths}, **topology)
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 1500, BUCKET)
+    start_job(cluster)
+    wait_for_stripes_in_flight(cluster)
+    disk.set_fault(fault)
+    assert wait_for_job(cluster)["skipped"] == []
+    wait_until_settled(cluster)
+    assert all(block["stripe"] for block in list_blocks(cluster))
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+    disk.set_fault("none")
+
+
+def test_unknown_files_are_adopted_or_quarantined_on_each_disk(create_cluster, paths) -> None:
+    setup = DiskCluster(create_cluster, paths, quarantine="1h")
+    cluster = setup.cluster
+    old_files = {file: file.read_bytes() for file in setup.list_files(*paths)}
+    cluster.run("drain", NODE)
+    cluster.run("drain", NODE, "--cancel")
+
+    def restore_old_files() -> None:
+        cluster.stop(NODE)
+        for file, contents in old_files.items():
+            file.write_bytes(contents)
+        cluster.start(NODE)
+
+    restore_old_files()
+    wait_until(lambda: f"unknown_count={len(old_files)}" in cluster.read_log(NODE), "a reconcile")
+    setup.assert_healthy(start_count=2)
+    assert not setup.list_files(*paths) and all(map(Path.exists, old_files))
+
+    cluster.stop("r1n0", "r2n0", "r3n0")
+    wait_until(lambda: "3 down" in cluster.run("status").stdout, "the other nodes are down")
+    restore_old_files()
+    wait_until(lambda: setup.list_files(*paths) == old_files.keys(), "the files are adopted")
+
+
+def test_a_disk_that_limits_a_job_is_shown_against_its_cap(create_cluster) -> None:
+    cluster = create_cluster(
+        node_settings="disk_access_ms = 8\ndisk_mbyte_s = 25",
+        settings="[archive]\ndisk_share = 0.05",
+    )
+    upload_blocks(cluster, [BLOCK_SIZE] * 1000)
+    start_job(cluster)
+
+    def is_disk_at_its_cap() -> bool:
+        status = get_job_status(cluster)
+        assert status["state"] != "done"
+        uses = zip(status["bottleneck_links"][:1], status["bottleneck_cap_uses"])
+        return any(link.endswith(".disk") and 0.5 < use < 1.01 for link, use in uses)
+
+    wait_until(is_disk_at_its_cap, "a disk is the bottleneck")
+    for text in (cluster.run("archive", "status").stdout, fetch_page(cluster, get_leader(cluster))):
+        assert re.search(r"r\dn\d\.disk at \d+% of its cap", text)

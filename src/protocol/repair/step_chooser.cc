@@ -276,7 +276,8 @@ absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& bloc
   size_t holder_count = 0;
   for (const proto::BlockCopy& copy : block.copies()) {
     if (IsReadable(copy, topology_) && holder_count < source.holders.size() &&
-        !absl::c_linear_search(source.holders, copy.node_id())) {
+        !absl::c_linear_search(source.holders, copy.node_id()) &&
+        !absl::c_linear_search(destinations, copy.node_id())) {
       source.holders[holder_count++] = copy.node_id();
     }
   }
@@ -347,9 +348,16 @@ std::vector<NodeId> StepChooser::ListRetainedNodes(const proto::BlockRecord& blo
 
 std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& block) const {
   std::vector<NodeId> nodes = context_.excluded_nodes;
+  const bool has_retained_source = std::ranges::any_of(block.copies(), [&](const auto& copy) {
+    return IsRetained(copy) && IsReadable(copy, topology_);
+  });
   for (const proto::BlockCopy& copy : block.copies()) {
-    // A node that loses a copy with one disk may take its replacement on another.
-    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) nodes.push_back(copy.node_id());
+    // A node that loses a copy with one disk may take its replacement on another, unless it is
+    // needed as the source.
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy) ||
+        (!has_retained_source && IsReadable(copy, topology_))) {
+      nodes.push_back(copy.node_id());
+    }
   }
   return nodes;
 }
