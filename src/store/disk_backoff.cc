@@ -10,7 +10,7 @@ namespace {
 
 // The speed of background work at level 1: half of a hard disk.
 constexpr DiskSpeed kMinSpeed = {.access_time = 16ms, .bytes_per_s = 100e6};
-// A request stalls for as long as it exceeds twice its expected time plus this.
+// A request has stalled if it takes twice its expected time plus this.
 constexpr Duration kStallMargin = 3ms;
 // Stalls of this total length raise the level from 0 to 1.
 constexpr Duration kFullStallTime = 100ms;
@@ -19,8 +19,8 @@ constexpr Duration kDecayTime = 20s;
 }  // namespace
 
 void DiskBackoff::RecordRead(Duration expected_time, Duration time, TimePoint now) {
-  const Duration stall_time = time - (2 * expected_time) - kStallMargin;
-  if (stall_time <= Duration::zero()) return;
+  const Duration stall_time = time - expected_time;
+  if (stall_time <= expected_time + kStallMargin) return;
   level_ = std::min(1.0, GetLevel(now) + (ToSeconds(stall_time) / ToSeconds(kFullStallTime)));
   update_time_ = now;
 }

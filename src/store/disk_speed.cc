@@ -37,12 +37,12 @@ Duration DiskSpeed::EstimateTime(uint64_t bytes, bool is_sequential) const {
 uint64_t DiskSpeed::GetRequestBytes() const {
   if (bytes_per_s == 0) return kUnknownDiskRequestBytes;
   // Flash serves reads beside a long request, and a virtual disk limits the number of requests.
-  if (!has_seeks()) return kMaxDiskRequestBytes;
+  if (is_flash()) return kMaxDiskRequestBytes;
   return GetTransferredBytes(bytes_per_s, access_time, kMinRequestBytes, kMaxDiskRequestBytes);
 }
 
 uint64_t DiskSpeed::GetRunBytes() const {
-  if (bytes_per_s > 0 && !has_seeks()) return kFlashRunBytes;
+  if (is_flash()) return kFlashRunBytes;
   return GetTransferredBytes(bytes_per_s, kAccessTimesPerRun * access_time, kMinRunBytes,
                              kMaxRunBytes);
 }

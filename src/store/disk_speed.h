@@ -18,6 +18,7 @@ struct DiskSpeed {
   double bytes_per_s = 0;
 
   bool has_seeks() const { return access_time >= 2ms; }
+  bool is_flash() const { return bytes_per_s > 0 && !has_seeks(); }
   Duration EstimateTime(uint64_t bytes, bool is_sequential) const;
 
   // The most that one system call transfers, and so what a customer read may have to wait for.

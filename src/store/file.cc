@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 // The alignment of O_DIRECT, and of what the kernel writes back.
 constexpr uint64_t kPageBytes = 4096;
 // On a hard disk, an uncached read begins with a request of this size. It pays for the access, so a
-// customer read waits for an access or a transfer but not for both. On other disks only the first
+// customer read waits for an access or a transfer but not for both. On flash only the first
 // read of a file does, so that the two can be measured apart.
 constexpr uint64_t kSeekRequestBytes = 16 * kKiB;
 // A shorter write is left to the next sync.
@@ -119,7 +119,7 @@ absl::Status File::ReadRange(uint64_t offset, uint64_t length,
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
   const uint64_t end = offset + length;
   uint64_t max_size =
-      offset == 0 || speed.has_seeks() ? kSeekRequestBytes : speed.GetRequestBytes();
+      offset == 0 || !speed.is_flash() ? kSeekRequestBytes : speed.GetRequestBytes();
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
   for (uint64_t position = AlignDownToPage(offset); position < end;) {
     const uint64_t size = std::min(max_size, AlignUpToPage(end) - position);
