@@ -46,6 +46,7 @@ constexpr int kMaxFailedReadCount = 16;
 
 thread_local DiskQueue* current_queue = nullptr;
 thread_local IoClass current_class = IoClass::kControl;
+thread_local bool is_at_job_start = false;
 
 // Returns how long the calling thread has waited for a CPU in all, or 0 if the kernel does not say.
 Duration GetCpuWait() {
@@ -131,6 +132,7 @@ void DiskQueue::RunJobs(IoClass io_class) {
     {
       const Job job = std::move(lane.jobs.extract(lane.jobs.begin()).mapped());
       lock.unlock();
+      is_at_job_start = true;
       job.run(absl::OkStatus());
     }
     lock.lock();
@@ -142,9 +144,11 @@ void DiskQueue::RunJobs(IoClass io_class) {
 absl::Status DiskQueue::RunRequest(DiskRequest request, absl::FunctionRef<absl::Status()> call) {
   if (current_queue == nullptr) return call();
   request.io_class = current_class;
+  const bool is_lookup = request.operation == DiskOperation::kLookup;
+  request.starts_job = !is_lookup && std::exchange(is_at_job_start, false);
   current_queue->StartRequest(request);
   // Background threads have a low CPU priority.
-  const bool may_wait = IsBackground(current_class) && request.operation != DiskOperation::kLookup;
+  const bool may_wait = IsBackground(current_class) && !is_lookup;
   const Duration earlier_cpu_wait = may_wait ? GetCpuWait() : Duration::zero();
   absl::Status status = call();
   if (may_wait) request.cpu_wait = GetCpuWait() - earlier_cpu_wait;

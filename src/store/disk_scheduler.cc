@@ -5,8 +5,11 @@
 namespace stripeline {
 namespace {
 
-// Archival may be ahead of its share by what it earns in this time: 6% of a 5 s window.
-constexpr Duration kShareBurstTime = 300ms;
+// Archival may be ahead of its share by what it earns in these times: less at the start of a run,
+// and 8% of a 5 s window within one. So it pauses between runs, where a customer read costs it no
+// further access.
+constexpr Duration kRunStartBurstTime = 150ms;
+constexpr Duration kShareBurstTime = 400ms;
 
 // A disk that has had no customer read for this long needs no backoff.
 constexpr Duration kReadIdleTime = 5s;
@@ -43,8 +46,9 @@ TimePoint DiskScheduler::GetStartTime(const DiskRequest& request, TimePoint now)
 
 TimePoint DiskScheduler::GetShareTime(const DiskRequest& request) const {
   if (request.io_class != IoClass::kArchival) return request.arrival_time;
+  const Duration burst_time = request.starts_job ? kRunStartBurstTime : kShareBurstTime;
   return std::max(request.arrival_time,
-                  std::max(measured_paid_time_, declared_paid_time_) - kShareBurstTime);
+                  std::max(measured_paid_time_, declared_paid_time_) - burst_time);
 }
 
 TimePoint DiskScheduler::GetOverdueTime(const DiskRequest& request) const {

@@ -40,6 +40,7 @@ struct DiskRequest {
   int descriptor = -1;
   uint64_t offset = 0;
   uint64_t bytes = 0;
+  bool starts_job = false;  // Only lookups have preceded it in its job.
   // How long the thread waited for a CPU between Start and Finish, which is not the disk's time.
   Duration cpu_wait{};
 
