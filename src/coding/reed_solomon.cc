@@ -24,6 +24,15 @@ const GeneratorMatrix& GetGeneratorMatrix() {
 
 bool IsPieceIndex(int index) { return index >= 0 && index < kStripePieceCount; }
 
+#if defined(__x86_64__) && !__has_feature(thread_sanitizer)
+[[gnu::target_clones("avx2", "default")]]
+#endif
+void XorWithWidestVectors(const char* source, size_t size, char* __restrict target) {
+  for (size_t index = 0; index < size; ++index) {
+    target[index] = static_cast<char>(target[index] ^ source[index]);
+  }
+}
+
 }  // namespace
 
 uint8_t MultiplyCoefficients(uint8_t left, uint8_t right) { return gf_mul(left, right); }
@@ -92,9 +101,7 @@ void RowEncoder::Fold(std::string_view input, std::span<char* const> rows) const
 }
 
 void XorBytes(std::string_view source, char* __restrict target) {
-  for (size_t index = 0; index < source.size(); ++index) {
-    target[index] = static_cast<char>(target[index] ^ source[index]);
-  }
+  XorWithWidestVectors(source.data(), source.size(), target);
 }
 
 std::string CombinePieces(std::span<const uint8_t> coefficients,
