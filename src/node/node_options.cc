@@ -1,5 +1,7 @@
 #include "node/node_options.h"
 
+#include <spdlog/spdlog.h>
+
 #include "net/time_slice.h"
 
 namespace stripeline {
@@ -16,6 +18,9 @@ absl::StatusOr<NodeOptions> ParseNodeOptions(const ClusterConfig& config) {
   };
   read_thread_count("read_threads", options.read_threads);
   read_thread_count("write_threads", options.write_threads);
+  if (section.Find("task_threads")) {
+    spdlog::warn("[node] task_threads is ignored, since each disk has its own threads; remove it");
+  }
   if (auto value = section.Find("task_priority")) {
     const std::string name = value->AsChoice({"normal", "low", "idle"});
     options.task_priority = name == "normal" ? BackgroundPriority::kNormal
