@@ -51,8 +51,7 @@ class OutputStream {
 
  private:
   struct Run {
-    Disk::RunReservation size;
-    std::string bytes;
+    Disk::RunReservation buffer;
     absl::Status status;
     Event finished;
   };

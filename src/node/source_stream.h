@@ -23,8 +23,7 @@ class SourceStream {
 
  private:
   struct Run {
-    Disk::RunReservation size;
-    ChunkBuffer buffer;
+    Disk::RunReservation buffer;
     absl::StatusOr<std::string_view> bytes;  // Not consumed yet.
     Event finished;
   };

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "store/disk_speed.h"
+#include "store/experiment.h"
 
 namespace stripeline {
 namespace {
@@ -26,7 +27,8 @@ void DiskBackoff::RecordRead(Duration expected_time, Duration time, TimePoint no
 }
 
 Duration DiskBackoff::GetInterval(uint64_t bytes, bool is_sequential, TimePoint now) const {
-  return FromSeconds(GetLevel(now) * ToSeconds(kMinSpeed.EstimateTime(bytes, is_sequential)));
+  return FromSeconds(GetExperimentValue("DISK_BACKOFF", 1) * GetLevel(now) *
+                     ToSeconds(kMinSpeed.EstimateTime(bytes, is_sequential)));
 }
 
 double DiskBackoff::GetLevel(TimePoint now) const {

@@ -49,7 +49,8 @@ class PieceStoreTest : public testing::Test {
   absl::Status Verify() const {
     PieceScanner scanner(*store_, {kCopy, kBlock, contents_.size()}, /*needs_digests=*/true);
     for (bool is_complete = false; !is_complete;) {
-      ASSIGN_OR_RETURN(is_complete, scanner.DigestMore(kChunkBytes));
+      ChunkBuffer buffer;
+      ASSIGN_OR_RETURN(is_complete, scanner.DigestMore(kChunkBytes, buffer));
     }
     EXPECT_EQ(scanner.digests().GetFingerprint(), ComputeFingerprint(contents_));
     return absl::OkStatus();
