@@ -109,8 +109,7 @@ class DiskBenchmark {
       const absl::Status status = co_await disk_->Run(IoClass::kArchival, [&]() -> absl::Status {
         PieceScanner scanner(disk_->store(), ChoosePiece(), /*needs_digests=*/true);
         while (const uint64_t rest = options_.piece_bytes - scanner.digests().length()) {
-          const Disk::RunReservation run = disk_->ReserveRun(rest, kSegmentBytes);
-          RETURN_IF_ERROR(scanner.DigestMore(run->size, run->chunks).status());
+          RETURN_IF_ERROR(scanner.DigestMore(*disk_->ReserveRun(rest, kSegmentBytes)).status());
         }
         if (count % kReadsPerWrite != 0) return absl::OkStatus();
         ASSIGN_OR_RETURN(const CopyId parity_id, WritePiece());

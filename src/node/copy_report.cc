@@ -40,8 +40,7 @@ Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
   PieceScanner& scanner = *copy.scanner;
   const auto digest_run = [&] {
     const uint64_t remaining_bytes = scanner.info().length - scanner.digests().length();
-    const Disk::RunReservation run = disk.ReserveRun(remaining_bytes, kMinRunBytes);
-    return scanner.DigestMore(run->size, run->chunks);
+    return scanner.DigestMore(*disk.ReserveRun(remaining_bytes, kMinRunBytes));
   };
   for (bool is_complete = false; !is_complete;) {
     CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.priority, digest_run));

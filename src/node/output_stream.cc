@@ -70,16 +70,16 @@ Task<absl::Status> OutputStream::WriteSegment(std::string_view segment) {
   if (run_offset_ == end_offset_) co_return absl::OkStatus();
   if (!current_) {
     current_ = std::make_shared<Run>();
-    current_->buffer = file_.disk().ReserveRun(end_offset_ - run_offset_, segment_bytes_);
+    current_->size = file_.disk().ReserveRun(end_offset_ - run_offset_, segment_bytes_);
+    current_->bytes.reserve(*current_->size);
   }
-  std::string& bytes = current_->buffer->chunks.payload;
-  bytes.append(segment.substr(0, current_->buffer->size - bytes.size()));
-  if (bytes.size() < current_->buffer->size) co_return absl::OkStatus();
+  current_->bytes.append(segment.substr(0, *current_->size - current_->bytes.size()));
+  if (current_->bytes.size() < *current_->size) co_return absl::OkStatus();
 
   CO_RETURN_IF_ERROR(co_await WaitForPreviousRun());
   previous_ = std::move(current_);
   SpawnNow(executor_, WriteRun(file_, run_offset_, previous_));
-  run_offset_ += previous_->buffer->size;
+  run_offset_ += *previous_->size;
   co_return run_offset_ == end_offset_ ? co_await WaitForPreviousRun() : absl::OkStatus();
 }
 
@@ -91,7 +91,7 @@ Task<absl::Status> OutputStream::WaitForPreviousRun() {
 }
 
 Task<void> OutputStream::WriteRun(OutputFile file, uint64_t offset, std::shared_ptr<Run> run) {
-  run->status = co_await file.Write(offset, run->buffer->chunks.payload);
+  run->status = co_await file.Write(offset, run->bytes);
   run->finished.Set();
 }
 

@@ -51,7 +51,8 @@ class OutputStream {
 
  private:
   struct Run {
-    Disk::RunReservation buffer;
+    Disk::RunReservation size;
+    std::string bytes;
     absl::Status status;
     Event finished;
   };

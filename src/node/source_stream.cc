@@ -33,15 +33,14 @@ Task<absl::StatusOr<std::string_view>> SourceStream::ReadSegment() {
 void SourceStream::StartNextRun() {
   if (next_offset_ == end_offset_) return;
   next_ = std::make_shared<Run>();
-  next_->buffer = copy_.disk.disk->ReserveRun(end_offset_ - next_offset_, segment_bytes_);
+  next_->size = copy_.disk.disk->ReserveRun(end_offset_ - next_offset_, segment_bytes_);
   SpawnNow(executor_, ReadRun(copy_, next_offset_, next_));
-  next_offset_ += next_->buffer->size;
+  next_offset_ += *next_->size;
 }
 
 Task<void> SourceStream::ReadRun(ScannedCopy copy, uint64_t offset, std::shared_ptr<Run> run) {
-  run->bytes = co_await copy.disk.disk->Run(copy.priority, [&] {
-    return copy.scanner->ReadVerified(offset, run->buffer->size, run->buffer->chunks);
-  });
+  run->bytes = co_await copy.disk.disk->Run(
+      copy.priority, [&] { return copy.scanner->ReadVerified(offset, *run->size, run->buffer); });
   run->finished.Set();
 }
 

@@ -23,7 +23,8 @@ class SourceStream {
 
  private:
   struct Run {
-    Disk::RunReservation buffer;
+    Disk::RunReservation size;
+    ChunkBuffer buffer;
     absl::StatusOr<std::string_view> bytes;  // Not consumed yet.
     Event finished;
   };

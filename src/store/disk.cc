@@ -7,10 +7,6 @@ namespace {
 
 // A run takes at most this fraction of the free buffers, so runs shrink gradually under a backlog.
 constexpr int64_t kBufferDivisor = 8;
-// This fraction of the buffer memory may be kept for reuse, in addition.
-constexpr uint64_t kSpareDivisor = 4;
-// The allocator reuses smaller buffers well by itself.
-constexpr uint64_t kMinSpareBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -24,7 +20,6 @@ Disk::Disk(std::unique_ptr<PieceStore> store, const DiskOptions& options)
     : store_(std::move(store)),
       assembler_(*store_),
       free_buffer_bytes_(static_cast<int64_t>(options.buffer_bytes)),
-      max_spare_bytes_(options.buffer_bytes / kSpareDivisor),
       queue_(options.queue) {}
 
 Disk::RunReservation Disk::ReserveRun(uint64_t remaining_bytes, uint64_t min_bytes) {
@@ -36,42 +31,10 @@ Disk::RunReservation Disk::ReserveRun(uint64_t remaining_bytes, uint64_t min_byt
           ? remaining_bytes
           : std::max<uint64_t>(std::min(run_bytes, affordable_bytes) / min_bytes, 1) * min_bytes;
   free_buffer_bytes_ -= static_cast<int64_t>(bytes);
-  // An unaligned range overlaps one more chunk.
-  std::string buffer = TakeBuffer(AlignUpToChunk(bytes) + kChunkBytes);
-  return {new RunBuffer{.size = bytes, .chunks = {.payload = std::move(buffer)}},
-          [disk = shared_from_this()](RunBuffer* run) {
-            disk->free_buffer_bytes_ += static_cast<int64_t>(run->size);
-            disk->ReturnBuffer(std::move(run->chunks.payload));
-            delete run;
+  return {new uint64_t(bytes), [disk = shared_from_this()](const uint64_t* size) {
+            disk->free_buffer_bytes_ += static_cast<int64_t>(*size);
+            delete size;
           }};
-}
-
-std::string Disk::TakeBuffer(uint64_t capacity) {
-  std::string buffer;
-  const std::scoped_lock lock(spare_mutex_);
-  const auto spare = spare_buffers_.lower_bound(capacity);
-  if (spare != spare_buffers_.end() && spare->first <= capacity * 3 / 2) {
-    spare_bytes_ -= spare->first;
-    buffer = std::move(spare_buffers_.extract(spare).mapped());
-  }
-  buffer.clear();
-  buffer.reserve(capacity);
-  return buffer;
-}
-
-void Disk::ReturnBuffer(std::string buffer) {
-  const std::scoped_lock lock(spare_mutex_);
-  const uint64_t capacity = buffer.capacity();
-  if (capacity < kMinSpareBytes) return;
-  spare_buffers_.emplace(capacity, std::move(buffer));
-  spare_bytes_ += capacity;
-  while (spare_bytes_ > max_spare_bytes_) {
-    // The size that differs most is the least likely to be needed again.
-    const auto first = spare_buffers_.begin();
-    const auto last = std::prev(spare_buffers_.end());
-    const bool is_large = 2 * capacity > first->first + last->first;
-    spare_bytes_ -= spare_buffers_.extract(is_large ? first : last).key();
-  }
 }
 
 }  // namespace stripeline

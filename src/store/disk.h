@@ -3,11 +3,8 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <string>
 #include <utility>
 
 #include "base/status.h"
@@ -55,12 +52,8 @@ class Disk : public std::enable_shared_from_this<Disk> {
             }};
   }
 
-  // A buffer, and the permission to hold `size` bytes in it.
-  struct RunBuffer {
-    uint64_t size = 0;
-    ChunkBuffer chunks;
-  };
-  using RunReservation = std::shared_ptr<RunBuffer>;
+  // Permission to hold a buffer of this many bytes.
+  using RunReservation = std::shared_ptr<const uint64_t>;
 
   // Chooses how many of the `remaining_bytes` of a file to transfer in the next job: a whole run if
   // the disk's buffers allow it. The caller accounts for `min_bytes` itself. Unless the result is
@@ -68,17 +61,9 @@ class Disk : public std::enable_shared_from_this<Disk> {
   RunReservation ReserveRun(uint64_t remaining_bytes, uint64_t min_bytes);
 
  private:
-  std::string TakeBuffer(uint64_t capacity);
-  void ReturnBuffer(std::string buffer);
-
   const std::unique_ptr<PieceStore> store_;
   PieceAssembler assembler_;
   std::atomic<int64_t> free_buffer_bytes_;
-  // Faulting in the pages of a new buffer costs more than all the arithmetic on them.
-  std::mutex spare_mutex_;
-  std::multimap<uint64_t, std::string> spare_buffers_;  // By capacity.
-  uint64_t spare_bytes_ = 0;
-  const uint64_t max_spare_bytes_;
   DiskQueue queue_;  // Last, so that its jobs end first.
 };
 

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "store/disk_speed.h"
-#include "store/experiment.h"
 
 namespace stripeline {
 namespace {
@@ -27,8 +26,7 @@ void DiskBackoff::RecordRead(Duration expected_time, Duration time, TimePoint no
 }
 
 Duration DiskBackoff::GetInterval(uint64_t bytes, bool is_sequential, TimePoint now) const {
-  return FromSeconds(GetExperimentValue("DISK_BACKOFF", 1) * GetLevel(now) *
-                     ToSeconds(kMinSpeed.EstimateTime(bytes, is_sequential)));
+  return FromSeconds(GetLevel(now) * ToSeconds(kMinSpeed.EstimateTime(bytes, is_sequential)));
 }
 
 double DiskBackoff::GetLevel(TimePoint now) const {

@@ -5,7 +5,6 @@
 
 #include "base/units.h"
 #include "coding/checksum.h"
-#include "store/experiment.h"
 
 namespace stripeline {
 namespace {
@@ -38,9 +37,8 @@ Duration DiskSpeed::EstimateTime(uint64_t bytes, bool is_sequential) const {
 uint64_t DiskSpeed::GetRequestBytes() const {
   if (bytes_per_s == 0) return kUnknownDiskRequestBytes;
   // Flash serves reads beside a long request, and a virtual disk limits the number of requests.
-  if (is_flash()) return GetExperimentValue("DISK_FLASH_REQUEST_BYTES", kMaxDiskRequestBytes);
-  return GetTransferredBytes(bytes_per_s * GetExperimentValue("DISK_REQUEST_FACTOR", 1),
-                             access_time, kMinRequestBytes, kMaxDiskRequestBytes);
+  if (is_flash()) return kMaxDiskRequestBytes;
+  return GetTransferredBytes(bytes_per_s, access_time, kMinRequestBytes, kMaxDiskRequestBytes);
 }
 
 uint64_t DiskSpeed::GetRunBytes() const {

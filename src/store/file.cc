@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <liburing.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -16,7 +15,6 @@
 #include "base/saturating.h"
 #include "base/units.h"
 #include "store/disk_queue.h"
-#include "store/experiment.h"
 
 namespace stripeline {
 namespace {
@@ -74,8 +72,7 @@ std::span<char> GetTransferBuffer() {
     void* address =
         mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) return {};
-    if (GetExperimentValue("DISK_HUGE_PAGES", 1) != 0)
-      madvise(address, kMappedBytes, MADV_HUGEPAGE);
+    madvise(address, kMappedBytes, MADV_HUGEPAGE);
     mapping.reset(address);
   }
   void* address = mapping.get();
@@ -103,8 +100,7 @@ void File::SetCachePolicy(CachePolicy policy) {
   // Only a file's owner may set O_NOATIME, and not every file system has O_DIRECT.
   const int flags = fcntl(descriptor(), F_SETFL, O_NOATIME) == 0 ? O_NOATIME : 0;
   if (policy == CachePolicy::kBypass) {
-    const bool is_direct = GetExperimentValue("DISK_DIRECT", 1) != 0 &&
-                           fcntl(descriptor(), F_SETFL, flags | O_DIRECT) == 0;
+    const bool is_direct = fcntl(descriptor(), F_SETFL, flags | O_DIRECT) == 0;
     cache_mode_ = is_direct ? CacheMode::kDirect : CacheMode::kEvicted;
   }
   if (cache_mode_ != CacheMode::kDirect) posix_fadvise(descriptor(), 0, 0, POSIX_FADV_RANDOM);
@@ -123,9 +119,7 @@ absl::Status File::ReadRange(uint64_t offset, uint64_t length,
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
   const uint64_t end = offset + length;
   uint64_t max_size =
-      (offset == 0 || !speed.is_flash()) && GetExperimentValue("DISK_SEEK_REQUEST", 1) != 0
-          ? kSeekRequestBytes
-          : speed.GetRequestBytes();
+      offset == 0 || !speed.is_flash() ? kSeekRequestBytes : speed.GetRequestBytes();
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
   for (uint64_t position = AlignDownToPage(offset); position < end;) {
     const uint64_t size = std::min(max_size, AlignUpToPage(end) - position);
@@ -162,20 +156,6 @@ absl::StatusOr<uint64_t> File::ReadUpTo(uint64_t offset, std::span<char> buffer)
       .bytes = buffer.size()};
   ssize_t count = 0;
   RETURN_IF_ERROR(DiskQueue::RunRequest(request, [&] {
-    if (GetExperimentValue("DISK_IO_URING", 0) != 0) {
-      thread_local io_uring ring;
-      thread_local const int error = io_uring_queue_init(4, &ring, 0);
-      STRIPELINE_CHECK(error == 0);
-      io_uring_prep_read(io_uring_get_sqe(&ring), descriptor(), buffer.data(), buffer.size(),
-                         offset);
-      io_uring_submit_and_wait(&ring, 1);
-      io_uring_cqe* completion = nullptr;
-      STRIPELINE_CHECK(io_uring_wait_cqe(&ring, &completion) == 0);
-      count = completion->res;
-      errno = -completion->res;
-      io_uring_cqe_seen(&ring, completion);
-      return count < 0 ? MakeFileError("read", path_) : absl::OkStatus();
-    }
     count = pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
     return count < 0 ? MakeFileError("pread", path_) : absl::OkStatus();
   }));

@@ -16,11 +16,12 @@ absl::StatusOr<std::string_view> PieceScanner::ReadVerified(uint64_t offset, uin
   return bytes;
 }
 
-absl::StatusOr<bool> PieceScanner::DigestMore(uint64_t max_bytes, ChunkBuffer& buffer) {
+absl::StatusOr<bool> PieceScanner::DigestMore(uint64_t max_bytes) {
   STRIPELINE_CHECK(needs_digests_);
   const uint64_t length = std::min(max_bytes, info_.length - digester_.length());
   // An empty piece still has a header to check.
   if (length > 0 || info_.length == 0) {
+    ChunkBuffer buffer;
     RETURN_IF_ERROR(ReadVerified(digester_.length(), length, buffer).status());
   }
   return digester_.length() == info_.length;

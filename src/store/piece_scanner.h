@@ -26,7 +26,7 @@ class PieceScanner {
                                                 ChunkBuffer& buffer);
 
   // Reads up to `max_bytes` that are not digested yet. Returns whether the digests are complete.
-  absl::StatusOr<bool> DigestMore(uint64_t max_bytes, ChunkBuffer& buffer);
+  absl::StatusOr<bool> DigestMore(uint64_t max_bytes);
 
   const PieceDigester& digests() const { return digester_; }
 

@@ -49,8 +49,7 @@ class PieceStoreTest : public testing::Test {
   absl::Status Verify() const {
     PieceScanner scanner(*store_, {kCopy, kBlock, contents_.size()}, /*needs_digests=*/true);
     for (bool is_complete = false; !is_complete;) {
-      ChunkBuffer buffer;
-      ASSIGN_OR_RETURN(is_complete, scanner.DigestMore(kChunkBytes, buffer));
+      ASSIGN_OR_RETURN(is_complete, scanner.DigestMore(kChunkBytes));
     }
     EXPECT_EQ(scanner.digests().GetFingerprint(), ComputeFingerprint(contents_));
     return absl::OkStatus();
