@@ -39,6 +39,30 @@ TEST_F(DiskQueueTest, AHungJobDelaysNoOtherClassAndItsSuccessorsCanBeRefused) {
   EXPECT_TRUE(RunEmptyJob(IoClass::kArchival).ok());
 }
 
+TEST_F(DiskQueueTest, RunsTheOldestTaskFirstAndItsJobsInOrder) {
+  std::latch resumed(1);
+  queue_.Post(IoClass::kArchival, [&] { resumed.wait(); });
+  std::string order;
+  const auto run_job = [&](Duration task_time, char name) {
+    return queue_.Run({IoClass::kArchival, TimePoint() + task_time}, [&order, name] {
+      order += name;
+      return absl::OkStatus();
+    });
+  };
+  const auto resume_queue = [&]() -> Task<absl::Status> {
+    co_await Sleep(1ms);
+    resumed.count_down();
+    co_return absl::OkStatus();
+  };
+  std::vector<Task<absl::Status>> jobs;
+  jobs.push_back(run_job(2s, 'c'));
+  jobs.push_back(run_job(1s, 'a'));
+  jobs.push_back(run_job(1s, 'b'));
+  jobs.push_back(resume_queue());
+  loop_.Run(WhenAll(std::move(jobs)));
+  EXPECT_EQ(order, "abc");
+}
+
 TEST_F(DiskQueueTest, AFailedWriteIsAFaultButAnAbsentOrDamagedFileIsNot) {
   const auto open_file = [&](const std::filesystem::path& path, int flags) {
     return loop_.Run(

@@ -146,6 +146,40 @@ TEST(DiskSchedulerTest, ReportsTheWaitOfAReadAndAStall) {
   EXPECT_EQ(disk.scheduler().GetStallTime(disk.now()), 1s);
 }
 
+// Returns how long a background read waits after one that stalled and one that did not.
+Duration GetWaitAfterStall(Duration cpu_wait, Duration pause, bool has_customer_read) {
+  DiskScheduler scheduler(kFlash, 1);
+  TimePoint now = TimePoint() + 1h;
+  const DiskRequest read{.io_class = IoClass::kArchival,
+                         .operation = DiskOperation::kUncachedRead,
+                         .descriptor = 1,
+                         .bytes = 2'000'000};
+  const auto run_request = [&](DiskRequest request, Duration time) {
+    scheduler.Add(request, now);
+    scheduler.Start(request, now);
+    now += time;
+    scheduler.Finish(request, /*has_succeeded=*/true, now);
+  };
+  DiskRequest stalled = read;
+  stalled.cpu_wait = cpu_wait;
+  run_request(stalled, 200ms);
+  now += pause;
+  if (has_customer_read) {
+    run_request({.io_class = IoClass::kCustomerRead, .operation = DiskOperation::kRead}, 1ms);
+  }
+  run_request(read, 1ms);
+  DiskRequest next = read;
+  scheduler.Add(next, now);
+  return scheduler.GetStartTime(next, now) - now;
+}
+
+TEST(DiskSchedulerTest, BacksOffOnlyAfterARecentStallOfADiskThatCustomersRead) {
+  EXPECT_GT(GetWaitAfterStall(/*cpu_wait=*/0s, /*pause=*/0s, /*has_customer_read=*/true), 30ms);
+  EXPECT_EQ(GetWaitAfterStall(0s, 0s, false), 0s);
+  EXPECT_EQ(GetWaitAfterStall(199ms, 0s, true), 0s);
+  EXPECT_EQ(GetWaitAfterStall(0s, 5min, true), 0s);
+}
+
 TEST(DiskSpeedMeterTest, MeasuresUncachedReadsAndIgnoresOutliers) {
   DiskSpeedMeter meter(std::nullopt);
   for (int count = 0; count < 30; ++count) {

@@ -170,6 +170,22 @@ TEST_F(PieceStoreTest, DetectsAFlippedBitInEveryRegionAndAnyTruncation) {
   }
 }
 
+TEST_F(PieceStoreTest, ReadsRangesWhoseCellsSpanTwoRequests) {
+  contents_ = MakeRandomBytes(10 * kChunkBytes + 100, 2);
+  ASSERT_TRUE(WriteAll().value());
+  for (const CachePolicy policy : {CachePolicy::kUse, CachePolicy::kBypass}) {
+    const PieceReader reader = store_->OpenPiece({kCopy, kBlock, contents_.size()}, policy).value();
+    ChunkBuffer buffer;
+    for (size_t offset = 0; offset < contents_.size(); offset += kChunkBytes / 2) {
+      const size_t rest = contents_.size() - offset;
+      for (const size_t length : {size_t{1}, rest / 2, rest}) {
+        EXPECT_EQ(reader.ReadVerified(offset, length, buffer).value(),
+                  contents_.substr(offset, length));
+      }
+    }
+  }
+}
+
 TEST_F(PieceStoreTest, RejectsAFileOfAnotherCopy) {
   const CopyId other(5, 6);
   ASSERT_TRUE(WriteAll(other).value());
