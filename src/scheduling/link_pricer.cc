@@ -49,6 +49,8 @@ LinkPricer::LinkPricer(const Topology& topology, const LinkLedger& ledger, Batch
     if (GetLinkKind(link) == LinkKind::kDisk) continue;
     (IsUplink(link) ? uplink_budget : node_budget) += ledger.GetBudget(link);
   }
+  const double disk_cap = topology.total_cap(LinkKind::kDisk);
+  mean_disk_price_ = disk_cap > 0 ? 1 / disk_cap : 0;
   mean_price_ = 1 / std::min(uplink_budget, node_budget);
   // The solution takes links that finish before the slowest ones for free, and plans spend them on
   // moves for read speed. If such a link is busy when the window ends, that costs archived bytes.
@@ -124,7 +126,8 @@ double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
       GetBacklogBytes(link) + std::max(added_bytes, kMarginBlockCount * block_bytes_);
   const double excess = ((bytes * max_price / reference_backlog_s_) - 1);
   const double price = solution_.prices[link];
-  const double feedback = std::max(price, mean_price_) * std::exp(kBacklogGain * excess);
+  const double mean_price = GetLinkKind(link) == LinkKind::kDisk ? mean_disk_price_ : mean_price_;
+  const double feedback = std::max(price, mean_price) * std::exp(kBacklogGain * excess);
   return std::min(max_price,
                   (kFixedPriceFraction * price) + ((1 - kFixedPriceFraction) * feedback));
 }

@@ -57,6 +57,7 @@ class LinkPricer {
   LinkSet stale_links_;
   size_t open_stripe_count_ = 0;
   double mean_price_ = 0;
+  double mean_disk_price_ = 0;  // If every disk were a bottleneck.
   double peak_weight_ = 1;
   double reference_backlog_s_ = 0;
   double longest_backlog_s_ = 0;

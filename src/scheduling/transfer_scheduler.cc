@@ -16,6 +16,9 @@ namespace {
 constexpr double kTransfersPerLink = 3;
 // A plan needs the disks of at least 14 nodes at once, which only small parts allow.
 constexpr double kTransfersPerDisk = 8;
+// A late transfer waits for one of its disks, so it keeps only this part of its rate on each. The
+// disks' own queues enforce the share.
+constexpr float kLateDiskFraction = 0.25;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
 constexpr double kMaxAllowanceFraction = 0.04;
 // A shorter transfer would lose too large a part of its grant to its start and end.
@@ -96,10 +99,12 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
   double speed = 1 / ToSeconds(kMinTargetDuration);
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
-    const double part_count =
-        GetLinkKind(entry.link) == LinkKind::kDisk ? kTransfersPerDisk : kTransfersPerLink;
+    if (GetLinkKind(entry.link) == LinkKind::kDisk) {
+      speed = std::min(speed, budget / kTransfersPerDisk / entry.wire_bytes);
+      continue;
+    }
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
-                                             budget / part_count, budget);
+                                             budget / kTransfersPerLink, budget);
     speed = std::min(speed, (charge - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(speed, 0.0) / concurrency_factor_;
@@ -127,6 +132,9 @@ void TransferScheduler::BeginRound(TimePoint now) {
   const double lead_s = ToSeconds(interval + kDispatchTime);
   for (const auto& [id, entry] : entries_) {
     const double fraction = entry->remaining_fraction;
+    for (LinkDemand& disk : std::span(entry->transfer.demand).last(entry->transfer.disk_count)) {
+      if (fraction < 0) disk.paced_bytes = kLateDiskFraction * disk.wire_bytes;
+    }
     entry->is_ending = fraction < entry->speed() * lead_s && fraction > -kOverdueFraction &&
                        entry->speed() > 0 && !HasOverloadedLink(*entry);
     for (const LinkDemand& demand : entry->transfer.demand) {

@@ -105,5 +105,21 @@ TEST_F(TransferSchedulerTest, TransfersShareTheTimeOfADisk) {
   }
 }
 
+TEST_F(TransferSchedulerTest, ALateTransferReleasesMostOfItsDisks) {
+  Transfer transfer = MakeCopy(0, 2);
+  transfer.demand.push_back({.link = GetDiskLink(0), .wire_bytes = kGiB, .paced_bytes = kGiB});
+  transfer.disk_count = 1;
+  scheduler_.Add(std::move(transfer));
+  const auto get_reserved_rate = [&] {
+    return scheduler_.ledger().GetBudget(GetDiskLink(0)) -
+           scheduler_.GetUnreservedRate(GetDiskLink(0));
+  };
+  RunRound();
+  const double initial_rate = get_reserved_rate();
+  now_ += 1h;
+  scheduler_.BeginRound(now_);
+  EXPECT_NEAR(get_reserved_rate() / initial_rate, 0.25, 0.01);
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -24,8 +24,9 @@ inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity()
 inline constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
 inline constexpr double kDefaultLinkShare = 0.3;
 inline constexpr double kDefaultDiskShare = 0.5;
-// Background work transfers for this many access times before it turns to another file.
-inline constexpr int kAccessTimesPerRun = 8;
+// Background work transfers for this many access times before a customer or another file takes
+// the disk. See journal/planning-with-disks.md.
+inline constexpr int kAccessTimesPerRun = 3;
 
 // A link is one direction of a node link or rack uplink, or all disks of a node. "Out" is the
 // direction away from the node or rack.
