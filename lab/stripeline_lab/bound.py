@@ -59,7 +59,7 @@ def compute_locality_bound(blocks: Iterable[PlacedBlock], caps: Mapping[str, flo
     )
 
 
-def compute_dictated_bound(
+def compute_fixed_stripe_bound(
     stripes: Iterable[Sequence[PlacedBlock]],
     caps: Mapping[str, float],
 ) -> float:

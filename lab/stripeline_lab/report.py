@@ -11,7 +11,12 @@ from typing import Any
 import numpy as np
 
 from .admin import Stripe
-from .bound import PlacedBlock, compute_dictated_bound, compute_locality_bound, compute_rack_caps
+from .bound import (
+    PlacedBlock,
+    compute_fixed_stripe_bound,
+    compute_locality_bound,
+    compute_rack_caps,
+)
 from .checks import Violation
 from .checks.cap import ShareChange, check_cap, sum_windows
 from .checks.coverage import Coverage
@@ -198,7 +203,7 @@ def _compute_bound(run: Observations, stripes: Sequence[ResolvedStripe]) -> floa
         [run.loaded_blocks[block] for block in blocks if block in run.loaded_blocks]
         for blocks in (_list_data_blocks(run, stripe) for stripe in stripes)
     ]
-    return compute_dictated_bound(filter(None, members), caps)
+    return compute_fixed_stripe_bound(filter(None, members), caps)
 
 
 def _compute_resource_bound(run: Observations) -> float | None:

@@ -71,7 +71,12 @@ absl::Status WritePlacement(const Scenario& scenario, const std::string& path) {
 }
 
 absl::StatusOr<Scenario> LoadInput(const SimulateOptions& options) {
-  if (options.batch_size.empty()) return LoadScenario(options.scenario_path);
+  if (options.batch_size.empty()) {
+    if (!LoadTopologyScenario(options.scenario_path, 1).ok())
+      return LoadScenario(options.scenario_path);
+    return absl::InvalidArgumentError(
+        absl::StrCat("a topology file needs --batch-size: path=", options.scenario_path));
+  }
   ASSIGN_OR_RETURN(const uint64_t batch_bytes, ParseByteSize(options.batch_size));
   if (batch_bytes == 0) return absl::InvalidArgumentError("--batch-size must be above zero");
   return LoadTopologyScenario(options.scenario_path, batch_bytes);

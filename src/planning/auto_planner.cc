@@ -70,13 +70,13 @@ const EncoderCandidate* FindSecondCore(const StripeProblem& problem,
 }
 
 Route BuildTwoCoreRoute(const StripeProblem& problem, const EncoderCandidate* sender,
-                        const EncoderCandidate* keeper) {
-  if (sender->can_store_parity && keeper->encoder->exit_price < sender->encoder->exit_price) {
-    std::swap(sender, keeper);
+                        const EncoderCandidate* second_core) {
+  if (sender->can_store_parity && second_core->encoder->exit_price < sender->encoder->exit_price) {
+    std::swap(sender, second_core);
   }
   Route route;
   route.AddChain(problem, MakeRackRequest(problem, *sender->encoder, kAllRows & ~kSecondCoreRow));
-  route.AddChain(problem, MakeRackRequest(problem, *keeper->encoder, kSecondCoreRow));
+  route.AddChain(problem, MakeRackRequest(problem, *second_core->encoder, kSecondCoreRow));
   return route;
 }
 

@@ -95,7 +95,7 @@ class SourceEstimator {
   // Returns the rack with the largest product of replica count and uplink rate.
   RackId ChooseSourceRack(const StripeBlocks& members) const {
     absl::InlinedVector<RackId, kStripeBlockCount * kReplicaCount> racks;
-    RackId richest = 0;
+    RackId best_rack = 0;
     double max_score = 0;
     for (const Block& block : members) {
       for (const NodeId holder : block.holders) {
@@ -104,11 +104,11 @@ class SourceEstimator {
         const double score = static_cast<double>(std::ranges::count(racks, rack)) * GetRate(rack);
         if (score > max_score) {
           max_score = score;
-          richest = rack;
+          best_rack = rack;
         }
       }
     }
-    return richest;
+    return best_rack;
   }
 
   const Topology& topology_;

@@ -75,6 +75,43 @@ TEST(ScenarioTest, NamesTheLineAndCauseOfBadInput) {
   EXPECT_THAT(get_error("factor", "factr"), HasSubstr("factr"));
 }
 
+Scenario MakeDiskScenario(const std::string& suffix = "") {
+  const std::string text = absl::StrReplaceAll(
+      kScenario,
+      {{"nodes_per_rack = 5",
+        "nodes_per_rack = 5\ndisks_per_node = 2\ndisk_access_ms = 8\ndisk_mbyte_s = 0.1"},
+       {"3000MiB", "1000MiB"}});
+  return ParseScenario(text + suffix, "test.toml").value();
+}
+
+TEST(SimulationTest, SlowDisksSetTheTime) {
+  const json report = Simulate(MakeDiskScenario());
+  EXPECT_NEAR(report["disk_bound_s"], 1.4 * 1000 * kMiB / (65 * 2 * 0.5 * 1e5), 0.01);
+  EXPECT_GT(report["elapsed_s"], report["disk_bound_s"]);
+  EXPECT_LT(report["elapsed_s"], 2.3 * report["disk_bound_s"].get<double>());
+  EXPECT_THAT(report["bottleneck_links"][0], HasSubstr(".disk"));
+}
+
+TEST(SimulationTest, ArchivesEverythingDespiteDiskFaults) {
+  for (const char* kind :
+       {"'disk-fail'", "'disk-hang'\nduration_s=50", "'disk-slow'\nfactor=0.1"}) {
+    const json report = Simulate(
+        MakeDiskScenario(absl::StrCat("[[faults]]\nat_s=9\ntarget='disk:busiest'\nkind=", kind)));
+    EXPECT_EQ(report["faults_fired"].size(), 1) << kind;
+    EXPECT_EQ(report["archived_bytes"], report["cold_bytes"]) << kind;
+    EXPECT_TRUE(report["promise_violations"].empty()) << kind;
+  }
+}
+
+TEST(SimulationTest, PacksSmallObjectsAsTheGatewayDoes) {
+  const std::string text = absl::StrReplaceAll(
+      kScenario, {{"block_sizes = [[\"1MiB\"", "object_sizes = [[\"4KiB..64KiB\""}});
+  const Workload workload = GenerateWorkload(ParseScenario(text, "test.toml").value()).value();
+  // Only the first 128 MiB are in smaller blocks.
+  EXPECT_GT(std::ranges::count(workload.cold_blocks, kMiB, &Block::length), 2800);
+  EXPECT_GT(workload.cold_blocks.size(), 3000);
+}
+
 TEST(SimulationTest, RejectsAFaultOnAnUnknownNode) {
   const Scenario scenario = MakeScenario("[[faults]]\nat_s=1\nkind='kill'\ntarget='node:r99n0'");
   EXPECT_THAT(SimulateScenario(scenario, Strategy::kAuto).status().ToString(), HasSubstr("r99n0"));

@@ -2,18 +2,22 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include "base/wire_cost.h"
 #include "placement/placement.h"
 #include "placement/random.h"
+#include "protocol/packing/block_sizes.h"
 #include "sim/flow_model.h"
 
 namespace stripeline {
 namespace {
 
 constexpr size_t kBlockLengthSampleSize = 1000;
+// Bounds the time of sampling tiny objects.
+constexpr uint64_t kMaxSampledObjectsPerBlock = 4096;
 constexpr double kMinDiskUsedFraction = 1e-3;
 
 // Returns the kind of each rack, in file order.
@@ -106,21 +110,24 @@ uint64_t DrawSize(const std::vector<SizeRange>& ranges, SeededRandom& random) {
 }
 
 // Returns the lengths of the blocks that a sample of the objects gives, each as often as it occurs.
-// An object of at least the packed size has blocks of its own; the rest fills packed blocks.
+// As in the gateway, the block sizes depend on how much was stored before the object.
 std::vector<uint32_t> SampleBlockLengths(const ScenarioData& data, SeededRandom& random) {
-  const uint64_t packed_bytes = data.max_block_bytes;
   std::vector<uint32_t> lengths;
-  uint64_t small_bytes = 0;
+  std::map<uint64_t, uint64_t> open_bytes;  // By the size of the packed block.
   while (lengths.size() < kBlockLengthSampleSize) {
-    for (uint64_t bytes = DrawSize(data.object_sizes, random); bytes > 0;) {
-      const uint64_t length = std::min(bytes, data.max_block_bytes);
-      bytes -= length;
-      if (length >= packed_bytes) {
-        lengths.push_back(length);
-      } else if (small_bytes += length; small_bytes >= packed_bytes) {
-        small_bytes -= packed_bytes;
-        lengths.push_back(packed_bytes);
-      }
+    const auto stored_bytes =
+        static_cast<uint64_t>(random.DrawFraction() * static_cast<double>(data.cold_bytes));
+    const BlockSizes sizes = ChooseBlockSizes(stored_bytes, data.max_block_bytes, true);
+    const uint64_t object_bytes = DrawSize(data.object_sizes, random);
+    lengths.insert(lengths.end(), object_bytes / sizes.dedicated_bytes, sizes.dedicated_bytes);
+    const uint64_t remainder = object_bytes % sizes.dedicated_bytes;
+    uint64_t& bytes = open_bytes[sizes.packed_bytes];
+    if (remainder >= sizes.packing_threshold_bytes) {
+      lengths.push_back(remainder);
+    } else if (bytes += std::max(remainder, sizes.packed_bytes / kMaxSampledObjectsPerBlock);
+               bytes >= sizes.packed_bytes) {
+      bytes -= sizes.packed_bytes;
+      lengths.push_back(sizes.packed_bytes);
     }
   }
   return lengths;

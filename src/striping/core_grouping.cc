@@ -73,7 +73,7 @@ class PartnerAssignment {
   };
 
   // The ungrouped blocks of one partner.
-  struct Supply {
+  struct UngroupedBlocks {
     std::vector<BlockIndex> required;  // Those without a later chance come first.
     std::vector<BlockIndex> optional;
     std::vector<BlockIndex> fillers;  // Their other partner is faster, so it is the better one.
@@ -93,51 +93,51 @@ class PartnerAssignment {
     return partners;
   }
 
-  Supply ClassifyBlocks(const CoreRacks& cores) const {
-    Supply supply;
+  UngroupedBlocks ClassifyBlocks(const CoreRacks& cores) const {
+    UngroupedBlocks ungrouped;
     std::vector<BlockIndex> half_share;
     for (const auto& [index, other_partner] : partner_blocks_[cores.partner]) {
       if (is_grouped_[index]) continue;
       const bool is_groupable_later = !is_finished_[other_partner];
       if (is_groupable_later && IsSlowerForReads(input_, cores.partner, other_partner)) {
-        supply.fillers.push_back(index);
-      } else if (is_groupable_later && half_share.size() > supply.optional.size()) {
-        supply.optional.push_back(index);
+        ungrouped.fillers.push_back(index);
+      } else if (is_groupable_later && half_share.size() > ungrouped.optional.size()) {
+        ungrouped.optional.push_back(index);
       } else {
-        (is_groupable_later ? half_share : supply.required).push_back(index);
-        if (IsCoreBound(input_, cores, other_partner)) ++supply.core_bound_count;
+        (is_groupable_later ? half_share : ungrouped.required).push_back(index);
+        if (IsCoreBound(input_, cores, other_partner)) ++ungrouped.core_bound_count;
       }
     }
-    AppendBlocks(half_share, supply.required);
-    return supply;
+    AppendBlocks(half_share, ungrouped.required);
+    return ungrouped;
   }
 
-  std::vector<StripeGroup> FormStripes(const CoreRacks& cores, Supply supply) const {
+  std::vector<StripeGroup> FormStripes(const CoreRacks& cores, UngroupedBlocks ungrouped) const {
     const size_t slot_count = CountCoreSlots(input_, cores);
-    const size_t required_count = supply.required.size();
-    const size_t filler_count = supply.fillers.size();
+    const size_t required_count = ungrouped.required.size();
+    const size_t filler_count = ungrouped.fillers.size();
     // Enough stripes to keep every core-bound block in a core rack, if the fillers suffice.
     const size_t desired_count =
         std::max(DivideRoundingUp(required_count, kStripeBlockCount),
-                 std::min(DivideRoundingUp(supply.core_bound_count, slot_count),
+                 std::min(DivideRoundingUp(ungrouped.core_bound_count, slot_count),
                           DivideRoundingUp(required_count + filler_count, kStripeBlockCount)));
     const size_t stripe_count =
         std::min(desired_count,
-                 (required_count + filler_count + supply.optional.size()) / kStripeBlockCount);
+                 (required_count + filler_count + ungrouped.optional.size()) / kStripeBlockCount);
     const size_t block_count = stripe_count * kStripeBlockCount;
 
-    std::vector<BlockIndex>& chosen = supply.required;
+    std::vector<BlockIndex>& chosen = ungrouped.required;
     if (!IsSlowerForReads(input_, cores.partner, cores.source)) {
-      AppendBlocks(supply.fillers, chosen);
-      AppendBlocks(supply.optional, chosen);
+      AppendBlocks(ungrouped.fillers, chosen);
+      AppendBlocks(ungrouped.optional, chosen);
       return FormRoundRobinStripes(input_, cores, std::span(chosen).first(block_count));
     }
     // Optional blocks take the free slots, which spares a later slow partner some stripes.
-    AppendBlocks(supply.optional, chosen);
+    AppendBlocks(ungrouped.optional, chosen);
     const size_t chosen_count = std::max({required_count, stripe_count * slot_count,
                                           block_count - std::min(block_count, filler_count)});
     chosen.resize(std::min({chosen_count, chosen.size(), block_count}));
-    return FormColocatedStripes(input_, cores, stripe_count, chosen, supply.fillers);
+    return FormColocatedStripes(input_, cores, stripe_count, chosen, ungrouped.fillers);
   }
 
   const LocalityInput& input_;

@@ -20,7 +20,7 @@ CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, Bloc
   for (const NodeId holder : input.block(index).holders) {
     if (!IsLiveHolder(topology, holder)) continue;
     const RackId rack = topology.rack_of(holder);
-    if (rack == cores.GetGatherRack()) block.gather_node = holder;
+    if (rack == cores.GetColocationRack()) block.colocation_node = holder;
     NodeId& fastest = cores.Contains(rack) ? fastest_core_node : fastest_outside_node;
     if (fastest == kNoNode || input.read_rate(rack) > input.read_rate(topology.rack_of(fastest))) {
       fastest = holder;

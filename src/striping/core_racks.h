@@ -14,7 +14,7 @@ struct CoreRacks {
 
   bool Contains(RackId rack) const { return rack == source || rack == partner; }
   // Returns the rack in which FormColocatedStripes() shortens the chain.
-  RackId GetGatherRack() const { return partner != kNoRack ? partner : source; }
+  RackId GetColocationRack() const { return partner != kNoRack ? partner : source; }
 };
 
 // A block with replicas in some core racks.
@@ -23,7 +23,7 @@ struct CoreBlock {
   bool is_core_bound = false;
   NodeId kept_node = kNoNode;  // The replica that is likely to be kept.
   RackId kept_rack = kNoRack;
-  NodeId gather_node = kNoNode;  // A replica in CoreRacks::GetGatherRack().
+  NodeId colocation_node = kNoNode;  // A replica in CoreRacks::GetColocationRack().
 };
 
 CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, BlockIndex index);

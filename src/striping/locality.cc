@@ -24,7 +24,7 @@ constexpr size_t kMaxPullScanCount = 4096;
 constexpr size_t kMinBlocksPerPartner = 8;
 // A sparse rack leaves a block to a rack that is this many times faster. Its uplink does better to
 // send the parities of stripes in which it is the second core.
-constexpr double kMinYieldRateRatio = 4;
+constexpr double kMinFasterSourceRatio = 4;
 // A source rack sees only a third of the blocks that it shares with a partner. If that leaves more
 // than this fraction of the stripes without one, their blocks are offered to all their racks.
 constexpr double kMaxOneCoreFraction = 0.05;
@@ -105,11 +105,11 @@ class SourceAssignment {
     }
   }
 
-  bool ShouldYield(RackId rack, const BlockRacks& racks) const {
+  bool HasFasterSource(RackId rack, const BlockRacks& racks) const {
     return is_sparse_[rack] && std::ranges::any_of(racks, [&](RackId other) {
              return !is_sparse_[other] && !is_closed_[other] &&
                     input_.AllowsTwoCores(racks, other) &&
-                    input_.source_rate(other) >= kMinYieldRateRatio * input_.source_rate(rack);
+                    input_.source_rate(other) >= kMinFasterSourceRatio * input_.source_rate(rack);
            });
   }
 
@@ -118,7 +118,7 @@ class SourceAssignment {
     RackId best_rack = kNoRack;
     double best_time = kUnlimitedRate;
     for (const RackId rack : racks) {
-      if (is_closed_[rack] || ShouldYield(rack, racks)) continue;
+      if (is_closed_[rack] || HasFasterSource(rack, racks)) continue;
       if (const double time = GetTime(rack, GetLoad(index, racks, rack)); time < best_time) {
         best_time = time;
         best_rack = rack;

@@ -15,25 +15,26 @@ constexpr size_t kLookaheadCount = 16;
 
 using Members = absl::InlinedVector<CoreBlock, kStripeBlockCount>;
 
-// Blocks that are not yet in a stripe, by their node in the gather rack.
+// Blocks that are not yet in a stripe, by their node in the colocation rack.
 class NodePool {
  public:
   NodePool(const LocalityInput& input, const CoreRacks& cores, std::span<const BlockIndex> indexes)
       : size_(indexes.size()), max_pieces_per_rack_(input.options().max_pieces_per_rack) {
     for (const BlockIndex index : indexes) {
       const CoreBlock block = DescribeBlock(input, cores, index);
-      node_blocks_[block.gather_node].push_back(block);
+      node_blocks_[block.colocation_node].push_back(block);
     }
   }
 
   size_t size() const { return size_; }
 
   // Moves one block to `members`. Prefers one that can be kept beside the members, then one on a
-  // member's gather node, then one on the node with the most blocks. The pool must not be empty.
+  // member's colocation node, then one on the node with the most blocks. The pool must not be
+  // empty.
   void MoveBlockTo(Members& members) {
     --size_;
     for (const CoreBlock& member : Members(members)) {
-      const auto entry = node_blocks_.find(member.gather_node);
+      const auto entry = node_blocks_.find(member.colocation_node);
       if (entry != node_blocks_.end() && MoveUnconflictedBlock(entry->second, members)) return;
     }
     std::vector<std::vector<CoreBlock>*> lists;

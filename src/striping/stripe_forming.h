@@ -17,8 +17,8 @@ namespace stripeline {
 std::vector<StripeGroup> FormRoundRobinStripes(const LocalityInput& input, const CoreRacks& cores,
                                                std::span<const BlockIndex> indexes);
 
-// Forms `stripe_count` stripes that each lie on few nodes of the gather rack, which spares its node
-// links. Spreads all of `required` evenly over the stripes, and completes them with some of
+// Forms `stripe_count` stripes that each lie on few nodes of the colocation rack, which spares its
+// node links. Spreads all of `required` evenly over the stripes, and completes them with some of
 // `fillers`, of which there must be enough.
 std::vector<StripeGroup> FormColocatedStripes(const LocalityInput& input, const CoreRacks& cores,
                                               size_t stripe_count,

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from stripeline_lab.bound import PlacedBlock, compute_dictated_bound, compute_locality_bound
+from stripeline_lab.bound import PlacedBlock, compute_fixed_stripe_bound, compute_locality_bound
 from stripeline_lab.commands.generate_command import generate_scenario
 from stripeline_lab.dataset import create_dataset, decode_tag, generate_content, identify_content
 from stripeline_lab.errors import LabError
@@ -126,10 +126,10 @@ def test_locality_bound_is_set_by_blocks_that_exist_only_in_slow_racks() -> None
     assert compute_locality_bound([shared, spread], CAPS) == pytest.approx((0.3 + 0.2) * 1000 / 102)
 
 
-def test_dictated_bound_counts_missing_bytes_and_three_parities() -> None:
+def test_fixed_stripe_bound_counts_missing_bytes_and_three_parities() -> None:
     members = [
         PlacedBlock(100, ("slow1", "fast")),
         PlacedBlock(300, ("slow2", "fast")),
         PlacedBlock(50, ("slow2",)),
     ]
-    assert compute_dictated_bound([members], CAPS) == pytest.approx((50 + 3 * 300) / 102)
+    assert compute_fixed_stripe_bound([members], CAPS) == pytest.approx((50 + 3 * 300) / 102)
