@@ -49,3 +49,21 @@ baseline's first run again waited for host CPUs.
 The comparison strategies were first run on three cores each, five at a time. Their read p99 was 15 s and one run had 255
 timeouts, so those runs measured the machine and were dropped. On four cores `archpipe` took 194 and 209 s on fixed-stripes,
 and on eight 152 s; only the last is published. That is why the modelled ratios are called the fairer ones.
+
+## a0108ad against 683996b
+
+Alternating runs on an otherwise idle 32-core machine, the three scenarios side by side, seeds 7301 to 7303. Both binaries ran in
+the lab of a0108ad; 683996b with `--omit pack_objects,disk_share,disk_access_ms,disk_mbyte_s,link_aware`. No run had a violation,
+a failed read or a wrong read.
+
+| Scenario | Commit | Time, s | / uplink bound | Read p99 before, ms | During | After |
+|---|---|---|---|---|---|---|
+| lab-three-rack | 683996b | 65.8, 65.6, 65.4 | 1.18, 1.17, 1.17 | 15.9, 16.5, 15.0 | 18.2, 18.0, 18.2 | 16.9, 17.5, 16.7 |
+| | a0108ad | 67.7, 66.7, 67.8 | 1.21, 1.19, 1.21 | 17.3, 16.0, 16.5 | 19.3, 18.6, 29.3 | 15.6, 17.7, 17.3 |
+| lab-two-rack | 683996b | 67.1, 71.5, 66.7 | 1.27, 1.28, 1.26 | 22.4, 19.2, 21.5 | 24.2, 20.7, 25.0 | 20.8, 19.0, 25.8 |
+| | a0108ad | 54.9, 63.5, 61.7 | 1.04, 1.14, 1.17 | 22.0, 18.4, 22.3 | 28.2, 21.9, 37.7 | 23.7, 20.3, 32.4 |
+| lab-hard-disks | 683996b | 100.4, 116.3, 111.6 | 1.80, 2.08, 2.00 | 93.9, 92.0, 88.7 | 342, 365, 382 | 91.3, 87.5, 90.4 |
+| | a0108ad | 77.6, 77.4, 77.8 | 1.39, 1.39, 1.39 | 29.0, 28.5, 29.6 | 34.6, 34.6, 59.2 | 31.0, 32.1, 31.0 |
+
+Three-rack lost 3%, and the ranges do not overlap. The third run of a0108ad waited 171 s for host CPUs, against 3 to 15 s for the
+others, which may have raised its p99.

@@ -3,44 +3,68 @@
 ## Problem
 
 With two-rack placement, the blocks that exist only in slow racks set the finish time: 0.3 slow-uplink
-transfers per block, 8.27 h for model-one-uplink-two-rack at a 30% share. The slow downlinks are idle.
+transfers per block, a bound of 8.27 h for model-one-uplink-two-rack, which took 9.35 h. The slow downlinks were idle.
 
-## The idea
+## Options
 
-Take eight blocks in slow rack A, six of them also in slow rack B, and two from a fast rack. A sends two
-rows of its eight blocks to a fast node, which completes two parities and sends A the row that it lacks.
-The two rows also determine what B needs from A's other two blocks, up to a combination of the six that B
-holds and can cancel. So A and B each keep a parity, and eight blocks cost two slow transfers: 0.25.
+| Design | Slow transfers per block | State |
+|---|---|---|
+| Three parities leave the source rack | 0.30 | 559ebe8 |
+| Eight blocks in slow rack A, six of them also in B, and two from a fast rack. A sends two rows; A and B each get one back. | 0.25 | `benchmarks/recombination_benchmark.cc` at 559ebe8: 6.89 h, payload only |
+| **Ten blocks in A, four also in B and four in C. A sends two rows; B and C each get one.** | 0.20 | The product: 5.8 h, payload only |
 
-Eight is the limit. Two rows cancel only two unknown blocks, and A and B can keep only three each.
+**Wrong guess.** The first design's entry said that eight blocks were the limit, because two rows cancel only two
+unknown blocks. That assumed that A sends parity rows. It may send anything: B's row is free on B's blocks, and C's on
+C's. So the three outgoing rows can be made linearly dependent on every block that one of the three racks holds, and the
+dependency's own weights cover two more. The new stripe also needs no traffic back to A.
 
-## Result
+## Results
 
-`recombination_benchmark` checks the algebra with the product's Cauchy matrix on 10,000 random inputs,
-then forms such stripes from a scenario's real blocks. It is a payload-only model with every uplink at
-its cap; it does not run the scheduler, and ignores node links and conflicts between kept replicas.
+"Without" is 559ebe8, the commit before the change. Model, `stripeline simulate --seed`:
 
-| Scenario | Uplink bound | Slow uplinks with recombination | Fast uplinks | Gain |
+| Scenario | Seeds | Uplink bound | Without | With |
 |---|---|---|---|---|
-| model-one-uplink-two-rack | 8.27 h | 6.89 h | 5.56 h | 16.6% |
-| model-four-uplinks-two-rack | 2.07 h | 1.72 h | 1.39 h | 16.6% |
-| lab-two-rack | 53.6 s | 48.9 s | 42.9 s | 8.8% |
+| model-one-uplink-two-rack | 7101 to 7103 | 8.28 h | | 6.55, 6.54, 6.58 h |
+| A tenth of it | 1 | 2,990 s | 3,328 s | 2,356 s |
+| model-four-uplinks-two-rack | 7101 | 2.07 h | | 2.02 h |
+| lab-two-rack | 1 to 3 | 53.6, 54.5, 53.3 s | 71.0, 71.6, 71.0 s | 64.0, 63.1, 65.0 s |
 
-The lab gains half as much because 511 blocks on four racks leave remainders. The fast-uplink column has
-no transfers for read speed. With those, at 3.42 crossings, the fast uplinks need about 49 s in the lab
-and 6.3 h at full size.
+Lab, `stripeline-lab run`, alternating, on a busy machine (load 40 to 98 on 32 cores). No run had a violation or a wrong read.
 
-## Decision
+| lab-recombination, seed | Uplink bound | Without | With | Recombined stripes |
+|---|---|---|---|---|
+| 7201 | 92.9 s | 115.3 s | 87.5 s | 258 |
+| 7202 | 95.4 s | 116.6 s | 94.4 s | 251 |
 
-Not in the product.
+On an idle machine lab-two-rack took 54.9, 63.5 and 61.7 s against 67.1, 71.5 and 66.7 s for 683996b ([baseline](baseline.md)).
+It stays above its bound: each slow rack has only 13 stripes, each needs three slow links at once, and the fast
+uplinks alone take 51 s in the model.
 
-- It changes no verdict. The one-uplink night still misses six hours, and the four-uplink night meets it
-  either way. It lowers the share that six hours need on the slow uplinks from 41% to 34%, before
-  protocol overhead.
-- It needs a hop that mixes rows, one that folds with other coefficients than the parity's, and traffic
-  that returns to its rack. Plans would need their own coefficients and the validator matrix algebra
-  ([plan format](plan-format.md)), in the path that precedes deleting replicas.
-- Three-rack placement, the default, gains nothing.
+Sixty generated two-rack clusters, with 2 to 10 slow racks and 50 to 1,600 stripes, took 0.94 of their former time
+in the geometric mean, from 0.56 to 1.17. The three that lost over 10% have about 50 stripes.
 
-It is worth building if a two-rack cluster misses its window by less than a sixth and its slow uplinks
-cannot get a higher share.
+## What it costs
+
+- The fast uplinks lose their slack, so plans spend fewer transfers on read speed: 3.07 crossings per stripe against 3.35 on
+  lab-two-rack. Its read p99 during the job was 1.28 and 1.19 times the value before, against 1.08 twice for 683996b.
+  That comparison includes all other changes since 683996b.
+- Eight blocks are folded twice, and node links carry 16 blocks. Where those total four or five times the uplink, jobs took
+  4 to 14% longer, so such racks are no longer sources.
+- A stripe depends on four racks while it runs.
+
+## Grouping
+
+Stripes are formed before the prices exist, from the same sets of slowest racks as the uplink bound. Regrouping after a first
+solution would use real prices, but would group twice, and an ordinary plan runs a 4 + 4 + 2 stripe at its usual three crossings.
+So the prices decide only whether each stripe is recombined.
+
+Two or three slow racks have too few slots for ten blocks beside the parities. Their stripes add blocks that the source
+shares with a fast rack. `RecombinedBatchTest` solves these cases; [planning](../docs/planning.md#recombination) has the loads,
+which are within 2% of 2/6, 2/9, 2/4 and 2/8 for the small counts.
+
+Under the scheduler of 683996b only two thirds of the stripes were recombined, and the tenth of the night took 2,779 s.
+
+## Not built
+
+With two core racks, one row would do in place of two if the other two parity racks held nine of the blocks. That helps only
+if blocks on three slow racks set the time.
