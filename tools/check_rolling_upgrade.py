@@ -32,7 +32,7 @@ def create_cluster(directory: Path) -> Cluster:
         name = "gateway1"
         host = "{cluster.host}"
         port = 6996"""
-    cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings)
+    cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings, pack_objects=True)
     return cluster
 
 
@@ -93,7 +93,8 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     print(cluster.run("status").stdout + cluster.run("fsck").stdout)
     operation_count = sum(len(history.operations[key]) for key in KEYS)
     print(f"operation_count={operation_count} failed_requests={history.failed_requests}")
-    assert history.list_violations() == [] and history.failed_requests == []
+    assert not (violations := history.list_violations()), violations
+    assert not history.failed_requests, history.failed_requests
     assert cluster.list_crashes() == []
 
 
