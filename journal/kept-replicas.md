@@ -50,3 +50,21 @@ two blocks on one node (0.03 per stripe on lab-three-rack).
 
 Costs are integers so that the shortest-path search cannot cycle on rounding. A test compares it with
 exhaustive search on 3,000 random instances.
+
+## Every parity in the matching
+
+lab-few-racks took 528 s in the model, on a bound of 19. Its five fast racks have ten slots for 14 pieces. The kept
+replicas took them for read speed, and the three remote parities, placed afterwards, crossed the slow uplinks. I
+expected to need other stripes. The placement alone was nearly the whole gap.
+
+Remote parities and moves now have one option for each of the cheapest racks, and a rack takes at most one parity.
+
+| Solved time | Before | After |
+|---|---|---|
+| lab-few-racks | 500 s | 32.8 s |
+| Generated clusters 9 and 37, over the resource bound | 13.6, 14.1 | 2.6, 5.4 |
+| lab-three-rack | 57.0 s | 56.6 s |
+| CPU time of a plan on lab-three-rack, busy machine | 11 µs | 12 to 15 µs |
+
+The price is that 3.7 blocks of a lab-few-racks stripe stay on a slower rack, in place of 1.4. In the lab, with the
+[refinement](stripe-building.md#rack-slots), the job took 33 s on seed 11, and read p99 went from 11 ms to 17 ms.

@@ -150,3 +150,49 @@ their racks. Figures are from `planner_benchmark` on the lab-three-rack cluster.
 
 Seven generated scenarios changed by between 2% more and 5% less. The pass runs only if over 5% of the
 stripes lack a second core, so lab-three-rack and the whole nights are unchanged.
+
+## Rack slots
+
+`stripeline-lab survey --count 40 --max-racks 40` gave a median of 1.65 times the resource bound and a worst case of
+16.9. The solved times had a median of 1.16 and a worst of 14.1, so the planner caused the worst cases and little of the
+median. The worst had few racks or a low rack limit, which the grouping ignored. Solved time over the bound, with each
+row added to the one above:
+
+| Change | 37 | 9 | 29 | 19 | 26 | lab-few-racks |
+|---|---|---|---|---|---|---|
+| None | 14.1 | 13.6 | 2.57 | 1.41 | 1.62 | 500 s |
+| [Parities in the matching](kept-replicas.md#every-parity-in-the-matching) | 5.40 | 2.58 | 2.56 | 1.41 | 1.51 | 32.8 s |
+| Fillers for racks that are short of slots; other cores for a plan whose placement costs too much | 4.41 | 2.58 | 2.57 | | 1.51 | |
+| **Local search** | **2.88** | **2.07** | **2.12** | 1.20 (first version) | **1.33** | 23.8 s (first version) |
+
+Fillers alone moved the geometric mean of all 40 from 1.302 to 1.291. They exist because the search cannot add a stripe
+to a slow rack: the first three exchanges towards one gain nothing. Recombination landed between the last two rows.
+
+The search cannot call the planner, which takes 15 to 40 µs. It uses an estimator that knows racks and uplinks only.
+Geometric means of the 33 `locality` clusters:
+
+| Acceptance of an exchange | Mean | Remark |
+|---|---|---|
+| No search | 1.344 | |
+| Lower cost at the current prices | 1.298 | Overshoots on slow uplinks: cluster 11's predicted time rose from 122 to 157 s |
+| Lower convex objective | 1.316 | Stable, but accepts too few exchanges |
+| **Both, with a tolerance of half a crossing** | **1.287** | With recombination; 1.283 without the tolerance's limit, where 29 is at 2.50 against 2.20 |
+
+Price exponents from 8 to 24, accepting equal or slightly worse exchanges, and more sweeps each changed the mean by
+under 0.5%. Whether a copyset cluster gains is chance: cluster 7 ended between 1.16 and 1.43, depending on whether the
+first two sweeps saved enough to go on.
+
+Modelled times, with the new scheduler, recombination and disks that count more accesses:
+
+| Survey | Before: median, worst | After |
+|---|---|---|
+| Seeds 1 to 40, up to 40 racks, used for tuning | 1.65, 16.9 | 1.64, 5.2 |
+| Seeds 101 to 140, the default rack limit, not seen before | 1.91, 5.4 | 1.78, 6.0 |
+
+What is left:
+
+- The worst cases all mix block sizes and have uplinks of 2 to 6 Mbit/s. In clusters 11 and 107, without customers or
+  faults, no uplink is busy for more than 62% of the run, and the run takes over twice the solved time.
+- Customers and faults: cluster 29 takes 187 s without them and 358 s with them. The bound lets archival use all that
+  customers leave of a link, while the product keeps 20% free.
+- The bound assumes second core racks that sparse batches and copysets rarely offer.

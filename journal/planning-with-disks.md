@@ -1,0 +1,56 @@
+# Planning with disks
+
+## Problem
+
+A stripe with two core racks reads each block twice and the kept replica a third time. On lab-disk-bound that needs 2.7
+times `disk_bound_s` before any seek. The goal is 2.3.
+
+## Design
+
+A node's disks are one resource, priced like a link. One resource per disk would triple the links of a six-disk cluster,
+and the node, not the planner, chooses the disk of a new copy.
+
+The planner also tries a plan that first chooses the kept replicas and folds those. Model, lab-disk-bound, seed 1:
+
+| When it is tried | Read ratio | Time |
+|---|---|---|
+| The repeated reads are over 40% of the route's cost | 1.58 | 77 s |
+| **They cost more than four crossings** | **1.40** | **58.5 s** |
+
+The first rule looked safe, but seven repeated reads are 44% of a route with ten reads and three parities, so noise in the
+prices decided.
+
+I assumed one access for every eight access times of transfer. The lab's disks counted one for every 560 KB, which is
+three. With that figure the model gives 67 s.
+
+## The lab
+
+Seed 12, `--quick`, on a machine with a load of 30 to 70 on 32 cores. One run each.
+
+| Variant | Time | In flight | Mean and highest disk time at the share |
+|---|---|---|---|
+| Read ratio 1.60 | 151 s | 54 | 82 s, 114 s |
+| Read ratio 1.41 and `concurrency_factor = 3` | 107 s | 161 | 77 s, 94 s |
+| **1.41, and a late transfer keeps a quarter of its disk rates** | **107 s** | **80** | |
+| The same with 24 transfers per disk, and parities on the disk with the fewest queued jobs | 112 s | 173 | 77 s, 97 s |
+| A sixteenth, 12 per disk, and that choice of disk | 108 s | 111 | 77 s, 93 s |
+
+In the first row the disks began 87% busy and fell to 55%: transfers queued at the slowest disk and kept their
+reservations on all others. Choosing the parity's disk by its queue did not even out a node's two disks, and was dropped.
+The chosen variant took 92 s, 2.28 times the bound, on seed 31.
+
+What remains is the busiest single disk, about a fifth above the mean with 43 reads per disk. The model does not see it, so
+its forecast for this scenario is 27 to 37% short. Pricing single disks is the next step for small batches.
+
+## model-julebrook
+
+Uplinks were 94% busy, but with 2.4 crossings per stripe. The scheduler's feedback gave a disk the mean price per byte of
+an uplink, although the disks have several times the capacity, so plans spent crossings to spare disks that had slack.
+With the disks' own mean price, a fault-free run of 30 TB has 2.26 crossings and takes 1.37 times the uplink bound; one of
+60 TB had 2.58 and 1.50 before.
+
+## Link-aware placement
+
+With `link_aware = true`, model-one-uplink-two-rack takes 6.24 h on seed 21, against 9.35 h. Its stripes have exactly three
+crossings and its bound is 5.42 h, so the rest is headers and uplinks that are 95% busy. Only moving a replica of each
+slow-only block would leave the slow racks 11% emptier in the placement test, so another block moves one in.
