@@ -1,10 +1,12 @@
-"""Measures the metadata store with many block records.
+"""Measures the metadata store with many blocks and objects.
 
-    PYTHONPATH=tests python3 benchmarks/metadata_scale.py --records 10000000 --directory DIRECTORY
+    PYTHONPATH=tests python3 benchmarks/metadata_scale.py --records 1000000 --objects 32000000 \\
+        --directory DIRECTORY
 
-One replica is loaded through its log and the others get hard links to its tables, so the run needs
-disk space for two copies (about 170 bytes per record each). The directory is deleted at the end.
-`--step load` keeps it for a later `--step measure`.
+One replica is given compacted tables, and the others hard links to them. A second copy is
+written by the member that catches up, in `--catch-up-directory` if given. A copy takes about
+400 bytes per block and 80 per object. The directories are deleted at the end; `--step load` keeps
+the first for a later `--step measure`.
 """
 
 import argparse
@@ -51,22 +53,44 @@ def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) ->
             copy_function=copy_file,
             ignore=shutil.ignore_patterns("etcd"),
         )
+        record = metas.get_directory(target) / "MEMBER"  # The names have one length.
+        record.write_bytes(record.read_bytes().replace(source.encode(), target.encode()))
 
 
-def load_records(metas: MetalogCluster, record_count: int) -> None:
+def format_counts(arguments: argparse.Namespace) -> list[str]:
+    return [f"--records={arguments.records}", f"--objects={arguments.objects}"]
+
+
+def load_records(metas: MetalogCluster, arguments: argparse.Namespace) -> None:
     metas.start(*VOTERS)
+    # The load bypasses the log. A log beyond its retention makes an emptied member copy the tables.
+    writer = metas.find_writer()
+    for _ in range(250):
+        assert metas.request(writer, "/append/~filler/" + "x" * 3000)[0] == 200
     metas.kill()
-    command = [*metas.get_command(VOTERS[0]), "load", "--records", str(record_count)]
+    command = [*metas.get_command(VOTERS[0]), "load", *format_counts(arguments)]
     report_duration("load", lambda: subprocess.run(command, check=True))
     tables = metas.get_directory(VOTERS[0]).glob("database-*/*.sst")
-    print_result("table_bytes", sum(path.stat().st_size for path in tables))
+    table_bytes = sum(path.stat().st_size for path in tables)
+    print_result("table_bytes", table_bytes)
+    if arguments.objects:
+        print_result("table_bytes_per_object", round(table_bytes / arguments.objects, 1))
     clone_replica(metas, VOTERS[0], VOTERS[1:] + READ_REPLICAS)
 
 
 def measure_lookups(
-    metas: MetalogCluster, names: Sequence[str], record_count: int, blocks_per_request: int
+    metas: MetalogCluster,
+    names: Sequence[str],
+    arguments: argparse.Namespace,
+    query: str,
+    records_per_request: int = 1,
 ) -> None:
-    options = [f"--records={record_count}", f"--blocks-per-request={blocks_per_request}"]
+    options = [
+        *format_counts(arguments),
+        f"--query={query}",
+        f"--records-per-request={records_per_request}",
+        f"--clients={8 if query == 'listing' else 512}",
+    ]
     clients = [
         subprocess.Popen(
             [*metas.get_command(name), "lookup", f"--seconds={DURATION_S}", *options],
@@ -76,9 +100,9 @@ def measure_lookups(
     ]
     results = [json.loads(client.communicate()[0]) for client in clients]
     print_result(
-        f"lookups replicas={len(names)} blocks_per_request={blocks_per_request}",
+        f"query={query} replicas={len(names)} records_per_request={records_per_request}",
         {
-            "blocks_per_s": blocks_per_request * sum(result["per_s"] for result in results),
+            "records_per_s": records_per_request * sum(result["per_s"] for result in results),
             "p99_ms": max(result["p99_ms"] for result in results),
         },
     )
@@ -92,14 +116,17 @@ def evict_tables(metas: MetalogCluster, name: str) -> None:
     print_result("page_cache", "evicted")
 
 
-def measure_meta_role(metas: MetalogCluster, record_count: int) -> None:
+def measure_meta_role(metas: MetalogCluster, arguments: argparse.Namespace) -> None:
     """Runs the product's own `meta` processes."""
     cluster = metas.cluster
     names = VOTERS + READ_REPLICAS
+    query = "object" if arguments.objects else "blocks"
     report_duration("first_start", lambda: cluster.start(*names))
     for count in (1, 2, 4, 8):
-        measure_lookups(metas, names[-count:], record_count, 1)
-    measure_lookups(metas, names[-1:], record_count, 16)
+        measure_lookups(metas, names[-count:], arguments, query)
+    measure_lookups(metas, names[-1:], arguments, "blocks", 16)
+    if arguments.objects:
+        measure_lookups(metas, names[-1:], arguments, "listing", 1000)
     cluster.stop(*READ_REPLICAS)
     metas.wipe(*READ_REPLICAS)
 
@@ -109,11 +136,15 @@ def measure_meta_role(metas: MetalogCluster, record_count: int) -> None:
     report_duration("member_restart", lambda: cluster.start(VOTERS[-1]))
     cluster.stop(VOTERS[-1])
     metas.wipe(VOTERS[-1])
+    if arguments.catch_up_directory:
+        metas.get_directory(VOTERS[-1]).symlink_to(arguments.catch_up_directory.resolve())
     report_duration("emptied_member_catch_up", lambda: start_without_timeout(metas, VOTERS[-1]))
-    measure_lookups(metas, VOTERS[-1:], record_count, 1)
+    measure_lookups(metas, VOTERS[-1:], arguments, query)
     evict_tables(metas, VOTERS[-1])
-    measure_lookups(metas, VOTERS[-1:], record_count, 1)
+    measure_lookups(metas, VOTERS[-1:], arguments, query)
     cluster.stop()
+    if arguments.catch_up_directory:
+        metas.get_directory(VOTERS[-1]).unlink()
 
 
 def start_without_timeout(metas: MetalogCluster, name: str) -> None:
@@ -136,24 +167,30 @@ def measure_commits(metas: MetalogCluster) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--records", type=int, required=True)
+    parser.add_argument("--records", type=int, required=True, help="block records")
+    parser.add_argument("--objects", type=int, default=0)
+    parser.add_argument("--catch-up-directory", type=Path, help="must not exist")
     parser.add_argument("--directory", type=Path, required=True, help="must not exist")
     parser.add_argument("--step", choices=("load", "measure"), help="the default is both")
     arguments = parser.parse_args()
     if arguments.step != "measure":
         arguments.directory.mkdir(parents=True)
+    if arguments.step != "load" and arguments.catch_up_directory:
+        arguments.catch_up_directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory, read_replica_count=len(READ_REPLICAS), settings=SETTINGS)
     try:
         with MetalogCluster(cluster) as metas:
             if arguments.step != "measure":
-                load_records(metas, arguments.records)
+                load_records(metas, arguments)
             if arguments.step != "load":
-                measure_meta_role(metas, arguments.records)
+                measure_meta_role(metas, arguments)
                 measure_commits(metas)
     finally:
         cluster.stop()
         if arguments.step != "load":
             shutil.rmtree(arguments.directory)
+            if arguments.catch_up_directory:
+                shutil.rmtree(arguments.catch_up_directory)
 
 
 if __name__ == "__main__":

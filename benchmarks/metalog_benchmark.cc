@@ -6,8 +6,8 @@
 #include <CLI/Formatter.hpp>
 #include <iostream>
 
-#include "benchmarks/metalog_benchmark/block_records.h"
 #include "benchmarks/metalog_benchmark/lookup_client.h"
+#include "benchmarks/metalog_benchmark/records.h"
 #include "benchmarks/metalog_benchmark/workload_server.h"
 
 int main(int argument_count, char** arguments) {
@@ -19,11 +19,17 @@ int main(int argument_count, char** arguments) {
   root.add_option("--config", config_path)->required();
   root.add_option("--name", name, "A meta of the configuration")->required();
   const CLI::App* serve = root.add_subcommand("serve", "Run the replica and its workload pages");
-  CLI::App* load = root.add_subcommand("load", "Append block records to a stopped replica's log");
-  load->add_option("--records", options.record_count)->required();
+  CLI::App* load = root.add_subcommand("load", "Add records to a stopped replica");
   CLI::App* lookup = root.add_subcommand("lookup", "Query a `stripeline meta` for loaded records");
-  lookup->add_option("--records", options.record_count)->required()->check(CLI::PositiveNumber);
-  lookup->add_option("--blocks-per-request", options.blocks_per_request);
+  for (CLI::App* command : {load, lookup}) {
+    command->add_option("--records", options.counts.block_count, "Block records")
+        ->required()
+        ->check(CLI::PositiveNumber);
+    command->add_option("--objects", options.counts.object_count);
+  }
+  lookup->add_option("--query", options.query)
+      ->check(CLI::IsMember({"blocks", "object", "listing"}));
+  lookup->add_option("--records-per-request", options.records_per_request);
   lookup->add_option("--clients", options.client_count);
   lookup->add_option("--seconds", options.seconds);
   CLI11_PARSE(root, argument_count, arguments);
@@ -35,7 +41,7 @@ int main(int argument_count, char** arguments) {
     }
     const stripeline::ProcessConfig* process = config.FindProcess(name);
     if (process == nullptr) return absl::NotFoundError("no such process: name=" + name);
-    return load->parsed() ? LoadBlockRecords(config, *process, options.record_count)
+    return load->parsed() ? LoadRecords(*process, options.counts)
                           : MeasureLookups(config, process->address, options);
   }();
   if (!status.ok()) std::cerr << status.message() << '\n';

@@ -152,11 +152,11 @@ void Measure(const Options& options, Operation operation, uint64_t count) {
   std::ranges::sort(latencies_ms);
   std::cout << absl::StrFormat(
       R"({"operation": "%s", "elapsed_s": %.3f, "requests_per_s": %.1f, "mb_per_s": %.1f, )"
-      R"("p50_ms": %.2f, "p99_ms": %.2f})"
+      R"("p50_ms": %.2f, "p99_ms": %.2f, "p999_ms": %.2f, "max_ms": %.2f})"
       "\n",
       options.operation, elapsed_s, static_cast<double>(count) / elapsed_s,
       static_cast<double>(byte_count) / elapsed_s / 1e6, latencies_ms[count / 2],
-      latencies_ms[count * 99 / 100]);
+      latencies_ms[count * 99 / 100], latencies_ms[count * 999 / 1000], latencies_ms.back());
 }
 
 void Run(const Options& options) {

@@ -5,11 +5,12 @@
 
 #include <random>
 
-#include "benchmarks/metalog_benchmark/block_records.h"
 #include "benchmarks/metalog_benchmark/closed_loop.h"
+#include "benchmarks/metalog_benchmark/records.h"
 #include "metalog/replicated_store.h"
 #include "net/http_server.h"
 #include "net/rpc.h"
+#include "protocol/metadata/keys.h"
 
 namespace stripeline {
 namespace {
@@ -75,9 +76,10 @@ class Workload {
   Task<absl::Status> Insert(uint64_t record_count) {
     return store_.Execute([this, record_count](KeyValueTransaction& transaction) {
       for (uint64_t index = 0; index < record_count; ++index) {
-        BlockRecordEntry record = MakeBlockRecord(random_(), 0);
-        if (transaction.Get(record.key).has_value()) return absl::AlreadyExistsError("block ID");
-        transaction.Put(std::move(record.key), std::move(record.value));
+        const proto::BlockRecord record = MakeBlockRecord(random_(), 0);
+        std::string key = MakeKey(metadata::Table::kBlock, record.block_id());
+        if (transaction.Get(key).has_value()) return absl::AlreadyExistsError("block ID");
+        transaction.Put(std::move(key), record.SerializeAsString());
       }
       return absl::OkStatus();
     });

@@ -27,6 +27,8 @@ constexpr double kBloomBitsPerKey = 10;
 constexpr double kMemtableBloomRatio = 0.03;
 constexpr size_t kDeletionWindowKeys = 100000;
 constexpr size_t kDeletionsPerWindow = 20000;
+constexpr uint32_t kDictionaryBytes = 4 * kKiB;
+constexpr uint32_t kDictionarySampleBytes = 256 * kKiB;
 constexpr int kBackgroundJobCount = 4;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
 constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
@@ -190,6 +192,11 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
   rocksdb::ColumnFamilyOptions state;
   state.compression = rocksdb::kLZ4Compression;
+  // Unlike LZ4 it has entropy coding, which halves hexadecimal keys. See journal/metadata-scale.md.
+  state.bottommost_compression = rocksdb::kZSTD;
+  state.bottommost_compression_opts.enabled = true;
+  state.bottommost_compression_opts.max_dict_bytes = kDictionaryBytes;
+  state.bottommost_compression_opts.zstd_max_train_bytes = kDictionarySampleBytes;
   state.level_compaction_dynamic_level_bytes = true;
   // Queues are scanned from their start, which would cross ever more deletion markers.
   state.table_properties_collector_factories.push_back(

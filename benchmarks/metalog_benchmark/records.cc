@@ -1,0 +1,200 @@
+#include "benchmarks/metalog_benchmark/records.h"
+
+#include <absl/strings/escaping.h>
+#include <rocksdb/db.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/utilities/options_util.h>
+
+#include <deque>
+#include <functional>
+#include <future>
+
+#include "base/ids.h"
+#include "metalog/data_directory.h"
+#include "net/process_lock.h"
+#include "protocol/metadata/keys.h"
+#include "protocol/metadata/object_codec.h"
+#include "protocol/packing/frame.h"
+
+namespace stripeline {
+namespace {
+
+using metadata::Table;
+using Entry = std::pair<std::string, std::string>;
+
+constexpr uint64_t kRecordsPerFile = 800'000;
+constexpr size_t kWriterThreadCount = 8;
+constexpr uint32_t kNodeCount = 2400;
+constexpr int kCopyCount = 3;
+constexpr uint64_t kBlockBytes = 64 * kMiB;
+
+// SplitMix64, which costs nothing to seed.
+class Generator {
+ public:
+  explicit Generator(uint64_t seed) : state_(seed * 0xd1342543de82ef95) {}
+
+  uint64_t Next() {
+    uint64_t value = state_ += 0x9e3779b97f4a7c15;
+    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+    return value ^ (value >> 31);
+  }
+
+  std::string NextId() { return RawId{.high = Next(), .low = Next()}.ToBytes(); }
+
+  // Returns an ID in the part `index` of `count` equal parts of the ID space.
+  std::string NextOrderedId(uint64_t index, uint64_t count) {
+    if (index >= count) return NextId();
+    const uint64_t spacing = UINT64_MAX / count;
+    return RawId{.high = (index * spacing) + (Next() % spacing), .low = Next()}.ToBytes();
+  }
+
+  // Within three years.
+  int64_t NextTime() {
+    return static_cast<int64_t>(1'600'000'000'000 + (Next() % 100'000'000'000));
+  }
+
+ private:
+  uint64_t state_;
+};
+
+void AddNamedValue(google::protobuf::RepeatedPtrField<proto::NamedValue>& values, std::string name,
+                   std::string value) {
+  proto::NamedValue& entry = *values.Add();
+  entry.set_name(std::move(name));
+  entry.set_value(std::move(value));
+}
+
+absl::Status ToStatus(const rocksdb::Status& status) {
+  return status.ok() ? absl::OkStatus() : absl::InternalError(status.ToString());
+}
+
+// Keys must grow with the index. The files are those that a full compaction would write.
+absl::Status LoadTable(rocksdb::DB& database, uint64_t record_count,
+                       const std::function<Entry(uint64_t index)>& make_entry) {
+  const auto write_file = [&](const std::string& path, uint64_t first) -> absl::Status {
+    rocksdb::SstFileWriter writer({}, database.GetOptions());
+    RETURN_IF_ERROR(ToStatus(writer.Open(path)));
+    for (uint64_t index = first; index < std::min(first + kRecordsPerFile, record_count); ++index) {
+      const auto [key, value] = make_entry(index);
+      RETURN_IF_ERROR(ToStatus(writer.Put(key, value)));
+    }
+    return ToStatus(writer.Finish());
+  };
+  std::vector<std::string> paths;
+  std::deque<std::future<absl::Status>> writes;
+  for (uint64_t first = 0; first < record_count || !writes.empty(); writes.pop_front()) {
+    for (; first < record_count && writes.size() < kWriterThreadCount; first += kRecordsPerFile) {
+      paths.push_back(absl::StrCat(database.GetName(), "/load-", first));
+      writes.push_back(std::async(std::launch::async, write_file, paths.back(), first));
+    }
+    RETURN_IF_ERROR(writes.front().get());
+  }
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  return paths.empty() ? absl::OkStatus() : ToStatus(database.IngestExternalFile(paths, options));
+}
+
+// The entries have their real size, but no lookup uses them.
+absl::Status LoadBlockIndexes(rocksdb::DB& database, uint64_t block_count) {
+  const uint64_t copies_per_node = (kCopyCount * block_count / kNodeCount) + 1;
+  RETURN_IF_ERROR(LoadTable(database, kCopyCount * block_count, [&](uint64_t index) {
+    Generator generator(~index);
+    proto::CopyRecord copy;
+    copy.set_node_id(index / copies_per_node);
+    copy.set_copy_id(generator.NextOrderedId(index % copies_per_node, copies_per_node));
+    copy.set_block_id(generator.NextId());
+    copy.set_state(proto::COPY_LIVE);
+    copy.set_length(kBlockBytes);
+    return Entry(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), copy.SerializeAsString());
+  }));
+  return LoadTable(database, block_count, [&](uint64_t index) {
+    const proto::BlockRecord block =
+        MakeBlockRecord(Generator(~index).Next() % block_count, block_count);
+    proto::UnarchivedRecord entry;
+    entry.set_block_id(block.block_id());
+    entry.set_written_at_unix_ms(block.written_at_unix_ms());
+    return Entry(MakeKey(Table::kUnarchived, index + 1), entry.SerializeAsString());
+  });
+}
+
+}  // namespace
+
+proto::BlockRecord MakeBlockRecord(uint64_t index, uint64_t block_count) {
+  Generator generator(index);
+  proto::BlockRecord record;
+  record.set_block_id(generator.NextOrderedId(index, block_count));
+  record.set_length(kBlockBytes);
+  record.set_crc32c(static_cast<uint32_t>(generator.Next()));
+  record.mutable_fingerprint()->append(generator.NextId()).append(generator.NextId());
+  record.set_version(1);
+  for (int copy_index = 0; copy_index < kCopyCount; ++copy_index) {
+    proto::BlockCopy* copy = record.add_copies();
+    copy->set_copy_id(generator.NextId());
+    copy->set_node_id(generator.Next() % kNodeCount);
+    copy->set_state(proto::COPY_LIVE);
+  }
+  record.set_write_sequence(index + 1);
+  record.set_written_at_unix_ms(generator.NextTime());
+  record.set_bucket(kBenchmarkBucket);
+  record.set_is_packed(true);
+  return record;
+}
+
+proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts) {
+  Generator generator(counts.block_count + index);
+  std::string key = EncodeHex(generator.NextOrderedId(index, counts.object_count)) + ".jpg";
+  for (const size_t position : {8, 13, 18, 23}) key.insert(position, "-");
+  proto::ObjectRecord record;
+  record.set_key(key);
+  const uint64_t mean_size = kBlockBytes * counts.block_count / counts.object_count;
+  record.set_size(1 + (generator.Next() % std::clamp<uint64_t>(2 * mean_size, 1, kBlockBytes)));
+  record.set_etag(EncodeHex(generator.NextId()));
+  record.set_modified_at_unix_ms(generator.NextTime());
+  proto::ObjectAttributes& attributes = *record.mutable_attributes();
+  AddNamedValue(*attributes.mutable_headers(), "Content-Type", "image/jpeg");
+  AddNamedValue(*attributes.mutable_checksums(), "x-amz-checksum-crc32",
+                absl::Base64Escape(generator.NextId().substr(0, sizeof(uint32_t))));
+  AddNamedValue(*attributes.mutable_checksums(), "x-amz-checksum-type", "FULL_OBJECT");
+  const uint64_t block_index = generator.Next() % counts.block_count;
+  proto::Extent& extent = *record.add_extents();
+  extent.set_block_id(Generator(block_index).NextOrderedId(block_index, counts.block_count));
+  extent.set_offset(generator.Next() % (kBlockBytes - record.size() + 1));
+  extent.set_length(record.size());
+  extent.set_header_length(GetFrameHeaderLength({.bucket = kBenchmarkBucket, .key = key}));
+  return record;
+}
+
+absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  const metalog::DataDirectory directory(process.data_directory, process.name);
+  ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/""));
+  const std::string path = directory.GetDatabasePath(member);
+  rocksdb::DBOptions options;
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  RETURN_IF_ERROR(
+      ToStatus(rocksdb::LoadLatestOptions(rocksdb::ConfigOptions(), path, &options, &families)));
+  std::vector<rocksdb::ColumnFamilyHandle*> handles;
+  rocksdb::DB* opened = nullptr;
+  RETURN_IF_ERROR(ToStatus(rocksdb::DB::Open(options, path, families, &handles, &opened)));
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> owned_handles(handles.begin(),
+                                                                                handles.end());
+  RETURN_IF_ERROR(LoadTable(*database, 1, [](uint64_t) {
+    proto::BucketRecord bucket;
+    bucket.set_name(kBenchmarkBucket);
+    return Entry(MakeKey(Table::kBucket, bucket.name()), bucket.SerializeAsString());
+  }));
+  RETURN_IF_ERROR(LoadTable(*database, counts.block_count, [&](uint64_t index) {
+    const proto::BlockRecord block = MakeBlockRecord(index, counts.block_count);
+    return Entry(MakeKey(Table::kBlock, block.block_id()), block.SerializeAsString());
+  }));
+  RETURN_IF_ERROR(LoadBlockIndexes(*database, counts.block_count));
+  return LoadTable(*database, counts.object_count, [&](uint64_t index) {
+    proto::ObjectRecord object = MakeObjectRecord(index, counts);
+    std::string key = metadata::MakeObjectKey(kBenchmarkBucket, object.key());
+    return Entry(std::move(key), metadata::EncodeObject(std::move(object)));
+  });
+}
+
+}  // namespace stripeline
