@@ -45,6 +45,10 @@ def get_command(host: str, port: int, access_key: str, secret_key: str) -> list[
     return [str(BINARY_DIRECTORY / "s3_benchmark"), f"--host={host}", f"--port={port}", *keys]
 
 
+def retry_command(command: list[str]) -> None:
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, command[-1])
+
+
 @contextlib.contextmanager
 def run_stripeline(directory: Path) -> Iterator[list[str]]:
     cluster = Cluster(directory, pack_objects=True)
@@ -64,7 +68,7 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
         "master -mdir=. -telemetry=false -defaultReplication=020 -volumeSizeLimitMB=1024",
         f"filer {master} -s3 -s3.port.iceberg=0 -localSocket=filer.sock -s3.localSocket=s3.sock",
         *(
-            f"volume {master} -dir=. -max=100 -port={8000 + index} -rack=r{index // 4}"
+            f"volume {master} -dir=. -max=100 -minFreeSpace=1GiB -port={8000 + index} -rack=r{index // 4}"
             for index in range(24)
         ),
     ]
@@ -73,6 +77,7 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
         "AWS_ACCESS_KEY_ID": "benchmark",
         "AWS_SECRET_ACCESS_KEY": secret_key,
         "AWS_EC2_METADATA_DISABLED": "true",
+        "HOME": str(directory),
     }
     client = get_command(host, 8333, "benchmark", secret_key)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -87,8 +92,7 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
                 stderr=subprocess.DEVNULL,
             )
             stack.callback(stack.enter_context(process).kill)
-        probe = [*client, "create", "--bucket=probe"]
-        wait_until(lambda: subprocess.run(probe, capture_output=True).returncode == 0, "S3")
+        retry_command([*client, "create", "--bucket=probe"])
         status_url = f"http://{host}:9333/dir/status"
         wait_until(lambda: bytes(opener.open(status_url).read()).count(b'"Url"') == 24, "volumes")
         yield client
@@ -103,8 +107,8 @@ def measure_rows(system: str, client: list[str], pattern: str) -> None:
         command = [*client, f"--bucket={bucket}"]
         if is_put:
             subprocess.check_call([*command, "create"])
-            # SeaweedFS creates a bucket's volumes on its first write.
-            subprocess.check_output([*command, "put", "--objects=1"])
+            # SeaweedFS creates a bucket's volumes on its first writes, which can fail.
+            retry_command([*command, "put", "--objects=200"])
         result = json.loads(subprocess.check_output([*command, *options.split()]))
         print(json.dumps({"system": system, "row": name} | result), flush=True)
 

@@ -4,10 +4,12 @@ import hashlib
 import itertools
 import math
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import botocore.exceptions
 import pytest
 
 from stripeline_lab.piece_file import read_payload
@@ -195,3 +197,49 @@ def test_parts_of_an_upload_fill_blocks_of_their_own(create_cluster) -> None:
     assert len(list_blocks(cluster)) == 1 + 2
     s3.abort_multipart_upload(**upload)
     assert [block["deleted_bytes"] for block in list_blocks(cluster)] == [0]
+
+
+@pytest.mark.parametrize("role", ["gateway", "node", "meta", None])
+def test_crash_during_appends_keeps_acknowledged_objects(create_cluster, role: str | None) -> None:
+    cluster = start_cluster(create_cluster)
+    s3 = cluster.create_s3_client()
+    attempted: dict[str, bytes] = {}
+    acknowledged: set[str] = set()
+    is_stopped = threading.Event()
+
+    def write_objects(seed: int) -> None:
+        generator = random.Random(seed)
+        while not is_stopped.is_set():
+            key = generator.randbytes(8).hex()
+            attempted[key] = generator.randbytes(generator.randint(1, 20_000))
+            try:
+                s3.put_object(Bucket=BUCKET, Key=key, Body=attempted[key])
+                acknowledged.add(key)
+            except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
+                is_stopped.wait(0.1)
+
+    def wait_for_writes() -> None:
+        expected_count = len(acknowledged) + 100
+        wait_until(lambda: len(acknowledged) >= expected_count, "more acknowledged PUTs")
+
+    with ThreadPoolExecutor(6) as pool:
+        writers = pool.map(write_objects, range(6))
+        try:
+            for _ in range(2):
+                wait_for_writes()
+                cluster.stop(*(process["name"] for process in cluster.list_processes(role)))
+                cluster.start()
+            wait_for_writes()
+        finally:
+            is_stopped.set()
+        list(writers)
+
+    pages = s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET)
+    objects = {key: attempted[key] for key in pages.search("Contents[].Key")}
+    assert acknowledged <= set(objects)
+    verify_objects(s3, BUCKET, objects)
+    run_job(cluster)
+    assert list_open_blocks(cluster) == []
+    assert run_fsck(cluster)["ok"]
+    cluster.stop(*(piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:4]))
+    verify_objects(s3, BUCKET, objects)
