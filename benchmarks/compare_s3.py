@@ -68,7 +68,7 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
         "master -mdir=. -telemetry=false -defaultReplication=020 -volumeSizeLimitMB=1024",
         f"filer {master} -s3 -s3.port.iceberg=0 -localSocket=filer.sock -s3.localSocket=s3.sock",
         *(
-            f"volume {master} -dir=. -max=100 -minFreeSpace=1GiB -port={8000 + index} -rack=r{index // 4}"
+            f"volume {master} -dir=. -max=100 -port={8000 + index} -rack=r{index // 4}"
             for index in range(24)
         ),
     ]

@@ -5,7 +5,7 @@
 
 One replica is given compacted tables, and the others hard links to them. A second copy is
 written by the member that catches up, in `--catch-up-directory` if given. A copy takes about
-400 bytes per block and 80 per object. The directories are deleted at the end; `--step load` keeps
+400 bytes per block and 86 per object. The directories are deleted at the end; `--step load` keeps
 the first for a later `--step measure`.
 """
 

@@ -6,6 +6,7 @@
 
 #include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
+#include "protocol/metadata/object_codec.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -78,8 +79,8 @@ absl::StatusOr<proto::ListPackedBlocksResponse> ListPackedBlocks(
   std::set<std::string> block_ids;
   response.set_next_page_token(
       state.ScanPage(MakeObjectKey(request.bucket(), request.prefix()), request.page_token(),
-                     request.limit(), [&](std::string_view, std::string_view value) {
-                       const auto object = ParseRecord<proto::ObjectRecord>(value);
+                     request.limit(), [&](std::string_view key, std::string_view value) {
+                       const auto object = DecodeObject(key, value);
                        for (const proto::Extent& extent : object.extents()) {
                          if (extent.header_length() != 0) block_ids.insert(extent.block_id());
                        }

@@ -8,6 +8,13 @@
 #include "protocol/metadata/reader.h"
 
 namespace stripeline::metadata {
+namespace {
+
+// No protobuf message starts with this byte. So a member of format version 1 that still follows the
+// log stops at a compact record, instead of answering with an empty object.
+constexpr char kCompactMarker = '\0';
+
+}  // namespace
 
 std::string EncodeObject(proto::ObjectRecord object) {
   const auto is_frame = [](const proto::Extent& extent) { return extent.header_length() != 0; };
@@ -18,11 +25,13 @@ std::string EncodeObject(proto::ObjectRecord object) {
       object.set_md5(std::move(md5));
       object.clear_etag();
     }
+    return kCompactMarker + object.SerializeAsString();
   }
   return object.SerializeAsString();
 }
 
 proto::ObjectRecord DecodeObject(std::string_view store_key, std::string_view value) {
+  if (value.starts_with(kCompactMarker)) value.remove_prefix(1);
   auto object = ParseRecord<proto::ObjectRecord>(value);
   if (!object.key().empty()) return object;
   object.set_key(std::string(store_key.substr(store_key.find(kSeparator) + 1)));

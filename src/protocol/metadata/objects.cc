@@ -91,8 +91,13 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
   if (!state.HasBucket(bucket)) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   const auto uploads = state.List<proto::UploadRecord>(MakeKey(Table::kUpload, bucket, kSeparator),
                                                        kMaxAbortedUploads + 1);
-  if (uploads.size() > kMaxAbortedUploads ||
-      !state.List<proto::ObjectRecord>(MakeObjectKey(bucket, ""), 1).empty()) {
+  bool has_objects = false;
+  const std::string prefix = MakeObjectKey(bucket, "");
+  state.store().Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view, std::string_view) {
+    has_objects = true;
+    return false;
+  });
+  if (uploads.size() > kMaxAbortedUploads || has_objects) {
     return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
   }
   Extents released;

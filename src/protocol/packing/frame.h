@@ -1,7 +1,7 @@
 #pragma once
 
 // A packed block is a sequence of frames, each a header followed by a range of one object or part.
-// So a block lists its own contents. docs/on-disk-format.md gives the layout.
+// So a block lists its own contents. docs/packing.md gives the layout.
 
 #include <array>
 #include <cstdint>
