@@ -19,6 +19,8 @@ constexpr size_t kMaxBatchBlockCount = 64;
 constexpr Duration kMaxBlockAge = metadata::kResultRetention - 30s;
 // An upload that has written nothing for this long leaves its open block to another upload.
 constexpr Duration kUploadIdleTime = 5s;
+// Jobs and deletes seal blocks without any fault, so such retries do not count as failures.
+constexpr Duration kSealRetryTimeout = 30s;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ struct Packer::PendingWrite {
   proto::CommitWriteRequest commit;
   FrameHeader header;
   std::string_view payload;
+  TimePoint start_time = Clock::now();
   int failure_count = 0;
   absl::StatusOr<proto::ObjectChangeResponse> result = absl::UnknownError("unfinished");
   Event is_finished;
@@ -234,8 +237,10 @@ void Packer::FinishBatch(const Batch& batch,
     } else if (result.error_code() != 0) {
       write->Finish(
           absl::Status(static_cast<absl::StatusCode>(result.error_code()), result.error_message()));
+    } else if (Clock::now() - write->start_time < kSealRetryTimeout) {
+      Enqueue(*write);
     } else {
-      RetryWrite(*write, absl::UnavailableError("CommitAppends: the block was sealed"));
+      write->Finish(absl::UnavailableError("CommitAppends: every block was sealed or refused"));
     }
   }
 }
