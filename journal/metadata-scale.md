@@ -83,3 +83,40 @@ tried. Several event loops per replica would; a second replica on the same machi
 With evicted tables each lookup is one disk read, eight at a time. This disk gave 42,000 random reads/s with 8
 threads and 55,000 with 32, so more threads would gain about 30% here. A replica whose tables exceed its memory is
 limited by its disk; at 10 million they are cached again within the run.
+
+## 300 million packed objects
+
+`metadata_scale.py --records 1200000 --objects 300000000`, one run on an 8-core virtual machine with 32 GiB. A key is a
+UUID and `.jpg`, 40 bytes. Each object has a content type, a CRC32 and a random block, and the figures include the blocks'
+records and indexes. The loader now ingests compacted tables, because the log took 200,000 records/s. So these sizes are
+those of the last level; RocksDB's upper levels should add about 15% to a store that is being written.
+
+| Last level | Objects | Objects per block | Bytes per object |
+|---|---|---|---|
+| LZ4, loaded through the log, whose tables are included | 8 million | 32 | 135 |
+| ZSTD | 8 million | 32 | 106 |
+| ZSTD with a 4 KiB dictionary | 300 million | 250 | 87.6 |
+
+The dictionary's gain was not measured by itself. Wrong guess: ZSTD seemed to gain nothing in a load through the log,
+probably because tables in key order reach the last level without being rewritten.
+
+The disk had room for only 240 million objects, so the rates are from that size. Clients and all members shared the cores.
+
+| | 240 million | 10 billion, projected |
+|---|---|---|
+| Tables | 21.1 GB | 0.88 TB; about 1.1 TB with the 600 million blocks of 40 PB |
+| Lookups/s of an object and its block, one replica, tables on disk | 19,300 | Limited by the disk |
+| The same, tables in tmpfs | 64,800 | |
+| Keys listed/s, one replica | 356,000 | Lower: each key reads its block's record, which is then not cached |
+| Catch-up of an emptied member, over loopback into tmpfs | 45 s | 40 min |
+
+## When one group stops being enough
+
+One group took 25,000 PUTs/s of 4 KiB ([packing](packing.md)), above the target's 15,000, so size limits it first.
+Filters and indexes stay in memory, at an estimated 3 bytes per object or 30 GB at 10 billion. A catch-up, during which the
+group tolerates one loss fewer, takes an hour at about 15 billion objects. That is the point at which to split.
+
+A shard would own keys by the hash of bucket and key, with the blocks and stripes that hold them. A gateway would keep open
+blocks per shard, so an upload's transaction stays in one shard, as does a stripe's. Nodes, buckets, access keys and the
+lease would stay in a root group. A listing would merge one page from each shard. Moving keys would split blocks, so the
+number of logical shards must be fixed at the start, with several in each group. None of this is built.
