@@ -22,6 +22,7 @@ Each is one run on a 32-core machine with a load average of 20 to 180 from other
 | `lab-photos`, seed 7101 | 1.22x the bound, footprint 1.41, read p99 11.3 to 11.7 ms, no abort, forecast 68.6 s for 68.2 s |
 | `lab-small-objects`, seed 7101, earlier scheduler, load near 100 | 52 MB/s, 551 aborted attempts, read p99 4.4 s |
 | `lab-small-objects`, seed 7102, `--quick`, load near 60 | 314 MB/s against a goal of 430; 2.57 crossings a stripe, no abort |
+| `lab-photos` on the disks of `lab-hard-disks`, 2 MiB blocks, seed 7103, load above 70 | 2.32x the bound, 198 aborts, no violation. Read p99 was 220 ms before the job and 30 ms after it, so the host was starved and the run must be repeated |
 | `frozen_node.py`, 64 KiB and 1 MiB | PUT p99.9 440 and 519 ms |
 
 A 2.3 GiB store has about 4,000 blocks of five sizes, and at 2.57 crossings the caps allow 478 MB/s before headers. Fewer

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/metadata/block_copies.h"
+#include "protocol/metadata/objects.h"
 #include "tests/simulation/archiver.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/meta_server.h"
@@ -72,7 +73,7 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
 // Each change takes effect at most once, and never after its acknowledgement.
 void Invariants::CheckObject(const Reader& after, const std::string& key) {
   const std::string etag =
-      after.GetOrDefault<proto::ObjectRecord>(metadata::MakeObjectKey(kBucket, key)).etag();
+      metadata::FindObject(after, kBucket, key).value_or(proto::ObjectRecord()).etag();
   std::multiset<std::string>& pending = pending_changes_[key];
   const auto change = pending.find(etag);
   if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
