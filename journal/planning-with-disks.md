@@ -37,7 +37,7 @@ Seed 12, `--quick`, on a machine with a load of 30 to 70 on 32 cores. One run ea
 
 In the first row the disks began 87% busy and fell to 55%: transfers queued at the slowest disk and kept their
 reservations on all others. Choosing the parity's disk by its queue did not even out a node's two disks, and was dropped.
-The chosen variant took 92 s, 2.28 times the bound, on seed 31.
+The chosen variant took 92.1 and 93.1 s, 2.28 and 2.31 times the bound, on seeds 31 and 32.
 
 What remains is the busiest single disk, about a fifth above the mean with 43 reads per disk. The model does not see it, so
 its forecast for this scenario is 27 to 37% short. Pricing single disks is the next step for small batches.
@@ -47,7 +47,9 @@ its forecast for this scenario is 27 to 37% short. Pricing single disks is the n
 Uplinks were 94% busy, but with 2.4 crossings per stripe. The scheduler's feedback gave a disk the mean price per byte of
 an uplink, although the disks have several times the capacity, so plans spent crossings to spare disks that had slack.
 With the disks' own mean price, a fault-free run of 30 TB has 2.26 crossings and takes 1.37 times the uplink bound; one of
-60 TB had 2.58 and 1.50 before.
+60 TB had 2.58 and 1.50 before. The whole night, with its faults, takes 74 min on seed 21, which is 1.37 times the uplink bound and
+misses the goal of 1.3. Its busiest resource is a disk in an old rack: those racks read ten blocks for every stripe in
+which they are the second core.
 
 ## Link-aware placement
 

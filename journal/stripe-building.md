@@ -192,7 +192,8 @@ Modelled times, with the new scheduler, recombination and disks that count more 
 What is left:
 
 - The worst cases all mix block sizes and have uplinks of 2 to 6 Mbit/s. In clusters 11 and 107, without customers or
-  faults, no uplink is busy for more than 62% of the run, and the run takes over twice the solved time.
+  faults, no uplink is busy for more than 62% of the run, and the run takes over twice the solved time. Giving
+  long transfers a higher weight in the speed solver took 16% off cluster 11 and nothing off 107, and was dropped.
 - Customers and faults: cluster 29 takes 187 s without them and 358 s with them. The bound lets archival use all that
   customers leave of a link, while the product keeps 20% free.
 - The bound assumes second core racks that sparse batches and copysets rarely offer.
