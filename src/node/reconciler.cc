@@ -137,6 +137,7 @@ class ReconcilePass {
         proto::ReconcileNodeRequest::MovedCopy& moved = *report_.add_moved_copies();
         moved.set_copy_id(copy.copy_id());
         moved.set_disk_index(*index);
+        examined_copies[*index].push_back(copy);
       } else if (listings_.contains(recorded_index)) {
         // One that is not listed may have been written since.
         if (!index || options_.checks_lengths(*index))

@@ -74,6 +74,10 @@ PieceStore::PieceStore(const fs::path& directory, std::optional<uint64_t> capaci
       deleted_(kRememberedDeleteCount) {}
 
 absl::Status PieceStore::Load() {
+  // Nothing at this path outlives a restart, and a file there would keep the disk out of service.
+  if (std::error_code ignored; std::filesystem::is_regular_file(incoming_, ignored)) {
+    RETURN_IF_ERROR(RemoveFile(incoming_).status());
+  }
   ASSIGN_OR_RETURN(const std::vector<CopyId> unfinished_ids, ListCopyFiles(incoming_));
   for (const CopyId copy_id : unfinished_ids) {
     LogError(RemoveFile(incoming_ / copy_id.ToHex()).status());

@@ -21,7 +21,7 @@ from support.archival import (
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
-from support.storage import Record, list_blocks, run_fsck, wait_until_settled
+from support.storage import Record, list_blocks, list_piece_files, run_fsck, wait_until_settled
 
 BUCKET = "media"
 BLOCK_SIZE = 70_000
@@ -226,6 +226,31 @@ def test_a_file_shorter_than_its_block_counts_as_missing(create_cluster, paths) 
     setup.cluster.start(NODE)
     assert files - setup.list_files(*paths) == {short_file}
     setup.assert_healthy(start_count=2)
+
+
+def test_replicas_that_lost_committed_appends_are_rebuilt(create_cluster) -> None:
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1, pack_objects=True)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = upload_objects(s3, BUCKET, [500] * 40, "early-")
+    old_files = {
+        file: file.read_bytes()
+        for node in ("r0n0", "r1n0")
+        for file in list_piece_files(cluster, node)
+    }
+    objects |= upload_objects(s3, BUCKET, [500] * 40, "late-")
+    cluster.stop("r0n0", "r1n0")
+    grown_ids = {file.name for file, contents in old_files.items() if file.read_bytes() != contents}
+    assert grown_ids
+    for file, contents in old_files.items():
+        file.write_bytes(contents)
+    cluster.start()
+    wait_until_settled(cluster)
+    assert not grown_ids & {
+        copy["id"] for block in list_blocks(cluster) for copy in block["copies"]
+    }
+    assert run_fsck(cluster, "--read-only")["problems"] == []
+    verify_objects(s3, BUCKET, objects)
 
 
 def test_a_node_with_100_disks_takes_part_in_archival(create_cluster, tmp_path) -> None:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/metadata/block_copies.h"
 #include "protocol/metadata/handlers.h"
 #include "protocol/metadata/quarantine.h"
 
@@ -105,7 +106,13 @@ absl::StatusOr<proto::ListCopiesResponse> ListNodeCopies(
   response.set_next_page_token(
       state.ScanPage(MakeKey(Table::kCopy, request.node_id()), request.page_token(),
                      request.limit(), [&](std::string_view, std::string_view value) {
-                       *response.add_copies() = ParseRecord<proto::CopyRecord>(value);
+                       proto::CopyRecord& copy = *response.add_copies();
+                       copy = ParseRecord<proto::CopyRecord>(value);
+                       // An append advances only the block's record.
+                       if (!BelongsToBlock(copy)) return;
+                       if (const auto block = state.FindBlock(copy.block_id())) {
+                         copy.set_length(block->length());
+                       }
                      }));
   return response;
 }
