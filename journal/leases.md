@@ -46,3 +46,30 @@ made the queue longer. Two changes:
   hold the leadership for ever, renewals stop 30 s after its last sign of life.
 - A node's connection is closed only if it has no session a second after losing one. A node that was
   merely late answers its pending calls itself, which frees its grants without the drain.
+
+## A quicker takeover
+
+A failover stopped all transfers for 8 s: 4 s for the lease, 3 s for old flows, and the planning. Neither wait is needed
+for correct commits, which epochs fence. Both protect the cap.
+
+| Option | Verdict |
+|---|---|
+| A shorter lease | It must span a metadata failover. |
+| The new leader adopts the running attempts | Needs every plan and grant in the metadata, or reported by the nodes. Not built. |
+| **Claim the lease when the leader's port is closed, and let the nodes confirm** | Chosen. A node that echoes the new lease has ended its old flows. |
+
+A large cluster always has dead nodes, which cannot confirm. So a node now renews its lease only within 7 s of an
+answered heartbeat, and one that the metadata service has not heard for 12 s is not awaited. A node that failed more
+recently still costs the old 7 s, and a leader whose machine dies silently still costs 4 s.
+
+In lab-real-night the successor led within a second of the kill, and had its batch ready 0.66 s later. Over the 12 s around
+the kill the fast uplinks carried 71% of their cap, against 75 to 79% before and after. The stripes in flight are lost too.
+
+## Why leases expired on nodes that were short of CPU
+
+At a load average of 130, lab-three-rack aborted 334 attempts. In 106 a node ended its tasks for lack of a lease, but in only
+18 did the leader miss one. A renewal reached the tasks through the queue of their low-priority thread, behind the timer that
+ended the lease. That thread also held the lock of the read backlog while it was preempted, and renewals and reads waited for it.
+
+The lease is now shared between the threads, and nobody waits more than 1 ms for that lock. Each renewal reports how long the
+previous one waited for the task thread, and the leader admits fewer stripes while the median exceeds the pacing slack.

@@ -1,5 +1,7 @@
 # Admission and rates
 
+This is the scheduler of 683996b. [scheduler-design.md](scheduler-design.md) describes its replacement.
+
 ## Problem
 
 At the bound, both directions of every uplink are full, and a plan needs 3 to 15 uplinks at once.

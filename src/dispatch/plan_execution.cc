@@ -165,7 +165,7 @@ void PlanExecution::AwaitReports(TaskState& state) {
 
 void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
   state.phase = Phase::kEnded;
-  // An aborted flow has not waited for its overdraft to be repaid.
+  // An aborted flow may have sent ahead of its rate.
   TimePoint idle_at = Clock::now() + kCatchUpTime;
   if (status.ok()) {
     auto failure = CollectTaskResponse(state.node, state.request.task(), state.response, result_);

@@ -42,7 +42,7 @@ uint64_t FlowSender::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_
 TimePoint FlowSender::SetGrant(double wire_bytes_per_s, uint32_t frame_segments) {
   const TimePoint now = Clock::now();
   const TimePoint confirmation_time =
-      wire_bytes_per_s < pacer_.rate() ? pacer_.GetRepaymentTime(now) : now;
+      wire_bytes_per_s < pacer_.rate() ? pacer_.GetCatchUpEndTime(now) : now;
   if (frame_segments != 0) {
     pacer_.set_cost(GetFlowCost(options_.header.payload_bytes.value(),
                                 std::min(frame_segments, kMaxFrameSegments)));
@@ -59,7 +59,7 @@ Task<absl::Status> FlowSender::Run() {
   options_.connections->Put(std::move(connection_));
   plaintext_.shrink_to_fit();
   const TimePoint now = Clock::now();
-  if (const TimePoint end = pacer_.GetRepaymentTime(now); end > now) co_await SleepUntil(end);
+  if (const TimePoint end = pacer_.GetCatchUpEndTime(now); end > now) co_await SleepUntil(end);
   co_return absl::OkStatus();
 }
 

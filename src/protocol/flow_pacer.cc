@@ -90,7 +90,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
     return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval())};
   }
   const double wait_s =
-      std::max((price - forward_balance_ - GetMaxOverdraft()) / earned_rate(),
+      std::max((price - forward_balance_ - GetMaxCatchUpBytes()) / earned_rate(),
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
   return {.write_bytes = bytes, .retry_at = now + GetPollInterval()};
@@ -121,7 +121,7 @@ TimePoint FlowPacer::GetYieldDeadline() const {
   return updated_at_ + FromSeconds((GetMaxBalance() - forward_balance_) / rate_) - kYieldMargin;
 }
 
-TimePoint FlowPacer::GetRepaymentTime(TimePoint now) {
+TimePoint FlowPacer::GetCatchUpEndTime(TimePoint now) {
   Refill(now);
   if (!can_catch_up() || forward_balance_ >= 0 || rate_ == 0) return now;
   return now + FromSeconds(std::min(-forward_balance_ / rate_, ToSeconds(kCatchUpTime)));
@@ -144,7 +144,7 @@ void FlowPacer::RecordWindowFloor() {
        .bytes = forfeited_ + forward_balance_ + in_flight_ - GetForwardAllowance(cost_, rate_)});
 }
 
-double FlowPacer::GetMaxOverdraft() const {
+double FlowPacer::GetMaxCatchUpBytes() const {
   if (!can_catch_up()) return 0;
   const WindowFloor& oldest = window_floors_.front();
   const double elapsed_s = std::max(0.0, ToSeconds(updated_at_ - kCapWindow - oldest.time));

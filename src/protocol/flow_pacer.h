@@ -30,7 +30,7 @@ struct TransportSample {
 // likewise for the acknowledgements that it causes. And it keeps only one frame plus four times the
 // bandwidth-delay product in flight, so it stops as soon as a queue forms on its path.
 //
-// A flow on a slow path may overdraw its balance by what it has forfeited in earlier pauses, if the
+// A flow on a slow path may exceed its balance by what it has forfeited in earlier pauses, if the
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
 //
 // Behind a standing queue those limits leave one frame per round trip. A flow with a minimum rate
@@ -86,8 +86,8 @@ class FlowPacer {
   // rate, because the balance is still growing.
   TimePoint GetYieldDeadline() const;
 
-  // Returns when the current rate will have paid for the overdraft. The grant must last until then.
-  TimePoint GetRepaymentTime(TimePoint now);
+  // Returns when the current rate will cover the bytes sent ahead. The grant must last until then.
+  TimePoint GetCatchUpEndTime(TimePoint now);
 
   // Returns how long to wait between samples while bytes are unacknowledged.
   Duration GetPollInterval() const;
@@ -107,7 +107,7 @@ class FlowPacer {
   void UpdateQueuedMode();
   double GetMaxBalance() const;
   void RecordWindowFloor();
-  double GetMaxOverdraft() const;
+  double GetMaxCatchUpBytes() const;
   void Refill(TimePoint now);
   void ChargeKernelTraffic(const TransportSample& sample);
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;

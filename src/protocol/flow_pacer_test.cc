@@ -57,10 +57,10 @@ class PathModel {
     return peak;
   }
 
-  // Returns the most by which the bytes from any time on exceed `rate` until the overdraft is
-  // repaid.
+  // Returns the most by which the bytes from any time on exceed `rate` until the catch-up
+  // ends.
   double GetPeakFinalExcess(double rate) {
-    const TimePoint end = std::max(pacer_.GetRepaymentTime(now_), frames_.back().leaves_at);
+    const TimePoint end = std::max(pacer_.GetCatchUpEndTime(now_), frames_.back().leaves_at);
     double peak = 0;
     double sum = 0;
     for (const Frame& frame : std::views::reverse(frames_)) {

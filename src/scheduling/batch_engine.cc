@@ -10,28 +10,6 @@
 namespace stripeline {
 namespace {
 
-// Stripes that only one slow uplink can send are long and cannot be moved later. So grouping sees
-// each slow outgoing uplink less a few blocks per batch; stripes that have a choice fill the rest.
-std::vector<double> GetGroupingRates(const Topology& topology, std::span<const Block> blocks,
-                                     const LinkLedger& ledger) {
-  constexpr double kUplinkBlocksPerBlock = 0.2;
-  constexpr double kMarginBlockCount = 6;
-  constexpr double kSlowUplinkFactor = 2;  // Below the mean rate.
-  constexpr double kMinRateFraction = 0.6;
-  std::vector<double> rates = GetPayloadRates(topology, ledger);
-  double total_rate = 0;
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack)
-    total_rate += rates[GetUplinkOut(rack)];
-  const double margin = total_rate * kMarginBlockCount /
-                        (kUplinkBlocksPerBlock * static_cast<double>(blocks.size() + 1));
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    double& rate = rates[GetUplinkOut(rack)];
-    if (rate * kSlowUplinkFactor * static_cast<double>(topology.rack_count()) < total_rate)
-      rate = std::max(rate - margin, kMinRateFraction * rate);
-  }
-  return rates;
-}
-
 template <typename Ledger>
 Ledger& SetCustomerLoads(std::span<const double> rates, const Topology& topology, Ledger& ledger) {
   for (const LinkId link : topology.links()) {
@@ -62,7 +40,7 @@ absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topolo
   if (!blocks.empty()) options.ledger.mean_block_bytes = GetMeanLength(blocks);
   LinkLedger ledger(topology, options.ledger);
   SetCustomerLoads(options.customer_rates, topology, ledger);
-  const std::vector<double> rates = GetGroupingRates(topology, blocks, ledger);
+  const std::vector<double> rates = GetPayloadRates(topology, ledger);
   // Stripes that were grouped around a short outage would stay expensive after it.
   NodeTracker nodes(topology);
   for (const NodeId node : options.returning_nodes) nodes.ExpectReturn(node);

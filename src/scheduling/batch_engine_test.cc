@@ -348,16 +348,17 @@ TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {
   for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
 }
 
-TEST(BatchEngineTest, PlansNoStripeAroundAShortOutageWhileThereIsOtherWork) {
-  EngineDriver driver(6000);
-  driver.engine->SetNodeState(3, {.alive = false});
-  driver.RunFor(3s);
-  ASSERT_FALSE(driver.admissions.empty());
-  for (const Admission& admission : driver.admissions) {
-    for (const BlockIndex index : admission.stripe.blocks) {
-      EXPECT_EQ(std::ranges::count(driver.engine->blocks()[index].holders, 3), 0);
-    }
-  }
+TEST(BatchEngineTest, GroupsTheBlocksOfNodesThatAreExpectedBack) {
+  EngineDriver driver(200);
+  const std::vector<Block> blocks(driver.engine->blocks().begin(), driver.engine->blocks().end());
+  const std::vector<NodeId> holders(blocks[0].holders.begin(), blocks[0].holders.end());
+  Topology topology = driver.topology;
+  for (const NodeId node : holders) topology.SetNodeState(node, {.alive = false});
+  driver.engine = *BatchEngine::Create(topology, blocks, {.returning_nodes = holders});
+  driver.RunFor(1s);
+  driver.engine->UpdateTopology(driver.topology);
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 200);
 }
 
 TEST(BatchEngineTest, SkipsOnlyTheBlocksWithoutALiveReplica) {

@@ -17,10 +17,9 @@ constexpr size_t kMaxPlansPerPoll = 512;
 // A rack's weight is updated once it is off by this fraction.
 constexpr double kWeightTolerance = 0.02;
 // The candidates of a list that are compared for one admission.
-constexpr size_t kScanCount = 8;
+constexpr size_t kScanCount = 16;
 // The whole pool is planned again this often in the batch's remaining time.
 constexpr double kRebalancingPassCount = 13;
-constexpr Duration kOutagePollInterval = 1s;
 
 }  // namespace
 
@@ -43,9 +42,7 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
     }
     full_count = 0;
     ++plan_count;
-    if (ShouldAwaitHolder(stripe, now)) {
-      queue.Postpone(stripe, now + kOutagePollInterval);
-    } else if (auto candidate = PlanCandidate(stripe); candidate.ok()) {
+    if (auto candidate = PlanCandidate(stripe); candidate.ok()) {
       Insert(*std::move(candidate));
     } else {
       // Attempts in flight hold reservations and will free spare replicas.
@@ -55,16 +52,6 @@ bool CandidatePool::Refill(TimePoint now, bool has_attempts_in_flight) {
     }
   }
   return false;
-}
-
-// A plan without a holder can cost several times as much. An outage is likely to last as long again
-// as it has, so a stripe waits if the other work does too.
-bool CandidatePool::ShouldAwaitHolder(StripeIndex stripe, TimePoint now) const {
-  const Duration other_work =
-      FromSeconds(std::min(context_.pricer->longest_backlog_s(), ToSeconds(kMaxShortOutage)));
-  return std::ranges::any_of(context_.queue->group(stripe).blocks, [&](BlockIndex index) {
-    return context_.nodes->HasHolderDownSince(context_.queue->blocks()[index], now - other_work);
-  });
 }
 
 void CandidatePool::Rebalance(TimePoint now) {

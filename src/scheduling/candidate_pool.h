@@ -52,7 +52,6 @@ class CandidatePool {
   };
 
   absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe);
-  bool ShouldAwaitHolder(StripeIndex stripe, TimePoint now) const;
   RackSample& GetSample(const Candidate& candidate);
   void UpdateWeights(size_t rack_limit);
   void Insert(std::unique_ptr<Candidate> candidate);

@@ -124,7 +124,7 @@ double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   const double max_price = 1 / ledger_->GetBudget(link);
   const double bytes =
       GetBacklogBytes(link) + std::max(added_bytes, kMarginBlockCount * block_bytes_);
-  const double excess = ((bytes * max_price / reference_backlog_s_) - 1);
+  const double excess = (bytes * max_price / reference_backlog_s_) - 1;
   const double price = solution_.prices[link];
   const double mean_price = GetLinkKind(link) == LinkKind::kDisk ? mean_disk_price_ : mean_price_;
   const double feedback = std::max(price, mean_price) * std::exp(kBacklogGain * excess);

@@ -88,13 +88,6 @@ Topology NodeTracker::GetExpectedTopology() const {
   return topology;
 }
 
-bool NodeTracker::HasHolderDownSince(const Block& block, TimePoint time) const {
-  return std::ranges::any_of(block.holders, [&](NodeId holder) {
-    const auto outage = outage_starts_.find(holder);
-    return outage != outage_starts_.end() && outage->second >= time;
-  });
-}
-
 bool NodeTracker::CanRunPlan(const Plan& plan) const {
   bool can_run = true;
   VisitNewPieces(plan,

@@ -6,7 +6,6 @@
 
 #include "base/clock.h"
 #include "planning/plan.h"
-#include "striping/block.h"
 #include "topology/topology.h"
 
 namespace stripeline {
@@ -36,8 +35,6 @@ class NodeTracker {
   void ExpectReturn(NodeId node) { outage_starts_.try_emplace(node, TimePoint::max()); }
   // Returns the topology with the nodes that are expected back shown as alive.
   Topology GetExpectedTopology() const;
-  // Returns whether a holder of `block` went down at `time` or later and is still down.
-  bool HasHolderDownSince(const Block& block, TimePoint time) const;
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;

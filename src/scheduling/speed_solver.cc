@@ -5,7 +5,7 @@
 namespace stripeline {
 namespace {
 
-constexpr int kSweepCount = 5;
+constexpr int kSweepCount = 12;
 
 }  // namespace
 

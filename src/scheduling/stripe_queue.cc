@@ -84,13 +84,10 @@ void StripeQueue::RetryLater(StripeIndex stripe, const std::string& cause, bool 
   } else if (counts && ++record.failure_count >= kMaxFailureCount) {
     SkipFailedStripe(stripe, cause);
   } else {
-    Postpone(stripe, now + std::min(kMinBackoff * (1 << record.failure_count), kMaxBackoff));
+    record.state = StripeState::kWaiting;
+    retries_.emplace(now + std::min(kMinBackoff * (1 << record.failure_count), kMaxBackoff),
+                     stripe);
   }
-}
-
-void StripeQueue::Postpone(StripeIndex stripe, TimePoint until) {
-  stripes_[stripe].state = StripeState::kWaiting;
-  retries_.emplace(until, stripe);
 }
 
 void StripeQueue::RequeueDueRetries(TimePoint now) {

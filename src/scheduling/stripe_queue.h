@@ -35,7 +35,6 @@ class StripeQueue {
   // Queues the stripe again after a backoff, or skips its blocks with `cause` after too many
   // failures that count.
   void RetryLater(StripeIndex stripe, const std::string& cause, bool counts, TimePoint now);
-  void Postpone(StripeIndex stripe, TimePoint until);
   void RequeueDueRetries(TimePoint now);
 
   void UpdateBlock(BlockIndex index, const Block& block);

@@ -22,7 +22,7 @@ constexpr float kLateDiskFraction = 0.25;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
 constexpr double kMaxAllowanceFraction = 0.04;
 // A shorter transfer would lose too large a part of its grant to its start and end.
-constexpr Duration kMinTargetDuration = 1500ms;
+constexpr Duration kMinTargetDuration = 1300ms;
 constexpr double kMaxOversubscription = 0.15;
 constexpr double kMinUnreservedFraction = 0.1;
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.

@@ -10,7 +10,7 @@ namespace stripeline {
 namespace {
 
 constexpr double kMaxCustomerUtilization = 0.9;
-// Pauses share one overdraft, and it is repaid at the end of the flow.
+// Pauses share one catch-up limit, and the flow waits for those bytes at its end.
 constexpr double kCatchUpEfficiency = 0.3;
 
 }  // namespace
@@ -19,6 +19,7 @@ std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
   std::vector<ModelFlow> flows;
   flows.reserve(admission.flows.size());
   std::vector<Flow> plan_flows;
+  plan_flows.reserve(admission.flows.size());
   for (const GrantedFlow& granted : admission.flows) plan_flows.push_back(granted.flow);
   for (const auto& [flow, rate, frame_segments] : admission.flows) {
     flows.push_back({.flow = flow,

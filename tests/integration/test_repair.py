@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from stripeline_lab.piece_file import read_payload
-from support.archival import wait_for_stripes_in_flight
+from support.archival import get_job_status, wait_for_stripes_in_flight
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.storage import (
@@ -209,6 +209,13 @@ def test_repair_proceeds_while_archival_saturates_its_share(create_cluster) -> N
     wait_for_stripes_in_flight(cluster)
     cluster.stop("r2n2")
     wait_until_evacuated(cluster, {"r2n2"})
+
+    def is_archival_share_full() -> bool:
+        status = get_job_status(cluster)
+        assert status["state"] == "running", "archival ended before it filled its share again"
+        return bool(max(status["bottleneck_cap_uses"], default=0) > 0.7)
+
+    wait_until(is_archival_share_full, "archival to fill its share after the repair")
     verify_objects(s3, BUCKET, objects)
 
 
