@@ -67,3 +67,16 @@ a failed read or a wrong read.
 
 Three-rack lost 3%, and the ranges do not overlap. The third run of a0108ad waited 171 s for host CPUs, against 3 to 15 s for the
 others, which may have raised its p99.
+
+## a84860f against 683996b
+
+The same method, seeds 7401 to 7403; lab-faults and lab-disk-bound with `--quick`. 683996b refused their topology files, which
+have `meta.quarantine` and `nodes.disks`, so its lab-few-racks ran alone, and its p99 is not comparable. The runs of a84860f
+waited 182 to 365 s for host CPUs. No run had a violation, a failed request or a wrong read.
+
+| Scenario | Commit | Time, s | Bound, s | Read p99 during, ms | Slowest read, s |
+|---|---|---|---|---|---|
+| lab-few-racks | 683996b | Cancelled at 100, with 22, 23 and 24% archived | 19.0 | 4.7, 5.1, 4.8 | Under 0.1 |
+| | a84860f | 32.4, 31.5, 31.6 | 19.0 | 28.6, 18.8, 20.7 | Under 0.1 |
+| lab-faults | a84860f | 120.9, 111.5, 123.6 | 61.4 | 65, 60, 64 | 6.3, 3.1, 2.0 |
+| lab-disk-bound | a84860f | 102.0, 94.5, 95.6 | 40.4 (disks) | 43, 35, 34 | About 0.1 |

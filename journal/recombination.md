@@ -24,9 +24,10 @@ dependency's own weights cover two more. The new stripe also needs no traffic ba
 
 | Scenario | Seeds | Uplink bound | Without | With |
 |---|---|---|---|---|
-| model-one-uplink-two-rack | 7101 to 7103 | 8.28 h | | 6.55, 6.54, 6.58 h |
+| model-one-uplink-two-rack | 7101 to 7103 | 8.28 h | 9.26 h (7101) | 6.55, 6.54, 6.58 h |
+| The same at a84860f, with later planner and model changes | 7104 | 8.28 h | | 6.86 h |
 | A tenth of it | 1 | 2,990 s | 3,328 s | 2,356 s |
-| model-four-uplinks-two-rack | 7101 | 2.07 h | | 2.02 h |
+| model-four-uplinks-two-rack | 7101 | 2.07 h | 2.52 h | 2.02 h |
 | lab-two-rack | 1 to 3 | 53.6, 54.5, 53.3 s | 71.0, 71.6, 71.0 s | 64.0, 63.1, 65.0 s |
 
 Lab, `stripeline-lab run`, alternating, on a busy machine (load 40 to 98 on 32 cores). No run had a violation or a wrong read.
@@ -35,6 +36,7 @@ Lab, `stripeline-lab run`, alternating, on a busy machine (load 40 to 98 on 32 c
 |---|---|---|---|---|
 | 7201 | 92.9 s | 115.3 s | 87.5 s | 258 |
 | 7202 | 95.4 s | 116.6 s | 94.4 s | 251 |
+| 7203 | 96.0 s | 129.0 s | 93.3 s | 220 |
 
 On an idle machine lab-two-rack took 54.9, 63.5 and 61.7 s against 67.1, 71.5 and 66.7 s for 683996b ([baseline](baseline.md)).
 It stays above its bound: each slow rack has only 13 stripes, each needs three slow links at once, and the fast
