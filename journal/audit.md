@@ -1,5 +1,93 @@
 # Audit of the promises
 
+## Fifth audit
+
+After 683996b came peer and disk identity, open blocks, compaction by shortening, several disks per node, recombination and one
+scheduler. A model that wrote none of the product's code audited them as they landed, on one machine at a load average of 15 to 200.
+That model also maintained the lab's checker. **It found one way to lose data and one to return wrong bytes (21 and 25); both are
+fixed. The full repeat ran on bef279a, before those fixes, and a shorter one on 7e20157, the last commit audited.**
+
+### Method
+
+The lab and `test_audit.py` recorded histories under faults. The new schedules are `scenarios/audit-photos.toml`,
+`audit-recombination.toml` and `audit-failover.toml`. Operators' mistakes were scripted on clusters of 24 nodes with packed
+objects of 256 bytes to 900 KiB, and each ended by comparing every object. Those scripts are not in the repository.
+
+| Kind | Variants that kept every object |
+|---|---|
+| Identity | One or two voters of another cluster, or half the nodes on empty mounts, at the first start after an upgrade; swapped voters and nodes; disks swapped or unmounted under running nodes; stale clones and symbolic links as further disks; `disk replace` of twelve intact disks, then `disk add` |
+| Failure domains | All racks but one drained, under three placements. A node with data is refused in another rack. |
+| Restores | One backup restored twice, with open blocks, archival, compaction and a drain since; backups from between three rounds of compaction; with gateways and nodes left running; with twelve disks unmounted; voters on snapshots and then on their current disks again; objects that hold the payloads of shortened blocks |
+| Damage | Pieces emptied, extended, swapped, given another file's cell, or replaced by a directory or a link loop; compaction of corrupt sources; flipped bytes in two voters' tables, of which one offset in four was read |
+| Full disks | Four rounds of filling with photos, then 60% deleted; other files taking all bytes or all inodes of every disk |
+| Clocks | Two voters 400 days ahead or behind; three ahead; all five a day off; one machine with every role eleven years ahead. Uploads were refused in the last three cases until the clocks were corrected. |
+| Versions | A cluster of 683996b with a job and a multipart upload in progress: opened, archived, repaired, compacted and restored from its own backup. Gateways, archivers or nodes left on 683996b; a downgrade. |
+
+### Findings
+
+| | Finding | State on 7e20157 |
+|---|---|---|
+| 18 | A configuration with `[node] task_threads` stopped the nodes at the upgrade | Fixed in c3b489f; verified |
+| 19 | Five new voter machines that start once on empty mounts refuse their real directories afterwards. The message did not name `joined/NAME`. Nothing is deleted. | Not repeated |
+| 20 | A client that stops reading is cut off after 119 s, where 683996b took 20 s | Not repeated |
+| 21 | **Two holders of an open block returned with old disks, and the reconcile accepted their short files.** Nothing was repaired, and the next loss took acknowledged objects. | Fixed in 49efa86; verified |
+| 22 | After a restore, a disk that was replaced since the backup keeps its running node an `unchecked_node`, and `--force-unfreeze` is refused. Objects are readable. | Open |
+| 23 | A restore discards the parities of later stripes. With two of 24 nodes dead before repair had made replicas, 90 of 1,000 objects were unreadable. | Open |
+| 24 | A disk without free inodes counts as failed, until it has some again | Not repeated |
+| 25 | **With one voter left on 683996b, 55 of 433 GETs returned a wrong body with status 200** | Fixed in dc72be1; verified. That voter now aborts. A node that asks it before then still exits, and 48 GETs failed in that run. |
+| 26 | After three deletes of 30%, compaction left 13.8 MB of parity for 12.7 MB of data: 2.13 times the live bytes | Open |
+| 27 | The upgrade check could not start 683996b. Once it could, jobs that ran back to back made PUTs fail with "the block was sealed". | Fixed in 8afbaa2 and 2632f8a; verified |
+
+### Runs
+
+| Commit | Runs | Recorded | Result |
+|---|---|---|---|
+| 619f47f to eb5037b | Lab seeds 4401, 4411, 4430, 4440, 4441 and 4460, the last with hanging, slow and failing disks; `test_audit.py` 4501 | | No violation; peak 0.932 of the cap. Five more lab runs are under [wrong alarms](#wrong-alarms). |
+| bef279a | audit-photos 4470, audit-recombination 4450, audit-failover 4451, audit-drops-pause 4452 | 70,344 requests, 38 faults, no failed request | No violation; peaks of 0.941 of the cap and 0.958 of the repair share |
+| bef279a | `test_audit.py` 4502-4504 with 4 rounds | 23,682 operations, 273 with an unknown outcome | No violation |
+| bef279a | 14 of the variants: restores, compaction, disks, a clock, a full cluster and 683996b's data | | Every object was intact |
+| 7e20157 | audit-drops-pause 4480; `test_audit.py` 4505 with 4 rounds | 6,272 operations in the latter | No violation; peak 0.926 of the cap |
+| 7e20157 | Rolling upgrade from 683996b; findings 21 and 25 | 12,575 operations in the upgrade | No violation and no failed request in the upgrade |
+
+### Verdicts
+
+| Promise | Source | Verdict |
+|---|---|---|
+| 1. Replicas outlive the commit, also in compaction and recombination | design, guarantees | Held |
+| 2. Exact bytes, whole stripes, linearizable keys and listings | design, guarantees, s3 | Held since finding 25 was fixed |
+| 3. Any two nodes may be lost, also with open blocks | design, guarantees | Held since finding 21 was fixed, except just after a restore (23) |
+| 4. The cap, across takeovers, disk stalls and share changes; `repair_share` | design, guarantees | Held |
+| 5. 14 pieces on 14 nodes, within the rack limit | design, guarantees | Held |
+| A wrong disk or voter is refused; no one clock does lasting harm; a full cluster frees space | disks, metadata, compaction | Held |
+| A restore returns every object of the backup that was not deleted | metadata | Held while all nodes run |
+| Data of 683996b opens whole; a rolling upgrade serves throughout | changelog, operations | Held since findings 18 and 27 were fixed |
+| Power loss, `disk_share`, maintenance mode, rebalancing, access keys, `max_deleted_age`, large copies, speed goals | | Not audited |
+
+Of the documented limits, finding 23 is the only one found that loses data with default settings and no more than two nodes down, apart from
+losses of three or more voters' disks. None breaks the cap at the default share.
+
+### The changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_s3_protocol.py` | `min_transfer_rate = "256KiB/s"` | Same assertions, but it hides finding 20 |
+| Test clusters | `pack_objects = false` unless a test asks | As strict, but most crash tests no longer run the default write path. The audit, S3 and compaction tests do. |
+| `test_s3_faults.py`, `test_full_cluster.py`, `test_repair.py`, `test_node_disk.py` | Offsets and paths of format 2; a short `quarantine`; `disk replace` | As strict |
+| `test_init.py` | The warning about shared hosts became a refusal in `test_identity.py` | Stricter |
+| `test_compaction.py` | Expects a new stripe in place of replicas | As strict |
+| `ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut` | Runs without recombination | Its limit is unchanged; it no longer covers the default |
+| Scheduling unit tests | Those of deleted mechanisms are gone | The cap, completion and deadlock assertions remain |
+| The simulation | Runs the real roles | Durability, bytes, parity and the cap are as strict. It no longer duplicates messages, checks that a deposed leader has stopped, or requires that a schedule reaches an aborted attempt or an unanswered commit. |
+
+These verdicts come from reading the changes; no protected code was removed to see a test fail.
+
+### Wrong alarms
+
+- The checker took the trailer of a shortened block without frames for bytes past its value, and failed three runs.
+- Five reads looked like lost objects. The script had recorded their deletes only after the response; with the order corrected there were none.
+- Two runs ended with `orphan` or `unfinished-compaction` because they allowed 100 s to settle in place of the default 300 s, and compaction was still running.
+- The reproduction of finding 21 once passed without a fix, because its own reads or the scrub found the short files. It now has neither.
+
 ## Fourth audit
 
 After 0f76882 came repair steps that are chosen again or cancelled, link claims by urgency, an ID for each delete freeze, and
