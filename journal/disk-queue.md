@@ -1,0 +1,89 @@
+# The disk queue
+
+## Problem
+
+On machines whose disks were capped at 150 requests/s, archival raised read p99 from 24 to 360 ms. On the lab's
+emulated disks (`lab-hard-disks`, seed 11, one run each):
+
+| | / bound | Read p99 before / during, ms | Accesses per read | Bytes read per cold byte | Peak / `disk_share` |
+|---|---|---|---|---|---|
+| 683996b, load average 90 to 220 | 3.17 | 162 / 4,611 | 5.47 | 5.30 | 2.00 |
+| The queue, load average 28 | 1.38 | 31 / 36 | 1.03 | 2.84 | 1.00 |
+
+Every lab figure here is from 32 cores that also ran builds and other labs. That inflates the clients' latency: in one
+run p99 was 31 ms in quiet periods and 243 ms in a busy one, while at the disks it stayed between 19 and 22 ms.
+
+## Request size on a hard disk
+
+`disk_benchmark` on one emulated disk (8 ms, 25 MB/s), with 12 reads/s of 32 KiB and 4 MB/s of archival. Each row has
+about 1,450 reads, whose p99 without archival is 23 to 25 ms. 8b6592f has a switch for each row of this table and the next.
+
+| A request transfers for | p90, ms | p99, ms |
+|---|---|---|
+| Half an access time | 17.6 | 27.5 |
+| **One** | 19.6 | 28.6 |
+| One, without the separate 16 KiB request that pays for the access | 20.0 | 30.5 |
+| Two | 22.0 | 34.0 |
+| Eight, a whole run | 40.2 | 75.0 |
+
+Consecutive requests need no access, so short requests in long runs give both low latency and throughput. Halving them
+again doubles the system calls for a gain at p99 that is within the noise.
+
+## Direct or buffered, threads or io_uring
+
+CPU seconds for 4 s of reading and verifying at 300 MB/s on ext4, three alternating runs:
+
+| | CPU, s |
+|---|---|
+| **`O_DIRECT`, 4 MiB requests in huge pages, `pread`** | 0.83, 0.63, 0.72 |
+| Buffered, evicted before and after | 1.67, 1.54, 1.58 |
+| io_uring in place of `pread`, on the same thread | 0.72, 0.57, 0.70 |
+| 4 KiB pages | 0.77, 0.74, 0.89 |
+| 256 KiB requests | 0.89, 0.88, 0.93 |
+
+io_uring saves about 0.05 s per GB read, which is not worth a second I/O path. A ring on the event loop, with no disk
+threads, was not built.
+
+## Capped virtual disks
+
+Such a disk answers at once until its limit, so the median of its times says flash. The first design then sent it
+short requests and used up the limit. These rows are from the emulated disk with a temporary limiter of 150 requests/s
+and 200 MiB/s, refilled every 20 or 100 ms; 46 MB/s of archival, about 700 reads, p99 of 4 to 7 ms without archival.
+
+| p90 / p99, ms | 20 ms | 100 ms |
+|---|---|---|
+| Requests of 1 ms of transfer | 16 / 27 | 48 / 84 |
+| 4 MiB requests, and backoff after a stall (not measured apart) | | 3 / 48 |
+| **Also: an unknown disk is measured within three runs, not three files** | 4 / 17 | 3 / 16 |
+
+Time that a thread waits for a CPU is subtracted, or a busy machine would look like a stalling disk.
+
+## Where archival pauses
+
+The share first paused archival between any two requests. A customer read in such a pause costs the run a new access.
+Pausing mostly between runs cut the accesses of archival's reads on `lab-disk-bound` from 40,100 to 21,800, for 8% more
+bytes; that run also had three times the concurrency.
+
+Before the scheduler knew disks, that scenario committed nothing for four minutes, because all tasks took turns on each
+disk and timed out together. A disk now serves its oldest task first. That was not measured by itself.
+
+## The gateway's cache
+
+It does not flatter the disk figures. On `lab-hard-disks` the disks served 10,015 reads for 10,004 requests after
+archival. With `cache_memory = "0"` the job took 1.38 times its bound, as with it.
+
+## CPU
+
+Node CPU seconds per GB archived, on 24 nodes with 16 MiB blocks on tmpfs, under `perf`, one run each:
+
+| | User | System |
+|---|---|---|
+| 683996b | 3.1 | 5.2 |
+| **One copy per byte read, AVX2 for XOR** | 3.0 | 5.1 |
+| Also reused run buffers (8b6592f) | 2.8 | 5.1 |
+
+The goal of half was missed. The kernel takes 63%: reading tmpfs 13%, deleting files 11%, sending 11%, page faults 10%
+and waking 6%. TLS takes 11%, and checksums, fingerprints and folding 8%. Those last two, about 1.6 s, are the roofline.
+Reusing buffers should have removed the page faults, but only cut them to 8% in a 10 s job, and kept 64 MiB per disk.
+
+Redirecting reads from a busy disk was not measured by itself.
