@@ -74,11 +74,16 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
     return std::ranges::count(process_.disks, path) > 0;
   });
   co_await search(std::move(paths), /*may_create=*/false);
+  if (context_.incarnation == 0) {
+    meta_.ResumeFromMark(finder_.latest_mark(), callbacks_.request_reconcile);
+  }
   co_return disks;
 }
 
 Task<absl::StatusOr<std::vector<proto::FoundDisk>>> DiskManager::ListDisksToRegister() {
   if (context_.incarnation == 0) {
+    // Voters without a writer answer no query, and need the mark before they resume.
+    co_await FindDisks(kStartProbeTimeout);
     proto::GetNodeRequest request;
     request.set_name(process_.name);
     const absl::StatusOr<proto::NodeRecord> record = co_await meta_.Call(request);
@@ -87,9 +92,6 @@ Task<absl::StatusOr<std::vector<proto::FoundDisk>>> DiskManager::ListDisksToRegi
     }
   }
   std::vector<proto::FoundDisk> disks = co_await FindDisks(kStartProbeTimeout);
-  if (context_.incarnation == 0) {
-    meta_.ResumeFromMark(finder_.latest_mark(), callbacks_.request_reconcile);
-  }
   // A running node registers again even if all its disks have failed.
   for (const auto& [index, monitor] : monitors_) {
     if (!ContainsPath(disks, monitor->identity().path())) disks.push_back(monitor->identity());
