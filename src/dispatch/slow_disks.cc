@@ -41,7 +41,7 @@ bool AreSlowNodesNeeded(const Topology& topology, const std::vector<SlowDisks>& 
     const auto fits_stripe = [&](const std::vector<int>& node_counts) {
       int slot_count = 0;
       for (const int count : node_counts) slot_count += std::min(count, rack_limit);
-      return slot_count >= kDataPieceCount + kParityPieceCount;
+      return slot_count >= kStripePieceCount;
     };
     if (fits_stripe(counts) && !fits_stripe(fast_counts)) return true;
   }

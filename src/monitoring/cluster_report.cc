@@ -27,9 +27,10 @@ Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient
   const absl::Status status = co_await ReadMetadata(meta, cluster, report);
   report.metadata_error = std::string(status.message());
   report.roles = co_await ProbeRoles(config, cluster.view());
-  if (status.ok())
+  if (status.ok()) {
     report.roles.insert(report.roles.begin(), {"Nodes", ListNodeHealth(config, cluster)});
-  if (status.ok()) report.disks = ListDiskHealth(cluster);
+    report.disks = ListDiskHealth(cluster);
+  }
   co_return report;
 }
 

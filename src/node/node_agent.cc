@@ -11,8 +11,8 @@
 #include "net/rpc_status.h"
 #include "node/history_file.h"
 #include "node/reconciler.h"
-#include "protocol/archival/lease_timing.h"
 #include "proto/archiver.pb.h"
+#include "protocol/archival/lease_timing.h"
 
 namespace stripeline {
 namespace {

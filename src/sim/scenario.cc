@@ -5,6 +5,7 @@
 #include <limits>
 #include <ratio>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "config/toml_reader.h"
 
@@ -17,7 +18,6 @@ constexpr double kMaxNumber = 1e9;
 constexpr double kMaxZipfExponent = 10;
 constexpr double kMinFactor = 1e-6;
 constexpr uint64_t kMaxBlockBytes = kGiB;
-constexpr int64_t kMaxDisksPerNode = 100;
 constexpr double kBytesPerMegabyte = 1e6;
 
 // In the order of FaultKind and FaultTargetType.
