@@ -30,7 +30,9 @@ uint64_t InodeTable::AddLookup(uint64_t parent, const std::string& name,
 
 void InodeTable::RemoveLookups(uint64_t inode, uint64_t count) {
   const auto entry = entries_.find(inode);
-  if (entry != entries_.end() && (entry->second.lookup_count -= count) == 0) entries_.erase(entry);
+  if (entry == entries_.end()) return;
+  entry->second.lookup_count -= count;
+  if (entry->second.lookup_count == 0) entries_.erase(entry);
 }
 
 void InodeTable::UpdateName(uint64_t parent, const std::string& name) {

@@ -47,7 +47,7 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
 std::string GetPieceFileName(const std::string& disk_path, bool is_disk_available,
                              const std::string& copy_id) {
   const std::string name = EncodeHex(copy_id);
-  const std::string version_1_path = absl::StrCat(disk_path, "/pieces/", name);
+  std::string version_1_path = absl::StrCat(disk_path, "/pieces/", name);
   std::error_code ignored;
   if (is_disk_available && std::filesystem::exists(version_1_path, ignored)) return version_1_path;
   return absl::StrCat(disk_path, "/pieces/", name.substr(0, 2), "/", name);

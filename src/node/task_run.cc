@@ -99,6 +99,7 @@ Task<void> TaskRun::Run() {
 
 Task<void> TaskRun::RunParts() {
   std::vector<Task<void>> parts;
+  parts.reserve(ports_.outputs.size() + 1);
   for (OutputFile& output : ports_.outputs) parts.push_back(FailOnError(output.Open()));
   parts.push_back(RunSteps());
   output_reports_.resize(ports_.outputs.size());

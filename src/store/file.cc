@@ -37,7 +37,7 @@ constexpr uint64_t AlignUpToPage(uint64_t offset) {
 
 absl::Status MakeFileError(const char* name, const fs::path& path) {
   const int error = errno;
-  const absl::Status status = absl::ErrnoToStatus(error, absl::StrCat(name, " ", path.string()));
+  absl::Status status = absl::ErrnoToStatus(error, absl::StrCat(name, " ", path.string()));
   switch (error) {
     case ENOENT:
     case ENOSPC:
