@@ -56,6 +56,10 @@ absl::Status MakeDeletedCopyError(CopyId copy_id) {
 
 absl::StatusOr<std::unique_ptr<PieceStore>> PieceStore::Open(
     const fs::path& directory, std::optional<uint64_t> capacity_bytes) {
+  // Nothing at this path outlives a restart, and a file there would keep the disk out of service.
+  if (std::error_code ignored; std::filesystem::is_regular_file(directory / "incoming", ignored)) {
+    RETURN_IF_ERROR(RemoveFile(directory / "incoming").status());
+  }
   std::unique_ptr<PieceStore> store(new PieceStore(directory, capacity_bytes));
   RETURN_IF_ERROR(CreateDirectories(store->pieces_));
   RETURN_IF_ERROR(CreateDirectories(store->incoming_));
@@ -74,10 +78,6 @@ PieceStore::PieceStore(const fs::path& directory, std::optional<uint64_t> capaci
       deleted_(kRememberedDeleteCount) {}
 
 absl::Status PieceStore::Load() {
-  // Nothing at this path outlives a restart, and a file there would keep the disk out of service.
-  if (std::error_code ignored; std::filesystem::is_regular_file(incoming_, ignored)) {
-    RETURN_IF_ERROR(RemoveFile(incoming_).status());
-  }
   ASSIGN_OR_RETURN(const std::vector<CopyId> unfinished_ids, ListCopyFiles(incoming_));
   for (const CopyId copy_id : unfinished_ids) {
     LogError(RemoveFile(incoming_ / copy_id.ToHex()).status());
