@@ -82,8 +82,23 @@ Node CPU seconds per GB archived, on 24 nodes with 16 MiB blocks on tmpfs, under
 | **One copy per byte read, AVX2 for XOR** | 3.0 | 5.1 |
 | Also reused run buffers (8b6592f) | 2.8 | 5.1 |
 
-The goal of half was missed. The kernel takes 63%: reading tmpfs 13%, deleting files 11%, sending 11%, page faults 10%
+That is no gain. The kernel takes 63%: reading tmpfs 13%, deleting files 11%, sending 11%, page faults 10%
 and waking 6%. TLS takes 11%, and checksums, fingerprints and folding 8%. Those last two, about 1.6 s, are the roofline.
 Reusing buffers should have removed the page faults, but only cut them to 8% in a 10 s job, and kept 64 MiB per disk.
 
-Redirecting reads from a busy disk was not measured by itself.
+## Redirecting reads
+
+`lab-hard-disks`, seed 7305, two runs side by side: p99 during archival was 36.9 ms with `redirect_reads` and 37.5 ms
+without, which is within the noise. Archival took 35,600 accesses against 39,500.
+
+## 24 machines with capped disks
+
+`machines-capped-disks`, seed 4417, one run: one core per machine, 150 requests/s and 200 MiB/s, no declared speeds.
+35.9 GiB took 45.4 s, or 35 MB/s per disk. Read p99 was 42.2 ms before and 42.0 ms during, and no read failed. The
+checker was not run. The node processes used 4.4 CPU seconds per GB, reads included. The earlier figure of about 14 is
+from another setup, and 683996b was not run on these machines.
+
+## Open
+
+The only lab run with undeclared hard disks (seed 7304) met an overloaded machine: 2.62 times the bound, 4.03 bytes read
+per cold byte and a client p99 of 2 s. At the disks p99 was 25 ms. It has to be repeated on a quiet machine.
