@@ -3,6 +3,8 @@
 To add a fixture after a format change, from the repository's root:
 
     PYTHONPATH=tests /usr/bin/python3 tests/integration/test_stored_formats.py NAME
+
+STRIPELINE_BINARY_DIRECTORY selects the version that writes it. Commit 683996b wrote format-1.
 """
 
 import sys
@@ -12,11 +14,28 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import REPOSITORY_DIRECTORY, Cluster
+from support import archival
+from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
+from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
 from support.objects import verify_objects
+from support.s3 import delete_objects
+from support.storage import (
+    flip_byte,
+    get_space,
+    list_piece_files,
+    list_stripes,
+    run_fsck,
+    wait_until_settled,
+)
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
-TOPOLOGY = {"rack_count": 5, "nodes_per_rack": 3, "settings": '[cluster]\nmax_block_size = "8KiB"'}
+FIXTURE_NAMES = ["format-1", "format-2"]
+TOPOLOGY = {
+    "rack_count": 5,
+    "nodes_per_rack": 4,
+    "pack_objects": True,
+    "settings": '[cluster]\nmax_block_size = "8KiB"\n[maintenance]\ncompaction_interval = "200ms"',
+}
 # Keys and logs are not stored data, and etcd's directory is never read back.
 EXCLUDED_NAMES = {"etcd", "etcd.log", "process.lock", "LOG"}
 METADATA = {"origin": "fixture"}
@@ -32,8 +51,24 @@ REPLICATED = {
     "empty": b"",
     "naïve key+%": generate_contents("n", 1),
     "multi-block": generate_contents("m", 20_000),
+} | {f"hot/{index}": generate_contents(f"h{index}", 3000 + index) for index in range(60)}
+# These are archived. Then all but every fourth are deleted, so that compaction moves the rest.
+SPARSE = {f"sparse/{index}": generate_contents(f"s{index}", 2000 + index) for index in range(80)}
+COMPACTED = dict(list(SPARSE.items())[::4])
+EXPECTED = {
+    key: body for key, body in (ARCHIVED | REPLICATED | COMPACTED).items() if key != DELETED_KEY
 }
 PART = generate_contents("p", 100)
+
+
+def write_compacted_objects(cluster: Cluster) -> None:
+    s3 = cluster.create_s3_client()
+    for key, body in SPARSE.items():
+        s3.put_object(Bucket="fixture", Key=key, Body=body)
+    assert archival.run_job(cluster)["archived_blocks"] > 0
+    delete_objects(s3, "fixture", SPARSE.keys() - COMPACTED.keys())
+    wait_until(lambda: get_space(cluster)["deleted_archived_bytes"] == 0, "compaction")
+    wait_until_settled(cluster)
 
 
 def write_fixture(name: str) -> None:
@@ -43,6 +78,7 @@ def write_fixture(name: str) -> None:
             cluster.start()
             s3 = cluster.create_s3_client()
             s3.create_bucket(Bucket="fixture")
+            write_compacted_objects(cluster)
             for key, body in (ARCHIVED | REPLICATED).items():
                 s3.put_object(Bucket="fixture", Key=key, Body=body, Metadata=METADATA)
             cluster.run("archive", "run", "--older-than=0s", "--bucket=fixture", "--prefix=cold/")
@@ -62,18 +98,19 @@ def write_fixture(name: str) -> None:
                 )
 
 
-@pytest.mark.parametrize("name", ["format-1"])
-def test_released_cluster_opens_whole(create_cluster, name: str) -> None:
-    cluster = create_cluster(start=False, **TOPOLOGY)
-    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
+@pytest.fixture(params=FIXTURE_NAMES)
+def cluster(create_cluster, request: pytest.FixtureRequest) -> Cluster:
+    cluster: Cluster = create_cluster(start=False, **TOPOLOGY)
+    with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(cluster.directory)
     cluster.start()
-    s3 = cluster.create_s3_client()
+    return cluster
 
-    expected = {key: body for key, body in (ARCHIVED | REPLICATED).items() if key != DELETED_KEY}
+
+def test_released_cluster_opens_whole(cluster: Cluster, s3) -> None:
     listed_keys = [entry["Key"] for entry in s3.list_objects_v2(Bucket="fixture")["Contents"]]
-    assert listed_keys == sorted(expected)
-    verify_objects(s3, "fixture", expected)
+    assert listed_keys == sorted(EXPECTED)
+    verify_objects(s3, "fixture", EXPECTED)
     assert s3.head_object(Bucket="fixture", Key="cold/0")["Metadata"] == METADATA
     cluster.run("fsck")
 
@@ -83,10 +120,31 @@ def test_released_cluster_opens_whole(create_cluster, name: str) -> None:
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
     verify_objects(s3, "fixture", {"unfinished": PART})
 
-    stripes = cluster.run_json("stripe", "list")["stripes"]
-    assert len(stripes) == 2
+    stripes = list_stripes(cluster)
+    assert len(stripes) >= 2
     cluster.stop(*(piece["node"] for piece in stripes[0]["pieces"][:4]))
-    verify_objects(s3, "fixture", {key: expected[key] for key in ARCHIVED if key in expected})
+    verify_objects(s3, "fixture", {key: EXPECTED[key] for key in ARCHIVED if key in EXPECTED})
+
+
+def test_released_data_is_repaired_archived_and_compacted(cluster: Cluster, s3) -> None:
+    for path in list_piece_files(cluster, "r0n*"):
+        flip_byte(path, path.stat().st_size // 2)
+    assert run_fsck(cluster)["problem_counts"]["corrupt_copy"] > 0
+    wait_until(lambda: run_fsck(cluster)["ok"], "repair")
+
+    block_count = get_space(cluster)["replicated_block_count"]
+    assert archival.run_job(cluster)["archived_blocks"] == block_count // 10 * 10 >= 20
+    wait_until_settled(cluster)
+
+    stored_bytes = get_space(cluster)["live_copy_bytes"]
+    objects = dict(EXPECTED)
+    delete_sample(cluster, "fixture", objects, 0.5)
+    wait_for_compaction(cluster)
+    assert get_rewritten_bytes(cluster) > 0
+    assert get_space(cluster)["live_copy_bytes"] < 0.8 * stored_bytes
+    cluster.run("fsck")
+    cluster.stop("r1n0", "r1n1", "r1n2", "r1n3")
+    verify_objects(s3, "fixture", objects)
 
 
 if __name__ == "__main__":
