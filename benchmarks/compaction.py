@@ -88,15 +88,17 @@ def main() -> None:
     parser.add_argument("--racks", type=int, default=20)
     parser.add_argument("--nodes-per-rack", type=int, default=5)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--threshold", help="replaces the default compaction_threshold")
+    parser.add_argument("--max-block-size", default="1MiB")
+    parser.add_argument("--setting", action="append", default=[], help="a line of [maintenance]")
     arguments = parser.parse_args()
-    threshold = f"compaction_threshold = {arguments.threshold}" if arguments.threshold else ""
+    settings = ["[cluster]", f'max_block_size = "{arguments.max_block_size}"', "[maintenance]"]
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(
             Path(directory),
             rack_count=arguments.racks,
             nodes_per_rack=arguments.nodes_per_rack,
-            settings=f"[maintenance]\n{threshold}",
+            node_link="25Gbit/s",
+            settings="\n".join(settings + arguments.setting),
             pack_objects=True,
         )
         try:

@@ -78,11 +78,18 @@ Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& pa
   const int64_t window_size =
       std::min(services_.cluster.view().space().stripe_count() / kStripesPerWindowStripe,
                kMaxWindowStripeCount);
+  std::vector<const proto::StripeRecord*> stripes;
   for (const proto::StripeDetail& detail : page.stripes()) {
-    if (detail.stripe().compacting()) repairer_.EnqueueCompaction(detail.stripe().stripe_id());
-    if (detail.stripe().compacting() || !policy().IsDue(detail.stripe(), GetUnixMilliseconds()))
-      continue;
-    due_stripe_ids_.insert(due_stripe_ids_.begin(), detail.stripe().stripe_id());
+    if (detail.stripe().compacting()) {
+      repairer_.EnqueueCompaction(detail.stripe().stripe_id());
+    } else if (policy().IsDue(detail.stripe(), GetUnixMilliseconds())) {
+      stripes.push_back(&detail.stripe());
+    }
+  }
+  // Gives each window blocks of similar length.
+  std::ranges::sort(stripes, {}, &proto::StripeRecord::parity_length);
+  for (const proto::StripeRecord* stripe : stripes) {
+    due_stripe_ids_.insert(due_stripe_ids_.begin(), stripe->stripe_id());
     if (++window_stripe_count_ < window_size) continue;
     window_stripe_count_ = 0;
     CO_RETURN_IF_ERROR(co_await CompactDueStripes());

@@ -81,7 +81,11 @@ absl::Status CompactionAttempt::PlanNewStripe(const PlanningContext& context,
     parity = {.block_id = GenerateId<BlockId>(generate_id),
               .copy_id = GenerateId<CopyId>(generate_id)};
   }
-  ASSIGN_OR_RETURN(Plan plan, PlanStripe(Strategy::kAuto, blocks, context, generate_id().low));
+  // Minimizes bytes. The fastest plan for one stripe may carry four rows through every holder's
+  // rack.
+  PlanningContext byte_context = context;
+  byte_context.peak_weight = 0;
+  ASSIGN_OR_RETURN(Plan plan, PlanStripe(Strategy::kAuto, blocks, byte_context, generate_id().low));
   stripe_.emplace(ids_, JobId(), std::move(plan), std::move(inputs));
   return absl::OkStatus();
 }

@@ -7,6 +7,7 @@
 
 #include "coding/piece_limits.h"
 #include "coding/reed_solomon.h"
+#include "placement/placement.h"
 #include "protocol/metadata/block_copies.h"
 
 namespace stripeline {
@@ -86,19 +87,19 @@ std::vector<std::string> TakeGroup(std::list<Member>& members, const Topology& t
   const double min_bytes = kMinLengthRatio * static_cast<double>(members.front().live_bytes);
   std::vector<std::string> block_ids;
   std::vector<NodeId> nodes;
-  const auto needs_move = [&](NodeId node) {
-    return std::ranges::count(nodes, node) > 0 ||
-           std::ranges::count(nodes, topology.rack_of(node), [&](NodeId other) {
-             return topology.rack_of(other);
-           }) >= max_pieces_per_rack;
+  // The new parities are computed in one rack, so its blocks cross no uplink.
+  const auto rank_member = [&](const Member& member) {
+    const int rack_count =
+        static_cast<int>(CountNodesInRack(topology, nodes, topology.rack_of(member.node)));
+    const bool needs_move =
+        std::ranges::count(nodes, member.node) > 0 || rack_count >= max_pieces_per_rack;
+    const bool is_short = static_cast<double>(member.live_bytes) < min_bytes;
+    const bool saves_crossing = !is_short && rack_count + 1 < max_pieces_per_rack &&
+                                std::cmp_equal(rack_count, CountMaxNodesInRack(topology, nodes));
+    return std::tuple(is_short, needs_move && !is_short, !saves_crossing);
   };
   while (block_ids.size() < kDataPieceCount) {
-    auto member = std::ranges::find_if(members, [&](const Member& candidate) {
-      return static_cast<double>(candidate.live_bytes) < min_bytes || !needs_move(candidate.node);
-    });
-    if (member == members.end() || static_cast<double>(member->live_bytes) < min_bytes) {
-      member = members.begin();
-    }
+    const auto member = std::ranges::min_element(members, {}, rank_member);
     block_ids.push_back(member->block->block_id());
     nodes.push_back(member->node);
     members.erase(member);
