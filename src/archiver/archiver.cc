@@ -1,22 +1,15 @@
 #include "archiver/archiver.h"
 
-#include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <cstdlib>
-#include <limits>
 #include <memory>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "archiver/leader.h"
-#include "base/argument_vector.h"
+#include "archiver/process_restart.h"
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
-#include "config/files.h"
 #include "monitoring/archiver_metrics.h"
 #include "monitoring/status_html.h"
 #include "monitoring/status_page.h"
@@ -26,35 +19,6 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kLeadershipPollInterval = 20ms;
-
-// Closing any descriptor of the lock file in `data_directory` releases the process lock, and
-// `cluster up` and `cluster down` would take the process for stopped. So each restart keeps one
-// more.
-absl::Status KeepLockAcrossExec(const std::filesystem::path& data_directory) {
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
-    const std::filesystem::path target = std::filesystem::read_symlink(entry, error);
-    if (std::filesystem::equivalent(target.parent_path(), data_directory, error) &&
-        fcntl(std::stoi(entry.path().filename()), F_SETFD, 0) != 0) {
-      return MakeErrnoStatus("fcntl " + target.string());
-    }
-  }
-  return absl::OkStatus();
-}
-
-// Replaces the process with a fresh start of the same command. Returns only on failure.
-absl::Status RestartProcess(const ProcessConfig& process) {
-  ASSIGN_OR_RETURN(const std::string command_line, ReadWholeFile("/proc/self/cmdline", kMiB));
-  std::vector<std::string> arguments = absl::StrSplit(command_line, absl::ByChar('\0'));
-  arguments.pop_back();  // The text after the last terminator.
-  const std::vector<char*> pointers = MakeArgumentVector(arguments);
-  if (close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), CLOSE_RANGE_CLOEXEC) != 0) {
-    return MakeErrnoStatus("close_range");
-  }
-  RETURN_IF_ERROR(KeepLockAcrossExec(process.data_directory));
-  execv("/proc/self/exe", pointers.data());
-  return MakeErrnoStatus("execv /proc/self/exe");
-}
 
 class Archiver {
  public:
@@ -89,7 +53,7 @@ class Archiver {
       leadership_ = lease_service->PollStatus();
     }
     spdlog::warn("Deposed; restarting as a standby: new_leader={}", leadership_.leader_name);
-    co_return RestartProcess(context_.process);
+    co_return co_await RestartProcess(context_.process);
   }
 
  private:

@@ -1,6 +1,5 @@
 #include "archiver/lease_service.h"
 
-#include <thread>
 #include <utility>
 
 #include "client/meta_client.h"
@@ -31,12 +30,11 @@ Task<bool> HasLeaderExited(RpcClient& client, const proto::LeaseRecord& lease) {
 
 std::shared_ptr<LeaseService> LeaseService::Start(const RoleContext& context) {
   auto service = std::make_shared<LeaseService>();
-  std::thread([service, &context] {
-    EventLoop loop;
-    absl::Status error = loop.Run(service->Run(context, loop.executor()));
+  SpawnOnNewThread([service, &context]() -> Task<void> {
+    absl::Status error = co_await service->Run(context, co_await asio::this_coro::executor);
     const std::scoped_lock lock(service->mutex_);
     service->status_.fatal_error = std::move(error);
-  }).detach();
+  });
   return service;
 }
 

@@ -44,8 +44,10 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 }  // namespace
 
-MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration)
+MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
+                         Duration write_timeout)
     : store_(store), scan_pool_(kScanThreadCount), query_pool_(kQueryThreadCount) {
+  environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
   environment_.is_disk_serving = [this](NodeId node_id, DiskIndex disk_index) {

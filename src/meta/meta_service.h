@@ -16,7 +16,8 @@ namespace stripeline {
 // store's event loop; long queries run on a pool.
 class MetaService {
  public:
-  MetaService(ReplicatedStore& store, Duration quarantine_duration);
+  MetaService(ReplicatedStore& store, Duration quarantine_duration,
+              Duration write_timeout = metadata::kDefaultWriteTimeout);
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
   // As Handle, for a peer that has only the certificate of the storage node `node_name`.

@@ -2,13 +2,8 @@
 
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/this_coro.hpp>
 
 namespace stripeline {
 namespace {
@@ -31,39 +26,11 @@ void SpawnNow(const Executor& executor, Task<void> task) {
 
 Task<void> Sleep(Duration duration) { return SleepUntil(Clock::now() + duration); }
 
-Task<void> SleepUntil(TimePoint deadline) {
-  asio::steady_timer timer(co_await asio::this_coro::executor, deadline);
-  co_await timer.async_wait(asio::use_awaitable);
-}
-
-struct Condition::Waiter : Hook {
-  Waiter(const Executor& executor, TimePoint deadline) : timer(executor, deadline) {}
-
-  asio::steady_timer timer;
-  bool is_notified = false;
-};
-
-void Condition::NotifyOne() {
-  if (waiters_.empty()) return;
-  auto& waiter = static_cast<Waiter&>(waiters_.front());
-  waiter.unlink();
-  waiter.is_notified = true;
-  waiter.timer.cancel();
-}
-
 void Condition::NotifyAll() {
   while (!waiters_.empty()) NotifyOne();
 }
 
 Task<void> Condition::Wait() { co_await WaitUntil(TimePoint::max()); }
-
-Task<bool> Condition::WaitUntil(TimePoint deadline) {
-  Waiter waiter(co_await asio::this_coro::executor, deadline);
-  waiters_.push_back(waiter);
-  boost::system::error_code ignored;
-  co_await waiter.timer.async_wait(asio::redirect_error(asio::use_awaitable, ignored));
-  co_return waiter.is_notified;
-}
 
 Task<void> Event::Wait() {
   if (!is_set_) co_await condition_.WaitUntil(TimePoint::max());
@@ -142,46 +109,6 @@ Task<void> WhenAll(std::vector<Task<void>> tasks) {
     });
   }
   co_await finished.Wait();
-}
-
-struct BlockingPool::Threads : asio::thread_pool {
-  using asio::thread_pool::thread_pool;
-};
-
-BlockingPool::BlockingPool(int thread_count) : threads_(std::make_unique<Threads>(thread_count)) {}
-
-BlockingPool::~BlockingPool() { threads_->join(); }
-
-Task<void> BlockingPool::Execute(std::function<void()> function) {
-  const Executor executor = co_await asio::this_coro::executor;
-  const auto submit = [&](auto resume) {
-    asio::post(*threads_, [&function, executor, resume = std::move(resume)]() mutable {
-      function();
-      asio::post(executor, std::move(resume));
-    });
-  };
-  co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(submit, asio::use_awaitable);
-}
-
-struct EventLoop::Context {
-  asio::io_context io{1};
-  // Keeps the loop running while its only work is on a BlockingPool.
-  asio::executor_work_guard<asio::io_context::executor_type> work{io.get_executor()};
-};
-
-EventLoop::EventLoop() : context_(std::make_unique<Context>()) {}
-
-EventLoop::~EventLoop() = default;
-
-Executor EventLoop::executor() const { return context_->io.get_executor(); }
-
-void EventLoop::Run(Task<void> task) {
-  context_->io.restart();
-  asio::co_spawn(executor(), std::move(task), [this](const std::exception_ptr& exception) {
-    TerminateOnException(exception);
-    context_->io.stop();
-  });
-  context_->io.run();
 }
 
 }  // namespace stripeline

@@ -29,6 +29,9 @@ void Spawn(const Executor& executor, Function function) {
 // event loop. Call it from the loop of `executor`.
 void SpawnNow(const Executor& executor, Task<void> task);
 
+// Runs `function` on the event loop of a new, detached thread.
+void SpawnOnNewThread(std::function<Task<void>()> function);
+
 Task<void> Sleep(Duration duration);
 Task<void> SleepUntil(TimePoint deadline);
 

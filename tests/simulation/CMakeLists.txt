@@ -1,3 +1,8 @@
-stripeline_test(simulation_test ${CMAKE_CURRENT_SOURCE_DIR} stripeline_meta stripeline_dispatch)
+# platform.cc and rpc.cc define the product's clocks, timers, threads and RPC again, so the linker
+# leaves the libraries' own versions out.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-target_sources(simulation_test PRIVATE ${sources})
+add_executable(fault_simulation ${sources})
+target_compile_options(fault_simulation PRIVATE ${STRIPELINE_WARNINGS})
+target_include_directories(fault_simulation PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(fault_simulation PRIVATE
+  stripeline_archiver stripeline_gateway stripeline_meta CLI11::CLI11)

@@ -22,13 +22,20 @@ class Disk {
   void Write(const std::string& copy_id, std::string payload) {
     files_[copy_id] = {.payload = std::move(payload)};
   }
+  void Append(const std::string& copy_id, const std::string& bytes) {
+    files_[copy_id].payload += bytes;
+  }
   void Remove(const std::string& copy_id) { files_.erase(copy_id); }
   void Sync() { synced_files_ = files_; }
+  void SyncFile(const std::string& copy_id) {
+    synced_files_.erase(copy_id);
+    if (const auto file = files_.find(copy_id); file != files_.end()) synced_files_.insert(*file);
+  }
 
-  // A power loss keeps or undoes each unsynced change independently.
+  // A power loss keeps or undoes the unsynced changes of each file independently.
   void LosePower(Timeline& timeline) {
-    for (const auto& file : synced_files_) {
-      if (timeline.DrawChance(0.5)) files_.insert(file);
+    for (const auto& [copy_id, file] : synced_files_) {
+      if (timeline.DrawChance(0.5)) files_[copy_id] = file;
     }
     std::erase_if(files_, [&](const auto& file) {
       return !synced_files_.contains(file.first) && timeline.DrawChance(0.5);

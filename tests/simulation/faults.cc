@@ -109,7 +109,7 @@ void StartDrain(World& world, NodeId node) {
   proto::SetNodeModeRequest request;
   request.set_node_id(node);
   request.set_mode(proto::NODE_DRAINING);
-  world.meta->Execute(request).IgnoreError();
+  world.meta->RunRequest(request).IgnoreError();
 }
 
 // Each kind of message fault is off in half of the schedules, so that the others get far.
@@ -118,15 +118,13 @@ void ScheduleMessageFaults(World& world) {
     const double fraction = world.timeline.random().DrawFraction();
     return world.timeline.DrawChance(0.5) ? maximum * fraction * fraction : 0;
   };
-  NetworkFaults faults{.loss = draw_probability(0.03),
-                       .duplication = draw_probability(0.1),
-                       .long_delay = draw_probability(0.03)};
+  NetworkFaults faults{.loss = draw_probability(0.03), .long_delay = draw_probability(0.03)};
   // This bug needs a delayed request. With the usual delays, finding it takes hundreds of seeds.
   if (world.bug == PlantedBug::kRetryAsNewRequest) faults.long_delay = 0.2;
   world.bit_flip_probability = draw_probability(0.03);
-  world.timeline.Schedule(kFirstFaultTime, [&world, faults] { world.network.SetFaults(faults); });
+  world.timeline.Schedule(kFirstFaultTime, [faults] { GetNetwork().faults = faults; });
   world.timeline.Schedule(world.fault_end_time - world.timeline.now(), [&world] {
-    world.network.SetFaults({});
+    GetNetwork().faults = {};
     world.bit_flip_probability = 0;
   });
 }
@@ -135,7 +133,7 @@ void ScheduleMessageFaults(World& world) {
 
 void ScheduleFaults(World& world) {
   ScheduleMessageFaults(world);
-  world.defers_reclaim = world.timeline.DrawChance(0.3);
+  if (world.bug == PlantedBug::kTakeOverUnexpiredLease) world.archivers.back()->set_clock_rate(4);
   SeededRandom& random = world.timeline.random();
   const auto draw_node = [&] { return static_cast<NodeId>(random.DrawIndex(world.nodes.size())); };
   const std::array failing_disks = {draw_node(), draw_node()};

@@ -1,30 +1,49 @@
 #include "tests/simulation/gateway.h"
 
-#include "coding/checksum.h"
-#include "coding/fingerprint.h"
+#include "client/placement_options.h"
+#include "gateway/storage/object_reader.h"
+#include "gateway/storage/object_writer.h"
 #include "tests/simulation/invariants.h"
-#include "tests/simulation/meta_server.h"
-#include "tests/simulation/node.h"
 
 namespace stripeline::simulation {
 namespace {
 
-constexpr int kKeyCount = 9;
-constexpr size_t kMinBlockBytes = 40;
-constexpr size_t kBlockByteRange = 30;
+constexpr int kCustomerCount = 3;
+constexpr size_t kKeyCount = 12;  // Of each customer.
 
 }  // namespace
 
-Coroutine<> Gateway::RunCustomer() {
-  const auto make_key = [&](size_t number) { return absl::StrCat(index_, "/", number); };
-  co_await Sleep(50ms);
-  while (next_key_number_ < kKeyCount) co_await PutObject(make_key(next_key_number_++));
+Task<void> Gateway::Run() {
+  prometheus::Registry metrics;
+  gateway::SharedResources shared{.config = world_.config,
+                                  .placement = *GetPlacementOptions(world_.config),
+                                  .metrics = gateway::GatewayMetrics(metrics),
+                                  .slice_cache = gateway::SliceCache(0),
+                                  .digest_pool = BlockingPool(1)};
+  gateway::Backend backend(executor(), shared, kGiB);
+  shared.packers.push_back(&backend.packer());
+  co_await backend.Start();
+  backend_ = &backend;
+  for (int customer = 0; customer < kCustomerCount; ++customer) Spawn(RunCustomer(customer));
+  co_await Event().Wait();
+}
+
+std::string Gateway::MakeKey(int customer, size_t number) const {
+  return absl::StrCat(index_, "/", customer, "/", number);
+}
+
+Task<void> Gateway::RunCustomer(int customer) {
+  while (next_key_numbers_[customer] < kKeyCount) {
+    co_await SleepBetween({}, 100ms);
+    co_await PutObject(MakeKey(customer, next_key_numbers_[customer]++));
+  }
   // Some customers delete most of their keys, which leads to compaction.
   const double delete_probability = timeline().random().DrawFraction();
   const Duration max_pause = timeline().DrawDuration(500ms, 6s);
   co_await SleepBetween({}, 5s);
   while (timeline().now() < world_.fault_end_time) {
-    const std::string key = make_key(timeline().random().DrawIndex(kKeyCount));
+    const std::string key = MakeKey(customer, timeline().random().DrawIndex(kKeyCount));
+    (co_await ReadObject(key)).IgnoreError();
     if (timeline().DrawChance(delete_probability)) {
       co_await DeleteObject(key);
       if (timeline().DrawChance(0.2)) co_await PutObject(key);
@@ -35,74 +54,71 @@ Coroutine<> Gateway::RunCustomer() {
   }
 }
 
-Coroutine<> Gateway::PutObject(std::string key) {
-  proto::CommitWriteRequest commit;
-  commit.set_write_id(timeline().DrawId().ToBytes());
-  commit.set_bucket(kBucket);
-  commit.set_key(key);
-  commit.set_etag(EncodeHex(commit.write_id()));
-  absl::Status status = co_await WriteBlock(commit);
-  if (status.ok() && timeline().DrawChance(0.2)) status = co_await WriteBlock(commit);
-  if (status.ok()) {
-    world_.invariants->BeginChange(key, commit.etag());
-    status = (co_await world_.meta->Call(*this, commit)).status();
-  }
-  if (status.ok()) {
-    world_.invariants->AcknowledgeChange(key, commit.etag());
-    world_.Count("put");
-    co_return;
-  }
-  proto::AbortWriteRequest abort;
-  abort.set_write_id(commit.write_id());
-  (co_await world_.meta->Call(*this, abort)).IgnoreError();
-}
-
-Coroutine<absl::Status> Gateway::WriteBlock(proto::CommitWriteRequest& commit) {
+Task<void> Gateway::PutObject(std::string key) {
   SeededRandom& random = timeline().random();
-  std::string payload(kMinBlockBytes + random.DrawIndex(kBlockByteRange), 0);
-  for (char& byte : payload) byte = static_cast<char>(random.DrawBits());
-  proto::WrittenBlock& block = *commit.add_blocks();
-  block.set_block_id(timeline().DrawId().ToBytes());
-  block.set_length(payload.size());
-  block.set_crc32c(ComputeCrc32c(payload));
-  block.set_fingerprint(ComputeFingerprint(payload));
-  world_.invariants->RecordPayload(block.block_id(), payload);
-
-  // The gateway's view is stale: it takes every node to be alive and active.
-  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes,
-                      world_.placer->ChooseReplicas(random.DrawBits(), 0));
-  proto::OpenWriteRequest open;
-  open.set_write_id(commit.write_id());
-  for (const NodeId node : nodes) {
-    proto::CopyLocation& copy = *open.add_copies();
-    copy.set_node_id(node);
-    copy.set_copy_id(timeline().DrawId().ToBytes());
+  const uint64_t max_size = world_.config.max_block_size * (timeline().DrawChance(0.2) ? 3 : 1);
+  std::string bytes(1 + random.DrawIndex(max_size), 0);
+  for (char& byte : bytes) byte = static_cast<char>(random.DrawBits());
+  proto::CommitWriteRequest destination;
+  destination.set_bucket(kBucket);
+  destination.set_key(key);
+  gateway::ObjectWriter writer(*backend_, destination, bytes.size());
+  while (!writer.is_finished()) {
+    const std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
+    bytes.copy(slice->data(), slice->size(), writer.written_bytes());
+    if (!(co_await writer.AppendSlice(slice)).ok()) co_return;
   }
-  CO_RETURN_IF_ERROR((co_await world_.meta->Call(*this, open)).status());
-  for (const proto::CopyLocation& copy : open.copies()) {
-    Node& node = *world_.nodes[copy.node_id()];
-    const auto write = [&node, id = copy.copy_id(), payload] {
-      return node.WritePiece(id, payload);
-    };
-    CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
-                        co_await world_.network.Call(*this, node, 1s, write));
-    proto::SyncedCopy& synced = *block.add_copies();
-    synced.set_copy_id(copy.copy_id());
-    synced.set_node_id(copy.node_id());
-    synced.set_incarnation(incarnation);
+  const std::string md5 = RawId::Generate().ToBytes();
+  const std::string etag = EncodeHex(md5);
+  contents_[etag] = std::move(bytes);
+  world_.invariants->BeginChange(key, etag);
+  if ((co_await writer.Commit(md5, {})).ok()) {
+    world_.invariants->AcknowledgeChange(key, etag);
+    world_.Count("put");
   }
-  co_return absl::OkStatus();
 }
 
-Coroutine<> Gateway::DeleteObject(std::string key) {
+Task<void> Gateway::DeleteObject(std::string key) {
   proto::DeleteObjectsRequest request;
   request.set_bucket(kBucket);
   request.add_keys(key);
   world_.invariants->BeginChange(key, "");
-  if ((co_await world_.meta->Call(*this, request)).ok()) {
+  if ((co_await backend_->meta().Call(request)).ok()) {
     world_.invariants->AcknowledgeChange(key, "");
     world_.Count("delete");
   }
+}
+
+Task<absl::Status> Gateway::ReadObject(std::string key) {
+  proto::LookupObjectRequest request;
+  request.set_bucket(kBucket);
+  request.set_key(key);
+  request.set_max_block_count(gateway::kBlockLookupCount);
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await backend_->meta().Call(request));
+  if (lookup.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
+  gateway::ObjectReader reader(*backend_, lookup, 0, lookup.object().size());
+  std::string bytes;
+  while (!reader.is_finished()) {
+    CO_ASSIGN_OR_RETURN(const std::string slice, co_await reader.ReadNextSlice());
+    bytes += slice;
+  }
+  if (bytes != contents_[lookup.object().etag()]) world_.Fail("read wrong bytes: key=" + key);
+  world_.Count("read");
+  co_return absl::OkStatus();
+}
+
+void Gateway::StartFinalReads() {
+  timeline().Schedule({}, [this] { Spawn(ReadAllObjects()); }, this);
+}
+
+Task<void> Gateway::ReadAllObjects() {
+  for (int customer = 0; customer < kCustomerCount; ++customer) {
+    for (size_t number = 0; number < kKeyCount; ++number) {
+      const absl::Status status = co_await ReadObject(MakeKey(customer, number));
+      if (!status.ok()) world_.Fail("object is unreadable: " + status.ToString());
+    }
+  }
+  world_.Count("final_read_pass");
 }
 
 }  // namespace stripeline::simulation

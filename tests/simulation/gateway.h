@@ -1,30 +1,40 @@
 #pragma once
 
+#include <map>
 #include <string>
 
-#include "proto/meta.pb.h"
+#include "gateway/storage/backend.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {
 
 inline constexpr const char* kBucket = "bucket";
 
-// A gateway with one customer, who writes, overwrites and deletes keys of its own, one call at a
-// time, until the faults end. An object's etag names the write that made it.
+// The storage side of the product's gateway. Its customers write, overwrite, read and delete keys
+// of their own, one call at a time, until the faults end. An object's etag names the write that
+// made it.
 class Gateway final : public Process {
  public:
   Gateway(World& world, int index) : Process(world.timeline), world_(world), index_(index) {}
 
+  // Reads every key, and counts the event "final_read_pass" when all have succeeded.
+  void StartFinalReads();
+
  private:
-  void OnStart() override { Spawn(RunCustomer()); }
-  Coroutine<> RunCustomer();
-  Coroutine<> PutObject(std::string key);
-  Coroutine<absl::Status> WriteBlock(proto::CommitWriteRequest& commit);
-  Coroutine<> DeleteObject(std::string key);
+  void OnStart() override { Spawn(Run()); }
+  Task<void> Run();
+  Task<void> RunCustomer(int customer);
+  std::string MakeKey(int customer, size_t number) const;
+  Task<void> PutObject(std::string key);
+  Task<void> DeleteObject(std::string key);
+  Task<absl::Status> ReadObject(std::string key);
+  Task<void> ReadAllObjects();
 
   World& world_;
   const int index_;
-  int next_key_number_ = 0;
+  gateway::Backend* backend_ = nullptr;
+  std::map<int, size_t> next_key_numbers_;       // By customer.
+  std::map<std::string, std::string> contents_;  // By etag.
 };
 
 }  // namespace stripeline::simulation

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "proto/archiver.pb.h"
 #include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/objects.h"
-#include "tests/simulation/archiver.h"
+#include "protocol/metadata/object_codec.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
@@ -22,7 +22,19 @@ constexpr int kMaxPiecesInRack = 4;
 // A remainder of under ten blocks stays replicated.
 constexpr int kMaxUnarchivedBlocks = kDataPieces - 1;
 
+std::string GetEtag(const Reader& state, const std::string& key) {
+  const std::string object_key = metadata::MakeObjectKey(kBucket, key);
+  const std::optional<std::string> value = state.store().Get(object_key);
+  return value ? metadata::DecodeObject(object_key, *value).etag() : "";
+}
+
 }  // namespace
+
+void Invariants::RecordPayload(const std::string& block_id, const std::string& payload) {
+  std::string& known = payloads_[block_id];
+  if (payload.starts_with(known)) known = payload;
+  if (!known.starts_with(payload)) world_.Fail("replicas differ: block_id=" + EncodeHex(block_id));
+}
 
 void Invariants::BeginChange(const std::string& key, const std::string& etag) {
   pending_changes_[key].insert(etag);
@@ -48,15 +60,19 @@ void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bo
 
 void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
   const Reader state(after);
+  const uint64_t epoch = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey).epoch();
+  if (epoch != before.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey).epoch())
+    world_.Count("leader_elected");
   std::set<std::string> changed_stripe_ids;
   for (const auto& [key, value] : after.writes()) {
     if (key.front() != static_cast<char>(Table::kStripe) || !value || before.Contains(key))
       continue;
-    RecordParities(metadata::ParseRecord<proto::StripeRecord>(*value));
+    RecordParities(state, metadata::ParseRecord<proto::StripeRecord>(*value));
   }
   const std::string object_prefix = metadata::MakeObjectKey(kBucket, "");
   for (const auto& [key, value] : after.writes()) {
-    if (key.starts_with(object_prefix)) CheckObject(state, key.substr(object_prefix.size()));
+    if (key.starts_with(object_prefix))
+      CheckObject(before, state, key.substr(object_prefix.size()));
     if (key.front() == static_cast<char>(Table::kTombstone) && value) {
       CheckTombstone(state, metadata::ParseRecord<proto::CopyRecord>(*value));
     }
@@ -71,9 +87,9 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
 }
 
 // Each change takes effect at most once, and never after its acknowledgement.
-void Invariants::CheckObject(const Reader& after, const std::string& key) {
-  const std::string etag =
-      metadata::FindObject(after, kBucket, key).value_or(proto::ObjectRecord()).etag();
+void Invariants::CheckObject(const Reader& before, const Reader& after, const std::string& key) {
+  const std::string etag = GetEtag(after, key);
+  if (etag == GetEtag(before, key)) return;
   std::multiset<std::string>& pending = pending_changes_[key];
   const auto change = pending.find(etag);
   if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
@@ -93,11 +109,12 @@ void Invariants::CheckTombstone(const Reader& after, const proto::CopyRecord& co
   }
 }
 
-void Invariants::RecordParities(const proto::StripeRecord& stripe) {
+void Invariants::RecordParities(const Reader& after, const proto::StripeRecord& stripe) {
   std::vector<std::string> blocks;
   blocks.reserve(kDataPieces);
   for (int index = 0; index < kDataPieces; ++index)
-    blocks.push_back(payloads_[stripe.block_ids(index)]);
+    blocks.push_back(
+        GetPayload(stripe.block_ids(index), after.GetBlock(stripe.block_ids(index)).length()));
   const std::vector<std::string> pieces = EncodeWithIsal(blocks);
   for (int index = kDataPieces; index < stripe.block_ids_size(); ++index) {
     payloads_[stripe.block_ids(index)] = pieces[index];
@@ -108,7 +125,8 @@ bool Invariants::IsIntact(const proto::BlockRecord& block, const proto::BlockCop
   const Disk::Files& files = world_.nodes[copy.node_id()]->disk().synced_files();
   const auto file = files.find(copy.copy_id());
   return file != files.end() && !file->second.is_corrupt &&
-         file->second.payload == payloads_.at(block.block_id());
+         file->second.payload.size() >= block.length() &&
+         file->second.payload.starts_with(GetPayload(block.block_id(), block.length()));
 }
 
 // Only a fault that no node has had a chance to notice excuses a copy that is not durable.
@@ -133,7 +151,12 @@ void Invariants::CheckBlock(const Reader& after, const std::optional<proto::Bloc
     if (copy.state() == proto::COPY_LIVE) live_nodes.insert(copy.node_id());
     const proto::BlockCopy* old_copy =
         old_block ? FindBlockCopy(*old_block, copy.node_id(), copy.copy_id()) : nullptr;
-    if (old_copy == nullptr ||
+    if (old_block && old_copy == nullptr && IsStriped(*old_block) == IsStriped(block))
+      world_.Count(IsStriped(block) ? "piece_rebuilt" : "replica_copied");
+    if (old_copy != nullptr && old_copy->state() == proto::COPY_SPARE &&
+        copy.state() == proto::COPY_LIVE)
+      world_.Count("spare_adopted");
+    if (old_copy == nullptr || old_block->length() != block.length() ||
         (copy.state() == proto::COPY_LIVE && old_copy->state() != copy.state())) {
       CheckNewCopy(after, block, copy);
     }
@@ -184,7 +207,7 @@ void Invariants::CheckLinkCaps() {
       const bool is_archival = flow.traffic_class == TrafficClass::kArchival;
       topology.VisitPath(node, flow.destination, [&](LinkId link) {
         const double rate = (is_archival ? archival_rates : repair_rates)[link] += flow.rate;
-        const double share = is_archival ? topology.link_share(link) : kRepairShare;
+        const double share = is_archival ? topology.link_share(link) : world_.config.repair_share;
         if (rate > share * topology.link_rate(link)) {
           world_.Fail("link cap exceeded: link=" + topology.GetLinkName(link));
         }
@@ -193,17 +216,12 @@ void Invariants::CheckLinkCaps() {
   }
 }
 
-void Invariants::CheckElection(uint64_t epoch) {
-  for (const auto& archiver : world_.archivers) {
-    if (archiver->GetLeadingEpoch().value_or(epoch) < epoch) {
-      world_.Fail(absl::StrCat("earlier epoch still has a leader: epoch=", epoch));
-    }
-  }
+void Invariants::CheckEarlierEpochs(uint64_t epoch) {
   for (NodeId node = 0; node < world_.nodes.size(); ++node) {
-    const GrantLease lease = world_.nodes[node]->GetLease();
-    if (lease != GrantLease() && lease.epoch < epoch) {
-      world_.Fail(
-          absl::StrCat("earlier epoch still has a node lease: epoch=", epoch, " node_id=", node));
+    for (const Node::ActiveFlow& flow : world_.nodes[node]->ListActiveFlows()) {
+      if (flow.epoch == epoch) continue;
+      world_.Fail(absl::StrCat("an earlier epoch still sends: epochs=", epoch, ",", flow.epoch,
+                               " node_id=", node));
     }
   }
 }

@@ -16,8 +16,10 @@ class Invariants {
  public:
   explicit Invariants(World& world) : world_(world) {}
 
-  void RecordPayload(const std::string& block_id, std::string payload) {
-    payloads_[block_id] = std::move(payload);
+  // `payload` is a prefix of the block's true bytes.
+  void RecordPayload(const std::string& block_id, const std::string& payload);
+  std::string GetPayload(const std::string& block_id, uint64_t length) const {
+    return payloads_.at(block_id).substr(0, length);
   }
 
   // A change sets `key` to the object with `etag`, or deletes it if that is empty. One that is
@@ -32,21 +34,22 @@ class Invariants {
   void CheckTransaction(const metadata::Reader& before, const BufferedTransaction& after);
   void CheckDeletion(NodeId node, const std::string& copy_id);
   void CheckLinkCaps();
-  // The leader of `epoch` takes every link to be free, so no earlier epoch may still grant or send.
-  void CheckElection(uint64_t epoch);
+  // The leader of `epoch` takes every link to be free, so no earlier epoch may still send.
+  void CheckEarlierEpochs(uint64_t epoch);
 
   // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
   std::string FindUnfinishedWork() const;
 
  private:
-  void CheckObject(const metadata::Reader& after, const std::string& key);
+  void CheckObject(const metadata::Reader& before, const metadata::Reader& after,
+                   const std::string& key);
   void CheckBlock(const metadata::Reader& after, const std::optional<proto::BlockRecord>& old_block,
                   const proto::BlockRecord& block);
   void CheckNewCopy(const metadata::Reader& after, const proto::BlockRecord& block,
                     const proto::BlockCopy& copy);
   void CheckStripe(const metadata::Reader& after, const std::string& stripe_id, bool is_new);
   void CheckTombstone(const metadata::Reader& after, const proto::CopyRecord& copy);
-  void RecordParities(const proto::StripeRecord& stripe);
+  void RecordParities(const metadata::Reader& after, const proto::StripeRecord& stripe);
   bool IsIntact(const proto::BlockRecord& block, const proto::BlockCopy& copy) const;
 
   World& world_;

@@ -1,74 +1,52 @@
 #pragma once
 
-#include "meta/node_health.h"
+#include "metalog/replicated_store.h"
+#include "protocol/metadata/reader.h"
 #include "protocol/metadata/state_machine.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {
 
-// The metadata service. A crash stands for a failover: it keeps the committed transactions, loses
-// the failure detector, and leaves the callers of running transactions without an answer.
-class MetaServer final : public Process {
+// The product's metadata service on one linearizable store, at the address of every voter. A crash
+// stands for a failover: it keeps the committed transactions, loses the failure detector, and
+// leaves the callers of running transactions without an answer.
+class MetaServer final : public Process, private ReplicatedStore {
  public:
-  explicit MetaServer(World& world);
+  explicit MetaServer(World& world) : Process(world.timeline), world_(world) {}
 
-  const MemoryKeyValueStore& store() const { return store_; }
-  metadata::Reader state() const { return metadata::Reader(store_); }
+  const MemoryKeyValueStore& store() const { return *store_; }
+  metadata::Reader state() const { return metadata::Reader(*store_); }
 
-  // Runs a request at once, without the network.
+  // Runs a transaction at once, without the network.
   template <typename Request>
-  absl::StatusOr<MetaResponseOf<Request>> Execute(const Request& request) {
-    return Unwrap<Request>(Run(Wrap(request)));
-  }
-
-  // As MetaClient::Call: retries one request until it is answered or `timeout` has passed.
-  template <typename Request>
-  Coroutine<absl::StatusOr<MetaResponseOf<Request>>> Call(Process& client, Request request,
-                                                          Duration timeout = 3s) {
-    co_return Unwrap<Request>(co_await CallWithRetries(client, Wrap(request), timeout));
-  }
-
-  // Repeats a request that is safe to repeat until the service answers it.
-  template <typename Request>
-  Coroutine<absl::StatusOr<MetaResponseOf<Request>>> CallUntilAnswered(Process& client,
-                                                                       Request request) {
-    while (true) {
-      auto response = co_await Call(client, request);
-      if (!absl::IsDeadlineExceeded(response.status())) co_return response;
-    }
+  absl::StatusOr<MetaResponseOf<Request>> RunRequest(const Request& request) {
+    ASSIGN_OR_RETURN(const std::string response, RunMessage(request));
+    return metadata::ParseRecord<MetaResponseOf<Request>>(response);
   }
 
  private:
-  template <typename Request>
-  proto::MetaRequest Wrap(const Request& request) {
-    proto::MetaRequest envelope;
-    envelope.set_method(Request::descriptor()->name());
-    envelope.set_body(request.SerializeAsString());
-    envelope.set_request_id(timeline().DrawId().ToBytes());
-    envelope.set_issued_at_unix_ms(GetUnixTime());
-    return envelope;
-  }
+  void OnStart() override { Spawn(World::FailOnReturn(Run())); }
+  absl::StatusOr<std::string> RunMessage(const google::protobuf::Message& request);
+  absl::Status ApplyTransaction(const TransactionFunction& function);
 
-  template <typename Request>
-  static absl::StatusOr<MetaResponseOf<Request>> Unwrap(const absl::StatusOr<std::string>& body) {
-    if (!body.ok()) return body.status();
-    return metadata::ParseRecord<MetaResponseOf<Request>>(*body);
+  Task<absl::Status> Run() override;
+  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) override;
+  Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override { co_return store_; }
+  ReadSnapshot GetLocalSnapshot() override { return store_; }
+  proto::HistoryMark GetHistoryMark() override { return {}; }
+  Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& /*mark*/) override {
+    co_return false;
   }
-
-  void OnStart() override;
-  int64_t GetUnixTime() const;
-  Coroutine<absl::StatusOr<std::string>> CallWithRetries(Process& client,
-                                                         proto::MetaRequest request,
-                                                         Duration timeout);
-  Coroutine<absl::StatusOr<std::string>> Handle(proto::MetaRequest request);
-  absl::StatusOr<std::string> Run(const proto::MetaRequest& request);
-  std::string RunSoftStateMethod(const proto::MetaRequest& request);
-  Coroutine<> CollectGarbageForever();
+  void NoteWitnessedMark(const proto::HistoryMark& /*mark*/) override {}
+  std::optional<WriterInfo> GetWriter() const override {
+    return WriterInfo{
+        .name = world_.config.metas.front().name, .term = crash_count(), .is_local = true};
+  }
+  bool IsReady() const override { return true; }
 
   World& world_;
-  MemoryKeyValueStore store_;
-  NodeHealthTable health_;
-  metadata::Environment environment_;
+  // Each transaction that writes makes a new one.
+  std::shared_ptr<MemoryKeyValueStore> store_ = std::make_shared<MemoryKeyValueStore>();
 };
 
 }  // namespace stripeline::simulation

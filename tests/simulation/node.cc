@@ -2,7 +2,12 @@
 
 #include "tests/simulation/node.h"
 
-#include "tests/simulation/archiver.h"
+#include <deque>
+
+#include "coding/checksum.h"
+#include "coding/range_checksum.h"
+#include "proto/archiver.pb.h"
+#include "protocol/archival/lease_timing.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/meta_server.h"
 
@@ -15,15 +20,26 @@ proto::RegisterNodeRequest Node::MakeRegistration() const {
   proto::NodeDeclaration& declaration = *request.mutable_declaration();
   declaration.set_name(node.name);
   declaration.set_rack_name(rack.name);
-  declaration.set_host("simulated");
+  declaration.set_host(world_.config.nodes[id_].address.host);
+  declaration.set_port(world_.config.nodes[id_].address.port);
   declaration.set_link_bytes_per_second(node.link_rate);
   declaration.set_uplink_bytes_per_second(rack.uplink_rate);
   declaration.set_link_share(rack.link_share);
   declaration.set_placement_weight(1);
+  // A wipe or a rollback keeps the disk's identity, so only the reconcile notices it.
+  proto::FoundDisk& disk = *request.add_disks();
+  disk.set_path("/disk");
+  disk.set_disk_id(disk_id_.ToBytes());
+  if (const auto record = world_.meta->state().GetNode(id_); record.ok()) {
+    disk.set_cluster_id(
+        world_.meta->state().Get<proto::ClusterRecord>(metadata::kClusterKey).cluster_id());
+    disk.set_node_id(id_);
+    disk.set_incarnation(record->incarnation());
+  }
   return request;
 }
 
-void Node::OnStart() { Spawn(Register()); }
+void Node::OnStart() { Spawn(World::FailOnReturn(Run())); }
 
 void Node::OnCrash() {
   if (timeline().DrawChance(0.7)) {
@@ -32,82 +48,104 @@ void Node::OnCrash() {
     disk_.Sync();  // A starting node syncs what it finds.
   }
   incarnation_ = 0;
-  leader_index_.reset();
+  leader_address_.reset();
+  open_copy_ids_.clear();
   grants_.ApplyRenewal({}, now(), {});
   tasks_.clear();
   running_task_ids_.clear();
   deleted_copy_ids_.clear();
 }
 
-Coroutine<> Node::Register() {
-  const auto response = co_await world_.meta->CallUntilAnswered(*this, MakeRegistration());
-  if (!response.ok()) {
-    world_.Fail(response.status().ToString());
-    co_return;
+Task<absl::Status> Node::Run() {
+  MetaClient meta(executor(), nullptr, world_.config);
+  meta_ = &meta;
+  while (incarnation_ == 0) {
+    const auto response = co_await meta.Call(MakeRegistration());
+    if (response.ok()) incarnation_ = response->node().incarnation();
   }
-  incarnation_ = response->node().incarnation();
+  std::deque<RpcServer> servers;
+  for (const int offset : {0, kArchivalPortOffset, kRepairPortOffset}) {
+    RpcServer& server = servers.emplace_back(executor(), nullptr);
+    RegisterHandlers(
+        server, offset == kArchivalPortOffset ? TrafficClass::kArchival : TrafficClass::kRepair);
+    CO_RETURN_IF_ERROR(
+        server.Listen(world_.config.nodes[id_].address.WithPortOffset(offset)).status());
+  }
   Spawn(SendHeartbeats());
   Spawn(RenewLeases());
-  Spawn(ReconcileForever());
+  co_await ReconcileForever();
+  co_return absl::OkStatus();
 }
 
-Coroutine<> Node::SendHeartbeats() {
+void Node::RegisterHandlers(RpcServer& server, TrafficClass traffic_class) {
+  server.Register<proto::AppendPieceRequest>(std::bind_front(&Node::AppendPiece, this));
+  server.Register<proto::ReadPieceRequest>(std::bind_front(&Node::ReadPiece, this));
+  server.Register<proto::DeleteCopiesRequest>(std::bind_front(&Node::DeleteCopies, this));
+  server.Register<proto::VerifyCopiesRequest>(std::bind_front(&Node::VerifyCopies, this));
+  server.Register<proto::RunTaskRequest>(std::bind_front(&Node::RunTask, this, traffic_class));
+  server.Register<proto::ShortenCopyRequest>(std::bind_front(&Node::ShortenCopy, this));
+  server.Register<proto::SetRatesRequest>(std::bind_front(&Node::SetRates, this));
+  server.Register<proto::CancelTasksRequest>(std::bind_front(&Node::CancelTasks, this));
+}
+
+Task<void> Node::SendHeartbeats() {
   proto::NodeHeartbeatRequest request;
   request.set_node_id(id_);
-  request.mutable_load()->set_free_bytes(uint64_t{1} << 30U);
+  request.set_incarnation(incarnation_);
+  request.mutable_load()->set_free_bytes(kGiB);
   while (true) {
-    const auto response = co_await world_.meta->Call(*this, request, 1s);
+    const TimePoint sent_at = now();
+    const auto response = co_await meta_->Call(request, 1s);
+    if (response.ok()) last_heartbeat_time_ = sent_at;
     if (response.ok() && response->archiver().epoch() != 0) {
-      leader_index_ = response->archiver().port();
+      leader_address_ = {.port = static_cast<uint16_t>(response->archiver().port())};
     }
-    co_await Sleep(leader_index_ ? 1s : 200ms);
+    co_await Sleep(leader_address_ ? 1s : 200ms);
   }
 }
 
-Coroutine<> Node::RenewLeases() {
+Task<void> Node::RenewLeases() {
+  RpcClient client(executor(), nullptr);
   for (;; co_await Sleep(500ms)) {
-    if (!leader_index_) continue;
+    if (!leader_address_ || now() >= last_heartbeat_time_ + kMaxHeartbeatAgeForRenewal) continue;
     const TimePoint requested_at = now();
     proto::RenewLeaseRequest request;
     request.set_node_id(id_);
     request.set_incarnation(incarnation_);
     request.set_epoch(grants_.GetLease(requested_at).epoch);
     request.set_session(grants_.GetLease(requested_at).session);
-    Archiver& leader = *world_.archivers[*leader_index_];
-    const auto response = co_await world_.network.Call(
-        *this, leader, 500ms, [&leader, request] { return leader.RenewLease(request); });
+    const auto response = co_await client.Call<proto::RenewLeaseResponse>(*leader_address_, request,
+                                                                          {.timeout = 500ms});
     if (!response.ok()) continue;
     // Tasks end with their lease, even if a late reply renews the same session.
     for (const uint64_t task_id : std::set(running_task_ids_)) CanContinue(GetTask(task_id));
     grants_.ApplyRenewal({.epoch = response->epoch(), .session = response->session()}, requested_at,
-                         std::chrono::milliseconds(response->duration_ms()));
+                         std::chrono::milliseconds(response->duration_ms()) +
+                             (world_.bug == PlantedBug::kSendAfterLease ? 10s : 0s));
     for (const uint64_t task_id : running_task_ids_) {
-      if (Task& task = GetTask(task_id); HoldsLease(task)) task.lease_expiry = grants_.expiry();
+      if (TaskState& task = GetTask(task_id); HoldsLease(task))
+        task.lease_expiry = grants_.expiry();
     }
   }
 }
 
-Coroutine<> Node::ReconcileForever() {
+Task<void> Node::ReconcileForever() {
   while (true) {
     const absl::Status status = co_await Reconcile();
     if (absl::IsFailedPrecondition(status)) {
       // A delayed registration of an earlier process has overtaken this one's.
-      timeline().Schedule({}, [this] {
-        Crash();
-        Restart();
-      });
-      co_return;
+      ScheduleRestart();
     }
     if (status.ok()) co_await SleepBetween(3s, 8s);
   }
 }
 
-Coroutine<absl::Status> Node::Reconcile() {
+Task<absl::Status> Node::Reconcile() {
   std::set<std::string> unknown_ids;
   for (const auto& [copy_id, file] : disk_.files()) unknown_ids.insert(copy_id);
   proto::ListNodeCopiesRequest listing;
   listing.set_node_id(id_);
-  CO_ASSIGN_OR_RETURN(const auto index, co_await world_.meta->Call(*this, listing));
+  CO_ASSIGN_OR_RETURN(const auto index, co_await meta_->Call(listing));
   proto::ReconcileNodeRequest request;
   request.set_node_id(id_);
   request.set_incarnation(incarnation_);
@@ -118,43 +156,91 @@ Coroutine<absl::Status> Node::Reconcile() {
       if (disk_.synced_files().contains(copy.copy_id())) {
         request.add_present_pending_copy_ids(copy.copy_id());
       }
-    } else if (!disk_.files().contains(copy.copy_id())) {
+    } else if (!disk_.files().contains(copy.copy_id()) ||
+               disk_.files().at(copy.copy_id()).payload.size() < copy.length()) {
       request.add_missing_copy_ids(copy.copy_id());
     }
   }
   request.mutable_unknown_copy_ids()->Add(unknown_ids.begin(), unknown_ids.end());
-  co_return (co_await world_.meta->Call(*this, request)).status();
+  co_return (co_await meta_->Call(request)).status();
 }
 
-Coroutine<absl::Status> Node::StoreCopy(std::string copy_id, std::string payload) {
+Task<absl::Status> Node::StoreCopy(std::string copy_id, std::string payload) {
   if (deleted_copy_ids_.contains(copy_id)) co_return absl::FailedPreconditionError("deleted");
   disk_.Write(copy_id, std::move(payload));
-  if (world_.bug == PlantedBug::kAcknowledgeBeforeSync) co_return absl::OkStatus();
-  co_await SleepBetween(1ms, 40ms);
-  disk_.Sync();
+  co_await SyncCopy(copy_id);
   co_return absl::OkStatus();
 }
 
-const std::string* Node::ReadCopy(const std::string& copy_id) const {
+Task<void> Node::SyncCopy(std::string copy_id) {
+  if (world_.bug == PlantedBug::kAcknowledgeBeforeSync) co_return;
+  co_await SleepBetween(1ms, 40ms);
+  disk_.SyncFile(copy_id);
+}
+
+std::optional<std::string> Node::ReadCopy(const std::string& copy_id, uint64_t length) const {
   const auto file = disk_.files().find(copy_id);
-  return file == disk_.files().end() || file->second.is_corrupt ? nullptr : &file->second.payload;
+  if (file == disk_.files().end() || file->second.is_corrupt ||
+      file->second.payload.size() < length)
+    return std::nullopt;
+  return file->second.payload.substr(0, length);
 }
 
-Coroutine<absl::StatusOr<uint64_t>> Node::WritePiece(std::string copy_id, std::string payload) {
-  if (incarnation_ == 0) co_return absl::UnavailableError("not registered");
-  CO_RETURN_IF_ERROR(co_await StoreCopy(std::move(copy_id), std::move(payload)));
-  co_return incarnation_;
+Task<absl::StatusOr<proto::AppendPieceResponse>> Node::AppendPiece(
+    proto::AppendPieceRequest request, ServerCall& call) {
+  const std::string& copy_id = request.copy_id();
+  if (request.offset() == 0 && !disk_.files().contains(copy_id) &&
+      !deleted_copy_ids_.contains(copy_id)) {
+    disk_.Write(copy_id, "");
+    open_copy_ids_.insert(copy_id);
+  }
+  if (!open_copy_ids_.contains(copy_id) ||
+      disk_.files().at(copy_id).payload.size() != request.offset()) {
+    co_return absl::FailedPreconditionError("the copy is not open at this offset");
+  }
+  disk_.Append(copy_id, call.request_payload);
+  world_.invariants->RecordPayload(request.block_id(), disk_.files().at(copy_id).payload);
+  if (request.is_last()) open_copy_ids_.erase(copy_id);
+  proto::AppendPieceResponse response;
+  response.set_incarnation(incarnation_);
+  if (!request.defer_sync() || request.offset() == 0 || request.is_last()) {
+    co_await SyncCopy(copy_id);
+    response.set_synced_length(request.offset() + call.request_payload.size());
+  }
+  if (request.offset() > 0) world_.Count("append");
+  co_return response;
 }
 
-Coroutine<absl::StatusOr<uint64_t>> Node::DeleteCopies(std::vector<std::string> copy_ids) {
-  for (const std::string& copy_id : copy_ids) {
+Task<absl::StatusOr<proto::ReadPieceResponse>> Node::ReadPiece(proto::ReadPieceRequest request,
+                                                               ServerCall& call) {
+  if (!disk_.files().contains(request.copy_id())) co_return absl::NotFoundError("absent");
+  if (!ReadCopy(request.copy_id(), request.offset() + request.length())) {
+    co_return absl::DataLossError("corrupt or truncated");
+  }
+  CO_ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(request.block_id()));
+  const uint64_t begin = AlignDownToChunk(request.offset());
+  call.response_payload =
+      disk_.files()
+          .at(request.copy_id())
+          .payload.substr(begin, AlignUpToChunk(request.offset() + request.length()) - begin);
+  proto::ReadPieceResponse response;
+  response.set_chunk_checksums(ComputeChunkChecksums(block_id, begin, call.response_payload));
+  TrimChunks(block_id, request.offset(), request.length(), call.response_payload,
+             *response.mutable_chunk_checksums());
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::DeleteCopiesResponse>> Node::DeleteCopies(
+    proto::DeleteCopiesRequest request) {
+  for (const std::string& copy_id : request.copy_ids()) {
     world_.invariants->CheckDeletion(id_, copy_id);
     deleted_copy_ids_.insert(copy_id);
+    open_copy_ids_.erase(copy_id);
     disk_.Remove(copy_id);
   }
   co_await SleepBetween(1ms, 40ms);
-  disk_.Sync();
-  co_return incarnation_;
+  for (const std::string& copy_id : request.copy_ids()) disk_.SyncFile(copy_id);
+  co_return proto::DeleteCopiesResponse();
 }
 
 }  // namespace stripeline::simulation

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/meta_client.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
 #include "protocol/grant_holder.h"
@@ -24,83 +25,89 @@ class Node final : public Process {
     TrafficClass traffic_class;
     NodeId destination;
     double rate;
+    uint64_t epoch;
   };
 
   Node(World& world, NodeId id) : Process(world.timeline), world_(world), id_(id) {}
 
   Disk& disk() { return disk_; }
   proto::RegisterNodeRequest MakeRegistration() const;
-  // Returns the lease under which the node may send right now.
-  GrantLease GetLease() const { return grants_.GetLease(now()); }
   // The flows that may be on the wire right now.
   std::vector<ActiveFlow> ListActiveFlows() const;
   // Returns whether the task has started and its lease plus kMaxRetransmissionTime has not expired.
   bool IsWithinLeaseBound(uint64_t task_id) const;
 
-  // The service of proto/node.proto. An integer result is the incarnation.
-  Coroutine<absl::StatusOr<uint64_t>> WritePiece(std::string copy_id, std::string payload);
-  Coroutine<absl::StatusOr<uint64_t>> DeleteCopies(std::vector<std::string> copy_ids);
-  void CancelTask(uint64_t task_id);
-  Coroutine<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(
-      proto::VerifyCopiesRequest request);
-  Coroutine<absl::StatusOr<proto::RunTaskResponse>> RunTask(proto::RunTaskRequest request,
-                                                            TrafficClass traffic_class);
-  // Ignores a `sequence` lower than an earlier one, as the order of a connection would.
-  Coroutine<absl::StatusOr<uint64_t>> SetRates(uint64_t task_id, uint64_t sequence,
-                                               std::vector<proto::FlowGrant> grants);
-
  private:
   using Rows = std::vector<std::string>;
 
-  struct Task {
-    explicit Task(Process& process) : changed(process) {}
-
+  struct TaskState {
     proto::RunTaskRequest request;
     TrafficClass traffic_class = TrafficClass::kArchival;
     // Of its own session, after which it cannot have written. The minimum until the task starts.
     TimePoint lease_expiry = TimePoint::min();
     bool is_cancelled = false;
-    uint64_t rate_sequence = 0;
     std::map<uint32_t, double> rates;         // By flow index.
     std::map<uint32_t, NodeId> active_flows;  // Their destinations, by flow index.
     std::map<uint32_t, Rows> received_rows;   // By flow index.
     Rows outputs;
     int running_step_count = 0;
     std::optional<proto::RunTaskResponse> response;
-    Signal changed;
+    Condition changed;
   };
 
   void OnStart() override;
   void OnCrash() override;
-  Coroutine<> Register();
-  Coroutine<> SendHeartbeats();
-  Coroutine<> RenewLeases();
-  Coroutine<> ReconcileForever();
-  Coroutine<absl::Status> Reconcile();
+  Task<absl::Status> Run();
+  void RegisterHandlers(RpcServer& server, TrafficClass traffic_class);
+  Task<void> SendHeartbeats();
+  Task<void> RenewLeases();
+  Task<void> ReconcileForever();
+  Task<absl::Status> Reconcile();
 
-  Coroutine<absl::Status> StoreCopy(std::string copy_id, std::string payload);
-  const std::string* ReadCopy(const std::string& copy_id) const;
-  Task& GetTask(uint64_t task_id);
-  bool HoldsLease(const Task& task) const;
+  // The service of proto/node.proto.
+  Task<absl::StatusOr<proto::AppendPieceResponse>> AppendPiece(proto::AppendPieceRequest request,
+                                                               ServerCall& call);
+  Task<absl::StatusOr<proto::ReadPieceResponse>> ReadPiece(proto::ReadPieceRequest request,
+                                                           ServerCall& call);
+  Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
+      proto::DeleteCopiesRequest request);
+  Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(
+      proto::VerifyCopiesRequest request);
+  Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(TrafficClass traffic_class,
+                                                       proto::RunTaskRequest request);
+  Task<absl::StatusOr<proto::SetRatesResponse>> SetRates(proto::SetRatesRequest request);
+  Task<absl::StatusOr<proto::CancelTasksResponse>> CancelTasks(proto::CancelTasksRequest request);
+  Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(proto::ShortenCopyRequest request);
+
+  Task<void> SyncCopy(std::string copy_id);
+  Task<absl::Status> StoreCopy(std::string copy_id, std::string payload);
+  // Returns the first `length` bytes, unless the copy is absent, corrupt or shorter.
+  std::optional<std::string> ReadCopy(const std::string& copy_id, uint64_t length) const;
+  TaskState& GetTask(uint64_t task_id);
+  bool HoldsLease(const TaskState& task) const;
   // Fails the task if it has been cancelled or has lost its lease.
-  bool CanContinue(Task& task);
-  void FailTask(Task& task, const proto::TaskFailure& failure);
-  Coroutine<> ExecuteTask(Task& task);
-  Coroutine<> RunStep(Task& task, const proto::TaskStep& step);
+  bool CanContinue(TaskState& task);
+  void FailTask(TaskState& task, const proto::TaskFailure& failure);
+  Task<void> ExecuteTask(TaskState& task);
+  Task<void> RunStep(TaskState& task, const proto::TaskStep& step);
   // Adds `input` to `rows` once it is there. Returns false if the task has failed.
-  Coroutine<bool> FoldInput(Task& task, const proto::TaskStep& step, const proto::StepInput& input,
-                            Rows& rows);
-  void DeliverRows(Task& task, const proto::TaskStep& step, const Rows& rows);
-  void ReportCopies(Task& task);
+  Task<bool> FoldInput(TaskState& task, const proto::TaskStep& step, const proto::StepInput& input,
+                       Rows& rows);
+  void DeliverRows(TaskState& task, const proto::TaskStep& step, const Rows& rows);
+  void ReportCopies(TaskState& task);
 
   World& world_;
   const NodeId id_;
   Disk disk_;
+  const RawId disk_id_ = RawId::Generate();
   // Lost in a crash.
   uint64_t incarnation_ = 0;
-  std::optional<size_t> leader_index_;
+  TimePoint last_heartbeat_time_;
+  MetaClient* meta_ = nullptr;
+  std::optional<Address> leader_address_;
+  std::set<std::string> open_copy_ids_;
   GrantHolder grants_;
-  std::map<uint64_t, Task> tasks_;
+  std::map<uint64_t, TaskState> tasks_;
   std::set<uint64_t> running_task_ids_;
   std::set<std::string> deleted_copy_ids_;
 };

@@ -6,6 +6,7 @@
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
+#include "protocol/compaction/byte_ranges.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/node.h"
 
@@ -16,7 +17,7 @@ constexpr Duration kMaxFlowDuration = 600ms;
 // How soon a waiting task notices that its lease has ended.
 constexpr Duration kLeaseCheckInterval = 500ms;
 
-proto::CopyReport MakeReport(const std::string& copy_id, const std::string& payload) {
+proto::CopyReport MakeReport(const std::string& copy_id, std::string_view payload) {
   proto::CopyReport report;
   report.set_copy_id(copy_id);
   report.set_length(payload.size());
@@ -45,11 +46,13 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   // The kernel of a paused process retransmits until the user timeout.
   const bool is_paused = timeline().now() < paused_until();
   for (const uint64_t task_id : running_task_ids_) {
-    const Task& task = tasks_.at(task_id);
+    const TaskState& task = tasks_.at(task_id);
     const bool may_retransmit = is_paused && IsWithinLeaseBound(task_id);
     if (!HoldsLease(task) && !may_retransmit) continue;
     for (const auto& [index, destination] : task.active_flows) {
-      flows.push_back({task.traffic_class, destination, task.rates.at(index)});
+      flows.push_back({task.traffic_class, destination,
+                       task.rates.contains(index) ? task.rates.at(index) : 0,
+                       task.request.epoch()});
     }
   }
   return flows;
@@ -57,63 +60,67 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
 
 bool Node::IsWithinLeaseBound(uint64_t task_id) const {
   const auto task = tasks_.find(task_id);
-  return task != tasks_.end() && now() < task->second.lease_expiry + kMaxRetransmissionTime;
+  return task != tasks_.end() &&
+         now() < task->second.lease_expiry +
+                     kMaxRetransmissionTime *
+                         (world_.bug == PlantedBug::kIgnoreRetransmissions ? 2 : 1);
 }
 
-Node::Task& Node::GetTask(uint64_t task_id) {
-  return tasks_.try_emplace(task_id, *this).first->second;
-}
+Node::TaskState& Node::GetTask(uint64_t task_id) { return tasks_[task_id]; }
 
-bool Node::HoldsLease(const Task& task) const {
+bool Node::HoldsLease(const TaskState& task) const {
   return grants_.Holds({.epoch = task.request.epoch(), .session = task.request.session()}, now());
 }
 
-bool Node::CanContinue(Task& task) {
+bool Node::CanContinue(TaskState& task) {
   if (task.is_cancelled || !HoldsLease(task)) {
     FailTask(task, MakeFailure(absl::StatusCode::kCancelled, "cancelled, or the lease ended"));
   }
   return !task.response;
 }
 
-void Node::FailTask(Task& task, const proto::TaskFailure& failure) {
+void Node::FailTask(TaskState& task, const proto::TaskFailure& failure) {
   if (task.response) return;
   *task.response.emplace().mutable_failure() = failure;
   running_task_ids_.erase(task.request.task_id());
   task.changed.NotifyAll();
 }
 
-void Node::CancelTask(uint64_t task_id) {
-  Task& task = GetTask(task_id);
-  task.is_cancelled = true;
-  CanContinue(task);
-}
-
-Coroutine<absl::StatusOr<uint64_t>> Node::SetRates(uint64_t task_id, uint64_t sequence,
-                                                   std::vector<proto::FlowGrant> grants) {
-  Task& task = GetTask(task_id);
-  if (sequence > task.rate_sequence) {
-    task.rate_sequence = sequence;
-    for (const proto::FlowGrant& grant : grants) {
-      task.rates[grant.flow_index()] = static_cast<double>(grant.wire_bytes_per_s());
-    }
-    world_.invariants->CheckLinkCaps();
+Task<absl::StatusOr<proto::CancelTasksResponse>> Node::CancelTasks(
+    proto::CancelTasksRequest request) {
+  for (const uint64_t task_id : request.task_ids()) {
+    TaskState& task = GetTask(task_id);
+    task.is_cancelled = true;
+    CanContinue(task);
   }
-  co_return incarnation_;
+  co_return proto::CancelTasksResponse();
 }
 
-Coroutine<absl::StatusOr<proto::RunTaskResponse>> Node::RunTask(proto::RunTaskRequest request,
-                                                                TrafficClass traffic_class) {
-  Task& task = GetTask(request.task_id());
+Task<absl::StatusOr<proto::SetRatesResponse>> Node::SetRates(proto::SetRatesRequest request) {
+  for (const proto::SetRatesRequest::TaskGrants& change : request.tasks()) {
+    if (!running_task_ids_.contains(change.task_id())) continue;
+    for (const proto::FlowGrant& grant : change.grants()) {
+      GetTask(change.task_id()).rates[grant.flow_index()] =
+          static_cast<double>(grant.wire_bytes_per_s());
+    }
+  }
+  world_.invariants->CheckLinkCaps();
+  co_return proto::SetRatesResponse();
+}
+
+Task<absl::StatusOr<proto::RunTaskResponse>> Node::RunTask(TrafficClass traffic_class,
+                                                           proto::RunTaskRequest request) {
+  TaskState& task = GetTask(request.task_id());
   if (!task.request.has_task()) {
     task.request = std::move(request);
     task.traffic_class = traffic_class;
-    if (CanContinue(task)) Spawn(ExecuteTask(task));
+    if (CanContinue(task)) SpawnNow(executor(), ExecuteTask(task));
   }
   while (CanContinue(task)) co_await task.changed.WaitFor(kLeaseCheckInterval);
   co_return task.response.value_or(proto::RunTaskResponse());
 }
 
-Coroutine<> Node::ExecuteTask(Task& task) {
+Task<void> Node::ExecuteTask(TaskState& task) {
   if (!CanContinue(task)) co_return;
   const proto::NodeTask& work = task.request.task();
   running_task_ids_.insert(task.request.task_id());
@@ -131,7 +138,10 @@ Coroutine<> Node::ExecuteTask(Task& task) {
     ++task.running_step_count;
     Spawn(RunStep(task, step));
   }
-  if (!task.active_flows.empty()) world_.invariants->CheckLinkCaps();
+  if (!task.active_flows.empty()) {
+    world_.invariants->CheckEarlierEpochs(task.request.epoch());
+    world_.invariants->CheckLinkCaps();
+  }
   while (task.running_step_count > 0 && !task.response) co_await task.changed.WaitFor(1h);
 
   for (int index = 0; index < work.outputs_size() && CanContinue(task); ++index) {
@@ -142,7 +152,7 @@ Coroutine<> Node::ExecuteTask(Task& task) {
   if (CanContinue(task)) ReportCopies(task);
 }
 
-Coroutine<> Node::RunStep(Task& task, const proto::TaskStep& step) {
+Task<void> Node::RunStep(TaskState& task, const proto::TaskStep& step) {
   const TimePoint end_time = now() + timeline().DrawDuration(10ms, kMaxFlowDuration);
   Rows rows(step.row_count(), std::string(step.length(), 0));
   for (const proto::StepInput& input : step.inputs()) {
@@ -158,8 +168,8 @@ Coroutine<> Node::RunStep(Task& task, const proto::TaskStep& step) {
   if (--task.running_step_count == 0) task.changed.NotifyAll();
 }
 
-Coroutine<bool> Node::FoldInput(Task& task, const proto::TaskStep& step,
-                                const proto::StepInput& input, Rows& rows) {
+Task<bool> Node::FoldInput(TaskState& task, const proto::TaskStep& step,
+                           const proto::StepInput& input, Rows& rows) {
   Rows input_rows;
   if (input.has_flow()) {
     while (!task.received_rows.contains(input.flow().index())) {
@@ -169,8 +179,8 @@ Coroutine<bool> Node::FoldInput(Task& task, const proto::TaskStep& step,
     input_rows = task.received_rows[input.flow().index()];
   } else {
     const auto& source = task.request.task().sources(static_cast<int>(input.source_index()));
-    const std::string* payload = ReadCopy(source.copy_id());
-    if (payload == nullptr) {
+    const std::optional<std::string> payload = ReadCopy(source.copy_id(), source.length());
+    if (!payload) {
       FailTask(task, MakeBadCopyFailure(source.copy_id()));
       co_return false;
     }
@@ -187,7 +197,7 @@ Coroutine<bool> Node::FoldInput(Task& task, const proto::TaskStep& step,
   co_return true;
 }
 
-void Node::DeliverRows(Task& task, const proto::TaskStep& step, const Rows& rows) {
+void Node::DeliverRows(TaskState& task, const proto::TaskStep& step, const Rows& rows) {
   for (const proto::StepOutput& output : step.outputs()) {
     if (!output.has_flow()) {
       std::string& copy = task.outputs[output.output_index()];
@@ -200,28 +210,34 @@ void Node::DeliverRows(Task& task, const proto::TaskStep& step, const Rows& rows
               rows.begin() + output.first_row() + flow.row_count());
     for (std::string& row : sent) row.resize(flow.row_length());
     Node& peer = *world_.nodes[flow.peer_node_id()];
-    world_.network.Send(*this, peer,
-                        [&peer, task_id = task.request.task_id(), index = flow.index(), sent] {
-                          Task& peer_task = peer.GetTask(task_id);
-                          peer_task.received_rows[index] = sent;
-                          peer_task.changed.NotifyAll();
-                        });
+    const TimePoint departure_time =
+        std::max({timeline().now(), cannot_send_until, peer.cannot_receive_until});
+    timeline().ScheduleAt(
+        departure_time + 1ms,
+        [&peer, task_id = task.request.task_id(), index = flow.index(), sent] {
+          TaskState& peer_task = peer.GetTask(task_id);
+          peer_task.received_rows[index] = sent;
+          peer_task.changed.NotifyAll();
+        },
+        &peer);
     task.active_flows.erase(flow.index());
   }
 }
 
-void Node::ReportCopies(Task& task) {
+void Node::ReportCopies(TaskState& task) {
   const proto::NodeTask& work = task.request.task();
-  std::vector<std::string> copy_ids;
-  for (const proto::OutputCopy& output : work.outputs()) copy_ids.push_back(output.copy_id());
+  std::vector<std::pair<std::string, uint64_t>> copies;
+  for (const proto::OutputCopy& output : work.outputs())
+    copies.emplace_back(output.copy_id(), output.length());
   for (const uint32_t index : work.verified_source_indexes()) {
-    copy_ids.push_back(work.sources(static_cast<int>(index)).copy_id());
+    const proto::SourceCopy& source = work.sources(static_cast<int>(index));
+    copies.emplace_back(source.copy_id(), source.length());
   }
   proto::RunTaskResponse response;
   response.set_incarnation(incarnation_);
-  for (const std::string& copy_id : copy_ids) {
-    const std::string* payload = ReadCopy(copy_id);
-    if (payload == nullptr) return FailTask(task, MakeBadCopyFailure(copy_id));
+  for (const auto& [copy_id, length] : copies) {
+    const std::optional<std::string> payload = ReadCopy(copy_id, length);
+    if (!payload) return FailTask(task, MakeBadCopyFailure(copy_id));
     *response.add_reports() = MakeReport(copy_id, *payload);
   }
   task.response = std::move(response);
@@ -229,18 +245,37 @@ void Node::ReportCopies(Task& task) {
   task.changed.NotifyAll();
 }
 
-Coroutine<absl::StatusOr<proto::VerifyCopiesResponse>> Node::VerifyCopies(
+Task<absl::StatusOr<proto::VerifyCopiesResponse>> Node::VerifyCopies(
     proto::VerifyCopiesRequest request) {
   proto::VerifyCopiesResponse response;
   response.set_incarnation(incarnation_);
   for (const proto::SourceCopy& copy : request.copies()) {
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
-    if (const std::string* payload = ReadCopy(copy.copy_id())) {
+    if (const auto payload = ReadCopy(copy.copy_id(), copy.length())) {
       *result.mutable_report() = MakeReport(copy.copy_id(), *payload);
     } else {
       *result.mutable_failure() = MakeBadCopyFailure(copy.copy_id());
     }
   }
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::ShortenCopyResponse>> Node::ShortenCopy(
+    proto::ShortenCopyRequest request) {
+  proto::ShortenCopyResponse response;
+  response.set_incarnation(incarnation_);
+  const auto source = ReadCopy(request.source().copy_id(), request.source().length());
+  if (!source) {
+    *response.mutable_failure() = MakeBadCopyFailure(request.source().copy_id());
+    co_return response;
+  }
+  CO_ASSIGN_OR_RETURN(const ByteRanges ranges, DecodeRanges(request.kept_runs()));
+  std::string payload;
+  for (const ByteRange& range : ranges) payload.append(*source, range.begin, range.length());
+  payload += request.trailer();
+  world_.invariants->RecordPayload(request.output().block_id(), payload);
+  CO_RETURN_IF_ERROR(co_await StoreCopy(request.output().copy_id(), payload));
+  *response.mutable_report() = MakeReport(request.output().copy_id(), payload);
   co_return response;
 }
 

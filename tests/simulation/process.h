@@ -2,6 +2,7 @@
 
 // Simulated time and processes. Everything runs on one thread, in an order that the seed decides.
 
+#include <boost/asio/ts/netfwd.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,8 +11,9 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/status.h"
+#include "net/async.h"
 #include "placement/random.h"
-#include "tests/simulation/coroutine.h"
 
 namespace stripeline::simulation {
 
@@ -20,7 +22,14 @@ class Process;
 // The event queue, the true time and the only source of randomness.
 class Timeline {
  public:
-  explicit Timeline(uint64_t seed) : random_(seed) {}
+  // A program has one timeline.
+  explicit Timeline(uint64_t seed);
+  static Timeline& GetInstance();
+
+  // Returns the process whose event is running, if any.
+  Process* current_process() const { return current_process_; }
+  // Returns the clock of that process. Each reading takes time, so that a timed loop ends.
+  TimePoint ReadClock();
 
   TimePoint now() const { return now_; }
   // A hash of the times of all events so far.
@@ -29,16 +38,12 @@ class Timeline {
   SeededRandom& random() { return random_; }
   bool DrawChance(double probability) { return random_.DrawFraction() < probability; }
   Duration DrawDuration(Duration minimum, Duration maximum);
-  RawId DrawId() { return {.high = random_.DrawBits(), .low = random_.DrawBits()}; }
-  template <typename Id>
-  Id DrawId() {
-    const RawId id = DrawId();
-    return Id(id.high, id.low);
-  }
 
   // Runs `action` after `delay`. With a `process`, the action waits while that is paused, and is
   // dropped if it crashes first.
   void Schedule(Duration delay, std::function<void()> action, Process* process = nullptr);
+
+  void ScheduleAt(TimePoint time, std::function<void()> action, Process* process = nullptr);
 
   void RunUntil(TimePoint end);
 
@@ -59,6 +64,7 @@ class Timeline {
 
   SeededRandom random_;
   TimePoint now_;
+  Process* current_process_ = nullptr;
   uint64_t next_sequence_ = 0;
   uint64_t trace_hash_ = 0;
   std::vector<Event> events_;  // A heap.
@@ -67,38 +73,34 @@ class Timeline {
 // A process with a clock of its own, which can crash, pause and be cut off.
 class Process {
  public:
-  // The coroutine that a timer or a Signal resumes, whichever comes first.
-  using Waiter = std::shared_ptr<std::coroutine_handle<>>;
-
-  // NOLINTBEGIN(readability-identifier-naming): the language prescribes these names.
-  struct Suspension : std::suspend_always {
-    void await_suspend(std::coroutine_handle<> handle);
-
-    Process* process;
-    Duration timeout;
-    std::vector<Waiter>* waiters;
-  };
-  // NOLINTEND(readability-identifier-naming)
-
   explicit Process(Timeline& timeline);
-  virtual ~Process() = default;
+  virtual ~Process();
 
   // Restart does nothing to a running process. Call neither from one of its own coroutines.
   void Restart();
   void Crash();
   void Pause(Duration duration) { paused_until_ = timeline_.now() + duration; }
 
-  void Spawn(Coroutine<> coroutine);
-  // `duration` is on this process's clock.
-  Suspension Sleep(Duration duration) { return {{}, this, duration, nullptr}; }
-  Suspension SleepUntil(TimePoint time) { return Sleep(time - now()); }
-  Suspension SleepBetween(Duration minimum, Duration maximum) {
+  // Crashes and restarts in a later event.
+  void ScheduleRestart();
+
+  Executor executor() const;
+  void Spawn(Task<void> task) const { stripeline::Spawn(executor(), std::move(task)); }
+  // Runs `action` and everything that it makes runnable.
+  void RunEvent(std::function<void()> action);
+  // Runs `action` once this process's clock has passed `deadline`.
+  void SetTimer(TimePoint deadline, std::function<void()> action);
+  Task<void> SleepBetween(Duration minimum, Duration maximum) const {
     return Sleep(timeline_.DrawDuration(minimum, maximum));
   }
-  void Wake(const Waiter& waiter, Duration delay = {});
+  // Runs `callback` at the next crash.
+  void AddCrashCallback(std::function<void()> callback) {
+    crash_callbacks_.push_back(std::move(callback));
+  }
 
   // This process's monotonic clock, which has its own origin and rate.
   TimePoint now() const;
+  void set_clock_rate(double rate) { clock_rate_ = rate; }
   Timeline& timeline() const { return timeline_; }
   bool is_up() const { return is_up_; }
   uint64_t crash_count() const { return crash_count_; }
@@ -121,23 +123,9 @@ class Process {
   bool is_up_ = false;
   uint64_t crash_count_ = 0;
   TimePoint paused_until_;
-  std::vector<Coroutine<>> coroutines_;
-  size_t next_sweep_size_ = 0;
-};
-
-// A condition variable for the coroutines of one process.
-class Signal {
- public:
-  explicit Signal(Process& process) : process_(&process) {}
-
-  Process::Suspension WaitFor(Duration timeout) { return {{}, process_, timeout, &waiters_}; }
-  void NotifyAll() {
-    for (const Process::Waiter& waiter : std::exchange(waiters_, {})) process_->Wake(waiter);
-  }
-
- private:
-  Process* process_;
-  std::vector<Process::Waiter> waiters_;
+  // One for each start. A crash runs no destructor: its event loop is never polled again.
+  std::vector<std::unique_ptr<asio::io_context>> event_loops_;
+  std::vector<std::function<void()>> crash_callbacks_;
 };
 
 }  // namespace stripeline::simulation

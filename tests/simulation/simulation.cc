@@ -1,5 +1,9 @@
 #include "tests/simulation/simulation.h"
 
+#include <spdlog/spdlog.h>
+
+#include <array>
+
 #include "base/units.h"
 #include "tests/simulation/archiver.h"
 #include "tests/simulation/faults.h"
@@ -7,15 +11,16 @@
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
+#include "tests/simulation/operator.h"
 #include "tests/support/metadata_checker.h"
 
 namespace stripeline::simulation {
 namespace {
 
 constexpr int kArchiverCount = 2;
-constexpr int kGatewayCount = 4;
-constexpr Duration kMinFaultPhase = 4s;
-constexpr Duration kMaxFaultPhase = 16s;
+constexpr int kGatewayCount = 2;
+constexpr Duration kMinFaultPhase = 6s;
+constexpr Duration kMaxFaultPhase = 20s;
 // No message is delayed for longer.
 constexpr Duration kMaxMessageDelay = 4s;
 constexpr Duration kConvergenceTimeout = 180s;
@@ -25,15 +30,49 @@ Topology DrawTopology(SeededRandom& random) {
   const RackGroup fast{.count = 5 + static_cast<int>(random.DrawIndex(2)),
                        .nodes_per_rack = 3,
                        .node_rate = 1000 * kBytesPerMegabit,
-                       .uplink_rate = 100 * kBytesPerMegabit};
+                       .uplink_rate = 20 * kBytesPerMegabit};
   RackGroup slow = fast;
   slow.count = 1;
   slow.uplink_rate /= 4;
   return *BuildTopology({fast, slow});
 }
 
+ClusterConfig DrawConfig(const Topology& topology, SeededRandom& random) {
+  constexpr std::array kPlacements = {"three-rack", "two-rack", "copyset", "any-node"};
+  std::string text = absl::StrFormat(R"(
+      cluster = {placement = "%s", pack_objects = %s, max_block_size = "32KiB"}
+      maintenance = {repair_delay = "4s", scrub_interval = "10s", compaction_interval = "2s"}
+      )",
+                                     kPlacements[random.DrawIndex(kPlacements.size())],
+                                     random.DrawIndex(4) > 0 ? "true" : "false");
+  int port = 1000;
+  const auto add_process = [&](const char* table, const std::string& name) {
+    port += kPortsPerProcess;
+    absl::StrAppendFormat(&text, "[[%s]]\nname = '%s'\nhost = 'localhost'\nport = %d\n", table,
+                          name, port);
+  };
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    absl::StrAppendFormat(&text, "[[racks]]\nname = '%s'\nuplink = '%gMbit/s'\n",
+                          topology.rack(rack).name,
+                          topology.rack(rack).uplink_rate / kBytesPerMegabit);
+  }
+  for (NodeId node_id = 0; node_id < topology.node_count(); ++node_id) {
+    const NodeSpec& node = topology.node(node_id);
+    add_process("nodes", node.name);
+    absl::StrAppendFormat(&text, "rack = '%s'\nlink = '%gMbit/s'\n", topology.rack(node.rack).name,
+                          node.link_rate / kBytesPerMegabit);
+  }
+  for (int index = 0; index < kMetaVoterCount; ++index)
+    add_process("metas", absl::StrCat("meta", index));
+  for (int index = 0; index < kArchiverCount; ++index)
+    add_process("archivers", absl::StrCat("archiver", index));
+  for (int index = 0; index < kGatewayCount; ++index)
+    add_process("gateways", absl::StrCat("gateway", index));
+  return ParseClusterConfig(text, "/nonexistent/stripeline.toml").value();
+}
+
 std::vector<Process*> ListProcesses(const World& world) {
-  std::vector<Process*> processes = {world.meta.get()};
+  std::vector<Process*> processes = {world.meta.get(), world.job_starter.get()};
   for (const auto& node : world.nodes) processes.push_back(node.get());
   for (const auto& archiver : world.archivers) processes.push_back(archiver.get());
   for (const auto& gateway : world.gateways) processes.push_back(gateway.get());
@@ -42,10 +81,12 @@ std::vector<Process*> ListProcesses(const World& world) {
 
 void StartCluster(World& world) {
   // Registering in order gives each node its index as its ID.
-  for (const auto& node : world.nodes) world.meta->Execute(node->MakeRegistration()).IgnoreError();
+  for (const auto& node : world.nodes)
+    STRIPELINE_CHECK(world.meta->RunRequest(node->MakeRegistration()).ok());
   proto::CreateBucketRequest bucket;
   bucket.set_bucket(kBucket);
-  world.meta->Execute(bucket).IgnoreError();
+  STRIPELINE_CHECK(world.meta->RunRequest(bucket).ok());
+  GetNetwork().on_response = std::bind_front(&World::Count, &world);
   for (Process* process : ListProcesses(world)) process->Restart();
 }
 
@@ -57,8 +98,15 @@ void RunUntilConverged(World& world) {
     const std::string unfinished_work = world.invariants->FindUnfinishedWork();
     if (unfinished_work.empty()) return;
     if (world.timeline.now() < deadline) continue;
-    world.Fail(absl::StrCat("no convergence: ", unfinished_work,
-                            "; last repair error: ", world.last_repair_error.ToString()));
+    world.Fail("no convergence: " + unfinished_work);
+  }
+}
+
+void ReadAllObjects(World& world) {
+  for (const auto& gateway : world.gateways) gateway->StartFinalReads();
+  while (world.outcome.violation.empty() &&
+         world.outcome.event_counts["final_read_pass"] < kGatewayCount) {
+    world.timeline.RunUntil(world.timeline.now() + 1s);
   }
 }
 
@@ -67,13 +115,12 @@ void RunUntilConverged(World& world) {
 World::World(uint64_t seed, PlantedBug planted_bug)
     : bug(planted_bug),
       timeline(seed),
-      network(timeline),
       topology(DrawTopology(timeline.random())),
-      placement{.policy = static_cast<PlacementPolicy>(timeline.random().DrawIndex(4))},
-      placer(std::make_unique<ReplicaPlacer>(topology, placement)),
+      config(DrawConfig(topology, timeline.random())),
       fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase)),
       invariants(std::make_unique<Invariants>(*this)),
-      meta(std::make_unique<MetaServer>(*this)) {
+      meta(std::make_unique<MetaServer>(*this)),
+      job_starter(std::make_unique<Operator>(*this)) {
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     nodes.push_back(std::make_unique<Node>(*this, node));
   }
@@ -85,8 +132,13 @@ World::World(uint64_t seed, PlantedBug planted_bug)
   }
 }
 
-World::~World() {
-  for (Process* process : ListProcesses(*this)) process->Crash();
+World::~World() = default;
+
+Task<void> World::FailOnReturn(Task<absl::Status> task) {
+  const absl::Status status = co_await std::move(task);
+  // The coroutines that it spawned now refer to destroyed objects.
+  spdlog::critical("a process has exited: {}", status.ToString());
+  std::abort();
 }
 
 void World::Fail(const std::string& violation) {
@@ -96,10 +148,12 @@ void World::Fail(const std::string& violation) {
 }
 
 Outcome RunSchedule(uint64_t seed, PlantedBug bug) {
-  World world(seed, bug);
+  // Never destroyed, like the roles in it.
+  static World& world = *new World(seed, bug);
   StartCluster(world);
   ScheduleFaults(world);
   RunUntilConverged(world);
+  ReadAllObjects(world);
   const std::string inconsistency =
       metadata::ConsistencyChecker(world.meta->store()).FindInconsistency();
   if (!inconsistency.empty()) world.Fail("inconsistent metadata: " + inconsistency);

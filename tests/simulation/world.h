@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "placement/placement.h"
+#include "config/cluster_config.h"
 #include "tests/simulation/network.h"
 #include "tests/simulation/simulation.h"
 #include "topology/topology.h"
@@ -18,8 +18,7 @@ class Gateway;
 class Invariants;
 class MetaServer;
 class Node;
-
-inline constexpr double kRepairShare = 0.2;
+class Operator;
 
 // The processes of one schedule, and what they share.
 struct World {
@@ -30,29 +29,27 @@ struct World {
   void Count(const std::string& event) { ++outcome.event_counts[event]; }
   // Records the first violation, which ends the schedule.
   void Fail(const std::string& violation);
+  // For the main task of a process.
+  static Task<void> FailOnReturn(Task<absl::Status> task);
 
   const PlantedBug bug;
   Timeline timeline;
-  Network network;
   Outcome outcome;
-  absl::Status last_repair_error;  // Explains a failure to converge.
 
   // The true topology, in which every node is alive, and the settings drawn from the seed.
   Topology topology;
-  PlacementOptions placement;
-  std::unique_ptr<ReplicaPlacer> placer;
+  ClusterConfig config;
   // Until this time the customers write and faults happen.
   TimePoint fault_end_time;
   // The probability that a node computes a wrong row.
   double bit_flip_probability = 0;
-  // Spares stay until the faults end, so that repair gets to adopt them.
-  bool defers_reclaim = false;
 
   std::unique_ptr<Invariants> invariants;
   std::unique_ptr<MetaServer> meta;
   std::vector<std::unique_ptr<Node>> nodes;  // By NodeId.
   std::vector<std::unique_ptr<Archiver>> archivers;
   std::vector<std::unique_ptr<Gateway>> gateways;
+  std::unique_ptr<Operator> job_starter;
 };
 
 }  // namespace stripeline::simulation

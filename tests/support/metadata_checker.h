@@ -107,6 +107,18 @@ class ConsistencyChecker {
     }
   }
 
+  void CountRackSharing(const proto::BlockRecord& block) {
+    std::map<std::string, int> copy_counts;
+    int max_copy_count = 0;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.state() != proto::COPY_LIVE) continue;
+      const std::string rack = state_.GetNode(copy.node_id())->declaration().rack_name();
+      max_copy_count = std::max(max_copy_count, ++copy_counts[rack]);
+    }
+    if (max_copy_count == 2) Count("two_in_rack_block_count", 1);
+    if (max_copy_count > 2) Count("three_in_rack_block_count", 1);
+  }
+
   void CheckBlock(const proto::BlockRecord& block) {
     const bool is_parity = block.piece_index() >= 10;
     if (!is_parity && !block.deleted()) CheckOwnedBytes(block);
@@ -126,6 +138,7 @@ class ConsistencyChecker {
       if (block.copies_size() < 3) ExpectKey(Table::kDamaged, block.block_id());
       Count("replicated_block_count", 1);
       Count("replicated_bytes", block.length());
+      CountRackSharing(block);
     } else {
       const auto stripe = state_.FindStripe(block.stripe_id());
       Expect(stripe && stripe->block_ids(static_cast<int>(block.piece_index())) == block.block_id(),

@@ -1,0 +1,45 @@
+// Runs one fault schedule and prints its outcome as JSON. The order of hash tables depends on
+// addresses, so a seed reproduces its schedule only under `setarch --addr-no-randomize`.
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "tests/simulation/simulation.h"
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception fails the schedule.
+int main(int argc, char** argv) {
+  using stripeline::simulation::PlantedBug;
+  const std::map<std::string, PlantedBug> bugs = {
+      {"delete-parity-after-timeout", PlantedBug::kDeleteParityAfterTimeout},
+      {"delete-spares-before-commit", PlantedBug::kDeleteSparesBeforeCommit},
+      {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
+      {"skip-fingerprint-check", PlantedBug::kSkipFingerprintCheck},
+      {"send-after-lease", PlantedBug::kSendAfterLease},
+      {"ignore-retransmissions", PlantedBug::kIgnoreRetransmissions},
+      {"retry-as-new-request", PlantedBug::kRetryAsNewRequest},
+      {"never-purge-copies", PlantedBug::kNeverPurgeCopies},
+      {"take-over-unexpired-lease", PlantedBug::kTakeOverUnexpiredLease},
+  };
+  uint64_t seed = 0;
+  PlantedBug bug = PlantedBug::kNone;
+  bool is_verbose = false;
+  CLI::App app("Simulates a cluster under faults");
+  app.add_option("seed", seed)->required();
+  app.add_option("--bug", bug, "Plant a bug")->transform(CLI::CheckedTransformer(bugs));
+  app.add_flag("--verbose", is_verbose, "Print the logs of the roles");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));
+  spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
+
+  const auto outcome = RunSchedule(seed, bug);
+  std::cout << nlohmann::json{{"violation", outcome.violation},
+                              {"trace_hash", outcome.trace_hash},
+                              {"event_counts", outcome.event_counts}}
+            << '\n'
+            << std::flush;
+  std::_Exit(EXIT_SUCCESS);
+}

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "proto/meta.pb.h"
+#include "tests/simulation/world.h"
+
+namespace stripeline::simulation {
+
+// Makes `request`, which `meta` has just received, that of a client with the bug of `world`.
+void ApplyPlantedBug(World& world, proto::MetaRequest& request);
+
+}  // namespace stripeline::simulation

@@ -1,0 +1,89 @@
+"""Runs fault schedules of the deterministic simulation.
+
+STRIPELINE_SIMULATION_FIRST_SEED and STRIPELINE_SIMULATION_SEED_COUNT select other schedules.
+"""
+
+import json
+import os
+import re
+import subprocess
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+
+from support.cluster import BINARY_DIRECTORY
+
+DEFAULT_SEED_COUNT = 200
+MAX_BUG_SEED = 3000
+THREAD_COUNT = min(os.cpu_count() or 1, 16)
+EXPECTED_EVENTS = [
+    "append",
+    "read",
+    "stripe_committed",
+    "deleted_block_committed",
+    "replica_copied",
+    "piece_rebuilt",
+    "spare_adopted",
+    "CancelTasksRequest",
+    "ShortenCopyRequest",
+    "bit_flip",
+    "fault_rollback",
+]
+
+
+def run_schedule(seed: int, *options: str) -> dict[str, Any]:
+    command = ["setarch", "--addr-no-randomize", str(BINARY_DIRECTORY / "fault_simulation")]
+    result = subprocess.run([*command, str(seed), *options], capture_output=True, text=True)
+    assert result.returncode == 0, f"seed={seed}: {result.stderr}"
+    outcome: dict[str, Any] = json.loads(result.stdout)
+    return outcome
+
+
+def run_schedules(seeds: range, *options: str) -> dict[int, dict[str, Any]]:
+    with ThreadPoolExecutor(THREAD_COUNT) as pool:
+        return dict(zip(seeds, pool.map(lambda seed: run_schedule(seed, *options), seeds)))
+
+
+def test_fault_schedules_keep_every_invariant_and_converge() -> None:
+    first_seed = int(os.environ.get("STRIPELINE_SIMULATION_FIRST_SEED", 1))
+    seed_count = int(os.environ.get("STRIPELINE_SIMULATION_SEED_COUNT", DEFAULT_SEED_COUNT))
+    outcomes = run_schedules(range(first_seed, first_seed + seed_count))
+    event_counts: Counter[str] = Counter()
+    for outcome in outcomes.values():
+        event_counts.update(outcome["event_counts"])
+    print(dict(event_counts))
+    assert {seed: item["violation"] for seed, item in outcomes.items() if item["violation"]} == {}
+    if seed_count >= DEFAULT_SEED_COUNT:
+        assert [event for event in EXPECTED_EVENTS if event_counts[event] == 0] == []
+
+
+def test_a_seed_reproduces_its_schedule() -> None:
+    outcomes = run_schedules(range(1, 11))
+    assert run_schedules(range(1, 11)) == outcomes
+    assert len({outcome["trace_hash"] for outcome in outcomes.values()}) == len(outcomes)
+
+
+@pytest.mark.parametrize(
+    "bug, expected_violation",
+    [
+        ("delete-parity-after-timeout", "copy in use|not durable"),
+        ("delete-spares-before-commit", "copy in use"),
+        ("acknowledge-before-sync", "not durable"),
+        ("skip-fingerprint-check", "wrong bytes"),
+        ("send-after-lease", "cap exceeded|earlier epoch"),
+        ("ignore-retransmissions", "cap exceeded|earlier epoch"),
+        ("retry-as-new-request", "was undone"),
+        ("never-purge-copies", "no convergence"),
+        ("take-over-unexpired-lease", "cap exceeded|earlier epoch"),
+    ],
+)
+def test_planted_bug_is_caught(bug: str, expected_violation: str) -> None:
+    for first_seed in range(1, MAX_BUG_SEED, THREAD_COUNT):
+        outcomes = run_schedules(range(first_seed, first_seed + THREAD_COUNT), "--bug", bug)
+        for seed, outcome in outcomes.items():
+            if outcome["violation"]:
+                assert re.search(expected_violation, outcome["violation"]), f"seed={seed}"
+                return
+    pytest.fail(f"no violation in {MAX_BUG_SEED} schedules")
