@@ -131,3 +131,25 @@ It also found that this check, old or new, misses a leader that reuses capacity 
 schedules, since that needs a paused sender and a full link at once. Seed 721082 catches both. So `PlanRun` now also asserts, when it
 releases a silent node's capacity, that the task's lease and retransmission time have expired on the node's own clock.
 The ninth planted bug, which leaves out the retransmission time, tests that assertion.
+
+## Running the real roles
+
+The sections above describe the third option, whose drivers grew to 1,700 lines and drifted from the
+product. The first option replaced it. Its three objections had short answers:
+
+| Objection | Answer |
+|---|---|
+| Timers and clocks | The program defines `net/event_loop.cc`, the RPC classes, `steady_clock::now` and `RAND_bytes` itself, so the linker leaves the originals out. The product gains no virtual call |
+| The order of hash tables | One process per schedule, under `setarch --addr-no-randomize` |
+| Pauses and crashes | One `io_context` for each start of a process. Roles are crash-only, so a crash never polls it again |
+
+The archiver role, the metadata service, `MetaClient` and the gateway's packer, writer and reader now run
+unchanged, so schedules cover appends, seals, reads and compaction. Nodes are still simulated. A schedule takes
+about 0.26 s of CPU time, against 0.03 s.
+
+Three checks changed with the transport. Connections deliver in order, so duplicates come only from the
+product's own retries. A standby now takes over before old leases end, so the check is that flows of two epochs
+never overlap. The assertion at the release of capacity was inside a driver and went with it.
+
+Seed 197 failed because of the checker: a rollback shortened an open block's file between its sync and its commit,
+and only files that a rollback removed counted as destroyed by the fault.

@@ -78,7 +78,8 @@ void ReplaceDisk(World& world, NodeId node_id, const Disk::Files& files) {
   Node& node = *world.nodes[node_id];
   CrashFor(world, node, DrawFaultDuration(world));
   for (const auto& [copy_id, file] : node.disk().files()) {
-    if (!files.contains(copy_id)) world.invariants->RecordDestroyedCopy(node_id, copy_id, true);
+    if (files.contains(copy_id) && files.at(copy_id).payload == file.payload) continue;
+    world.invariants->RecordDestroyedCopy(node_id, copy_id, true);
   }
   node.disk().Replace(files);
 }
@@ -133,7 +134,8 @@ void ScheduleMessageFaults(World& world) {
 
 void ScheduleFaults(World& world) {
   ScheduleMessageFaults(world);
-  if (world.bug == PlantedBug::kTakeOverUnexpiredLease) world.archivers.back()->set_clock_rate(4);
+  if (world.bug == PlantedBug::kTakeOverUnexpiredLease)
+    for (const auto& archiver : world.archivers) archiver->set_clock_rate(2);
   SeededRandom& random = world.timeline.random();
   const auto draw_node = [&] { return static_cast<NodeId>(random.DrawIndex(world.nodes.size())); };
   const std::array failing_disks = {draw_node(), draw_node()};
