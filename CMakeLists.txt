@@ -20,8 +20,9 @@ include(cmake/targets.cmake)
 
 add_subdirectory(proto)
 # A library may depend only on those before it.
-foreach(layer base coding topology placement pricing striping planning scheduling protocol config
-    net client store metalog meta node gateway dispatch maintenance monitoring sim archiver cli)
+foreach(layer base coding topology placement pricing striping planning scheduling leases pacing
+    packing metadata archival repair config net client store metalog meta node gateway dispatch
+    maintenance monitoring sim archiver cli)
   add_subdirectory(src/${layer})
 endforeach()
 

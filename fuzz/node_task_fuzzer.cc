@@ -5,8 +5,8 @@
 
 #include <cstdint>
 
+#include "archival/task_validator.h"
 #include "node/task_run.h"
-#include "protocol/task_validator.h"
 #include "tests/support/test_data.h"
 
 namespace stripeline {

@@ -1,5 +1,5 @@
 /*
- * Commit, abort and reclaim (src/protocol/metadata and src/protocol/archival).
+ * Commit, abort and reclaim (src/metadata and src/archival).
  *
  * One block has three replicas. Two archivers each try to archive it, keeping different replicas.
  * One parity copy stands for the other 13 pieces of an attempt's stripe. Each atomic step on

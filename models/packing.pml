@@ -1,6 +1,6 @@
 /*
- * Append, seal, delete, compaction and archival of one packed block (src/protocol/metadata and
- * src/protocol/compaction).
+ * Append, seal, delete, compaction and archival of one packed block (src/metadata and
+ * src/repair).
  *
  * A gateway appends three objects to block 0. Anyone may seal it, a customer may delete any object,
  * an archiver may put any sealed block into a stripe, and compaction may shorten block 0 into block

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "archival/job_state.h"
 #include "benchmarks/archiver_benchmark/metadata_loader.h"
 #include "benchmarks/process_usage.h"
 #include "net/process_lock.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline::benchmarks {
 namespace {

@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
+#include "metadata/state_machine.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
 #include "net/process_lock.h"
 #include "placement/placement.h"
-#include "protocol/metadata/state_machine.h"
 
 namespace stripeline::benchmarks {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/address.h"
 #include "net/tls.h"
-#include "protocol/grant_holder.h"
+#include "pacing/grant_holder.h"
 
 namespace stripeline {
 

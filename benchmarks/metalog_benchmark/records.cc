@@ -10,11 +10,11 @@
 #include <future>
 
 #include "base/ids.h"
+#include "metadata/keys.h"
+#include "metadata/object_codec.h"
 #include "metalog/data_directory.h"
 #include "net/process_lock.h"
-#include "protocol/metadata/keys.h"
-#include "protocol/metadata/object_codec.h"
-#include "protocol/packing/frame.h"
+#include "packing/frame.h"
 
 namespace stripeline {
 namespace {

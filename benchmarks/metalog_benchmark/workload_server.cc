@@ -7,10 +7,10 @@
 
 #include "benchmarks/metalog_benchmark/closed_loop.h"
 #include "benchmarks/metalog_benchmark/records.h"
+#include "metadata/keys.h"
 #include "metalog/replicated_store.h"
 #include "net/http_server.h"
 #include "net/rpc.h"
-#include "protocol/metadata/keys.h"
 
 namespace stripeline {
 namespace {

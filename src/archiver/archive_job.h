@@ -6,12 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "archival/job_state.h"
 #include "archiver/batch_run.h"
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
 #include "monitoring/progress_meter.h"
 #include "proto/archiver.pb.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 

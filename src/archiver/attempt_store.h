@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "archival/stripe_attempt.h"
 #include "archiver/attempt_batcher.h"
 #include "archiver/reclaimer.h"
 #include "client/meta_client.h"
-#include "protocol/archival/stripe_attempt.h"
 
 namespace stripeline {
 

@@ -8,7 +8,7 @@
 
 #include "archiver/meta_retry.h"
 #include "archiver/stop_point.h"
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
 
 namespace stripeline {
 namespace {

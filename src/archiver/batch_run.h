@@ -8,10 +8,10 @@
 #include <optional>
 #include <span>
 
+#include "archival/stripe_attempt.h"
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
 #include "dispatch/plan_execution.h"
-#include "protocol/archival/stripe_attempt.h"
 #include "scheduling/admission_limit.h"
 #include "scheduling/batch_engine.h"
 

@@ -7,11 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "archival/plan_compiler.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "planning/plan.h"
 #include "proto/records.pb.h"
-#include "protocol/plan_compiler.h"
 #include "striping/block.h"
 
 namespace stripeline {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "archival/job_state.h"
 #include "archiver/selection.h"
-#include "protocol/archival/job_state.h"
 #include "sim/forecast.h"
 
 namespace stripeline {

@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "client/meta_client.h"
+#include "leases/lease_timing.h"
 #include "net/async.h"
 #include "net/rpc.h"
-#include "protocol/archival/lease_timing.h"
 
 namespace stripeline {
 namespace {

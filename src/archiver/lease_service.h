@@ -7,8 +7,8 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "dispatch/node_leases.h"
+#include "leases/leader_election.h"
 #include "net/role.h"
-#include "protocol/archival/leader_election.h"
 
 namespace stripeline {
 

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "archiver/stop_point.h"
+#include "metadata/copy_messages.h"
 #include "proto/node.pb.h"
-#include "protocol/copy_messages.h"
 
 namespace stripeline {
 namespace {

@@ -6,10 +6,10 @@
 #include <string>
 #include <utility>
 
+#include "archival/reclaim_queue.h"
 #include "client/meta_client.h"
 #include "dispatch/control_channel.h"
 #include "net/async.h"
-#include "protocol/archival/reclaim_queue.h"
 
 namespace stripeline {
 

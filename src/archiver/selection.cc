@@ -6,11 +6,11 @@
 #include <string>
 #include <utility>
 
+#include "archival/job_state.h"
 #include "archiver/meta_retry.h"
+#include "metadata/block_copies.h"
+#include "metadata/limits.h"
 #include "planning/strategy.h"
-#include "protocol/archival/job_state.h"
-#include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/limits.h"
 #include "striping/stripe_policy.h"
 
 namespace stripeline {

@@ -4,13 +4,13 @@
 #include <string>
 #include <utility>
 
+#include "archival/job_state.h"
 #include "cli/archive_output.h"
 #include "cli/archive_selection.h"
 #include "cli/command.h"
 #include "client/archiver_client.h"
 #include "client/meta_client.h"
 #include "monitoring/job_summary.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {

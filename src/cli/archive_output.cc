@@ -8,10 +8,10 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "archival/job_state.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "monitoring/job_summary.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {

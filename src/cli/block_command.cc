@@ -7,7 +7,7 @@
 
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
 
 namespace stripeline {
 namespace {

@@ -14,9 +14,9 @@
 #include "cli/metadata_output.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"
+#include "metadata/disk_state.h"
 #include "pricing/link_prices.h"
-#include "protocol/disk_state.h"
-#include "protocol/repair/repair_step.h"
+#include "repair/repair_step.h"
 
 namespace stripeline {
 namespace {

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
-#include "protocol/compaction/block_origin.h"
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
+#include "packing/block_origin.h"
 
 namespace stripeline {
 namespace {

@@ -1,1 +1,1 @@
-stripeline_library(client DEPS net protocol)
+stripeline_library(client DEPS net repair)

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/disk_state.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 namespace {

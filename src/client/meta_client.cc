@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "metadata/history.h"
 #include "net/async.h"
 #include "net/rpc.h"
 #include "net/rpc_status.h"
-#include "protocol/history.h"
 
 namespace stripeline {
 namespace {

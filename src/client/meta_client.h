@@ -8,9 +8,9 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "config/cluster_config.h"
+#include "metadata/methods.h"
 #include "net/task.h"
 #include "net/tls.h"
-#include "protocol/metadata/methods.h"
 
 namespace stripeline {
 
@@ -62,7 +62,7 @@ class MetaClient {
   }
 
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that
-  // metadata that has gone back in time freezes deletes (protocol/history.h).
+  // metadata that has gone back in time freezes deletes (metadata/history.h).
   const proto::HistoryMark& known_mark() const;
   // Continues from the `mark` of an earlier process. `on_lost` runs when a mark proves to be lost.
   void ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost);

@@ -16,8 +16,8 @@
 #include "dispatch/node_directory.h"
 #include "net/async.h"
 #include "net/threaded_rpc_client.h"
+#include "pacing/control_pacer.h"
 #include "proto/node.pb.h"
-#include "protocol/archival/control_pacer.h"
 #include "scheduling/link_ledger.h"
 
 namespace stripeline {

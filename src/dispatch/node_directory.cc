@@ -8,7 +8,7 @@
 
 #include "client/cluster_view.h"
 #include "client/node_disks.h"
-#include "protocol/archival/lease_timing.h"
+#include "leases/lease_timing.h"
 #include "scheduling/read_notice_budget.h"
 
 namespace stripeline {

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/archival/lease_issuer.h"
+#include "leases/lease_issuer.h"
 
 namespace stripeline {
 

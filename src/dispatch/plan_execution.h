@@ -6,12 +6,12 @@
 #include <memory>
 #include <vector>
 
+#include "archival/plan_result.h"
 #include "base/status.h"
 #include "dispatch/control_channel.h"
 #include "net/async.h"
 #include "planning/plan_flows.h"
 #include "proto/node.pb.h"
-#include "protocol/archival/plan_result.h"
 #include "scheduling/transfer.h"
 
 namespace stripeline {

@@ -6,12 +6,12 @@
 #include <memory>
 #include <optional>
 
+#include "archival/plan_compiler.h"
 #include "dispatch/control_channel.h"
 #include "dispatch/node_directory.h"
 #include "dispatch/plan_execution.h"
 #include "net/async.h"
 #include "planning/plan.h"
-#include "protocol/plan_compiler.h"
 #include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {

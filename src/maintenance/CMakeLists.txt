@@ -1,2 +1,2 @@
 stripeline_library(maintenance DEPS dispatch)
-target_sources(maintenance_test PRIVATE ../protocol/metadata/metadata_test_support.cc)
+target_sources(maintenance_test PRIVATE ../metadata/metadata_test_support.cc)

@@ -6,7 +6,7 @@
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
 #include "maintenance/repairer.h"
-#include "protocol/compaction/compaction_attempt.h"
+#include "repair/compaction_attempt.h"
 
 namespace stripeline {
 

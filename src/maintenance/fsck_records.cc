@@ -6,9 +6,9 @@
 #include "coding/reed_solomon.h"
 #include "maintenance/fsck.h"
 #include "maintenance/group_lookup.h"
-#include "protocol/compaction/block_origin.h"
-#include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/limits.h"
+#include "metadata/block_copies.h"
+#include "metadata/limits.h"
+#include "packing/block_origin.h"
 
 namespace stripeline {
 namespace {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "maintenance/fsck.h"
-#include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/metadata_test_support.h"
+#include "metadata/block_copies.h"
+#include "metadata/metadata_test_support.h"
 
 namespace stripeline {
 namespace {

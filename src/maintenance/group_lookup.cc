@@ -3,7 +3,7 @@
 #include <set>
 #include <utility>
 
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
 
 namespace stripeline {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/meta_client.h"
-#include "protocol/repair/protection_group.h"
+#include "repair/protection_group.h"
 
 namespace stripeline {
 

@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "config/cluster_config.h"
 #include "placement/placement.h"
-#include "protocol/compaction/compaction_policy.h"
+#include "repair/compaction_policy.h"
 
 namespace stripeline {
 

@@ -6,7 +6,7 @@
 
 #include "maintenance/maintenance.h"
 #include "maintenance/repairer.h"
-#include "protocol/repair/fill_balance.h"
+#include "repair/fill_balance.h"
 
 namespace stripeline {
 

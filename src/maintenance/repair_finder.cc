@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "maintenance/group_lookup.h"
-#include "protocol/copy_messages.h"
-#include "protocol/disk_state.h"
+#include "metadata/copy_messages.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 namespace {

@@ -8,9 +8,9 @@
 
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
+#include "metadata/copy_messages.h"
 #include "planning/plan_flows.h"
-#include "protocol/copy_messages.h"
-#include "protocol/repair/step_chooser.h"
+#include "repair/step_chooser.h"
 
 namespace stripeline {
 namespace {

@@ -7,9 +7,9 @@
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
 #include "pricing/link_prices.h"
-#include "protocol/repair/outage_table.h"
-#include "protocol/repair/repair_queue.h"
-#include "protocol/repair/repair_step.h"
+#include "repair/outage_table.h"
+#include "repair/repair_queue.h"
+#include "repair/repair_step.h"
 
 namespace stripeline {
 

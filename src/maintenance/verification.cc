@@ -4,8 +4,8 @@
 
 #include "base/units.h"
 #include "maintenance/group_lookup.h"
-#include "protocol/copy_messages.h"
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
+#include "metadata/copy_messages.h"
 
 namespace stripeline {
 namespace {

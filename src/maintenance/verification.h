@@ -8,7 +8,7 @@
 #include "client/meta_client.h"
 #include "dispatch/control_channel.h"
 #include "proto/node.pb.h"
-#include "protocol/repair/repair_step.h"
+#include "repair/repair_step.h"
 
 namespace stripeline {
 

@@ -1,6 +1,6 @@
 #include "meta/heartbeat_responder.h"
 
-#include "protocol/disk_state.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
+#include "metadata/node_cache.h"
 #include "metalog/read_snapshot.h"
-#include "protocol/metadata/node_cache.h"
 
 namespace stripeline {
 

@@ -8,12 +8,12 @@
 
 #include "meta/clock_poller.h"
 #include "meta/meta_service.h"
+#include "metadata/state_machine.h"
 #include "metalog/options.h"
 #include "metalog/replicated_store.h"
 #include "net/metric_factory.h"
 #include "net/rpc.h"
 #include "net/time_slice.h"
-#include "protocol/metadata/state_machine.h"
 
 namespace stripeline {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/saturating.h"
 #include "meta/node_authorization.h"
-#include "protocol/metadata/state_machine.h"
+#include "metadata/state_machine.h"
 
 namespace stripeline {
 namespace {

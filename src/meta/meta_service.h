@@ -5,10 +5,10 @@
 #include "meta/batching_executor.h"
 #include "meta/heartbeat_responder.h"
 #include "meta/node_health.h"
+#include "metadata/methods.h"
+#include "metadata/transaction.h"
 #include "metalog/replicated_store.h"
 #include "net/async.h"
-#include "protocol/metadata/methods.h"
-#include "protocol/metadata/transaction.h"
 
 namespace stripeline {
 

@@ -1,8 +1,8 @@
 #include "meta/node_authorization.h"
 
 #include "base/ids.h"
-#include "protocol/metadata/keys.h"
-#include "protocol/metadata/state_machine.h"
+#include "metadata/keys.h"
+#include "metadata/state_machine.h"
 
 namespace stripeline {
 namespace {

@@ -3,8 +3,8 @@
 #include <string>
 
 #include "base/status.h"
+#include "metadata/key_value.h"
 #include "proto/meta.pb.h"
-#include "protocol/key_value.h"
 
 namespace stripeline {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/metadata/keys.h"
+#include "metadata/keys.h"
 
 namespace stripeline {
 namespace {

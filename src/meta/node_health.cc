@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/disk_state.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 namespace {

@@ -1,1 +1,1 @@
-stripeline_library(metalog DEPS net protocol store PkgConfig::rocksdb PkgConfig::grpc)
+stripeline_library(metalog DEPS net metadata store PkgConfig::rocksdb PkgConfig::grpc)

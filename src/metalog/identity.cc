@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "config/files.h"
-#include "protocol/metadata/reader.h"
+#include "metadata/reader.h"
 
 namespace stripeline::metalog {
 namespace {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/status.h"
+#include "metadata/key_value.h"
 #include "proto/metalog.pb.h"
-#include "protocol/key_value.h"
 
 namespace stripeline::metalog {
 

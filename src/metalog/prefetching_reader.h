@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "metadata/key_value.h"
 #include "metalog/read_snapshot.h"
 #include "metalog/replicated_store.h"
-#include "protocol/key_value.h"
 
 namespace stripeline::metalog {
 

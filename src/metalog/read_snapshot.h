@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "protocol/key_value.h"
+#include "metadata/key_value.h"
 
 namespace stripeline {
 

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "config/files.h"
+#include "metadata/history.h"
 #include "metalog/identity.h"
-#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "metadata/history.h"
 #include "metalog/checkpoint_transfer.h"
 #include "metalog/disk_space.h"
 #include "metalog/follower.h"
@@ -12,7 +13,6 @@
 #include "metalog/identity.h"
 #include "metalog/read_barrier.h"
 #include "net/role.h"
-#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {

@@ -11,10 +11,10 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/key_value.h"
 #include "metalog/read_snapshot.h"
 #include "net/async.h"
 #include "proto/meta.pb.h"
-#include "protocol/key_value.h"
 
 namespace stripeline {
 
@@ -72,7 +72,7 @@ class ReplicatedStore {
   // stale or empty: use it for hints and metrics only.
   virtual ReadSnapshot GetLocalSnapshot() = 0;
 
-  // Returns the latest entry that this replica knows to be acknowledged. See protocol/history.h.
+  // Returns the latest entry that this replica knows to be acknowledged. See metadata/history.h.
   virtual proto::HistoryMark GetHistoryMark() = 0;
 
   // On the writer: returns whether the metadata lacks the entry `mark`, which a client has seen. If

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "metadata/history.h"
 #include "metalog/identity.h"
-#include "protocol/history.h"
 
 namespace stripeline::metalog {
 namespace {

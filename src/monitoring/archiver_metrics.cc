@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <string>
 
+#include "archival/job_state.h"
 #include "monitoring/job_summary.h"
 #include "net/metric_factory.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "archival/job_state.h"
 #include "base/saturating.h"
 #include "base/units.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "base/version.h"
+#include "metadata/disk_state.h"
 #include "net/http_client.h"
 #include "net/role.h"
-#include "protocol/disk_state.h"
 
 namespace stripeline {
 namespace {

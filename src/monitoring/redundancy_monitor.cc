@@ -9,8 +9,8 @@
 #include "base/saturating.h"
 #include "base/units.h"
 #include "maintenance/group_lookup.h"
+#include "metadata/disk_state.h"
 #include "placement/placement.h"
-#include "protocol/disk_state.h"
 
 namespace stripeline {
 namespace {

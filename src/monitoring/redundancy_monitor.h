@@ -10,7 +10,7 @@
 #include "monitoring/progress_meter.h"
 #include "placement/placement.h"
 #include "proto/archiver.pb.h"
-#include "protocol/repair/protection_group.h"
+#include "repair/protection_group.h"
 
 namespace stripeline {
 

@@ -5,12 +5,12 @@
 
 #include <algorithm>
 
+#include "archival/job_state.h"
 #include "base/units.h"
 #include "monitoring/html.h"
 #include "monitoring/job_summary.h"
 #include "monitoring/plan_drawing.h"
 #include "monitoring/redundancy_monitor.h"
-#include "protocol/archival/job_state.h"
 
 namespace stripeline {
 namespace {

@@ -9,7 +9,7 @@
 #include "node/output_stream.h"
 #include "node/source_stream.h"
 #include "node/task_failure.h"
-#include "protocol/compaction/block_origin.h"
+#include "packing/block_origin.h"
 
 namespace stripeline {
 namespace {

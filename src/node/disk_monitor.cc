@@ -6,9 +6,9 @@
 #include <thread>
 #include <utility>
 
+#include "metadata/disk_state.h"
 #include "node/disk_calls.h"
 #include "node/disk_identity.h"
-#include "protocol/disk_state.h"
 #include "store/file.h"
 
 namespace stripeline {

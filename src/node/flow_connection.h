@@ -7,7 +7,7 @@
 #include "base/address.h"
 #include "base/clock.h"
 #include "net/tls_socket.h"
-#include "protocol/flow_pacer.h"
+#include "pacing/flow_pacer.h"
 
 namespace stripeline {
 

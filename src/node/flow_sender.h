@@ -12,7 +12,7 @@
 #include "net/tls_socket.h"
 #include "node/flow_connection.h"
 #include "node/flow_header.h"
-#include "protocol/flow_pacer.h"
+#include "pacing/flow_pacer.h"
 
 namespace stripeline {
 

@@ -8,11 +8,11 @@
 #include <utility>
 
 #include "base/version.h"
+#include "leases/lease_timing.h"
 #include "net/rpc_status.h"
 #include "node/history_file.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
-#include "protocol/archival/lease_timing.h"
 
 namespace stripeline {
 namespace {

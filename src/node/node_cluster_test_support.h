@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "archival/plan_compiler.h"
 #include "net/async.h"
 #include "net/rpc.h"
 #include "node/node_server.h"
 #include "planning/plan.h"
-#include "protocol/plan_compiler.h"
 #include "tests/support/test_data.h"
 
 namespace stripeline {

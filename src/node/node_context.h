@@ -12,7 +12,7 @@
 #include "node/node_metrics.h"
 #include "node/node_options.h"
 #include "node/read_backlog.h"
-#include "protocol/grant_holder.h"
+#include "pacing/grant_holder.h"
 
 namespace stripeline {
 

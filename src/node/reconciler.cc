@@ -7,9 +7,9 @@
 #include <optional>
 #include <utility>
 
+#include "metadata/disk_state.h"
 #include "node/disk_calls.h"
 #include "node/file_adoption.h"
-#include "protocol/disk_state.h"
 #include "store/file.h"
 #include "store/piece_format.h"
 

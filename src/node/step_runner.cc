@@ -5,8 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "archival/task_validator.h"
 #include "base/saturating.h"
-#include "protocol/task_validator.h"
 
 namespace stripeline {
 namespace {

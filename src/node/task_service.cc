@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "archival/task_validator.h"
 #include "node/task_failure.h"
-#include "protocol/task_validator.h"
 
 namespace stripeline {
 namespace {

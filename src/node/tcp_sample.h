@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/status.h"
-#include "protocol/flow_pacer.h"
+#include "pacing/flow_pacer.h"
 
 namespace stripeline {
 

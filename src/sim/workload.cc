@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "base/wire_cost.h"
+#include "packing/block_sizes.h"
 #include "placement/placement.h"
 #include "placement/random.h"
-#include "protocol/packing/block_sizes.h"
 #include "sim/flow_model.h"
 
 namespace stripeline {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "metadata/block_copies.h"
+#include "metadata/object_codec.h"
 #include "proto/archiver.pb.h"
-#include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/object_codec.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "protocol/metadata/reader.h"
+#include "metadata/reader.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {

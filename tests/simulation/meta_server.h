@@ -1,8 +1,8 @@
 #pragma once
 
+#include "metadata/reader.h"
+#include "metadata/state_machine.h"
 #include "metalog/replicated_store.h"
-#include "protocol/metadata/reader.h"
-#include "protocol/metadata/state_machine.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {

@@ -6,8 +6,8 @@
 
 #include "coding/checksum.h"
 #include "coding/range_checksum.h"
+#include "leases/lease_timing.h"
 #include "proto/archiver.pb.h"
-#include "protocol/archival/lease_timing.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/meta_server.h"
 

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "client/meta_client.h"
+#include "pacing/grant_holder.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
-#include "protocol/grant_holder.h"
 #include "tests/simulation/disk.h"
 #include "tests/simulation/world.h"
 

@@ -6,7 +6,7 @@
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
-#include "protocol/compaction/byte_ranges.h"
+#include "packing/byte_ranges.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/node.h"
 

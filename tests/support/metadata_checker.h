@@ -8,11 +8,11 @@
 #include <set>
 #include <string>
 
-#include "protocol/compaction/block_origin.h"
-#include "protocol/metadata/block_copies.h"
-#include "protocol/metadata/holes.h"
-#include "protocol/metadata/object_codec.h"
-#include "protocol/metadata/reader.h"
+#include "metadata/block_copies.h"
+#include "metadata/holes.h"
+#include "metadata/object_codec.h"
+#include "metadata/reader.h"
+#include "packing/block_origin.h"
 
 namespace stripeline::metadata {
 

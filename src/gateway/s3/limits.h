@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "base/units.h"
-#include "protocol/metadata/limits.h"
+#include "metadata/limits.h"
 
 namespace stripeline::gateway {
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/node_client.h"
-#include "protocol/copy_messages.h"
+#include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {

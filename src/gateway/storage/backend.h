@@ -20,9 +20,9 @@
 #include "gateway/storage/write_pool.h"
 #include "net/async.h"
 #include "net/rpc.h"
+#include "packing/block_sizes.h"
 #include "placement/placement.h"
 #include "proto/node.pb.h"
-#include "protocol/packing/block_sizes.h"
 
 namespace stripeline::gateway {
 

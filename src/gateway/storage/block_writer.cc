@@ -5,7 +5,7 @@
 
 #include "gateway/storage/slice_reader.h"
 #include "gateway/storage/transfer_window.h"
-#include "protocol/metadata/block_copies.h"
+#include "metadata/block_copies.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/limits.h"
 #include "net/async.h"
-#include "protocol/metadata/limits.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/compaction/block_origin.h"
+#include "packing/block_origin.h"
 
 namespace stripeline::gateway {
 namespace {

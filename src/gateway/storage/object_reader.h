@@ -11,7 +11,7 @@
 #include "gateway/storage/backend.h"
 #include "gateway/storage/slice_reader.h"
 #include "gateway/storage/transfer_window.h"
-#include "protocol/compaction/byte_ranges.h"
+#include "packing/byte_ranges.h"
 
 namespace stripeline::gateway {
 

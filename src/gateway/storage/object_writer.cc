@@ -5,8 +5,8 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <utility>
 
+#include "metadata/limits.h"
 #include "placement/random.h"
-#include "protocol/metadata/limits.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "gateway/storage/backend.h"
 #include "gateway/storage/block_appender.h"
-#include "protocol/metadata/transaction.h"
-#include "protocol/packing/block_builder.h"
+#include "metadata/transaction.h"
+#include "packing/block_builder.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "gateway/storage/group_committer.h"
 #include "net/async.h"
-#include "protocol/packing/frame.h"
+#include "packing/frame.h"
 
 namespace stripeline::gateway {
 

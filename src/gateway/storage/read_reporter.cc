@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/copy_messages.h"
+#include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {

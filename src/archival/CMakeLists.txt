@@ -1,0 +1,1 @@
+stripeline_library(archival DEPS leases pacing metadata)

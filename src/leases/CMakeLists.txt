@@ -1,0 +1,1 @@
+stripeline_library(leases DEPS scheduling proto)

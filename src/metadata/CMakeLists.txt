@@ -1,0 +1,1 @@
+stripeline_library(metadata DEPS packing)

@@ -1,0 +1,132 @@
+// Adds files that the copy index does not list to the blocks that need them. Metadata that was
+// restored or rolled back names replicas that archival, repair and compaction have since replaced.
+
+#include "coding/reed_solomon.h"
+#include "metadata/attempts.h"
+#include "metadata/block_copies.h"
+#include "metadata/blocks.h"
+#include "metadata/compaction.h"
+#include "metadata/handlers.h"
+#include "metadata/operations.h"
+#include "packing/block_origin.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxOfferedFiles = 1000;
+
+// Returns the state in which an intact file on `node_id` joins `block`. A piece becomes a spare,
+// which repair makes live if it fits the stripe's placement. A surplus replica is kept as DAMAGED
+// until the listed ones have proved to exist.
+proto::CopyState ChooseCopyState(const proto::BlockRecord& block, NodeId node_id) {
+  if (IsStriped(block)) return proto::COPY_SPARE;
+  const bool is_holder = std::ranges::any_of(block.copies(), [&](const proto::BlockCopy& copy) {
+    return copy.state() == proto::COPY_LIVE && copy.node_id() == node_id;
+  });
+  return is_holder || CountBlockCopies(block, proto::COPY_LIVE) >= kLiveReplicaCount
+             ? proto::COPY_DAMAGED
+             : proto::COPY_LIVE;
+}
+
+bool IsFileNeeded(Transaction& state, const proto::BlockRecord& block,
+                  const proto::VerifiedCopy& file) {
+  if (block.deleted() && !IsStriped(block)) return false;
+  const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
+  if (!state.AreDeletesFrozen()) {
+    return !entry && !state.Contains(MakeKey(Table::kReservation, file.copy_id())) &&
+           !IsFullyProtected(state, block);
+  }
+  // The listed copies may not exist, and a pending or aborted one may have been committed in the
+  // part of the log that was lost.
+  if (!entry || entry->block_id().empty()) return true;
+  return entry->state() == proto::COPY_DAMAGED &&
+         ChooseCopyState(block, file.node_id()) != proto::COPY_DAMAGED;
+}
+
+absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
+                       const proto::VerifiedCopy& file) {
+  if (state.Contains(MakeKey(Table::kReservation, file.copy_id()))) {
+    RETURN_IF_ERROR(ResolveUnknownFile(state, file.node_id(), file.copy_id()));
+  }
+  const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
+  if (entry && entry->state() == proto::COPY_PENDING) {
+    ASSIGN_OR_RETURN(proto::OperationRecord operation, LoadOperation(state, entry->operation_id()));
+    FinishOperation(state, operation, proto::OPERATION_ABORTED);
+  }
+  // Only while deletes are frozen, so no node is acting on the tombstone.
+  state.EraseTombstone(file.node_id(), file.copy_id());
+  proto::BlockRecord adopter = block;
+  SetBlockCopy(adopter, file, ChooseCopyState(block, file.node_id()));
+  UpdateBlock(state, block, adopter, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+  return absl::OkStatus();
+}
+
+// While deletes are frozen, a listed copy may be on a node that has left since the backup.
+bool IsBlockReadable(Transaction& state, const proto::BlockRecord& block) {
+  const auto has_readable_copy = [&](const proto::BlockRecord& piece) {
+    return std::ranges::any_of(piece.copies(), [&](const proto::BlockCopy& copy) {
+      return copy.state() != proto::COPY_DAMAGED &&
+             (!state.AreDeletesFrozen() || state.IsCopyAvailable(copy));
+    });
+  };
+  if (has_readable_copy(block)) return true;
+  const std::optional<proto::StripeRecord> stripe = state.FindStripe(block.stripe_id());
+  return stripe && std::ranges::count_if(state.GetStripeDetail(*stripe).pieces(),
+                                         has_readable_copy) >= kDataPieceCount;
+}
+
+// A sealed block only loses live bytes, so any shortened file of it, even of an aborted attempt,
+// holds every object that has not been deleted. Returns the block that `file` would create.
+std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
+                                                  const proto::BlockRecord& source,
+                                                  const proto::BlockOrigin& origin,
+                                                  const proto::VerifiedCopy& file) {
+  if (GetOriginalId(source) != origin.block_id() || IsBlockReadable(state, source))
+    return std::nullopt;
+  if (file.fingerprint().empty()) {
+    proto::BlockRecord unverified;
+    unverified.set_length(file.length());
+    return unverified;
+  }
+  absl::StatusOr<proto::BlockRecord> block = MakeShortenedBlock(state, source, origin, file);
+  if (!block.ok() || block->deleted()) return std::nullopt;
+  return *std::move(block);
+}
+
+}  // namespace
+
+absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
+                                                     const proto::OfferFilesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("files", request.files_size(), kMaxOfferedFiles));
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(request.node_id()));
+  if (node->incarnation() != request.incarnation()) {
+    return absl::FailedPreconditionError(absl::StrCat("incarnation=", request.incarnation(),
+                                                      " is not the current one of node ",
+                                                      node->declaration().name()));
+  }
+  proto::OfferFilesResponse response;
+  for (int index = 0; index < request.files_size(); ++index) {
+    proto::VerifiedCopy file = request.files(index);
+    RETURN_IF_ERROR(CheckId("copy_id", file.copy_id()));
+    file.set_node_id(request.node_id());
+    std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
+    std::optional<proto::BlockRecord> replaced;
+    if (!block && request.origins().contains(index)) {
+      const proto::BlockOrigin& origin = request.origins().at(index);
+      replaced = state.FindCurrentBlock(origin.block_id());
+      if (replaced) block = MakeReplacement(state, *replaced, origin, file);
+    }
+    if (!block || !IsFileNeeded(state, *block, file)) continue;
+    if (file.fingerprint().empty()) {
+      file.set_length(block->length());
+      *response.add_needed_files() = std::move(file);
+    } else if (CheckContents(*block, file).ok()) {
+      if (replaced) ReplaceBlock(state, *replaced, *block);
+      RETURN_IF_ERROR(AdoptFile(state, *block, file));
+      response.set_adopted_count(response.adopted_count() + 1);
+    }
+  }
+  return response;
+}
+
+}  // namespace stripeline::metadata

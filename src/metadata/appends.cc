@@ -1,0 +1,166 @@
+// The group commit of appends to packed blocks, and their sealing.
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "metadata/block_copies.h"
+#include "metadata/blocks.h"
+#include "metadata/handlers.h"
+#include "metadata/limits.h"
+#include "metadata/objects.h"
+#include "metadata/operations.h"
+#include "metadata/writes.h"
+
+namespace stripeline::metadata {
+namespace {
+
+// The bytes that an applied append has added, and the published frames among them.
+struct AppendedRange {
+  const proto::BlockAppend* append = nullptr;
+  std::vector<std::pair<uint64_t, uint64_t>> used_ranges;  // Begin and end offsets.
+};
+using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
+
+bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
+  const proto::WrittenBlock& written = append.block();
+  const auto has_holder = [&](const auto& copy) { return CheckCopyHolder(state, copy).ok(); };
+  if (!CheckWrittenBlock(state, written.block_id(), written).ok() ||
+      !std::ranges::all_of(written.copies(), has_holder)) {
+    return false;
+  }
+  proto::BlockRecord block = MakeDataBlock(state, written, append.bucket());
+  block.set_is_packed(true);
+  block.set_is_open(true);
+  InsertBlock(state, block);
+  auto write = state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, block.block_id()));
+  FinishOperation(state, write, proto::OPERATION_COMMITTED);
+  state.RaiseFormatVersion();
+  return true;
+}
+
+// Any change of a block's copies seals it, so an open block has the three that it started with.
+bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
+  const proto::WrittenBlock& written = append.block();
+  const std::optional<proto::BlockRecord> block = state.FindBlock(written.block_id());
+  if (!block || !block->is_open() || block->length() != append.previous_length()) return false;
+  const auto is_synced = [&](const proto::BlockCopy& copy, const proto::SyncedCopy& synced) {
+    return copy.copy_id() == synced.copy_id() && copy.node_id() == synced.node_id() &&
+           CheckCopyHolder(state, synced).ok();
+  };
+  if (!std::ranges::equal(block->copies(), written.copies(), is_synced)) return false;
+  proto::BlockRecord after = *block;
+  SetBlockContents(state, written, after);
+  GrowBlock(state, *block, after);
+  return true;
+}
+
+absl::Status SealOrAbort(Transaction& state, const std::string& block_id) {
+  if (SealBlock(state, block_id)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, block_id));
+  if (write.archiver_epoch() == 0) FinishOperation(state, write, proto::OPERATION_ABORTED);
+  return absl::OkStatus();
+}
+
+bool IsAppended(const AppendedRanges& ranges, const std::string& bucket,
+                const proto::Extent& frame) {
+  const auto range = ranges.find(frame.block_id());
+  if (range == ranges.end()) return false;
+  const proto::BlockAppend& append = *range->second.append;
+  return append.bucket() == bucket && frame.header_length() > 0 &&
+         frame.offset() >= append.previous_length() + frame.header_length() &&
+         frame.offset() < append.block().length() &&
+         frame.length() <= append.block().length() - frame.offset();
+}
+
+proto::CommitAppendsResponse::WriteResult RunWrite(Transaction& state,
+                                                   const proto::CommitWriteRequest& write,
+                                                   AppendedRanges& ranges, Extents& released) {
+  proto::CommitAppendsResponse::WriteResult result;
+  const auto is_appended = [&](const auto& frame) {
+    return IsAppended(ranges, write.bucket(), frame);
+  };
+  if (!std::ranges::all_of(write.frames(), is_appended)) return result;
+  const absl::StatusOr<proto::ObjectOutcome> outcome = PublishWrite(state, write, released);
+  if (!outcome.ok()) {
+    result.set_error_code(static_cast<int>(outcome.status().code()));
+    result.set_error_message(std::string(outcome.status().message()));
+    return result;
+  }
+  *result.mutable_change() = MakeChangeResponse(state, *outcome);
+  if (*outcome != proto::OBJECT_OK) return result;
+  for (const proto::Extent& frame : write.frames()) {
+    ranges.at(frame.block_id())
+        .used_ranges.emplace_back(frame.offset() - frame.header_length(),
+                                  frame.offset() + frame.length());
+  }
+  return result;
+}
+
+absl::Status ReleaseUnusedBytes(Transaction& state, AppendedRange& range) {
+  const proto::WrittenBlock& written = range.append->block();
+  std::ranges::sort(range.used_ranges);
+  range.used_ranges.emplace_back(written.length(), written.length());
+  uint64_t offset = range.append->previous_length();
+  for (const auto& [begin, end] : range.used_ranges) {
+    if (begin < offset) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "frames overlap: block_id=", EncodeHex(written.block_id()), " offset=", begin));
+    }
+    if (begin > offset) {
+      ReleaseRange(state, state.GetBlock(written.block_id()), offset, begin - offset);
+    }
+    offset = end;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
+    Transaction& state, const proto::CommitAppendsRequest& request) {
+  RETURN_IF_ERROR(CheckCount("appends", request.appends_size(), kMaxGroupCommitCount));
+  RETURN_IF_ERROR(CheckCount("writes", request.writes_size(), kMaxGroupCommitCount));
+  RETURN_IF_ERROR(
+      CheckCount("sealed_block_ids", request.sealed_block_ids_size(), kMaxGroupCommitCount));
+  state.SpreadSpaceCounters();
+  proto::CommitAppendsResponse response;
+  AppendedRanges ranges;
+  for (const proto::BlockAppend& append : request.appends()) {
+    const std::string& block_id = append.block().block_id();
+    if (ranges.contains(block_id) || append.block().length() <= append.previous_length()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the append to block_id=", EncodeHex(block_id), " is empty or repeated"));
+    }
+    if (append.previous_length() == 0 ? CreateBlock(state, append) : ExtendBlock(state, append)) {
+      ranges[block_id].append = &append;
+    } else {
+      response.add_refused_block_ids(block_id);
+      RETURN_IF_ERROR(SealOrAbort(state, block_id));
+    }
+  }
+  Extents released;
+  for (const proto::CommitWriteRequest& write : request.writes()) {
+    *response.add_results() = RunWrite(state, write, ranges, released);
+  }
+  for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
+  ReleaseExtents(state, released);
+  for (const std::string& block_id : request.sealed_block_ids()) {
+    RETURN_IF_ERROR(SealOrAbort(state, block_id));
+  }
+  return response;
+}
+
+absl::StatusOr<proto::LookupBlocksResponse> SealBlocks(Transaction& state,
+                                                       const proto::SealBlocksRequest& request) {
+  RETURN_IF_ERROR(CheckCount("block_ids", request.block_ids_size(), kMaxGroupCommitCount));
+  proto::LookupBlocksResponse response;
+  for (const std::string& block_id : request.block_ids()) {
+    if (auto block = SealBlock(state, block_id)) *response.add_blocks() = *std::move(block);
+  }
+  return response;
+}
+
+}  // namespace stripeline::metadata

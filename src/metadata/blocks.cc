@@ -1,0 +1,244 @@
+#include "metadata/blocks.h"
+
+#include "coding/reed_solomon.h"
+#include "metadata/block_copies.h"
+#include "metadata/colocated_blocks.h"
+#include "metadata/holes.h"
+#include "packing/block_origin.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using Space = proto::SpaceCounters;
+
+// Adds the block to the space counters (sign = 1) or removes it from them (sign = -1).
+void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sign) {
+  const int64_t bytes = sign * static_cast<int64_t>(block.length());
+  if (!IsStriped(block)) {
+    state.AddSpace(Space::kReplicatedBlockCountFieldNumber, sign);
+    state.AddSpace(Space::kReplicatedBytesFieldNumber, bytes);
+  } else if (block.piece_index() < kDataPieceCount) {
+    state.AddSpace(Space::kArchivedBytesFieldNumber, bytes);
+    state.AddSpace(Space::kDeletedArchivedBytesFieldNumber,
+                   sign * static_cast<int64_t>(GetDeletedBytes(block)));
+  } else {
+    state.AddSpace(Space::kParityBytesFieldNumber, bytes);
+  }
+  const int spare_count = CountBlockCopies(block, proto::COPY_SPARE);
+  state.AddSpace(Space::kLiveCopyBytesFieldNumber,
+                 bytes * CountBlockCopies(block, proto::COPY_LIVE));
+  state.AddSpace(Space::kSpareCopyCountFieldNumber, sign * spare_count);
+  state.AddSpace(Space::kSpareCopyBytesFieldNumber, bytes * spare_count);
+  state.AddSpace(Space::kDamagedCopyCountFieldNumber,
+                 sign * CountBlockCopies(block, proto::COPY_DAMAGED));
+}
+
+proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::BlockCopy& copy) {
+  proto::CopyRecord record;
+  record.set_copy_id(copy.copy_id());
+  record.set_node_id(copy.node_id());
+  record.set_disk_index(copy.disk_index());
+  record.set_state(copy.state());
+  record.set_block_id(block.block_id());
+  record.set_length(block.length());
+  record.set_job_id(copy.job_id());
+  return record;
+}
+
+// In the functions below, an empty record stands for a block that does not exist.
+
+void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
+                     proto::BlockRecord& after, proto::TombstoneCause cause) {
+  for (const proto::BlockCopy& copy : before.copies()) {
+    if (FindBlockCopy(after, copy.node_id(), copy.copy_id()) == nullptr) {
+      state.PutTombstone(MakeCopyRecord(before, copy), cause);
+    }
+  }
+  // Appends leave the index alone, so the seal brings its lengths up to date.
+  const bool is_sealing = before.is_open() && !after.is_open();
+  for (proto::BlockCopy& copy : *after.mutable_copies()) {
+    const proto::BlockCopy* old_copy = FindBlockCopy(before, copy.node_id(), copy.copy_id());
+    if (!is_sealing && old_copy != nullptr && old_copy->state() == copy.state() &&
+        old_copy->disk_index() == copy.disk_index()) {
+      continue;
+    }
+    if (copy.state() != proto::COPY_SPARE && !copy.job_id().empty()) {
+      proto::JobCounters& job = state.GetJobCounters(copy.job_id());
+      job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
+      copy.clear_job_id();
+    }
+    state.Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), MakeCopyRecord(after, copy));
+  }
+}
+
+void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
+                           const proto::BlockRecord& after) {
+  const bool was_listed = !before.block_id().empty() && IsArchivable(before);
+  const bool is_listed = !after.block_id().empty() && IsArchivable(after);
+  if (is_listed && !was_listed) {
+    proto::UnarchivedRecord entry;
+    entry.set_block_id(after.block_id());
+    entry.set_written_at_unix_ms(after.written_at_unix_ms());
+    state.Put(MakeKey(Table::kUnarchived, after.write_sequence()), entry);
+  } else if (was_listed && !is_listed) {
+    state.Delete(MakeKey(Table::kUnarchived, before.write_sequence()));
+    // Most cold blocks have no such record, and a deletion costs every replica more than this read.
+    std::string reads_key = MakeKey(Table::kBlockReads, before.block_id());
+    if (state.Contains(reads_key)) state.Delete(std::move(reads_key));
+  }
+}
+
+void UpdateSparseIndex(Transaction& state, const proto::BlockRecord& before,
+                       const proto::BlockRecord& after) {
+  const auto is_sparse = [](const proto::BlockRecord& block) {
+    return block.deleted_bytes() > 0 && !block.is_open() && IsArchivable(block);
+  };
+  if (is_sparse(after) && !is_sparse(before)) {
+    state.PutBytes(MakeKey(Table::kSparseBlock, after.block_id()));
+  } else if (is_sparse(before) && !is_sparse(after)) {
+    state.Delete(MakeKey(Table::kSparseBlock, before.block_id()));
+  }
+}
+
+// A block that a restore has created from one file lacks replicas without having damaged ones.
+bool NeedsRepair(const proto::BlockRecord& block) {
+  return CountBlockCopies(block, proto::COPY_DAMAGED) > 0 ||
+         (!block.copies().empty() && block.copies_size() < GetRequiredCopyCount(block));
+}
+
+void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                   proto::TombstoneCause cause) {
+  UpdateCopyIndex(state, before, after, cause);
+  UpdateUnarchivedIndex(state, before, after);
+  UpdateColocatedIndex(state, before, after);
+  UpdateSparseIndex(state, before, after);
+  if (NeedsRepair(after)) {
+    state.PutBytes(MakeKey(Table::kDamaged, after.block_id()));
+  } else if (NeedsRepair(before)) {
+    state.Delete(MakeKey(Table::kDamaged, before.block_id()));
+  }
+  if (CountBlockCopies(after, proto::COPY_SPARE) > 0) {
+    state.PutBytes(MakeKey(Table::kSpareStripe, after.stripe_id()));
+  }
+  if (!before.block_id().empty()) CountBlock(state, before, -1);
+  if (!after.block_id().empty()) CountBlock(state, after, 1);
+}
+
+void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
+  UpdateIndexes(state, before, after, cause);
+  if (after.has_origin()) after.mutable_origin()->clear_kept_runs();
+  state.Put(MakeKey(Table::kBlock, after.block_id()), after);
+}
+
+void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64_t length) {
+  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+  if (stripe.deleted_bytes() == 0) stripe.set_first_deleted_at_unix_ms(state.now_unix_ms());
+  stripe.set_deleted_bytes(stripe.deleted_bytes() + length);
+  // Blocks are never empty, so equal byte counts mean that all ten are deleted.
+  if (stripe.deleted_bytes() < stripe.data_bytes()) {
+    PutStripe(state, stripe);
+    return;
+  }
+  for (const std::string& block_id : stripe.block_ids()) {
+    EraseBlock(state, state.GetBlock(block_id), proto::TOMBSTONE_STRIPE_RETIRED);
+  }
+  EraseStripe(state, stripe);
+}
+
+}  // namespace
+
+void InsertBlock(Transaction& state, proto::BlockRecord& block) {
+  GrowBlock(state, proto::BlockRecord::default_instance(), block);
+}
+
+void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                 proto::TombstoneCause cause) {
+  after.set_is_open(false);
+  after.set_version(before.version() + 1);
+  StoreBlock(state, before, after, cause);
+}
+
+void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after) {
+  after.set_version(before.version() + 1);
+  StoreBlock(state, before, after);
+}
+
+std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id) {
+  std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+  if (block && block->is_open()) {
+    const proto::BlockRecord before = *block;
+    block->set_is_open(false);
+    StoreBlock(state, before, *block);
+  }
+  return block;
+}
+
+void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause) {
+  proto::BlockRecord absent;
+  UpdateIndexes(state, block, absent, cause);
+  state.Delete(MakeKey(Table::kBlock, block.block_id()));
+}
+
+void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
+  state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
+  if (stripe.deleted_bytes() > 0) state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+}
+
+void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {
+  for (const Table table : {Table::kStripe, Table::kSpareStripe, Table::kSparseStripe}) {
+    state.Delete(MakeKey(table, stripe.stripe_id()));
+  }
+  state.AddSpace(Space::kStripeCountFieldNumber, -1);
+}
+
+void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id) {
+  const std::optional<proto::CopyRecord> copy = state.FindCopy(node_id, copy_id);
+  if (!copy || (copy->state() != proto::COPY_LIVE && copy->state() != proto::COPY_SPARE)) return;
+  const proto::BlockRecord before = state.GetBlock(copy->block_id());
+  proto::BlockRecord after = before;
+  SetBlockCopy(after, *copy, proto::COPY_DAMAGED);
+  UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+}
+
+void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
+                  proto::TombstoneCause cause) {
+  if (block.deleted()) return;
+  EraseHoles(state, block);
+  if (block.has_origin()) state.Delete(MakeKey(Table::kForward, block.origin().block_id()));
+  if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
+    proto::BlockRecord after = block;
+    after.set_deleted(true);
+    after.set_deleted_bytes(block.length());
+    after.clear_bucket();
+    after.clear_key();
+    after.clear_origin();
+    UpdateBlock(state, block, after, cause);
+  } else {
+    EraseBlock(state, block, cause);
+  }
+  if (IsStriped(block)) {
+    ReleaseStripeBytes(state, block.stripe_id(), block.length() - block.deleted_bytes());
+  }
+}
+
+void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
+                  uint64_t length) {
+  // After a restore, an object may name bytes that compaction has already removed.
+  const ByteRanges holes =
+      MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}});
+  if (holes.empty()) return;
+  proto::BlockRecord after = block;
+  after.set_deleted_bytes(GetDeletedBytes(block) + SumLengths(holes));
+  if (after.deleted_bytes() >= GetDataLength(block)) {
+    ReleaseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
+    return;
+  }
+  if (block.deleted_bytes() == 0) after.set_first_deleted_at_unix_ms(state.now_unix_ms());
+  AddHoles(state, block.block_id(), holes);
+  // The version stays, so that a stream of deletes does not abort every repair of the block.
+  StoreBlock(state, block, after);
+  if (IsStriped(block)) ReleaseStripeBytes(state, block.stripe_id(), SumLengths(holes));
+}
+
+}  // namespace stripeline::metadata

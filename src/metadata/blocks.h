@@ -1,0 +1,49 @@
+#pragma once
+
+// The only code that writes block records. It keeps the copy index, the queues and the counters
+// consistent with them.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "metadata/transaction.h"
+
+namespace stripeline::metadata {
+
+// Stores a new block.
+void InsertBlock(Transaction& state, proto::BlockRecord& block);
+
+// Replaces `before` by `after`, which it seals, and raises its version. Copies that are only in
+// `before` are tombstoned for `cause`.
+void UpdateBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
+                 proto::TombstoneCause cause);
+
+// As UpdateBlock, for an append to an open block, which stays open.
+void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after);
+
+// Ends the growth of a block, and returns its record if there is one.
+std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id);
+
+// Removes a block and tombstones all of its copies.
+void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
+
+// Stores a stripe, and queues it for compaction if it has deleted blocks.
+void PutStripe(Transaction& state, const proto::StripeRecord& stripe);
+
+// Removes a stripe whose pieces have been erased or turned into replicated blocks.
+void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);
+
+// Marks a live or spare copy DAMAGED. Ignores any other copy.
+void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_id);
+
+// Deletes a data block. It stays until its stripe is retired or its attempt ends, and is otherwise
+// erased.
+void ReleaseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
+
+// Makes a hole of the bytes at [offset, offset + length) of the original block, and releases a
+// block without other bytes. `block` is a result of FindCurrentBlock.
+void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
+                  uint64_t length);
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,207 @@
+// The queries and the commit of compaction.
+
+#include "metadata/compaction.h"
+
+#include <set>
+
+#include "coding/reed_solomon.h"
+#include "metadata/attempts.h"
+#include "metadata/block_copies.h"
+#include "metadata/blocks.h"
+#include "metadata/handlers.h"
+#include "metadata/holes.h"
+#include "metadata/limits.h"
+#include "metadata/operations.h"
+#include "metadata/stripe_commit.h"
+#include "packing/block_origin.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using Blocks = std::vector<proto::BlockRecord>;
+
+// Returns the ranges of `shortened` that are live in `source`.
+ByteRanges MapLiveRanges(const Reader& state, const proto::BlockRecord& source,
+                         const proto::BlockRecord& shortened) {
+  return MapToShortened(GetKeptRanges(shortened),
+                        MapToOriginal(GetKeptRanges(source), ListLiveRanges(state, source)));
+}
+
+// A block that was erased during the attempt counts as a deleted one.
+proto::BlockRecord LoadSource(const Reader& state, const proto::ShortenedBlock& entry) {
+  if (auto source = state.FindBlock(entry.source_block_id())) {
+    state.AddKeptRuns(*source);
+    return *std::move(source);
+  }
+  proto::BlockRecord erased;
+  erased.set_deleted(true);
+  return erased;
+}
+
+absl::StatusOr<proto::BlockRecord> PrepareBlock(const Transaction& state,
+                                                const proto::ShortenedBlock& entry) {
+  if (entry.copies().empty()) return absl::InvalidArgumentError("a shortened block has no copy");
+  const proto::BlockRecord source = LoadSource(state, entry);
+  ASSIGN_OR_RETURN(proto::BlockRecord block,
+                   MakeShortenedBlock(state, source, entry.origin(), entry.copies(0)));
+  if (source.deleted()) return block;
+  const std::string name = "block_id=" + EncodeHex(source.block_id());
+  if (source.is_open() || state.Contains(MakeKey(Table::kPin, source.block_id()))) {
+    return absl::FailedPreconditionError(name + " is open or being archived");
+  }
+  if (block.deleted() || GetOriginalId(block) != GetOriginalId(source) ||
+      GetDataLength(block) - block.deleted_bytes() != SumLengths(ListLiveRanges(state, source))) {
+    return absl::DataLossError(name + " has live bytes that the shortened block lacks");
+  }
+  return block;
+}
+
+absl::Status PublishReplicas(Transaction& state, const proto::CommitCompactionRequest& request,
+                             proto::BlockRecord& block) {
+  const proto::ShortenedBlock& entry = request.blocks(0);
+  const proto::BlockRecord source = LoadSource(state, entry);
+  if (IsStriped(source)) return absl::FailedPreconditionError("the block was archived meanwhile");
+  std::set<NodeId> node_ids;
+  for (const proto::VerifiedCopy& copy : entry.copies()) {
+    RETURN_IF_ERROR(CheckContents(block, copy));
+    RETURN_IF_ERROR(CheckReportingNode(state, copy));
+    RETURN_IF_ERROR(CheckCopyIsListed(state, request.attempt_id(), copy.node_id(), copy.copy_id()));
+    node_ids.insert(copy.node_id());
+    SetBlockCopy(block, copy, proto::COPY_LIVE);
+  }
+  if (node_ids.size() != kLiveReplicaCount || block.copies_size() != kLiveReplicaCount ||
+      !IsFullyProtected(state, block)) {
+    return absl::FailedPreconditionError("expected three replicas on distinct, available nodes");
+  }
+  ReplaceBlock(state, source, block);
+  return absl::OkStatus();
+}
+
+absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequest& request,
+                           Blocks& blocks) {
+  proto::StripeCommit commit;
+  commit.set_stripe_id(request.attempt_id());
+  *commit.mutable_pieces() = request.pieces();
+  RETURN_IF_ERROR(CheckStripeShape(commit));
+  ASSIGN_OR_RETURN(Blocks pieces,
+                   PrepareStripe(state, commit, blocks, request.max_pieces_per_rack()));
+  if (!std::ranges::all_of(pieces,
+                           [&](const auto& piece) { return IsFullyProtected(state, piece); })) {
+    return absl::FailedPreconditionError("a node of the new stripe is unavailable");
+  }
+  for (int index = 0; index < kDataPieceCount; ++index) {
+    ReplaceBlock(state, LoadSource(state, request.blocks(index)), blocks[index]);
+  }
+  StoreStripe(state, commit, blocks, pieces);
+  return absl::OkStatus();
+}
+
+absl::Status PublishCompaction(Transaction& state, const proto::CommitCompactionRequest& request) {
+  if (state.AreDeletesFrozen()) return absl::FailedPreconditionError("deletes are frozen");
+  Blocks blocks;
+  std::set<std::string> ids;
+  for (const proto::ShortenedBlock& entry : request.blocks()) {
+    ASSIGN_OR_RETURN(blocks.emplace_back(), PrepareBlock(state, entry));
+    ids.insert({entry.source_block_id(), blocks.back().block_id()});
+  }
+  if (ids.size() != 2 * blocks.size() || (blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("expected 1 or 10 distinct blocks: block_count=", blocks.size()));
+  }
+  if (std::ranges::all_of(blocks, &proto::BlockRecord::deleted)) {
+    return absl::FailedPreconditionError("every block was deleted meanwhile");
+  }
+  return blocks.size() == 1 ? PublishReplicas(state, request, blocks.front())
+                            : PublishStripe(state, request, blocks);
+}
+
+}  // namespace
+
+absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
+                                                      const proto::BlockRecord& source,
+                                                      const proto::BlockOrigin& origin,
+                                                      const proto::VerifiedCopy& report) {
+  RETURN_IF_ERROR(CheckId("block_id", report.block_id()));
+  ASSIGN_OR_RETURN(const ByteRanges kept, DecodeRanges(origin.kept_runs()));
+  if (state.FindBlock(report.block_id()) ||
+      report.length() != SumLengths(kept) + origin.ByteSizeLong() + kOriginFooterBytes) {
+    return absl::InvalidArgumentError(absl::StrCat("block_id=", EncodeHex(report.block_id()),
+                                                   " is in use, or its length=", report.length(),
+                                                   " does not fit its ranges"));
+  }
+  proto::BlockRecord block;
+  block.set_block_id(report.block_id());
+  block.set_length(report.length());
+  block.set_crc32c(report.crc32c());
+  block.set_fingerprint(report.fingerprint());
+  *block.mutable_origin() = origin;
+  block.set_trailer_length(report.length() - SumLengths(kept));
+  const uint64_t live_bytes = SumLengths(MapLiveRanges(state, source, block));
+  if (live_bytes == 0) {
+    block.clear_origin();
+    block.set_deleted(true);
+    return block;
+  }
+  block.set_deleted_bytes(SumLengths(kept) - live_bytes);
+  if (block.deleted_bytes() > 0) block.set_first_deleted_at_unix_ms(state.now_unix_ms());
+  block.set_write_sequence(source.write_sequence());
+  block.set_written_at_unix_ms(source.written_at_unix_ms());
+  block.set_bucket(source.bucket());
+  block.set_key(source.key());
+  block.set_is_packed(source.is_packed());
+  return block;
+}
+
+void ReplaceBlock(Transaction& state, const proto::BlockRecord& source,
+                  proto::BlockRecord& shortened) {
+  if (!shortened.deleted()) {
+    AddHoles(state, shortened.block_id(),
+             InvertRanges(MapLiveRanges(state, source, shortened), GetDataLength(shortened)));
+    if (auto reads = state.store().Get(MakeKey(Table::kBlockReads, source.block_id()))) {
+      state.PutBytes(MakeKey(Table::kBlockReads, shortened.block_id()), *std::move(reads));
+    }
+    ReleaseBlock(state, source, proto::TOMBSTONE_COMPACTED);
+    proto::ForwardRecord forward;
+    forward.set_block_id(shortened.block_id());
+    *forward.mutable_kept_runs() = shortened.origin().kept_runs();
+    state.Put(MakeKey(Table::kForward, GetOriginalId(shortened)), forward);
+  }
+  InsertBlock(state, shortened);
+  state.RaiseFormatVersion();
+}
+
+absl::StatusOr<proto::AttemptResult> CommitCompaction(
+    Transaction& state, const proto::CommitCompactionRequest& request) {
+  RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
+  RETURN_IF_ERROR(CheckCount("blocks", request.blocks_size(), kDataPieceCount));
+  RETURN_IF_ERROR(CheckRackLimit(request.max_pieces_per_rack()));
+  return CommitAttempt(state, request.epoch(), request.attempt_id(),
+                       [&](proto::AttemptResult&) { return PublishCompaction(state, request); });
+}
+
+absl::StatusOr<proto::LookupLiveRangesResponse> LookupLiveRanges(
+    const Reader& state, const proto::LookupLiveRangesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("block_ids", request.block_ids_size(), kMaxLiveRangeLookups));
+  proto::LookupLiveRangesResponse response;
+  for (const std::string& block_id : request.block_ids()) {
+    proto::LiveBlock& entry = *response.add_blocks();
+    if (std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id)) {
+      *entry.mutable_live_runs() = EncodeRanges(ListLiveRanges(state, *block));
+      *entry.mutable_block() = *std::move(block);
+    }
+  }
+  return response;
+}
+
+absl::StatusOr<proto::ListBlocksResponse> ListSparseBlocks(
+    const Reader& state, const proto::ListSparseBlocksRequest& request) {
+  proto::ListBlocksResponse response;
+  response.set_next_page_token(
+      state.ScanPage(MakeKey(Table::kSparseBlock), request.page_token(), request.limit(),
+                     [&](std::string_view key, std::string_view) {
+                       *response.add_blocks() = state.GetBlock(GetTrailingId(key));
+                     }));
+  return response;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,337 @@
+#include "metadata/disks.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "metadata/block_copies.h"
+#include "metadata/disk_state.h"
+#include "metadata/handlers.h"
+
+namespace stripeline::metadata {
+namespace {
+
+bool IsAncestorPath(const std::string& ancestor, const std::string& path) {
+  return !ancestor.empty() && ancestor != path &&
+         path.starts_with(ancestor == "/" ? ancestor : ancestor + "/");
+}
+
+class DiskMatcher {
+ public:
+  DiskMatcher(const Reader& state, const proto::ClusterRecord& cluster,
+              std::span<const proto::FoundDisk> found, proto::NodeRecord& node)
+      : state_(state), cluster_(cluster), found_(found), node_(node), previous_(node) {}
+
+  std::vector<proto::DiskDecision> Decide() {
+    std::vector<proto::DiskDecision> decisions(found_.size());
+    // Whether an empty directory is a new disk depends on which known disks were found.
+    for (const bool is_empty_pass : {false, true}) {
+      for (size_t position = 0; position < found_.size(); ++position) {
+        const proto::FoundDisk& disk = found_[position];
+        if ((disk.cluster_id().empty() && !FindIndex(disk)) != is_empty_pass) continue;
+        const absl::StatusOr<DiskIndex> index =
+            is_empty_pass ? AcceptEmpty(disk) : AcceptUsed(disk);
+        if (index.ok()) {
+          decisions[position].set_disk_index(*index);
+        } else {
+          decisions[position].set_refusal(absl::StrCat(disk.path(), " ", index.status().message()));
+        }
+      }
+    }
+    return decisions;
+  }
+
+ private:
+  std::optional<DiskIndex> FindIndex(const proto::FoundDisk& disk) const {
+    const auto& disks = previous_.disks();
+    const auto record = std::ranges::find(disks, disk.disk_id(), &proto::DiskRecord::disk_id);
+    if (record == disks.end()) return std::nullopt;
+    return record - disks.begin();
+  }
+
+  const proto::ExpectedDisk* FindPermission(const proto::FoundDisk& disk) const {
+    const auto& expected = previous_.expected_disks();
+    const auto entry = std::ranges::find(expected, disk.path(), &proto::ExpectedDisk::path);
+    return entry == expected.end() ? nullptr : &*entry;
+  }
+
+  bool WasAdded(const proto::FoundDisk& disk) const {
+    const proto::ExpectedDisk* permission = FindPermission(disk);
+    return permission != nullptr && !permission->is_replacement();
+  }
+
+  std::string FormatCommand(const char* action, const proto::FoundDisk& disk) const {
+    return absl::StrFormat("`stripeline disk %s %s %s`", action, node_.declaration().name(),
+                           disk.path());
+  }
+
+  // Every file of a foreign disk would be deleted as unknown.
+  absl::Status CheckOwner(const proto::FoundDisk& disk) const {
+    if (disk.cluster_id().empty()) return absl::OkStatus();
+    if (disk.cluster_id() != cluster_.cluster_id()) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("belongs to cluster_id=", EncodeHex(disk.cluster_id()), ", not to ",
+                       EncodeHex(cluster_.cluster_id())));
+    }
+    // Metadata restored from a backup may predate the node, which then gets a new ID. Deletes are
+    // frozen after a restore, so fsck reports its files before any is deleted.
+    const NodeId node_id = node_.node_id();
+    if (disk.node_id() == node_id || (!disk.disk_id().empty() && FindIndex(disk)) ||
+        (state_.AreDeletesFrozen() && !HoldsBlocks(state_, node_id)) ||
+        (node_id == cluster_.node_count() && disk.node_id() >= cluster_.node_count())) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(
+        absl::StrCat("belongs to node_id=", disk.node_id(), ", not to ", node_id));
+  }
+
+  // Of several directories with one identity, prefers the most recently used, then the one at the
+  // recorded path, then the first.
+  absl::Status CheckNotDuplicate(const proto::FoundDisk& disk) const {
+    const std::optional<DiskIndex> index = FindIndex(disk);
+    const auto get_rank = [&](const proto::FoundDisk& other) {
+      return std::pair(other.incarnation(),
+                       index && previous_.disks(static_cast<int>(*index)).path() == other.path());
+    };
+    for (const proto::FoundDisk& other : found_) {
+      if (&other == &disk || other.disk_id() != disk.disk_id() || !CheckOwner(other).ok()) continue;
+      if (get_rank(other) > get_rank(disk) ||
+          (get_rank(other) == get_rank(disk) && &other < &disk)) {
+        return absl::FailedPreconditionError("is a duplicate of the disk at " + other.path());
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<DiskIndex> AcceptUsed(const proto::FoundDisk& disk) {
+    RETURN_IF_ERROR(CheckOwner(disk));
+    RETURN_IF_ERROR(CheckNotDuplicate(disk));
+    const std::optional<DiskIndex> index = FindIndex(disk);
+    // The metadata was restored from a backup that predates the disk.
+    if (!index) return AddRecord(disk);
+    proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(*index));
+    if (record.mode() == proto::DISK_RETIRED) {
+      if (!WasAdded(disk)) {
+        return absl::FailedPreconditionError(
+            absl::StrCat("holds a disk that was replaced or removed; to use it again, run ",
+                         FormatCommand("add", disk)));
+      }
+      record.set_mode(proto::DISK_ACTIVE);
+    }
+    return UpdateRecord(*index, disk);
+  }
+
+  absl::Status CheckNoDiskIsMissing(const proto::FoundDisk& disk) const {
+    absl::Status status;
+    for (int index = 0; index < previous_.disks_size(); ++index) {
+      const proto::DiskRecord& record = previous_.disks(index);
+      const bool is_missing = IsInUse(record.mode()) && !accepted_indexes_.contains(index);
+      if (record.path() == disk.path() && is_missing) {
+        return absl::FailedPreconditionError(
+            absl::StrCat("is empty, but held a disk of this node; mount that disk or, if it was "
+                         "replaced, run ",
+                         FormatCommand("replace", disk)));
+      }
+      if (is_missing || record.path() == disk.path()) {
+        status = absl::FailedPreconditionError(absl::StrCat("is empty, and the disk that was at ",
+                                                            record.path(),
+                                                            " is not there; if a new disk is "
+                                                            "mounted, run ",
+                                                            FormatCommand("add", disk)));
+      }
+    }
+    return FindPermission(disk) != nullptr ? absl::OkStatus() : status;
+  }
+
+  // A mount point with nothing mounted on it is an empty directory of a parent file system.
+  absl::Status CheckIsMounted(const proto::FoundDisk& disk) const {
+    const auto is_same_mount = [&](const proto::DiskRecord& record) {
+      return record.path() == disk.path() && record.mount_path() == disk.mount_path();
+    };
+    const auto is_child_mount = [&](const auto& other) {
+      return IsAncestorPath(disk.mount_path(), other.mount_path());
+    };
+    if (WasAdded(disk) || std::ranges::any_of(previous_.disks(), is_same_mount) ||
+        (std::ranges::none_of(previous_.disks(), is_child_mount) &&
+         std::ranges::none_of(found_, is_child_mount))) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(absl::StrCat(
+        "is on the file system of ", disk.mount_path(),
+        "; mount a disk there or, to use that file system, run ", FormatCommand("add", disk)));
+  }
+
+  absl::StatusOr<DiskIndex> AcceptEmpty(const proto::FoundDisk& disk) {
+    RETURN_IF_ERROR(CheckNoDiskIsMissing(disk));
+    RETURN_IF_ERROR(CheckIsMounted(disk));
+    RETURN_IF_ERROR(CheckNotDuplicate(disk));
+    return AddRecord(disk);
+  }
+
+  // An index is reused only after all have been used, so a late request cannot name the wrong disk.
+  absl::StatusOr<DiskIndex> AddRecord(const proto::FoundDisk& disk) {
+    if (std::cmp_greater_equal(
+            std::ranges::count_if(node_.disks(), IsInUse, &proto::DiskRecord::mode),
+            kMaxDisksPerNode)) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("would exceed the limit of ", kMaxDisksPerNode, " disks"));
+    }
+    DiskIndex index = node_.disks_size();
+    if (index < kAnyDisk) {
+      node_.add_disks();
+    } else {
+      ASSIGN_OR_RETURN(index, FindReusableIndex());
+    }
+    proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(index));
+    record.set_disk_id(disk.disk_id());
+    record.set_mode(proto::DISK_ACTIVE);
+    return UpdateRecord(index, disk);
+  }
+
+  absl::StatusOr<DiskIndex> FindReusableIndex() const {
+    for (int index = 0; index < node_.disks_size(); ++index) {
+      if (node_.disks(index).mode() == proto::DISK_RETIRED &&
+          !HoldsBlocks(state_, node_.node_id(), index)) {
+        return index;
+      }
+    }
+    return absl::FailedPreconditionError("has no free disk index until repair has finished");
+  }
+
+  DiskIndex UpdateRecord(DiskIndex index, const proto::FoundDisk& disk) {
+    proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(index));
+    record.set_path(disk.path());
+    record.set_mount_path(disk.mount_path());
+    accepted_indexes_.insert(index);
+    auto& expected = *node_.mutable_expected_disks();
+    const auto permission = std::ranges::find(expected, disk.path(), &proto::ExpectedDisk::path);
+    if (permission != expected.end()) expected.erase(permission);
+    return index;
+  }
+
+  const Reader& state_;
+  const proto::ClusterRecord& cluster_;
+  const std::span<const proto::FoundDisk> found_;
+  proto::NodeRecord& node_;
+  const proto::NodeRecord previous_;
+  std::set<DiskIndex> accepted_indexes_;
+};
+
+absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex index,
+                         proto::DiskMode mode) {
+  if (std::cmp_greater_equal(index, node.disks_size())) {
+    return absl::InvalidArgumentError(absl::StrCat("unknown disk_index=", index));
+  }
+  proto::DiskRecord& disk = *node.mutable_disks(static_cast<int>(index));
+  const std::string name = absl::StrCat(node.declaration().name(), ":", disk.path());
+  if (disk.mode() == proto::DISK_RETIRED && mode != proto::DISK_RETIRED) {
+    return absl::FailedPreconditionError(name + " was replaced or removed");
+  }
+  if (mode == proto::DISK_DRAINED && disk.mode() == proto::DISK_ACTIVE) {
+    return absl::FailedPreconditionError(name + " is not draining");
+  }
+  if (mode == proto::DISK_RETIRED && IsInUse(disk.mode()) && node.mode() != proto::NODE_DRAINED &&
+      state.environment().is_disk_serving(node.node_id(), index)) {
+    return absl::AbortedError(name + " is serving; drain it first");
+  }
+  disk.set_mode(mode);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::vector<proto::DiskDecision> AcceptDisks(const Reader& state,
+                                             const proto::ClusterRecord& cluster,
+                                             std::span<const proto::FoundDisk> found,
+                                             proto::NodeRecord& node) {
+  return DiskMatcher(state, cluster, found, node).Decide();
+}
+
+bool HoldsBlocks(const Reader& state, NodeId node_id, DiskIndex disk_index) {
+  bool holds_blocks = false;
+  state.store().ScanPrefix(
+      MakeKey(Table::kCopy, node_id), [&](std::string_view, std::string_view value) {
+        const auto copy = ParseRecord<proto::CopyRecord>(value);
+        holds_blocks =
+            BelongsToBlock(copy) && (disk_index == kAnyDisk || disk_index == copy.disk_index());
+        return !holds_blocks;
+      });
+  return holds_blocks;
+}
+
+void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::NodeRecord& node) {
+  cluster.set_topology_version(cluster.topology_version() + 1);
+  state.Put(kClusterKey, cluster);
+  state.Put(MakeKey(Table::kNode, node.node_id()), node);
+}
+
+absl::StatusOr<proto::NodeRecord> GetCurrentNode(const Reader& state, NodeId node_id,
+                                                 uint64_t incarnation) {
+  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(node_id));
+  if (node.incarnation() == incarnation) return node;
+  return absl::FailedPreconditionError(absl::StrCat("node ", node.declaration().name(),
+                                                    " has incarnation=", node.incarnation(),
+                                                    ", not ", incarnation));
+}
+
+absl::Status CheckDiskIsInUse(const proto::NodeRecord& node, DiskIndex disk_index) {
+  if (std::cmp_less(disk_index, node.disks_size()) && IsInUse(GetDiskMode(node, disk_index))) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(absl::StrCat("disk_index=", disk_index, " of node ",
+                                         node.declaration().name(), " is out of service"));
+}
+
+absl::StatusOr<proto::NodeRecord> GetNode(const Reader& state,
+                                          const proto::GetNodeRequest& request) {
+  const auto node_id = state.store().Get(MakeKey(Table::kNodeName, request.name()));
+  if (!node_id) return absl::NotFoundError("no registered node named " + request.name());
+  return state.GetNode(DecodeKeyInteger<NodeId>(*node_id));
+}
+
+absl::StatusOr<proto::RegisterNodeResponse> AttachDisks(Transaction& state,
+                                                        const proto::AttachDisksRequest& request) {
+  RETURN_IF_ERROR(CheckCount("disks", request.disks_size(), kAnyDisk));
+  ASSIGN_OR_RETURN(proto::NodeRecord node,
+                   GetCurrentNode(state, request.node_id(), request.incarnation()));
+  const std::string previous_record = node.SerializeAsString();
+  const auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
+  const std::vector found(request.disks().begin(), request.disks().end());
+  proto::RegisterNodeResponse response;
+  for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
+    *response.add_decisions() = std::move(decision);
+  }
+  if (node.SerializeAsString() != previous_record) StoreNode(state, cluster, node);
+  response.set_cluster_id(cluster.cluster_id());
+  *response.mutable_node() = std::move(node);
+  return response;
+}
+
+absl::StatusOr<proto::MetaAck> ChangeDisks(Transaction& state,
+                                           const proto::ChangeDisksRequest& request) {
+  if (!proto::DiskMode_IsValid(request.mode())) {
+    return absl::InvalidArgumentError(absl::StrCat("unknown mode=", request.mode()));
+  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
+  std::map<std::string, proto::ExpectedDisk> expected;
+  for (const proto::ExpectedDisk& disk : node.expected_disks()) expected[disk.path()] = disk;
+  for (const DiskIndex index : request.disk_indexes()) {
+    RETURN_IF_ERROR(SetDiskMode(state, node, index, request.mode()));
+    expected.erase(node.disks(static_cast<int>(index)).path());
+  }
+  for (const proto::ExpectedDisk& disk : request.expected_disks()) {
+    if (!disk.path().starts_with('/')) {
+      return absl::InvalidArgumentError("expected an absolute path: path=" + disk.path());
+    }
+    expected[disk.path()] = disk;
+  }
+  RETURN_IF_ERROR(CheckCount("expected_disks", expected.size(), kMaxDisksPerNode));
+  node.clear_expected_disks();
+  for (auto& [path, disk] : expected) *node.add_expected_disks() = std::move(disk);
+  StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  return proto::MetaAck();
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_test_support.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class DisksTest : public MetadataTest {
+ protected:
+  DisksTest() {
+    registration_ = MakeRegistration(0);
+    registration_.mutable_declaration()->set_name("server");
+    disks_ = {MakeEmptyDisk("/srv/a"), MakeEmptyDisk("/srv/b")};
+    EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+    for (proto::FoundDisk& disk : disks_) {
+      disk.set_cluster_id(ReadClusterView(store_, 0).cluster().cluster_id());
+      disk.set_node_id(node_.node_id());
+      disk.set_incarnation(node_.incarnation());
+    }
+    dead_nodes_.insert(node_.node_id());
+    environment_.is_disk_serving = [](NodeId node, DiskIndex) { return node == 0; };
+  }
+
+  proto::FoundDisk MakeEmptyDisk(const std::string& path) {
+    proto::FoundDisk disk;
+    disk.set_disk_id(MakeId());
+    return MoveDisk(disk, path);
+  }
+
+  static proto::FoundDisk MoveDisk(proto::FoundDisk disk, const std::string& path) {
+    disk.set_path(path);
+    disk.set_mount_path(path);
+    return disk;
+  }
+
+  // Returns each disk's index or refusal, or the error.
+  std::vector<std::string> Register(const std::vector<proto::FoundDisk>& disks) {
+    registration_.mutable_disks()->Assign(disks.begin(), disks.end());
+    const auto response = Try(registration_);
+    if (!response.ok()) return {response.status().ToString()};
+    node_ = response->node();
+    std::vector<std::string> results;
+    for (const proto::DiskDecision& decision : response->decisions()) {
+      results.push_back(decision.refusal().empty() ? std::to_string(decision.disk_index())
+                                                   : decision.refusal());
+    }
+    return results;
+  }
+
+  void ReplaceDisk(DiskIndex index) {
+    proto::ChangeDisksRequest request;
+    request.set_node_id(node_.node_id());
+    request.add_disk_indexes(index);
+    request.set_mode(proto::DISK_RETIRED);
+    request.add_expected_disks()->set_path(node_.disks(static_cast<int>(index)).path());
+    request.mutable_expected_disks(0)->set_is_replacement(true);
+    Call(request);
+  }
+
+  void AddDisk(const std::string& path) {
+    proto::ChangeDisksRequest request;
+    request.set_node_id(node_.node_id());
+    request.add_expected_disks()->set_path(path);
+    Call(request);
+  }
+
+  proto::RegisterNodeRequest registration_;
+  proto::NodeRecord node_;
+  std::vector<proto::FoundDisk> disks_;
+};
+
+TEST_F(DisksTest, SwappedDisksKeepTheirIndexes) {
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a"), MoveDisk(disks_[0], "/srv/b")}),
+              ElementsAre("1", "0"));
+  EXPECT_EQ(node_.disks(0).path(), "/srv/b");
+}
+
+TEST_F(DisksTest, RefusesDuplicateAndForeignDisks) {
+  proto::FoundDisk foreign = MakeEmptyDisk("/srv/c");
+  foreign.set_cluster_id(disks_[0].cluster_id());
+  foreign.set_node_id(0);
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a"), disks_[1], foreign}),
+              ElementsAre(HasSubstr("duplicate"), "1", HasSubstr("belongs to node_id=0")));
+}
+
+TEST_F(DisksTest, RefusesEmptyDirectoriesWhileADiskIsMissing) {
+  EXPECT_THAT(Register({MakeEmptyDisk("/srv/a"), disks_[1], MakeEmptyDisk("/srv/c")}),
+              ElementsAre(HasSubstr("disk replace server /srv/a"), "1", HasSubstr("disk add")));
+  EXPECT_THAT(Register({MakeEmptyDisk("/srv/x"), MakeEmptyDisk("/srv/y")}),
+              ElementsAre(HasSubstr("FAILED_PRECONDITION")));
+  EXPECT_THAT(Register({MakeEmptyDisk("/srv/c"), disks_[0], disks_[1]}),
+              ElementsAre("2", "0", "1"));
+}
+
+TEST_F(DisksTest, AReplacementIsAcceptedOnceAndOnlyIfMounted) {
+  ReplaceDisk(0);
+  proto::FoundDisk replacement = MakeEmptyDisk("/srv/a");
+  replacement.set_mount_path("/");
+  EXPECT_THAT(Register({replacement}), ElementsAre(HasSubstr("is on the file system of /;")));
+  replacement.set_mount_path("/srv/a");
+  EXPECT_THAT(Register({replacement}), ElementsAre("2"));
+  // The node crashed before it wrote the cluster's ID.
+  EXPECT_THAT(Register({replacement}), ElementsAre("2"));
+  EXPECT_THAT(Register({MakeEmptyDisk("/srv/a")}), ElementsAre(HasSubstr("disk replace")));
+}
+
+TEST_F(DisksTest, ARetiredDiskReturnsOnlyWhenItIsAdded) {
+  ReplaceDisk(0);
+  EXPECT_THAT(Register({disks_[0]}), ElementsAre(HasSubstr("was replaced")));
+  AddDisk("/srv/a");
+  EXPECT_THAT(Register({disks_[0]}), ElementsAre("0"));
+  EXPECT_EQ(node_.disks(0).mode(), proto::DISK_ACTIVE);
+}
+
+TEST_F(DisksTest, OlderDisksWaitUntilTheCurrentProcessIsSilent) {
+  dead_nodes_.clear();
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+  EXPECT_THAT(Register(disks_), ElementsAre(HasSubstr("another process")));
+  dead_nodes_.insert(node_.node_id());
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+}
+
+TEST_F(DisksTest, IndexesAreReusedOnlyAfterAllWereUsed) {
+  DiskIndex index = 1;
+  for (DiskIndex expected = 2; expected <= kAnyDisk; ++expected) {
+    ReplaceDisk(index);
+    index = expected == kAnyDisk ? 1 : expected;
+    ASSERT_THAT(Register({MakeEmptyDisk("/srv/b")}), ElementsAre(std::to_string(index)));
+  }
+}
+
+TEST_F(DisksTest, AServingDiskCannotBeRetired) {
+  proto::ChangeDisksRequest request;
+  request.add_disk_indexes(0);
+  request.set_mode(proto::DISK_RETIRED);
+  EXPECT_TRUE(absl::IsAborted(Try(request).status()));
+}
+
+}  // namespace
+}  // namespace stripeline::metadata

@@ -1,0 +1,90 @@
+// Background expiry. Each queue is scanned from a stored cursor, never from its start, where a
+// log-structured store keeps the deletion markers of everything collected so far.
+
+#include "metadata/blocks.h"
+#include "metadata/handlers.h"
+#include "metadata/operations.h"
+#include "metadata/quarantine.h"
+#include "metadata/releases.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxCollectedKeys = 2000;
+
+int64_t GetKeyTime(std::string_view key) {
+  return static_cast<int64_t>(DecodeKeyInteger<uint64_t>(key.substr(1)));
+}
+
+proto::OperationRecord GetIndexedOperation(const Reader& state, std::string_view index_key) {
+  return state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, GetTrailingId(index_key)));
+}
+
+// Each step below returns true if it did a transaction's worth of work and may have more.
+
+bool AbortAttemptsOfOlderEpochs(Transaction& state) {
+  const uint64_t epoch = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey).epoch();
+  proto::CursorRecord& cursors = state.GetCursors();
+  size_t work_count = 0;
+  for (const std::string& key :
+       state.ListKeys(MakeKey(Table::kOpenAttempt, cursors.first_open_epoch()),
+                      MakeKey(Table::kOpenAttempt, epoch), kMaxCollectedKeys)) {
+    proto::OperationRecord attempt = GetIndexedOperation(state, key);
+    FinishOperation(state, attempt, proto::OPERATION_ABORTED);
+    work_count += 1 + attempt.copy_count();
+    if (work_count >= kMaxCollectedKeys) return true;
+  }
+  cursors.set_first_open_epoch(epoch);
+  return work_count > 0;
+}
+
+bool ExpireOperations(Transaction& state) {
+  proto::CursorRecord& cursors = state.GetCursors();
+  size_t work_count = 0;
+  for (const std::string& key :
+       state.ListKeys(MakeKey(Table::kExpiry, cursors.first_expiry_unix_ms()),
+                      MakeKey(Table::kExpiry, state.now_unix_ms()), kMaxCollectedKeys)) {
+    proto::OperationRecord operation = GetIndexedOperation(state, key);
+    const bool is_finished = IsFinished(operation);
+    work_count += is_finished ? 1 : 1 + operation.copy_count();
+    // A large write gets a transaction of its own.
+    if (work_count > kMaxCollectedKeys && work_count > 1 + operation.copy_count()) return true;
+    cursors.set_first_expiry_unix_ms(GetKeyTime(key));
+    if (is_finished) {
+      // A packed block has the ID of the write that created it. This seals it when it is old,
+      // whether or not its gateway is still there.
+      if (operation.archiver_epoch() == 0) SealBlock(state, operation.operation_id());
+      state.Delete(key);
+      state.Delete(MakeKey(Table::kOperation, operation.operation_id()));
+    } else {
+      FinishOperation(state, operation, proto::OPERATION_ABORTED);
+    }
+  }
+  return work_count >= kMaxCollectedKeys;
+}
+
+// The horizon follows the results actually forgotten and not the writer's clock, so a clock that
+// jumps far ahead and back does not lock every client out.
+bool ForgetResults(Transaction& state) {
+  proto::CursorRecord& cursors = state.GetCursors();
+  const std::vector<std::string> keys = state.ListKeys(
+      MakeKey(Table::kResult, cursors.request_horizon_unix_ms() - 1),
+      MakeKey(Table::kResult, state.now_unix_ms() - ToMilliseconds(kResultRetention)),
+      kMaxCollectedKeys);
+  for (const std::string& key : keys) state.Delete(key);
+  if (!keys.empty()) cursors.set_request_horizon_unix_ms(GetKeyTime(keys.back()) + 1);
+  return keys.size() == kMaxCollectedKeys;
+}
+
+}  // namespace
+
+absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
+    Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
+  proto::CollectGarbageResponse response;
+  response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
+                        !ForgetResults(state) && !ReleaseQueuedExtents(state) &&
+                        !EndQuarantines(state));
+  return response;
+}
+
+}  // namespace stripeline::metadata

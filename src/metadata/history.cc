@@ -1,0 +1,66 @@
+#include "metadata/history.h"
+
+#include <string_view>
+#include <utility>
+
+#include "metadata/reader.h"
+
+namespace stripeline {
+namespace {
+
+constexpr std::string_view kBranchKey{"\0branch", 7};
+
+std::string MakeBranchKey(const std::string& branch_id) {
+  return std::string(kBranchKey) + "/" + branch_id;
+}
+
+// A branch that the state has never been on ends at index 0.
+proto::BranchRecord GetBranch(const KeyValueReader& state, const std::string& branch_id) {
+  return metadata::Reader(state).GetOrDefault<proto::BranchRecord>(MakeBranchKey(branch_id));
+}
+
+}  // namespace
+
+std::string GetBranchId(const KeyValueReader& state) { return state.Get(kBranchKey).value_or(""); }
+
+void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string branch_id) {
+  proto::BranchRecord previous;
+  previous.set_last_index(last_index);
+  state.Put(MakeBranchKey(GetBranchId(state)), previous.SerializeAsString());
+  state.Put(std::string(kBranchKey), std::move(branch_id));
+}
+
+MarkState GetMarkState(const KeyValueReader& state, uint64_t index,
+                       const proto::HistoryMark& mark) {
+  if (mark.branch_id() == GetBranchId(state)) {
+    return mark.index() <= index ? MarkState::kContained : MarkState::kLost;
+  }
+  const proto::BranchRecord branch = GetBranch(state, mark.branch_id());
+  if (mark.index() <= branch.last_index()) return MarkState::kContained;
+  return branch.is_loss_recorded() ? MarkState::kLossRecorded : MarkState::kLost;
+}
+
+bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::HistoryMark& mark,
+                const std::string& fresh_id) {
+  // Voters that were rolled back together with their memory continue their generation.
+  if (mark.branch_id() == GetBranchId(state)) StartBranch(state, index, fresh_id);
+  proto::BranchRecord branch = GetBranch(state, mark.branch_id());
+  if (branch.is_loss_recorded()) return false;
+  branch.set_is_loss_recorded(true);
+  state.Put(MakeBranchKey(mark.branch_id()), branch.SerializeAsString());
+  state.Put(std::string(kDeletesFrozenKey), fresh_id);
+  return true;
+}
+
+void UpdateKnownMark(const proto::HistoryMark& sent, const proto::MetaResponse& response,
+                     proto::HistoryMark& known) {
+  if (!response.has_mark()) return;
+  const proto::HistoryMark& received = response.mark();
+  const bool is_newer =
+      received.branch_id() == known.branch_id()
+          ? received.index() > known.index()
+          : sent.branch_id() == known.branch_id() && sent.index() == known.index();
+  if (is_newer) known = received;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,210 @@
+// Node registration, reconcile, modes and bad-copy reports.
+
+#include <algorithm>
+#include <vector>
+
+#include "metadata/block_copies.h"
+#include "metadata/blocks.h"
+#include "metadata/disks.h"
+#include "metadata/handlers.h"
+#include "metadata/operations.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxReportedCopies = 1000;
+
+absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
+  if (node.name().empty() || node.rack_name().empty() || node.host().empty()) {
+    return absl::InvalidArgumentError("name, rack_name or host is empty");
+  }
+  const bool are_rates_valid = node.link_bytes_per_second() > 0 &&
+                               node.uplink_bytes_per_second() > 0 && node.link_share() > 0 &&
+                               node.link_share() <= 1;
+  if (are_rates_valid) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "node %s: expected positive rates and a share in (0, 1]: link_bytes_per_second=%g "
+      "uplink_bytes_per_second=%g link_share=%g",
+      node.name(), node.link_bytes_per_second(), node.uplink_bytes_per_second(),
+      node.link_share()));
+}
+
+// A node of version 0.1.0 offers its one directory in other fields, and its disk has no ID.
+std::vector<proto::FoundDisk> ListFoundDisks(const proto::RegisterNodeRequest& request) {
+  if (!request.disks().empty()) return {request.disks().begin(), request.disks().end()};
+  proto::FoundDisk disk;
+  disk.set_path(request.declaration().data_directory());
+  disk.set_cluster_id(request.stored_cluster_id());
+  disk.set_node_id(request.stored_node_id());
+  disk.set_incarnation(UINT64_MAX);
+  return {disk};
+}
+
+// Records the accepted disks in `response`. Fails unless they prove that the caller is the node.
+absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecord& cluster,
+                             const proto::RegisterNodeRequest& request,
+                             proto::RegisterNodeResponse& response) {
+  RETURN_IF_ERROR(CheckCount("disks", request.disks_size(), kAnyDisk));
+  proto::NodeRecord& node = *response.mutable_node();
+  const std::vector<proto::FoundDisk> found = ListFoundDisks(request);
+  std::optional<uint64_t> last_incarnation;
+  for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
+    if (decision.refusal().empty()) {
+      last_incarnation =
+          std::max(last_incarnation.value_or(0), found[response.decisions_size()].incarnation());
+    }
+    *response.add_decisions() = std::move(decision);
+  }
+  if (!last_incarnation) return absl::FailedPreconditionError(response.decisions(0).refusal());
+  // A copy of the machine must not displace the process that has used the disks since.
+  if (*last_incarnation < node.incarnation() && state.environment().is_node_alive(node.node_id())) {
+    return absl::AbortedError(absl::StrFormat(
+        "another process runs as node %s: incarnation=%d, but these disks have incarnation=%d",
+        node.declaration().name(), node.incarnation(), *last_incarnation));
+  }
+  return absl::OkStatus();
+}
+
+RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
+                 const proto::NodeDeclaration& node) {
+  proto::RackRecord rack;
+  rack.set_rack_id(cluster.rack_count());
+  for (const auto& known : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
+    if (known.name() == node.rack_name()) rack.set_rack_id(known.rack_id());
+  }
+  if (rack.rack_id() == cluster.rack_count()) cluster.set_rack_count(cluster.rack_count() + 1);
+  rack.set_name(node.rack_name());
+  rack.set_uplink_bytes_per_second(node.uplink_bytes_per_second());
+  rack.set_link_share(node.link_share());
+  state.Put(MakeKey(Table::kRack, rack.rack_id()), rack);
+  return rack.rack_id();
+}
+
+void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
+                        const std::string& copy_id) {
+  std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), copy_id);
+  if (!copy || copy->state() != proto::COPY_PENDING) return;
+  copy->set_confirmed_incarnation(node.incarnation());
+  state.Put(MakeKey(Table::kCopy, node.node_id(), copy_id), *copy);
+}
+
+absl::Status RecordMovedCopy(Transaction& state, const proto::NodeRecord& node,
+                             const proto::ReconcileNodeRequest::MovedCopy& moved) {
+  RETURN_IF_ERROR(CheckCount("disk_index + 1", size_t{moved.disk_index()} + 1, node.disks_size()));
+  std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), moved.copy_id());
+  if (!copy || !BelongsToBlock(*copy)) return absl::OkStatus();
+  copy->set_disk_index(moved.disk_index());
+  const proto::BlockRecord before = state.GetBlock(copy->block_id());
+  proto::BlockRecord after = before;
+  SetBlockCopy(after, *copy, copy->state());
+  UpdateBlock(state, before, after, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
+    Transaction& state, const proto::RegisterNodeRequest& request) {
+  const proto::NodeDeclaration& declaration = request.declaration();
+  RETURN_IF_ERROR(CheckDeclaration(declaration));
+  auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  if (cluster.cluster_id().empty()) {
+    cluster.set_cluster_id(state.request_id());
+    cluster.set_format_version(kFormatVersion);
+  }
+  const std::string name_key = MakeKey(Table::kNodeName, declaration.name());
+  const std::optional<std::string> known_id = state.store().Get(name_key);
+  const NodeId node_id = known_id ? DecodeKeyInteger<NodeId>(*known_id) : cluster.node_count();
+
+  proto::RegisterNodeResponse response;
+  proto::NodeRecord& node = *response.mutable_node();
+  const RackId rack_id = StoreRack(state, cluster, declaration);
+  if (known_id) {
+    ASSIGN_OR_RETURN(node, state.GetNode(node_id));
+    if (node.rack_id() != rack_id && HoldsBlocks(state, node_id)) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "node ", declaration.name(), " holds blocks in rack ", node.declaration().rack_name(),
+          "; drain it before moving it to rack ", declaration.rack_name()));
+    }
+  } else {
+    std::string encoded_id;
+    AppendKeyPart(encoded_id, node_id);
+    state.PutBytes(name_key, encoded_id);
+  }
+  node.set_node_id(node_id);
+  node.set_rack_id(rack_id);
+  *node.mutable_declaration() = declaration;
+  RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
+  if (!known_id) cluster.set_node_count(node_id + 1);
+  node.set_incarnation(node.incarnation() + 1);
+  node.set_reconciled(false);
+  response.set_cluster_id(cluster.cluster_id());
+  StoreNode(state, std::move(cluster), node);
+  return response;
+}
+
+absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
+                                             const proto::ReconcileNodeRequest& request) {
+  for (const int count : {request.unknown_copy_ids_size(), request.missing_copy_ids_size(),
+                          request.present_pending_copy_ids_size(), request.moved_copies_size()}) {
+    RETURN_IF_ERROR(CheckCount("a list of copy IDs", count, kMaxReportedCopies));
+  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node,
+                   GetCurrentNode(state, request.node_id(), request.incarnation()));
+  for (const std::string& copy_id : request.unknown_copy_ids()) {
+    RETURN_IF_ERROR(ResolveUnknownFile(state, node.node_id(), copy_id));
+  }
+  for (const std::string& copy_id : request.missing_copy_ids()) {
+    MarkCopyDamaged(state, node.node_id(), copy_id);
+  }
+  for (const std::string& copy_id : request.present_pending_copy_ids()) {
+    ConfirmPendingCopy(state, node, copy_id);
+  }
+  for (const proto::ReconcileNodeRequest::MovedCopy& copy : request.moved_copies()) {
+    RETURN_IF_ERROR(RecordMovedCopy(state, node, copy));
+  }
+  if (request.finished() && !node.reconciled()) {
+    node.set_reconciled(true);
+    StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  }
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
+                                           const proto::SetNodeModeRequest& request) {
+  if (!proto::NodeMode_IsValid(request.mode())) {
+    return absl::InvalidArgumentError(absl::StrCat("unknown mode=", request.mode()));
+  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
+  if (request.mode() == proto::NODE_DRAINED &&
+      (node.mode() == proto::NODE_ACTIVE || HoldsBlocks(state, node.node_id()))) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("node ", node.declaration().name(), " is active or still holds blocks"));
+  }
+  node.set_mode(request.mode());
+  StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> SetMaintenance(Transaction& state,
+                                              const proto::SetMaintenanceRequest& request) {
+  RETURN_IF_ERROR(CheckCount("node_ids", request.node_ids_size(), kMaxPageEntries));
+  for (const NodeId node_id : request.node_ids()) {
+    ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(node_id));
+    node.set_maintenance_start_unix_ms(state.now_unix_ms());
+    node.set_maintenance_duration_ms(request.duration_ms());
+    StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  }
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> ReportBadCopies(Transaction& state,
+                                               const proto::ReportBadCopiesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("copies", request.copies_size(), kMaxReportedCopies));
+  for (const proto::CopyLocation& copy : request.copies()) {
+    MarkCopyDamaged(state, copy.node_id(), copy.copy_id());
+  }
+  return proto::MetaAck();
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,259 @@
+// Lookups and listings of buckets, objects and multipart uploads.
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/block_copies.h"
+#include "metadata/handlers.h"
+#include "metadata/limits.h"
+#include "metadata/object_codec.h"
+#include "metadata/objects.h"
+#include "packing/block_origin.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr int kMaxLookupBlocks = 1024;
+
+bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
+  if (object.extents().empty()) return false;
+  const std::optional<proto::BlockRecord> block =
+      state.FindCurrentBlock(object.extents(0).block_id());
+  return block && IsStriped(*block);
+}
+
+// An absent block fails only this lookup. Aborting would stop each member that the client tries.
+absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRequest& request,
+                                proto::LookupObjectResponse& response) {
+  const auto max_block_count = std::min<int64_t>(request.max_block_count(), kMaxLookupBlocks);
+  uint64_t extent_end = 0;
+  for (const proto::Extent& extent : response.object().extents()) {
+    const uint64_t extent_begin = extent_end;
+    extent_end += extent.length();
+    if (extent_end <= request.offset()) continue;
+    const bool is_past_range = request.length() != 0 && extent_begin > request.offset() &&
+                               extent_begin - request.offset() >= request.length();
+    if (is_past_range || response.blocks_size() >= max_block_count) break;
+    std::optional<proto::BlockRecord> block = state.FindCurrentBlock(extent.block_id());
+    if (!block) {
+      return absl::DataLossError("the object's block has no record: block_id=" +
+                                 EncodeHex(extent.block_id()));
+    }
+    *response.add_blocks() = *std::move(block);
+  }
+  return absl::OkStatus();
+}
+
+void AddStripes(const Reader& state, proto::LookupObjectResponse& response) {
+  std::set<std::string_view> stripe_ids;
+  for (const proto::BlockRecord& block : response.blocks()) {
+    if (!IsStriped(block) || !stripe_ids.insert(block.stripe_id()).second) continue;
+    proto::StripeDetail& detail = *response.add_stripes();
+    detail = state.GetStripeDetail(
+        state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, block.stripe_id())));
+    // Decoding does not need the owners, whose keys could multiply the size of the response.
+    for (proto::BlockRecord& piece : *detail.mutable_pieces()) {
+      piece.clear_bucket();
+      piece.clear_key();
+    }
+  }
+}
+
+// A listing of a table whose keys are `table_prefix`, an object key and a fixed-length suffix.
+struct Listing {
+  std::string table_prefix;
+  size_t suffix_length = 0;
+  std::string prefix;
+  std::string delimiter;
+  std::string after_key;  // Common prefixes up to this one are left out.
+  std::string begin;      // The first store key that may be returned.
+  uint32_t max_count = 0;
+};
+
+struct ListingPage {
+  std::vector<std::string> common_prefixes;
+  bool is_truncated = false;
+  std::string last_name;  // The last key or common prefix.
+};
+
+// Returns the common prefix that `key` rolls up into, or an empty string.
+std::string_view FindCommonPrefix(const Listing& listing, std::string_view key) {
+  if (listing.delimiter.empty()) return {};
+  const size_t position = key.find(listing.delimiter, listing.prefix.size());
+  if (position == std::string_view::npos) return {};
+  return key.substr(0, position + listing.delimiter.size());
+}
+
+// Seeks past each common prefix, so the cost depends on the page and not on the keys under it.
+ListingPage ScanListing(
+    const Reader& state, const Listing& listing,
+    absl::FunctionRef<void(std::string_view store_key, std::string_view value)> add_entry) {
+  ListingPage page;
+  uint32_t remaining_count = std::min(listing.max_count, kMaxListEntryCount);
+  if (remaining_count == 0) return page;
+  const std::string end = GetPrefixEnd(listing.table_prefix + listing.prefix);
+  std::string next_begin = std::max(listing.begin, listing.table_prefix + listing.prefix);
+
+  const auto visit = [&](std::string_view store_key, std::string_view value) {
+    std::string_view key = store_key.substr(listing.table_prefix.size());
+    key.remove_suffix(listing.suffix_length);
+    const std::string common_prefix(FindCommonPrefix(listing, key));
+    if (common_prefix.empty() || common_prefix > listing.after_key) {
+      page.is_truncated = remaining_count == 0;
+      if (page.is_truncated) return false;
+      --remaining_count;
+      page.last_name = common_prefix.empty() ? key : common_prefix;
+      if (common_prefix.empty()) {
+        add_entry(store_key, value);
+        return true;
+      }
+      page.common_prefixes.push_back(common_prefix);
+    }
+    next_begin = GetPrefixEnd(listing.table_prefix + common_prefix);
+    return false;
+  };
+  while (next_begin < end) state.store().Scan(std::exchange(next_begin, end), end, visit);
+  return page;
+}
+
+template <typename Response>
+void SetListingPage(ListingPage& page, Response& response) {
+  for (std::string& prefix : page.common_prefixes) response.add_common_prefixes(std::move(prefix));
+  response.set_truncated(page.is_truncated);
+}
+
+template <typename Response>
+Response MakeResponse(proto::ObjectOutcome outcome) {
+  Response response;
+  response.set_outcome(outcome);
+  return response;
+}
+
+}  // namespace
+
+absl::StatusOr<proto::ListBucketsResponse> ListBuckets(const Reader& state,
+                                                       const proto::ListBucketsRequest& request) {
+  proto::ListBucketsResponse response;
+  const std::string key = MakeKey(Table::kBucket, request.bucket());
+  if (request.bucket().empty()) {
+    for (auto& bucket : state.List<proto::BucketRecord>(key)) {
+      *response.add_buckets() = std::move(bucket);
+    }
+  } else if (auto bucket = state.Find<proto::BucketRecord>(key)) {
+    *response.add_buckets() = *std::move(bucket);
+  }
+  return response;
+}
+
+absl::StatusOr<proto::LookupObjectResponse> LookupObject(
+    const Reader& state, const proto::LookupObjectRequest& request) {
+  std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), request.key());
+  if (!object) {
+    return MakeResponse<proto::LookupObjectResponse>(state.HasBucket(request.bucket())
+                                                         ? proto::OBJECT_NO_SUCH_KEY
+                                                         : proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  proto::LookupObjectResponse response;
+  *response.mutable_object() = *std::move(object);
+  RETURN_IF_ERROR(AddRequestedBlocks(state, request, response));
+  const bool has_first_block =
+      !response.blocks().empty() &&
+      GetOriginalId(response.blocks(0)) == response.object().extents(0).block_id();
+  response.set_archived(has_first_block ? IsStriped(response.blocks(0))
+                                        : IsArchived(state, response.object()));
+  if (request.with_stripes()) AddStripes(state, response);
+  return response;
+}
+
+absl::StatusOr<proto::ListObjectsResponse> ListObjects(const Reader& state,
+                                                       const proto::ListObjectsRequest& request) {
+  if (!state.HasBucket(request.bucket())) {
+    return MakeResponse<proto::ListObjectsResponse>(proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  const Listing listing{
+      .table_prefix = MakeObjectKey(request.bucket(), ""),
+      .prefix = request.prefix(),
+      .delimiter = request.delimiter(),
+      .after_key = request.start_after(),
+      .begin = MakeObjectKey(request.bucket(), request.start_after()) + '\0',
+      .max_count = request.max_keys(),
+  };
+  proto::ListObjectsResponse response;
+  ListingPage page = ScanListing(state, listing, [&](std::string_view key, std::string_view value) {
+    const proto::ObjectRecord object = DecodeObject(key, value);
+    proto::ListedObject& listed = *response.add_objects();
+    listed.set_key(object.key());
+    listed.set_size(object.size());
+    listed.set_etag(object.etag());
+    listed.set_modified_at_unix_ms(object.modified_at_unix_ms());
+    listed.set_storage_class(object.attributes().storage_class());
+    listed.set_archived(IsArchived(state, object));
+  });
+  SetListingPage(page, response);
+  if (page.is_truncated) response.set_next_start_after(page.last_name);
+  return response;
+}
+
+absl::StatusOr<proto::ListUploadsResponse> ListUploads(const Reader& state,
+                                                       const proto::ListUploadsRequest& request) {
+  if (!state.HasBucket(request.bucket())) {
+    return MakeResponse<proto::ListUploadsResponse>(proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  const Listing listing{
+      .table_prefix = MakeKey(Table::kUpload, request.bucket(), kSeparator),
+      .suffix_length = kSeparator.size() + kIdSizeBytes,
+      .prefix = request.prefix(),
+      .delimiter = request.delimiter(),
+      .after_key = request.after_key(),
+      .begin = GetPrefixEnd(
+          MakeUploadKey(request.bucket(), request.after_key(), request.after_upload_id())),
+      .max_count = request.max_uploads(),
+  };
+  proto::ListUploadsResponse response;
+  ListingPage page = ScanListing(state, listing, [&](std::string_view, std::string_view value) {
+    *response.add_uploads() = ParseRecord<proto::UploadRecord>(value);
+  });
+  SetListingPage(page, response);
+  if (page.is_truncated) {
+    response.set_next_after_key(page.last_name);
+    if (!response.uploads().empty() && response.uploads().rbegin()->key() == page.last_name) {
+      response.set_next_after_upload_id(response.uploads().rbegin()->upload_id());
+    }
+  }
+  return response;
+}
+
+absl::StatusOr<proto::ListPartsResponse> ListParts(const Reader& state,
+                                                   const proto::ListPartsRequest& request) {
+  auto response = MakeResponse<proto::ListPartsResponse>(
+      CheckUploadExists(state, request.bucket(), request.key(), request.upload_id()));
+  if (response.outcome() != proto::OBJECT_OK) return response;
+  *response.mutable_upload() = state.Get<proto::UploadRecord>(
+      MakeUploadKey(request.bucket(), request.key(), request.upload_id()));
+  if (request.max_parts() == 0) return response;
+  state.store().Scan(
+      MakeKey(Table::kPart, request.upload_id(), request.after_part_number()) + '\0',
+      GetPrefixEnd(MakeKey(Table::kPart, request.upload_id())),
+      [&](std::string_view, std::string_view value) {
+        response.set_truncated(std::cmp_equal(response.parts_size(), request.max_parts()));
+        if (response.truncated()) return false;
+        proto::PartRecord& part = *response.add_parts();
+        part = ParseRecord<proto::PartRecord>(value);
+        part.clear_extents();
+        return true;
+      });
+  return response;
+}
+
+absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
+                                                       const proto::DumpObjectsRequest& request) {
+  proto::DumpObjectsResponse response;
+  response.set_next_page_token(state.ScanPage(MakeObjectKey(request.bucket(), ""),
+                                              request.page_token(), request.limit(),
+                                              [&](std::string_view key, std::string_view value) {
+                                                *response.add_objects() = DecodeObject(key, value);
+                                              }));
+  return response;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,132 @@
+#include "metadata/metadata_test_support.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using testing::ElementsAre;
+
+class ObjectQueriesTest : public MetadataTest {
+ protected:
+  void PutEmptyObjects(const std::vector<std::string>& keys) {
+    for (const std::string& key : keys) Call(OpenObject(key, {}));
+  }
+
+  // Returns the keys and common prefixes of all pages, sorted within each page.
+  std::vector<std::string> ListAll(const std::string& prefix, const std::string& delimiter,
+                                   uint32_t max_keys, const std::string& start_after = "") {
+    proto::ListObjectsRequest request;
+    request.set_bucket(kBucket);
+    request.set_prefix(prefix);
+    request.set_delimiter(delimiter);
+    request.set_max_keys(max_keys);
+    request.set_start_after(start_after);
+    std::vector<std::string> names;
+    while (true) {
+      const proto::ListObjectsResponse page = Call(request);
+      std::set<std::string> page_names(page.common_prefixes().begin(),
+                                       page.common_prefixes().end());
+      for (const auto& object : page.objects()) page_names.insert(object.key());
+      names.insert(names.end(), page_names.begin(), page_names.end());
+      if (!page.truncated()) return names;
+      EXPECT_EQ(page_names.size(), max_keys);
+      request.set_start_after(page.next_start_after());
+    }
+  }
+};
+
+TEST_F(ObjectQueriesTest, EachKeyOrPrefixAppearsOnceWhateverThePageSize) {
+  PutEmptyObjects({"a", "a/", "a/1", "a/b/2", "a0", "b/\xff", "b/\xff/3", "c\xff\xff"});
+  for (const uint32_t max_keys : {1, 2, 3, 1000}) {
+    EXPECT_THAT(ListAll("", "/", max_keys), ElementsAre("a", "a/", "a0", "b/", "c\xff\xff"));
+    EXPECT_THAT(ListAll("a/", "/", max_keys), ElementsAre("a/", "a/1", "a/b/"));
+    EXPECT_THAT(ListAll("b", "\xff", max_keys), ElementsAre("b/\xff"));
+    EXPECT_THAT(ListAll("", "/", max_keys, "a/1"), ElementsAre("a0", "b/", "c\xff\xff"));
+    EXPECT_EQ(ListAll("", "", max_keys).size(), 8);
+  }
+  EXPECT_THAT(ListAll("", "/", 0), ElementsAre());
+  EXPECT_THAT(ListAll("a", "", 5, "z"), ElementsAre());
+}
+
+TEST_F(ObjectQueriesTest, UploadsPageByKeyAndUploadId) {
+  proto::CreateUploadRequest create;
+  create.set_bucket(kBucket);
+  for (const char* key : {"a", "a", "ab", "d/1", "d/2"}) {
+    create.set_key(key);
+    create.set_upload_id(MakeId());
+    Call(create);
+  }
+  proto::ListUploadsRequest request;
+  request.set_bucket(kBucket);
+  request.set_delimiter("/");
+  request.set_max_uploads(1);
+  std::vector<std::string> names;
+  for (bool is_truncated = true; is_truncated;) {
+    const proto::ListUploadsResponse page = Call(request);
+    names.push_back(page.uploads().empty() ? page.common_prefixes(0) : page.uploads(0).key());
+    request.set_after_key(page.next_after_key());
+    request.set_after_upload_id(page.next_after_upload_id());
+    is_truncated = page.truncated();
+  }
+  EXPECT_THAT(names, ElementsAre("a", "a", "ab", "d/"));
+}
+
+TEST_F(ObjectQueriesTest, LookupReturnsTheBlocksOfARange) {
+  Call(OpenObject("key", {"1", "22", "333", "4444"}));
+  const auto get_lengths = [&](uint64_t offset, uint64_t length, uint32_t max_block_count) {
+    proto::LookupObjectRequest request;
+    request.set_bucket(kBucket);
+    request.set_key("key");
+    request.set_offset(offset);
+    request.set_length(length);
+    request.set_max_block_count(max_block_count);
+    const proto::LookupObjectResponse found = Call(request);
+    std::vector<uint64_t> lengths;
+    for (const auto& block : found.blocks()) lengths.push_back(block.length());
+    return lengths;
+  };
+  EXPECT_THAT(get_lengths(1, 5, 10), ElementsAre(2, 3));
+  EXPECT_THAT(get_lengths(2, 5, 10), ElementsAre(2, 3, 4));
+  EXPECT_THAT(get_lengths(3, UINT64_MAX, 1), ElementsAre(3));
+  EXPECT_THAT(get_lengths(10, 0, 10), ElementsAre());
+  EXPECT_THAT(get_lengths(0, 0, 0), ElementsAre());
+}
+
+TEST_F(ObjectQueriesTest, ColdSelectionFiltersAndPagesInWriteOrder) {
+  CommitStripe();
+  PutObject("logs/2");
+  const proto::BlockRecord read_block = PutObject("logs/read");
+  PutObject("other");
+  PutObject("logs/1");
+  proto::SelectColdBlocksRequest request;
+  request.set_written_before_unix_ms(environment_.now_unix_ms);
+  request.set_prefix("logs/");
+  request.set_limit(1);
+  AdvanceTime(1s);
+  PutObject("logs/young");
+  proto::ReportReadsRequest report;
+  report.add_reads()->set_block_id(read_block.block_id());
+  report.mutable_reads(0)->set_read_bytes(6000);
+  Call(report);
+
+  const auto select = [&](proto::SelectColdBlocksRequest page_request) {
+    std::vector<std::string> keys;
+    for (bool is_finished = false; !is_finished;) {
+      const proto::SelectColdBlocksResponse page = Call(page_request);
+      for (const proto::ColdBlock& cold : page.blocks()) {
+        keys.push_back(cold.block().key());
+        EXPECT_EQ(cold.read_bytes_per_second() > 0, keys.back() == "logs/read");
+      }
+      page_request.set_after_write_sequence(page.next_after_write_sequence());
+      is_finished = page.finished();
+    }
+    return keys;
+  };
+  EXPECT_THAT(select(request), ElementsAre("logs/2", "logs/read", "logs/1"));
+  request.set_last_read_before_unix_ms(request.written_before_unix_ms());
+  EXPECT_THAT(select(request), ElementsAre("logs/2", "logs/1"));
+  request.set_bucket("another");
+  EXPECT_THAT(select(request), ElementsAre());
+}
+
+}  // namespace
+}  // namespace stripeline::metadata

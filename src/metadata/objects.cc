@@ -1,0 +1,153 @@
+// Transactions on buckets and whole objects.
+
+#include "metadata/objects.h"
+
+#include "metadata/handlers.h"
+#include "metadata/limits.h"
+#include "metadata/object_codec.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr size_t kMaxBucketNameBytes = 255;
+// A bucket with more unfinished uploads counts as not empty.
+constexpr size_t kMaxAbortedUploads = 1000;
+
+void CountObject(Transaction& state, const proto::ObjectRecord& object, int64_t sign) {
+  state.AddSpace(proto::SpaceCounters::kObjectCountFieldNumber, sign);
+  state.AddSpace(proto::SpaceCounters::kObjectBytesFieldNumber,
+                 sign * static_cast<int64_t>(object.size()));
+}
+
+void StoreObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
+  object.set_modified_at_unix_ms(state.now_unix_ms());
+  std::string key = MakeObjectKey(bucket, object.key());
+  state.PutBytes(std::move(key), EncodeObject(std::move(object)));
+}
+
+}  // namespace
+
+proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
+                                               proto::ObjectOutcome outcome) {
+  proto::ObjectChangeResponse response;
+  response.set_outcome(outcome);
+  response.set_modified_at_unix_ms(state.now_unix_ms());
+  return response;
+}
+
+absl::Status CheckObjectKey(std::string_view key) {
+  if (key.empty()) return absl::InvalidArgumentError("key is empty");
+  return CheckCount("key", key.size(), kMaxKeyBytes);
+}
+
+std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
+                                              std::string_view key) {
+  // Such a name would alias a key of another bucket.
+  if (bucket.find(kSeparator) != std::string_view::npos) return std::nullopt;
+  const std::string store_key = MakeObjectKey(bucket, key);
+  const std::optional<std::string> value = state.store().Get(store_key);
+  if (!value) return std::nullopt;
+  return DecodeObject(store_key, *value);
+}
+
+proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondition,
+                                       const std::optional<proto::ObjectRecord>& object) {
+  if (precondition.if_absent() && object) return proto::OBJECT_PRECONDITION_FAILED;
+  if (precondition.if_match().empty()) return proto::OBJECT_OK;
+  if (!object) return proto::OBJECT_NO_SUCH_KEY;
+  const bool matches = precondition.if_match() == "*" || precondition.if_match() == object->etag();
+  return matches ? proto::OBJECT_OK : proto::OBJECT_PRECONDITION_FAILED;
+}
+
+void ReplaceObject(Transaction& state, std::string_view bucket,
+                   const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
+                   Extents& released) {
+  if (old_object) {
+    CountObject(state, *old_object, -1);
+    released.MergeFrom(old_object->extents());
+  }
+  CountObject(state, object, 1);
+  StoreObject(state, bucket, std::move(object));
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
+    Transaction& state, const proto::CreateBucketRequest& request) {
+  const std::string& name = request.bucket();
+  if (name.empty() || name.find(kSeparator) != std::string::npos) {
+    return absl::InvalidArgumentError("bucket is empty or contains a NUL byte");
+  }
+  RETURN_IF_ERROR(CheckCount("bucket", name.size(), kMaxBucketNameBytes));
+  if (state.HasBucket(name)) return MakeChangeResponse(state, proto::OBJECT_BUCKET_EXISTS);
+  proto::BucketRecord bucket;
+  bucket.set_name(name);
+  bucket.set_created_at_unix_ms(state.now_unix_ms());
+  state.Put(MakeKey(Table::kBucket, name), bucket);
+  return MakeChangeResponse(state, proto::OBJECT_OK);
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
+    Transaction& state, const proto::DeleteBucketRequest& request) {
+  const std::string& bucket = request.bucket();
+  if (!state.HasBucket(bucket)) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
+  const auto uploads = state.List<proto::UploadRecord>(MakeKey(Table::kUpload, bucket, kSeparator),
+                                                       kMaxAbortedUploads + 1);
+  bool has_objects = false;
+  const std::string prefix = MakeObjectKey(bucket, "");
+  state.store().Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view, std::string_view) {
+    has_objects = true;
+    return false;
+  });
+  if (uploads.size() > kMaxAbortedUploads || has_objects) {
+    return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
+  }
+  Extents released;
+  for (const proto::UploadRecord& upload : uploads) {
+    for (const auto& part : RemoveUpload(state, bucket, upload.key(), upload.upload_id())) {
+      released.MergeFrom(part.extents());
+    }
+  }
+  ReleaseExtents(state, released);
+  state.Delete(MakeKey(Table::kBucket, bucket));
+  return MakeChangeResponse(state, proto::OBJECT_OK);
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
+    Transaction& state, const proto::UpdateObjectRequest& request) {
+  if (!state.HasBucket(request.bucket())) {
+    return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), request.key());
+  if (!object) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_KEY);
+  const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
+  if (outcome == proto::OBJECT_OK) {
+    *object->mutable_attributes() = request.attributes();
+    StoreObject(state, request.bucket(), *std::move(object));
+  }
+  return MakeChangeResponse(state, outcome);
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
+    Transaction& state, const proto::DeleteObjectsRequest& request) {
+  RETURN_IF_ERROR(CheckCount("keys", request.keys_size(), kMaxDeleteKeyCount));
+  if (!state.HasBucket(request.bucket())) {
+    return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  std::map<std::string, proto::ObjectRecord> objects;
+  for (const std::string& key : request.keys()) {
+    std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), key);
+    if (!object) continue;
+    const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
+    if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
+    objects.emplace(key, *std::move(object));
+  }
+  Extents released;
+  for (const auto& [key, object] : objects) {
+    CountObject(state, object, -1);
+    released.MergeFrom(object.extents());
+    state.Delete(MakeObjectKey(request.bucket(), key));
+  }
+  ReleaseExtents(state, released);
+  return MakeChangeResponse(state, proto::OBJECT_OK);
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,40 @@
+#pragma once
+
+// Steps shared by the transactions on objects, writes and multipart uploads.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/releases.h"
+#include "metadata/transaction.h"
+
+namespace stripeline::metadata {
+
+proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
+                                               proto::ObjectOutcome outcome);
+
+// Returns InvalidArgument unless `key` has 1 to 1,024 bytes.
+absl::Status CheckObjectKey(std::string_view key);
+
+std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
+                                              std::string_view key);
+
+proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondition,
+                                       const std::optional<proto::ObjectRecord>& object);
+
+// Returns OBJECT_OK, OBJECT_NO_SUCH_BUCKET or OBJECT_NO_SUCH_UPLOAD.
+proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
+                                       std::string_view key, std::string_view upload_id);
+
+// Stores `object` and appends the extents of `old_object` to `released`.
+void ReplaceObject(Transaction& state, std::string_view bucket,
+                   const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
+                   Extents& released);
+
+// Removes an upload and returns its parts, whose extents the caller must use or release.
+std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
+                                            std::string_view key, std::string_view upload_id);
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "metadata/key_value.h"
+#include "metadata/keys.h"
+#include "proto/meta.pb.h"
+
+namespace stripeline::metadata {
+
+inline constexpr int kMaxPageEntries = 10'000;
+
+// Aborts on a malformed value: the store checksums what it holds, so that is a bug.
+template <typename Record>
+Record ParseRecord(std::string_view value) {
+  Record record;
+  STRIPELINE_CHECK(record.ParseFromArray(value.data(), static_cast<int>(value.size())));
+  return record;
+}
+
+// Typed access to a consistent view of the store, which must outlive the reader.
+class Reader {
+ public:
+  explicit Reader(const KeyValueReader& store) : store_(store) {}
+
+  const KeyValueReader& store() const { return store_; }
+  bool Contains(std::string_view key) const { return store_.Get(key).has_value(); }
+
+  template <typename Record>
+  std::optional<Record> Find(std::string_view key) const {
+    const std::optional<std::string> value = store_.Get(key);
+    if (!value) return std::nullopt;
+    return ParseRecord<Record>(*value);
+  }
+
+  // For a record that an index or another record refers to. Aborts if it is absent.
+  template <typename Record>
+  Record Get(std::string_view key) const {
+    const std::optional<std::string> value = store_.Get(key);
+    STRIPELINE_CHECK(value.has_value());
+    return ParseRecord<Record>(value.value_or(""));
+  }
+
+  // For singletons, which start empty.
+  template <typename Record>
+  Record GetOrDefault(std::string_view key) const {
+    return ParseRecord<Record>(store_.Get(key).value_or(""));
+  }
+
+  // Returns the records whose keys start with `prefix`, in key order.
+  template <typename Record>
+  std::vector<Record> List(std::string_view prefix, size_t max_count = SIZE_MAX) const {
+    std::vector<Record> records;
+    store_.ScanPrefix(prefix, [&](std::string_view, std::string_view value) {
+      records.push_back(ParseRecord<Record>(value));
+      return records.size() < max_count;
+    });
+    return records;
+  }
+
+  // Returns up to `max_count` keys in [begin, end).
+  std::vector<std::string> ListKeys(std::string_view begin, std::string_view end,
+                                    size_t max_count) const;
+
+  // Visits one page of the entries under `prefix` and returns the next page's token. A page ends
+  // at `limit` entries or, to bound the response, at a few MiB of values.
+  std::string ScanPage(
+      const std::string& prefix, const std::string& page_token, uint32_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const;
+
+  std::optional<proto::BlockRecord> FindBlock(std::string_view block_id) const {
+    return Find<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
+  }
+  // Returns the block that holds the extents which name `block_id`, with its kept_runs.
+  std::optional<proto::BlockRecord> FindCurrentBlock(std::string_view block_id) const;
+  void AddKeptRuns(proto::BlockRecord& block) const;
+  proto::BlockRecord GetBlock(std::string_view block_id) const {
+    return Get<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
+  }
+  std::optional<proto::StripeRecord> FindStripe(std::string_view stripe_id) const {
+    return Find<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+  }
+  std::optional<proto::CopyRecord> FindCopy(NodeId node_id, std::string_view copy_id) const {
+    return Find<proto::CopyRecord>(MakeKey(Table::kCopy, node_id, copy_id));
+  }
+  bool HasBucket(std::string_view bucket) const {
+    return Contains(MakeKey(Table::kBucket, bucket));
+  }
+
+  // Returns InvalidArgument for an unknown node.
+  absl::StatusOr<proto::NodeRecord> GetNode(NodeId node_id) const;
+  proto::StripeDetail GetStripeDetail(proto::StripeRecord stripe) const;
+  proto::SpaceCounters GetSpace() const;
+  bool AreDeletesFrozen() const;
+  // Returns PermissionDenied unless `epoch` is that of the current lease.
+  absl::Status CheckEpoch(uint64_t epoch) const;
+
+ private:
+  const KeyValueReader& store_;
+};
+
+// Adds the record of its one disk to a node that version 0.1.0 stored.
+void AddImplicitDisk(proto::NodeRecord& node);
+
+// Adds `delta` to a field of `space`, such as kObjectCountFieldNumber.
+void AddToSpaceCounter(proto::SpaceCounters& space, int field_number, int64_t delta);
+
+// Returns `limit`, or kMaxPageEntries if it is 0 or larger.
+uint32_t ClampPageLimit(uint32_t limit);
+
+// Return InvalidArgument, naming `field`.
+absl::Status CheckId(std::string_view field, std::string_view id);
+absl::Status CheckCount(std::string_view field, size_t count, size_t max_count);
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,65 @@
+#include "metadata/releases.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "metadata/blocks.h"
+
+namespace stripeline::metadata {
+namespace {
+
+// Bounds the size of a transaction: releasing one extent may erase a whole stripe.
+constexpr int kMaxReleasedExtents = 256;
+
+void Release(Transaction& state, const proto::ReleaseRecord& record) {
+  // A block may be absent: an object that fsck reports as broken can still be deleted.
+  for (const std::string& block_id : record.block_ids()) {
+    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id)) {
+      ReleaseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
+    }
+  }
+  for (const proto::Extent& frame : record.frames()) {
+    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(frame.block_id())) {
+      ReleaseRange(state, *block, frame.offset() - frame.header_length(),
+                   frame.header_length() + frame.length());
+    }
+  }
+}
+
+std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
+  return record.block_ids().empty()
+             ? MakeKey(Table::kRelease, record.frames(0).block_id(), record.frames(0).offset())
+             : MakeKey(Table::kRelease, record.block_ids(0));
+}
+
+}  // namespace
+
+void ReleaseExtents(Transaction& state, const Extents& extents) {
+  for (int begin = 0; begin < extents.size(); begin += kMaxReleasedExtents) {
+    proto::ReleaseRecord record;
+    for (int index = begin; index < std::min(begin + kMaxReleasedExtents, extents.size());
+         ++index) {
+      if (extents[index].header_length() == 0) {
+        record.add_block_ids(extents[index].block_id());
+      } else {
+        *record.add_frames() = extents[index];
+      }
+    }
+    if (begin == 0) {
+      Release(state, record);
+    } else {
+      state.Put(MakeReleaseKey(record), record);
+    }
+  }
+}
+
+bool ReleaseQueuedExtents(Transaction& state) {
+  const auto records = state.List<proto::ReleaseRecord>(MakeKey(Table::kRelease), 1);
+  if (records.empty()) return false;
+  state.Delete(MakeReleaseKey(records.front()));
+  Release(state, records.front());
+  return true;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,18 @@
+#pragma once
+
+// The release of the data of deleted and overwritten objects and parts.
+
+#include "metadata/transaction.h"
+
+namespace stripeline::metadata {
+
+using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+// Releases extents that no object or part uses any more, with their frame headers. Beyond a bounded
+// number, the work is left in the release queue.
+void ReleaseExtents(Transaction& state, const Extents& extents);
+
+// Releases one record of the queue. Returns false if it is empty.
+bool ReleaseQueuedExtents(Transaction& state);
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,200 @@
+// The repair transactions, with hand-written commits and with those of the step chooser.
+
+#include "metadata/block_copies.h"
+#include "metadata/metadata_test_support.h"
+#include "pricing/link_prices.h"
+#include "repair/repair_step.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Kind = RepairStep::Kind;
+
+class RepairTest : public MetadataTest {
+ protected:
+  // Returns the commit of an open attempt that replaces the block's first copy by one on `node`.
+  proto::CommitRepairRequest PrepareReplacement(const proto::BlockRecord& block, NodeId node) {
+    proto::CommitRepairRequest request;
+    request.set_epoch(kEpoch);
+    request.set_attempt_id(MakeId());
+    request.set_max_pieces_per_rack(4);
+    proto::BlockRepair& repair = *request.add_repairs();
+    repair.set_block_id(block.block_id());
+    repair.set_block_version(block.version());
+    *repair.add_added() = MakeReport(block, node, MakeId());
+    repair.add_replaced()->set_node_id(block.copies(0).node_id());
+    repair.mutable_replaced(0)->set_copy_id(block.copies(0).copy_id());
+    OpenAttempt(request.attempt_id(), {&repair.added(0), 1});
+    return request;
+  }
+
+  void LoseNodes(const std::set<NodeId>& nodes) {
+    dead_nodes_ = lost_nodes_ = nodes;
+    for (const NodeId node : nodes) topology_.SetNodeState(node, {.alive = false});
+  }
+
+  // Runs the chosen steps for a block or stripe, with honest nodes, and returns their kinds.
+  absl::StatusOr<std::vector<Kind>> RunSteps(const std::string& id) {
+    const ReplicaPlacer placer(topology_, {});
+    const LinkPrices prices = ComputeIdlePrices(topology_, topology_.GetLinkCaps());
+    const RepairContext context{.planning = {.topology = &topology_, .prices = prices},
+                                .placer = &placer,
+                                .lost_nodes = lost_nodes_,
+                                .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
+    std::vector<Kind> kinds;
+    while (const std::optional<ProtectionGroup> group = FindGroup(id)) {
+      ASSIGN_OR_RETURN(const auto step, ChooseRepairStep(*group, context));
+      if (!step || HasFailure()) break;
+      kinds.push_back(step->kind);
+      RunStep(id, *step);
+    }
+    return kinds;
+  }
+
+  Topology topology_ =
+      *BuildTopology({{.count = 6, .nodes_per_rack = 4, .node_rate = 1e8, .uplink_rate = 1e8}});
+  std::set<NodeId> lost_nodes_;
+
+ private:
+  std::optional<ProtectionGroup> FindGroup(const std::string& id) const {
+    if (auto block = state().FindBlock(id)) return ProtectionGroup::FromBlock(*block);
+    const auto stripe = state().FindStripe(id);
+    if (!stripe) return std::nullopt;
+    return ProtectionGroup::FromStripe(state().GetStripeDetail(*stripe));
+  }
+
+  void RunStep(const std::string& id, const RepairStep& step) {
+    if (step.kind == Kind::kStartCompaction) {
+      Call(MakeCompactingRequest(kEpoch, id, true));
+    } else if (step.kind == Kind::kRetireStripe) {
+      Call(MakeRetireRequest(kEpoch, id));
+    } else {
+      Call(step.MakeOpenRequest(kEpoch));
+      EXPECT_EQ(Call(step.MakeCommit(kEpoch, MakeReports(step))).cause(), "");
+    }
+  }
+
+  std::vector<proto::VerifiedCopy> MakeReports(const RepairStep& step) const {
+    std::vector<proto::VerifiedCopy> reports;
+    if (step.kind == Kind::kAdopt) {
+      const proto::SourceCopy& source = step.adopted_copy.source;
+      reports.push_back(
+          MakeReport(state().GetBlock(source.block_id()), step.adopted_node, source.copy_id()));
+    }
+    for (size_t index = 0; index < step.plan.outputs.size(); ++index) {
+      const OutputBinding& output = step.bindings.outputs[index];
+      reports.push_back(MakeReport(state().GetBlock(output.block_id.ToBytes()),
+                                   step.plan.outputs[index].node, output.copy_id.ToBytes()));
+    }
+    return reports;
+  }
+};
+
+TEST_F(RepairTest, OutputMustMatchTheRecordedChecksums) {
+  const proto::BlockRecord block = PutObject("key");
+  proto::CommitRepairRequest request = PrepareReplacement(block, 20);
+  request.mutable_repairs(0)->mutable_added(0)->set_crc32c(0);
+  const proto::AttemptResult result = Call(request);
+  EXPECT_THAT(result.cause(), HasSubstr("does not match"));
+  ASSERT_EQ(result.tombstones_size(), 1);
+  EXPECT_EQ(result.tombstones(0).node_id(), 20);
+}
+
+TEST_F(RepairTest, ACommitNeverLowersProtection) {
+  const proto::BlockRecord block = PutObject("key");
+  proto::CommitRepairRequest without_copy = PrepareReplacement(block, 20);
+  without_copy.mutable_repairs(0)->clear_added();
+  EXPECT_THAT(Call(without_copy).cause(), HasSubstr("would drop 1 copies"));
+  EXPECT_THAT(Call(PrepareReplacement(block, 4)).cause(), HasSubstr("two live copies"));
+
+  const proto::BlockRecord parity = GetPiece(CommitStripe(), 13);
+  EXPECT_THAT(Call(PrepareReplacement(parity, 16)).cause(), HasSubstr("two pieces"));
+  proto::CommitRepairRequest crowded = PrepareReplacement(parity, 11);
+  crowded.set_max_pieces_per_rack(3);
+  EXPECT_THAT(Call(crowded).cause(), HasSubstr("max_pieces_per_rack"));
+}
+
+TEST_F(RepairTest, OfTwoRepairsOfOneVersionOnlyOneCommits) {
+  const proto::BlockRecord block = PutObject("key");
+  const proto::CommitRepairRequest second = PrepareReplacement(block, 21);
+  EXPECT_EQ(Call(PrepareReplacement(block, 20)).state(), proto::OPERATION_COMMITTED);
+  EXPECT_THAT(Call(second).stale_block_ids(), ElementsAre(block.block_id()));
+}
+
+TEST_F(RepairTest, ANodeThatIsDownButNotLostIsWaitedFor) {
+  const std::string block_id = PutObject("key").block_id();
+  LoseNodes({0, 4});
+  lost_nodes_.clear();
+  EXPECT_THAT(*RunSteps(block_id), ElementsAre());
+  LoseNodes({0, 4});
+  EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy));
+  EXPECT_EQ(GetLossMargin(ProtectionGroup::FromBlock(state().GetBlock(block_id)), topology_), 2);
+}
+
+TEST_F(RepairTest, ASpareIsAdoptedBeforeAnythingIsDecoded) {
+  const std::string stripe_id = CommitStripe(/*reclaim_spares=*/false);
+  LoseNodes({9, 20});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kAdopt, Kind::kDecode));
+  EXPECT_EQ(GetSpace().spare_copy_count(), 19);
+}
+
+TEST_F(RepairTest, ASpareThatWouldBreakThePlacementIsCopiedInstead) {
+  const std::string stripe_id = CommitStripe(/*reclaim_spares=*/false);
+  LoseNodes({0});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, FourLostPiecesAreDecodedTogetherAndFiveAreNot) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({0, 1, 2, 3, 4});
+  EXPECT_TRUE(absl::IsUnavailable(RunSteps(stripe_id).status()));
+  topology_.SetNodeState(4, {});
+  LoseNodes({0, 1, 2, 3});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+}
+
+TEST_F(RepairTest, AnUndecodableStripeIsRetiredOnceItsLostObjectIsDeleted) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({0, 10, 12, 16, 20});
+  EXPECT_TRUE(absl::IsUnavailable(RunSteps(stripe_id).status()));
+  DeleteObject("0");
+  EXPECT_EQ(RunSteps(stripe_id)->back(), Kind::kRetireStripe);
+  EXPECT_EQ(GetSpace().replicated_block_count(), 9);
+}
+
+TEST_F(RepairTest, AParitySharesARackWithAnotherIfOnlyThatHasRoom) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({20, 21, 22, 23});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+}
+
+TEST_F(RepairTest, WronglyReportedCopiesAreTakenBackAsALastResort) {
+  const proto::BlockRecord block = PutObject("key");
+  for (const auto& copy : block.copies()) ReportBadCopy(copy.node_id(), copy.copy_id());
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre(Kind::kAdopt, Kind::kCopy));
+  EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
+}
+
+TEST_F(RepairTest, ADrainingNodeIsCopiedFromAndADamagedSpareIsDropped) {
+  const std::string stripe_id = CommitStripe(/*reclaim_spares=*/false);
+  ReportBadCopy(4, GetPiece(stripe_id, 0).copies(1).copy_id());
+  topology_.SetNodeState(20, {.draining = true});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kDrop));
+}
+
+TEST_F(RepairTest, CompactionRetiresAStripeOnlyOnceItsBlocksAreReplicated) {
+  const std::string stripe_id = CommitStripe();
+  for (int index = 0; index < 4; ++index) DeleteObject(std::to_string(index));
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre());
+  for (int index = 4; index < 8; ++index) DeleteObject(std::to_string(index));
+  EXPECT_TRUE(absl::IsFailedPrecondition(Try(MakeRetireRequest(kEpoch, stripe_id)).status()));
+  Call(MakeCompactingRequest(kEpoch, stripe_id, true));
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kCopy, Kind::kRetireStripe));
+  EXPECT_EQ(CountBlockCopies(LookUp("8").blocks(0), proto::COPY_LIVE), 3);
+  EXPECT_EQ(Call(proto::SelectColdBlocksRequest()).blocks_size(), 2);
+}
+
+}  // namespace
+}  // namespace stripeline::metadata

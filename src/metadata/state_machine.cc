@@ -1,0 +1,144 @@
+#include "metadata/state_machine.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/handlers.h"
+
+namespace stripeline::metadata {
+namespace {
+
+template <typename State>
+using Handler = absl::StatusOr<std::string> (*)(State, const proto::MetaRequest&);
+
+struct Method {
+  MetaMethodKind kind = MetaMethodKind::kSoftState;
+  Handler<const Reader&> query = nullptr;
+  Handler<Transaction&> transaction = nullptr;
+};
+
+template <typename Request, auto Function>
+Method DefineMethod() {
+  constexpr MetaMethodKind kKind = MetaMethod<Request>::kKind;
+  const Handler<StateAccess<kKind>> handler =
+      [](StateAccess<kKind> state,
+         const proto::MetaRequest& envelope) -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(const Request request, ParseRequestBody<Request>(envelope));
+    ASSIGN_OR_RETURN(const auto response, Function(state, request));
+    return response.SerializeAsString();
+  };
+  if constexpr (IsReadOnly(kKind)) {
+    return {.kind = kKind, .query = handler};
+  } else {
+    return {.kind = kKind, .transaction = handler};
+  }
+}
+
+const Method* FindMethod(std::string_view name) {
+#define STRIPELINE_STATE_METHOD(name, response, kind) \
+  {#name "Request", DefineMethod<proto::name##Request, name>()},
+#define STRIPELINE_SOFT_STATE_METHOD(name, response, kind) {#name "Request", Method{}},
+  static const auto* const kMethods = new absl::flat_hash_map<std::string, Method>{
+      STRIPELINE_META_STATE_METHODS(STRIPELINE_STATE_METHOD)
+          STRIPELINE_META_SOFT_STATE_METHODS(STRIPELINE_SOFT_STATE_METHOD)};
+#undef STRIPELINE_STATE_METHOD
+#undef STRIPELINE_SOFT_STATE_METHOD
+  const auto entry = kMethods->find(ToAbsl(name));
+  return entry == kMethods->end() ? nullptr : &entry->second;
+}
+
+// The time cursors lie in the future only after cluster time has gone back. Without this they would
+// refuse every request, and defer every expiry, until it has caught up.
+void RewindFutureCursors(Transaction& state) {
+  constexpr Duration kMaxRequestAge = 1min;
+  proto::CursorRecord& cursors = state.GetCursors();
+  if (cursors.request_horizon_unix_ms() > state.now_unix_ms()) {
+    cursors.set_request_horizon_unix_ms(state.now_unix_ms() - ToMilliseconds(kMaxRequestAge));
+  }
+  if (cursors.first_expiry_unix_ms() > state.now_unix_ms()) {
+    cursors.set_first_expiry_unix_ms(state.now_unix_ms());
+  }
+}
+
+// Refuses a request whose earlier execution might have been forgotten.
+absl::Status CheckIssueTime(Transaction& state, const proto::MetaRequest& request) {
+  RewindFutureCursors(state);
+  const int64_t horizon_unix_ms = state.GetCursors().request_horizon_unix_ms();
+  if (request.issued_at_unix_ms() >= horizon_unix_ms) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      absl::StrCat("issued_at_unix_ms=", request.issued_at_unix_ms(),
+                   " is before request_horizon_unix_ms=", horizon_unix_ms));
+}
+
+absl::StatusOr<std::string> RunMethod(Transaction& state, const Method& method,
+                                      const proto::MetaRequest& request) {
+  RETURN_IF_ERROR(CheckId("request_id", request.request_id()));
+  RETURN_IF_ERROR(CheckIssueTime(state, request));
+  if (method.kind != MetaMethodKind::kRecorded) return method.transaction(state, request);
+
+  std::string result_key =
+      MakeKey(Table::kResult, request.issued_at_unix_ms(), request.request_id());
+  if (std::optional<std::string> result = state.store().Get(result_key)) return *std::move(result);
+  ASSIGN_OR_RETURN(std::string result, method.transaction(state, request));
+  state.PutBytes(std::move(result_key), result);
+  return result;
+}
+
+}  // namespace
+
+std::optional<MetaMethodKind> FindMethodKind(std::string_view method) {
+  const Method* found = FindMethod(method);
+  if (found == nullptr) return std::nullopt;
+  return found->kind;
+}
+
+absl::StatusOr<std::string> RunQuery(const KeyValueReader& store,
+                                     const proto::MetaRequest& request) {
+  const Method* method = FindMethod(request.method());
+  STRIPELINE_CHECK(method != nullptr && method->query != nullptr);
+  absl::StatusOr<std::string> result = method->query(Reader(store), request);
+  if (!result.ok()) return AddContext(result.status(), request.method());
+  return result;
+}
+
+absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
+                                           const Environment& environment,
+                                           const proto::MetaRequest& request) {
+  const Method* method = FindMethod(request.method());
+  STRIPELINE_CHECK(method != nullptr && method->transaction != nullptr);
+  Transaction state(store, environment, request.request_id());
+  absl::StatusOr<std::string> result = RunMethod(state, *method, request);
+  if (!result.ok()) return AddContext(result.status(), request.method());
+  state.Finish();
+  return result;
+}
+
+absl::Status CheckFormatVersion(const KeyValueReader& store) {
+  const auto cluster = Reader(store).GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  if (cluster.format_version() <= kFormatVersion) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the metadata has format_version=", cluster.format_version(),
+                   ", but this build reads at most ", kFormatVersion));
+}
+
+proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_topology_version) {
+  const Reader state(store);
+  proto::ClusterView view;
+  *view.mutable_cluster() = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
+    view.mutable_cluster()->set_deletes_frozen(true);
+    view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
+  }
+  *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
+  *view.mutable_space() = state.GetSpace();
+  if (view.cluster().topology_version() == known_topology_version) return view;
+  for (auto& rack : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
+    *view.add_racks() = std::move(rack);
+  }
+  for (auto& node : state.List<proto::NodeRecord>(MakeKey(Table::kNode))) {
+    AddImplicitDisk(node);
+    *view.add_nodes() = std::move(node);
+  }
+  return view;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,92 @@
+#include "metadata/transaction.h"
+
+#include <algorithm>
+
+#include "metadata/disk_state.h"
+
+namespace stripeline::metadata {
+
+proto::CursorRecord& Transaction::GetCursors() {
+  if (!cursors_) cursors_ = GetOrDefault<proto::CursorRecord>(kCursorKey);
+  return *cursors_;
+}
+
+proto::JobCounters& Transaction::GetJobCounters(const std::string& job_id) {
+  const auto [entry, is_new] = job_counters_.try_emplace(MakeKey(Table::kJobCounters, job_id));
+  if (is_new) entry->second = GetOrDefault<proto::JobCounters>(entry->first);
+  return entry->second;
+}
+
+absl::StatusOr<const proto::NodeRecord*> Transaction::GetCachedNode(NodeId node_id) {
+  if (!std::exchange(is_node_cache_valid_, true)) environment_.node_cache.Validate(*this);
+  return environment_.node_cache.GetNode(*this, node_id);
+}
+
+bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
+  const NodeId node_id = copy.node_id();
+  const absl::StatusOr<const proto::NodeRecord*> node = GetCachedNode(node_id);
+  return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id) &&
+         GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED &&
+         environment_.is_disk_serving(node_id, copy.disk_index());
+}
+
+void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {
+  copy.set_state(proto::COPY_TOMBSTONED);
+  copy.set_tombstone_cause(cause);
+  Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), copy);
+  Put(MakeKey(Table::kTombstone, copy.node_id(), copy.copy_id()), copy);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, 1);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
+           static_cast<int64_t>(copy.length()));
+  tombstones_.push_back(std::move(copy));
+}
+
+std::optional<proto::CopyRecord> Transaction::EraseTombstone(NodeId node_id,
+                                                             std::string_view copy_id) {
+  std::string key = MakeKey(Table::kTombstone, node_id, copy_id);
+  std::optional<proto::CopyRecord> copy = Find<proto::CopyRecord>(key);
+  if (!copy) return std::nullopt;
+  Delete(std::move(key));
+  Delete(MakeKey(Table::kCopy, node_id, copy_id));
+  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, -1);
+  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
+           -static_cast<int64_t>(copy->length()));
+  return copy;
+}
+
+void Transaction::TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output) {
+  if (!tombstones_.empty() && !AreDeletesFrozen()) {
+    for (proto::CopyRecord& copy : tombstones_) output.Add(std::move(copy));
+  }
+  tombstones_.clear();
+}
+
+void Transaction::RaiseFormatVersion() {
+  auto cluster = Get<proto::ClusterRecord>(kClusterKey);
+  if (cluster.format_version() == kFormatVersion) return;
+  cluster.set_format_version(kFormatVersion);
+  Put(kClusterKey, cluster);
+}
+
+void Transaction::Finish() {
+  if (cursors_ && cursors_->SerializeAsString() != store_.Get(kCursorKey).value_or("")) {
+    Put(kCursorKey, *cursors_);
+  }
+  for (const auto& [key, counters] : job_counters_) {
+    if (Contains(key)) Put(key, counters);
+  }
+  if (std::ranges::any_of(space_deltas_, [](const auto& entry) { return entry.second != 0; })) {
+    WriteSpaceCounters();
+  }
+}
+
+void Transaction::WriteSpaceCounters() {
+  const std::string key = MakeSpaceKey(space_shard_index_);
+  auto space = GetOrDefault<proto::SpaceCounters>(key);
+  for (const auto& [field_number, delta] : space_deltas_) {
+    AddToSpaceCounter(space, field_number, delta);
+  }
+  Put(key, space);
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "metadata/node_cache.h"
+#include "metadata/reader.h"
+
+namespace stripeline::metadata {
+
+inline constexpr Duration kDefaultWriteTimeout = 10min;
+// How long results and finished operations are kept for retries. It also bounds how far a
+// client's clock may be behind the writer's. If it were longer than the write timeout, each scan
+// of the expiry queue would first pass the deletion markers of the writes in between.
+inline constexpr Duration kResultRetention = kDefaultWriteTimeout;
+
+// Everything outside the store on which a transaction may depend.
+struct Environment {
+  int64_t now_unix_ms = 0;
+  // An open write that is not touched for this long is aborted.
+  Duration write_timeout = kDefaultWriteTimeout;
+  // How long an unknown file stays on its disk. `meta` takes it from the configuration.
+  Duration quarantine_duration{};
+  // The failure detector. It may be wrong: it only ever defers deletions and registrations.
+  std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
+  std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
+  // Shared by consecutive transactions, whose results do not depend on it.
+  mutable NodeCache node_cache;
+};
+
+// One metadata transaction. Counters are accumulated in memory and written by Finish.
+class Transaction : public Reader {
+ public:
+  Transaction(KeyValueTransaction& store, const Environment& environment, std::string request_id)
+      : Reader(store),
+        store_(store),
+        environment_(environment),
+        request_id_(std::move(request_id)) {}
+
+  const Environment& environment() const { return environment_; }
+  int64_t now_unix_ms() const { return environment_.now_unix_ms; }
+  const std::string& request_id() const { return request_id_; }
+
+  void Put(std::string_view key, const google::protobuf::Message& record) {
+    store_.Put(std::string(key), record.SerializeAsString());
+  }
+  void PutBytes(std::string key, std::string value = {}) {
+    store_.Put(std::move(key), std::move(value));
+  }
+  void Delete(std::string key) { store_.Delete(std::move(key)); }
+
+  proto::CursorRecord& GetCursors();
+
+  // Adds `delta` to a field of the space counters, such as kObjectCountFieldNumber.
+  void AddSpace(int field_number, int64_t delta) { space_deltas_[field_number] += delta; }
+
+  // Makes the counters of this transaction go to a shard that depends on its request ID.
+  void SpreadSpaceCounters() {
+    space_shard_index_ = static_cast<uint8_t>(request_id_.back()) % kSpaceShardCount;
+  }
+
+  // Returns the counters of a job. Changes are dropped if there is no such job.
+  proto::JobCounters& GetJobCounters(const std::string& job_id);
+
+  // As GetNode, cached. Not after this transaction has changed a node record.
+  absl::StatusOr<const proto::NodeRecord*> GetCachedNode(NodeId node_id);
+
+  // True if the copy's node and disk count toward durability right now.
+  bool IsCopyAvailable(const proto::BlockCopy& copy);
+
+  // Queues `copy` for deletion.
+  void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);
+
+  // Removes a tombstoned copy from the queue and the copy index, and returns it, if there is one.
+  std::optional<proto::CopyRecord> EraseTombstone(NodeId node_id, std::string_view copy_id);
+
+  // Moves the tombstones made since the last call to `output`, unless deletes are frozen.
+  void TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output);
+
+  // Call it when the store gets a record that an earlier build would misread.
+  void RaiseFormatVersion();
+
+  void Finish();
+
+ private:
+  void WriteSpaceCounters();
+
+  KeyValueTransaction& store_;
+  const Environment& environment_;
+  std::string request_id_;
+  std::optional<proto::CursorRecord> cursors_;
+  absl::flat_hash_map<int, int64_t> space_deltas_;
+  uint8_t space_shard_index_ = 0;
+  std::map<std::string, proto::JobCounters> job_counters_;
+  bool is_node_cache_valid_ = false;
+  std::vector<proto::CopyRecord> tombstones_;
+};
+
+}  // namespace stripeline::metadata

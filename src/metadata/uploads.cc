@@ -1,0 +1,123 @@
+// Transactions on multipart uploads. writes.cc stores their parts.
+
+#include <algorithm>
+#include <map>
+
+#include "metadata/handlers.h"
+#include "metadata/limits.h"
+#include "metadata/objects.h"
+
+namespace stripeline::metadata {
+namespace {
+
+// Concatenates the listed parts. Returns nullopt if one is absent, changed or out of order.
+std::optional<proto::ObjectRecord> AssembleObject(const Reader& state,
+                                                  const proto::CompleteUploadRequest& request) {
+  proto::ObjectRecord object;
+  uint32_t previous_part_number = 0;
+  for (const auto& listed : request.parts()) {
+    const auto part = state.Find<proto::PartRecord>(
+        MakeKey(Table::kPart, request.upload_id(), listed.part_number()));
+    if (!part || part->etag() != listed.etag() || listed.part_number() <= previous_part_number) {
+      return std::nullopt;
+    }
+    previous_part_number = listed.part_number();
+    object.set_size(object.size() + part->size());
+    object.mutable_extents()->MergeFrom(part->extents());
+    proto::ObjectPart& summary = *object.add_parts();
+    summary.set_part_number(part->part_number());
+    summary.set_size(part->size());
+    *summary.mutable_checksums() = part->checksums();
+  }
+  const auto upload = state.Get<proto::UploadRecord>(
+      MakeUploadKey(request.bucket(), request.key(), request.upload_id()));
+  object.set_key(request.key());
+  object.set_etag(request.etag());
+  object.set_upload_id(request.upload_id());
+  *object.mutable_attributes() = upload.attributes();
+  *object.mutable_attributes()->mutable_checksums() = request.checksums();
+  return object;
+}
+
+proto::ObjectOutcome PublishUpload(Transaction& state,
+                                   const proto::CompleteUploadRequest& request) {
+  proto::ObjectOutcome outcome =
+      CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  if (outcome != proto::OBJECT_OK) return outcome;
+  std::optional<proto::ObjectRecord> object = AssembleObject(state, request);
+  if (!object || object->parts().empty()) return proto::OBJECT_INVALID_PART;
+  const auto old_object = FindObject(state, request.bucket(), request.key());
+  outcome = CheckPrecondition(request.precondition(), old_object);
+  if (outcome != proto::OBJECT_OK) return outcome;
+
+  Extents released;
+  for (const auto& part :
+       RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
+    if (!std::ranges::binary_search(object->parts(), part.part_number(), {},
+                                    &proto::ObjectPart::part_number)) {
+      released.MergeFrom(part.extents());
+    }
+  }
+  ReplaceObject(state, request.bucket(), old_object, *std::move(object), released);
+  ReleaseExtents(state, released);
+  return proto::OBJECT_OK;
+}
+
+}  // namespace
+
+proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
+                                       std::string_view key, std::string_view upload_id) {
+  if (!state.HasBucket(bucket)) return proto::OBJECT_NO_SUCH_BUCKET;
+  const bool exists =
+      upload_id.size() == kIdSizeBytes && state.Contains(MakeUploadKey(bucket, key, upload_id));
+  return exists ? proto::OBJECT_OK : proto::OBJECT_NO_SUCH_UPLOAD;
+}
+
+std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
+                                            std::string_view key, std::string_view upload_id) {
+  auto parts = state.List<proto::PartRecord>(MakeKey(Table::kPart, upload_id));
+  for (const proto::PartRecord& part : parts) {
+    state.Delete(MakeKey(Table::kPart, upload_id, part.part_number()));
+  }
+  state.Delete(MakeUploadKey(bucket, key, upload_id));
+  return parts;
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
+    Transaction& state, const proto::CreateUploadRequest& request) {
+  RETURN_IF_ERROR(CheckObjectKey(request.key()));
+  RETURN_IF_ERROR(CheckId("upload_id", request.upload_id()));
+  if (!state.HasBucket(request.bucket())) {
+    return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
+  }
+  proto::UploadRecord upload;
+  upload.set_upload_id(request.upload_id());
+  upload.set_key(request.key());
+  upload.set_created_at_unix_ms(state.now_unix_ms());
+  *upload.mutable_attributes() = request.attributes();
+  state.Put(MakeUploadKey(request.bucket(), request.key(), request.upload_id()), upload);
+  return MakeChangeResponse(state, proto::OBJECT_OK);
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> CompleteUpload(
+    Transaction& state, const proto::CompleteUploadRequest& request) {
+  RETURN_IF_ERROR(CheckCount("parts", request.parts_size(), kMaxPartCount));
+  return MakeChangeResponse(state, PublishUpload(state, request));
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
+                                                        const proto::AbortUploadRequest& request) {
+  const proto::ObjectOutcome outcome =
+      CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  if (outcome == proto::OBJECT_OK) {
+    Extents released;
+    for (const auto& part :
+         RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
+      released.MergeFrom(part.extents());
+    }
+    ReleaseExtents(state, released);
+  }
+  return MakeChangeResponse(state, outcome);
+}
+
+}  // namespace stripeline::metadata

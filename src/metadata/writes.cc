@@ -1,0 +1,213 @@
+// Open, commit and abort of customer writes.
+
+#include "metadata/writes.h"
+
+#include <set>
+#include <utility>
+
+#include "metadata/block_copies.h"
+#include "metadata/blocks.h"
+#include "metadata/handlers.h"
+#include "metadata/limits.h"
+#include "metadata/objects.h"
+#include "metadata/operations.h"
+
+namespace stripeline::metadata {
+namespace {
+
+absl::StatusOr<proto::OperationRecord> LoadUnfinishedWrite(const Reader& state,
+                                                           const std::string& write_id) {
+  ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, write_id));
+  if (IsFinished(write) || write.archiver_epoch() != 0) {
+    return absl::AbortedError(
+        absl::StrCat("write_id=", EncodeHex(write_id),
+                     " is not an open write: state=", proto::OperationState_Name(write.state())));
+  }
+  return write;
+}
+
+absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
+                             const proto::SyncedCopy& synced) {
+  const std::optional<proto::CopyRecord> copy = state.FindCopy(synced.node_id(), synced.copy_id());
+  if (!copy || copy->state() != proto::COPY_PENDING || copy->operation_id() != write_id) {
+    return absl::FailedPreconditionError(absl::StrCat("copy_id=", EncodeHex(synced.copy_id()),
+                                                      " on node_id=", synced.node_id(),
+                                                      " is not a pending copy of this write"));
+  }
+  return CheckCopyHolder(state, synced, copy->confirmed_incarnation());
+}
+
+absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequest& request) {
+  std::set<std::string_view> ids;
+  for (const proto::WrittenBlock& block : request.blocks()) {
+    absl::Status status = CheckWrittenBlock(state, request.write_id(), block);
+    bool is_distinct = ids.insert(block.block_id()).second;
+    for (const auto& copy : block.copies()) is_distinct &= ids.insert(copy.copy_id()).second;
+    if (!is_distinct) status.Update(absl::InvalidArgumentError("it or a copy is named twice"));
+    if (!status.ok()) return AddContext(status, "block_id=" + EncodeHex(block.block_id()));
+  }
+  return absl::OkStatus();
+}
+
+// Stores the request's blocks, and sets the extents, size and etag of an object or part.
+template <typename Record>
+Record StoreData(Transaction& state, const proto::CommitWriteRequest& request) {
+  Record record;
+  for (const proto::WrittenBlock& written : request.blocks()) {
+    proto::BlockRecord block = MakeDataBlock(state, written, request.bucket());
+    block.set_key(request.key());
+    InsertBlock(state, block);
+    proto::Extent& extent = *record.add_extents();
+    extent.set_block_id(block.block_id());
+    extent.set_length(block.length());
+  }
+  record.mutable_extents()->MergeFrom(request.frames());
+  for (const auto& extent : record.extents()) record.set_size(record.size() + extent.length());
+  record.set_etag(request.etag());
+  return record;
+}
+
+proto::ObjectOutcome PublishObject(Transaction& state, const proto::CommitWriteRequest& request,
+                                   Extents& released) {
+  if (!state.HasBucket(request.bucket())) return proto::OBJECT_NO_SUCH_BUCKET;
+  const auto old_object = FindObject(state, request.bucket(), request.key());
+  const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), old_object);
+  if (outcome != proto::OBJECT_OK) return outcome;
+
+  auto object = StoreData<proto::ObjectRecord>(state, request);
+  object.set_key(request.key());
+  *object.mutable_attributes() = request.attributes();
+  ReplaceObject(state, request.bucket(), old_object, std::move(object), released);
+  return proto::OBJECT_OK;
+}
+
+proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteRequest& request,
+                                 Extents& released) {
+  const proto::ObjectOutcome outcome =
+      CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  if (outcome != proto::OBJECT_OK) return outcome;
+
+  auto part = StoreData<proto::PartRecord>(state, request);
+  part.set_part_number(request.part_number());
+  part.set_modified_at_unix_ms(state.now_unix_ms());
+  *part.mutable_checksums() = request.attributes().checksums();
+  const std::string key = MakeKey(Table::kPart, request.upload_id(), request.part_number());
+  released.MergeFrom(state.GetOrDefault<proto::PartRecord>(key).extents());
+  state.Put(key, part);
+  return proto::OBJECT_OK;
+}
+
+}  // namespace
+
+// A node that restarted after syncing a copy may have come back without it.
+absl::Status CheckCopyHolder(Transaction& state, const proto::SyncedCopy& copy,
+                             uint64_t confirmed_incarnation) {
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
+  const std::string& name = node->declaration().name();
+  if (node->mode() == proto::NODE_DRAINED) {
+    return absl::AbortedError(absl::StrCat("node ", name, " is drained"));
+  }
+  if (node->incarnation() != copy.incarnation() && node->incarnation() != confirmed_incarnation) {
+    return absl::AbortedError(absl::StrCat(
+        "node ", name, " restarted after syncing copy_id=", EncodeHex(copy.copy_id()),
+        ": reported_incarnation=", copy.incarnation(), " incarnation=", node->incarnation()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
+                               const proto::WrittenBlock& block) {
+  RETURN_IF_ERROR(CheckId("block_id", block.block_id()));
+  std::set<NodeId> node_ids;
+  for (const proto::SyncedCopy& copy : block.copies()) {
+    RETURN_IF_ERROR(CheckSyncedCopy(state, write_id, copy));
+    node_ids.insert(copy.node_id());
+  }
+  if (block.copies_size() != kLiveReplicaCount || node_ids.size() != kLiveReplicaCount) {
+    return absl::InvalidArgumentError(absl::StrFormat("has %d copies on %d nodes, expected %d",
+                                                      block.copies_size(), node_ids.size(),
+                                                      kLiveReplicaCount));
+  }
+  if (block.length() == 0) return absl::InvalidArgumentError("length is 0");
+  if (state.FindBlock(block.block_id())) return absl::InvalidArgumentError("is already in use");
+  return absl::OkStatus();
+}
+
+void SetBlockContents(const Transaction& state, const proto::WrittenBlock& written,
+                      proto::BlockRecord& block) {
+  block.set_length(written.length());
+  block.set_crc32c(written.crc32c());
+  block.set_fingerprint(written.fingerprint());
+  block.set_written_at_unix_ms(state.now_unix_ms());
+}
+
+proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& written,
+                                 const std::string& bucket) {
+  proto::CursorRecord& cursors = state.GetCursors();
+  cursors.set_last_write_sequence(cursors.last_write_sequence() + 1);
+  proto::BlockRecord block;
+  block.set_block_id(written.block_id());
+  SetBlockContents(state, written, block);
+  block.set_write_sequence(cursors.last_write_sequence());
+  block.set_bucket(bucket);
+  for (const proto::SyncedCopy& copy : written.copies())
+    SetBlockCopy(block, copy, proto::COPY_LIVE);
+  return block;
+}
+
+absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
+                                                  const proto::CommitWriteRequest& request,
+                                                  Extents& released) {
+  const bool is_part = !request.upload_id().empty();
+  RETURN_IF_ERROR(CheckObjectKey(request.key()));
+  RETURN_IF_ERROR(CheckCount("blocks", request.blocks_size(), kMaxBlocksPerWrite));
+  if (is_part && (request.part_number() == 0 || request.part_number() > kMaxPartCount)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("part_number=", request.part_number(), " is not in 1..", kMaxPartCount));
+  }
+  // Only dedicated blocks need an open write.
+  std::optional<proto::OperationRecord> write;
+  if (!request.write_id().empty() || !request.blocks().empty()) {
+    ASSIGN_OR_RETURN(write, LoadUnfinishedWrite(state, request.write_id()));
+  }
+  RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
+
+  const proto::ObjectOutcome outcome =
+      is_part ? PublishPart(state, request, released) : PublishObject(state, request, released);
+  if (write) {
+    FinishOperation(
+        state, *write,
+        outcome == proto::OBJECT_OK ? proto::OPERATION_COMMITTED : proto::OPERATION_ABORTED);
+  }
+  return outcome;
+}
+
+absl::StatusOr<proto::MetaAck> OpenWrite(Transaction& state,
+                                         const proto::OpenWriteRequest& request) {
+  ASSIGN_OR_RETURN(proto::OperationRecord write, LoadUnfinishedWrite(state, request.write_id()));
+  for (const proto::CopyLocation& copy : request.copies()) {
+    RETURN_IF_ERROR(ListCopy(state, write, copy.node_id(), copy.copy_id()));
+  }
+  StoreOpenOperation(state, write);
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::ObjectChangeResponse> CommitWrite(Transaction& state,
+                                                        const proto::CommitWriteRequest& request) {
+  RETURN_IF_ERROR(CheckCount("frames", request.frames_size(), 0));
+  Extents released;
+  ASSIGN_OR_RETURN(const proto::ObjectOutcome outcome, PublishWrite(state, request, released));
+  ReleaseExtents(state, released);
+  return MakeChangeResponse(state, outcome);
+}
+
+absl::StatusOr<proto::AbortWriteResponse> AbortWrite(Transaction& state,
+                                                     const proto::AbortWriteRequest& request) {
+  ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, request.write_id()));
+  FinishOperation(state, write, proto::OPERATION_ABORTED);
+  proto::AbortWriteResponse response;
+  response.set_state(write.state());
+  return response;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,35 @@
+#pragma once
+
+// Steps shared by the commit of one write and the group commit of appends.
+
+#include <string>
+
+#include "metadata/releases.h"
+#include "metadata/transaction.h"
+
+namespace stripeline::metadata {
+
+// Returns Aborted if the node of `copy` is out of service, or has restarted since it synced the
+// copy and its reconcile of `confirmed_incarnation`, if any, is not the latest.
+absl::Status CheckCopyHolder(Transaction& state, const proto::SyncedCopy& copy,
+                             uint64_t confirmed_incarnation = 0);
+
+// Returns an error unless `block` is new and its copies are pending copies of the write.
+absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
+                               const proto::WrittenBlock& block);
+
+// Sets the length, the digests and the time of the last append.
+void SetBlockContents(const Transaction& state, const proto::WrittenBlock& written,
+                      proto::BlockRecord& block);
+
+// Returns the record of a new data block, with the next write sequence.
+proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& written,
+                                 const std::string& bucket);
+
+// Publishes an object or part, whose frames the caller has checked, and appends the extents that it
+// replaces to `released`. Writes nothing if it returns an error.
+absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
+                                                  const proto::CommitWriteRequest& request,
+                                                  Extents& released);
+
+}  // namespace stripeline::metadata

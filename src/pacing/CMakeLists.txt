@@ -1,0 +1,1 @@
+stripeline_library(pacing DEPS scheduling proto)

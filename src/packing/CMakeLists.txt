@@ -1,0 +1,1 @@
+stripeline_library(packing DEPS coding proto)

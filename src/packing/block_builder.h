@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "packing/frame.h"
+#include "proto/records.pb.h"
+
+namespace stripeline {
+
+inline constexpr uint32_t kMaxFramesPerBlock = 16'384;
+// The limit of an AppendPieceRequest.
+inline constexpr uint64_t kMaxAppendBufferBytes = 4 * kMiB;
+
+// Lays out the frames of one packed block.
+class PackedBlockBuilder {
+ public:
+  PackedBlockBuilder(BlockId block_id, uint64_t capacity)
+      : block_id_(block_id), capacity_(capacity) {}
+
+  BlockId block_id() const { return block_id_; }
+  uint64_t length() const { return length_; }
+  bool is_full() const { return is_full_; }
+
+  // Adds a frame with as much of the non-empty `payload` as fits, and advances `payload` and
+  // `header` past that. Returns nullopt, and the block is full, if too little would fit.
+  std::optional<proto::Extent> AddFrame(FrameHeader& header, std::string_view& payload);
+
+  // Returns the bytes added since the last call, in buffers of at most kMaxAppendBufferBytes.
+  std::vector<std::string> TakeBuffers() { return std::exchange(buffers_, {}); }
+
+ private:
+  void AddBytes(std::string_view bytes);
+
+  BlockId block_id_;
+  uint64_t capacity_;
+  uint64_t length_ = 0;
+  uint32_t frame_count_ = 0;
+  bool is_full_ = false;
+  std::vector<std::string> buffers_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,69 @@
+#include "packing/byte_ranges.h"
+
+#include <gtest/gtest.h>
+
+#include "packing/block_origin.h"
+
+namespace stripeline {
+namespace {
+
+constexpr uint64_t kLength = 8;
+
+ByteRanges MakeRanges(uint64_t mask) {
+  ByteRanges ranges;
+  for (uint64_t offset = 0; offset < kLength; ++offset) {
+    if ((mask >> offset) & 1U) AppendRange(ranges, {.begin = offset, .end = offset + 1});
+  }
+  return ranges;
+}
+
+// Returns the bits of `mask` that `kept_mask` selects, without the gaps.
+uint64_t ExtractBits(uint64_t mask, uint64_t kept_mask) {
+  uint64_t extracted = 0;
+  for (uint64_t offset = kLength; offset-- > 0;) {
+    if ((kept_mask >> offset) & 1U) extracted = (extracted << 1U) | ((mask >> offset) & 1U);
+  }
+  return extracted;
+}
+
+TEST(ByteRangesTest, EveryMappingOfEightBytesMatchesBitMasks) {
+  for (uint64_t kept_mask = 0; kept_mask < 256; ++kept_mask) {
+    const ByteRanges kept = MakeRanges(kept_mask);
+    ASSERT_EQ(InvertRanges(kept, kLength), MakeRanges(~kept_mask));
+    ASSERT_EQ(*DecodeRanges(EncodeRanges(kept)), kept);
+    for (uint64_t mask = 0; mask < 256; ++mask) {
+      const ByteRanges shortened = MapToShortened(kept, MakeRanges(mask));
+      ASSERT_EQ(shortened, MakeRanges(ExtractBits(mask, kept_mask)));
+      ASSERT_EQ(MapToOriginal(kept, shortened), MakeRanges(mask & kept_mask));
+    }
+  }
+}
+
+TEST(ByteRangesTest, MalformedRunsAreRefused) {
+  RunLengths runs;
+  runs.Add(1);
+  EXPECT_FALSE(DecodeRanges(runs).ok());
+  runs.Add(UINT64_MAX);
+  EXPECT_FALSE(DecodeRanges(runs).ok());
+}
+
+TEST(BlockOriginTest, ARangeWithARemovedByteHasNoOffset) {
+  proto::BlockRecord block;
+  *block.mutable_origin()->mutable_kept_runs() = EncodeRanges({{10, 20}, {30, 40}});
+  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 32, 8), 12);
+  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 15, 20), std::nullopt);
+  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 20, 5), std::nullopt);
+}
+
+TEST(BlockOriginTest, AFooterBelongsToOneBlock) {
+  const std::string block_id(16, 'a');
+  proto::BlockOrigin origin;
+  origin.set_block_id("original");
+  const std::string trailer = EncodeOriginTrailer(block_id, origin);
+  const std::string footer = trailer.substr(trailer.size() - kOriginFooterBytes);
+  EXPECT_EQ(DecodeOriginFooter(block_id, footer), origin.ByteSizeLong());
+  EXPECT_EQ(DecodeOriginFooter(std::string(16, 'b'), footer), std::nullopt);
+}
+
+}  // namespace
+}  // namespace stripeline

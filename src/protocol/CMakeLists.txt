@@ -1,1 +1,0 @@
-stripeline_library(protocol DEPS scheduling proto)

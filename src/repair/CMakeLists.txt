@@ -1,0 +1,1 @@
+stripeline_library(repair DEPS archival)

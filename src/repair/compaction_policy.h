@@ -1,0 +1,43 @@
+#pragma once
+
+// Decides what is compacted, and which blocks form a new stripe. See journal/compaction.md.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "proto/meta.pb.h"
+#include "repair/protection_group.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+struct CompactionPolicy {
+  // A stripe or replicated block is compacted once this fraction of its data bytes is deleted.
+  double threshold = 0.2;
+  // Bounds how long deleted bytes stay on the disks. Off by default, because one deleted photo then
+  // rewrites its whole stripe. Set it if deletion has a legal deadline. See journal/compaction.md.
+  std::optional<Duration> max_deleted_age;
+
+  bool IsDue(const proto::BlockRecord& block, int64_t now_unix_ms) const;
+  bool IsDue(const proto::StripeRecord& stripe, int64_t now_unix_ms) const;
+  // Whether a stripe whose blocks find no new stripe should become replicated blocks.
+  bool ShouldReplicate(const proto::StripeRecord& stripe, int64_t now_unix_ms) const;
+};
+
+// Whether three replicas of the stripe's live bytes take about its space or less.
+bool IsMostlyDeleted(const proto::StripeRecord& stripe);
+
+// Whether every required copy of `block` is on a node that can store a shortened one.
+bool CanShorten(const proto::BlockRecord& block, const Topology& topology);
+
+// Returns the block IDs of new stripes, ten each, that empty as many of `stripes` as the nodes have
+// room for, the emptiest first. At most one stripe is left partly moved.
+std::vector<std::vector<std::string>> RegroupBlocks(std::span<const ProtectionGroup> stripes,
+                                                    const Topology& topology,
+                                                    int max_pieces_per_rack);
+
+}  // namespace stripeline

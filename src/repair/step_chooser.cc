@@ -1,0 +1,422 @@
+#include "repair/step_chooser.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "coding/reed_solomon.h"
+#include "metadata/block_copies.h"
+#include "metadata/copy_messages.h"
+#include "repair/compaction_policy.h"
+
+namespace stripeline {
+namespace {
+
+InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders) {
+  InputBinding binding{.block_id = *BlockId::FromBytes(block.block_id()), .crc32c = block.crc32c()};
+  for (size_t index = 0; index < holders.size(); ++index) {
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.node_id() != holders[index] || copy.state() == proto::COPY_DAMAGED) continue;
+      binding.copy_ids[index] = *CopyId::FromBytes(copy.copy_id());
+      binding.disk_indexes[index] = copy.disk_index();
+    }
+  }
+  return binding;
+}
+
+}  // namespace
+
+StepChooser::Choice StepChooser::Choose() const {
+  if (!group_.stripe) return RepairReplicas(group_.blocks.front());
+  std::vector<uint8_t> missing_indexes;
+  for (const proto::BlockRecord& piece : group_.blocks) {
+    if (ListRetainedNodes(piece).empty()) missing_indexes.push_back(piece.piece_index());
+  }
+  if (!missing_indexes.empty()) return RepairStripe(missing_indexes);
+  if (group_.stripe->compacting()) return Compact();
+  return DropObsoleteCopies();
+}
+
+StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block) const {
+  const std::vector<NodeId> holders = ListRetainedNodes(block);
+  if (holders.size() >= kLiveReplicaCount) {
+    if (auto step = DropObsoleteCopies()) return step;
+    return SpreadReplicas(block, holders);
+  }
+  if (HasReadableCopy(block)) return AddReplicas(block, holders);
+  if (auto step = AdoptCopy(block, proto::COPY_DAMAGED)) return step;
+  return absl::UnavailableError("no replica is readable");
+}
+
+// Drops a surplus replica, or else moves one out of a rack that holds too many.
+StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
+                                                std::vector<NodeId> holders) const {
+  const auto is_alive = [&](NodeId node) { return topology_.node_state(node).alive; };
+  const auto count_in_rack = [&](NodeId node) {
+    return CountNodesInRack(topology_, holders, topology_.rack_of(node));
+  };
+  const size_t rack_limit = context_.placer->replicas_per_rack();
+  const auto surplus = std::ranges::max_element(
+      holders, {}, [&](NodeId node) { return std::pair(count_in_rack(node), !is_alive(node)); });
+  if (holders.size() == kLiveReplicaCount && count_in_rack(*surplus) <= rack_limit) {
+    return std::nullopt;
+  }
+  const auto dropped = std::ranges::find_if(block.copies(), [&](const proto::BlockCopy& copy) {
+    return copy.node_id() == *surplus && IsRetained(copy);
+  });
+  const size_t old_rack_count = count_in_rack(*surplus);
+  holders.erase(surplus);
+  RepairStep step = MakeStep(RepairStep::Kind::kDrop);
+  if (holders.size() >= kLiveReplicaCount) {
+    if (std::ranges::count_if(holders, is_alive) < kLiveReplicaCount) return std::nullopt;
+    AddRepair(block, 0, step);
+  } else {
+    const absl::StatusOr<NodeId> node = context_.placer->ChooseReplacement(
+        DrawSeed(), block.length(), holders, ListExcludedNodes(block));
+    if (!node.ok() || count_in_rack(*node) + 1 >= old_rack_count) return std::nullopt;
+    ASSIGN_OR_RETURN(step, CopyBlock(block, {&*node, 1}));
+    step.commit.mutable_repairs(0)->clear_replaced();
+  }
+  *step.commit.mutable_repairs(0)->add_replaced() =
+      MakeCopyLocation(dropped->node_id(), dropped->copy_id());
+  return step;
+}
+
+std::optional<RepairStep> StepChooser::MoveCopy(NodeId source, NodeId destination) const {
+  const proto::BlockRecord* moved_block = nullptr;
+  const proto::BlockCopy* moved_copy = nullptr;
+  for (const proto::BlockRecord& block : group_.blocks) {
+    if (block.copies_size() != GetRequiredCopyCount(block)) return std::nullopt;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (!IsReadable(copy, topology_) || !IsRetained(copy) || copy.node_id() == destination) {
+        return std::nullopt;
+      }
+      if (copy.node_id() == source) std::tie(moved_block, moved_copy) = std::pair(&block, &copy);
+    }
+  }
+  if (moved_block == nullptr || !topology_.CanStore(destination, moved_block->length()) ||
+      !KeepsSpread(*moved_block, source, destination)) {
+    return std::nullopt;
+  }
+  absl::StatusOr<RepairStep> step = CopyBlock(*moved_block, {&destination, 1});
+  if (!step.ok()) return std::nullopt;
+  *step->commit.mutable_repairs(0)->add_replaced() =
+      MakeCopyLocation(source, moved_copy->copy_id());
+  return *std::move(step);
+}
+
+bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
+                              NodeId destination) const {
+  const auto is_parity = [](const auto& piece) { return piece.piece_index() >= kDataPieceCount; };
+  std::vector<NodeId> peers;
+  for (const proto::BlockRecord& other : group_.blocks) {
+    if (is_parity(other) != is_parity(block)) continue;
+    for (const NodeId node : ListRetainedNodes(other)) {
+      if (node != source) peers.push_back(node);
+    }
+  }
+  if (CountNodesInRack(topology_, peers, topology_.rack_of(destination)) >
+      CountNodesInRack(topology_, peers, topology_.rack_of(source))) {
+    return false;
+  }
+  if (group_.stripe) return FitsInStripe(block.piece_index(), destination);
+  // A replica behind a slower link would slow down reads and archival.
+  return topology_.GetReadRate(destination) >= topology_.GetReadRate(source);
+}
+
+// Tries the cheapest means first. A piece that cannot be placed does not hold up the others.
+StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missing_indexes) const {
+  for (const uint8_t index : missing_indexes) {
+    if (auto step = AdoptCopy(group_.blocks[index], proto::COPY_SPARE)) return step;
+  }
+  absl::StatusOr<RepairStep> step = absl::UnavailableError("no piece can be repaired");
+  std::vector<uint8_t> unreadable_indexes;
+  for (const uint8_t index : missing_indexes) {
+    if (!HasReadableCopy(group_.blocks[index])) {
+      unreadable_indexes.push_back(index);
+    } else if (step = MovePiece(index); step.ok()) {
+      return step;
+    }
+  }
+  if (unreadable_indexes.size() > 1 && unreadable_indexes.size() <= kParityPieceCount) {
+    if (step = DecodePieces(unreadable_indexes); step.ok()) return step;
+  }
+  for (const uint8_t& index : unreadable_indexes) {
+    if (step = DecodePieces({&index, 1}); step.ok()) return step;
+  }
+  if (CanCompactInsteadOfRepair()) return Compact();
+  if (!absl::IsUnavailable(step.status())) return step.status();
+  if (IsUndecodable()) {
+    if (Choice replication = ReplicateBlocks(); replication.ok() && *replication)
+      return replication;
+  }
+  // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
+  // really is corrupt does not hide the others.
+  const size_t first = DrawSeed();
+  for (size_t offset = 0; offset < unreadable_indexes.size(); ++offset) {
+    const uint8_t index = unreadable_indexes[(first + offset) % unreadable_indexes.size()];
+    if (auto adoption = AdoptCopy(group_.blocks[index], proto::COPY_DAMAGED)) return adoption;
+  }
+  return step.status();
+}
+
+bool StepChooser::CanCompactInsteadOfRepair() const {
+  const bool is_due =
+      (group_.stripe && (group_.stripe->compacting() || IsMostlyDeleted(*group_.stripe))) ||
+      GetLossMargin(group_, topology_) < 0;
+  return is_due && std::ranges::all_of(std::span(group_.blocks).first(kDataPieceCount),
+                                       [&](const proto::BlockRecord& piece) {
+                                         return piece.deleted() || HasReadableCopy(piece);
+                                       });
+}
+
+bool StepChooser::IsUndecodable() const {
+  return std::ranges::count_if(group_.blocks, [](const proto::BlockRecord& piece) {
+           return CountBlockCopies(piece, proto::COPY_DAMAGED) == piece.copies_size();
+         }) > kParityPieceCount;
+}
+
+// Replicates the remaining blocks one by one, as spares, and then retires the stripe.
+StepChooser::Choice StepChooser::Compact() const {
+  if (context_.are_deletes_frozen) return IsUndecodable() ? ReplicateBlocks() : std::nullopt;
+  if (group_.stripe && !group_.stripe->compacting()) {
+    return MakeStep(RepairStep::Kind::kStartCompaction);
+  }
+  if (Choice step = ReplicateBlocks(); !step.ok() || *step) return step;
+  return MakeStep(RepairStep::Kind::kRetireStripe);
+}
+
+// Reclaim leaves the spares of a stripe that lacks a piece or is being compacted.
+StepChooser::Choice StepChooser::ReplicateBlocks() const {
+  for (const proto::BlockRecord& piece : std::span(group_.blocks).first(kDataPieceCount)) {
+    if (piece.deleted() || !HasReadableCopy(piece)) continue;
+    std::vector<NodeId> holders;
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id()) &&
+          CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
+              context_.placer->max_replicas_per_rack()) {
+        holders.push_back(copy.node_id());
+      }
+    }
+    if (holders.size() >= kLiveReplicaCount) continue;
+    ASSIGN_OR_RETURN(RepairStep step, AddReplicas(piece, holders));
+    step.commit.mutable_repairs(0)->set_add_as_spares(true);
+    step.commit.mutable_repairs(0)->clear_replaced();
+    return step;
+  }
+  return std::nullopt;
+}
+
+std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block,
+                                                 proto::CopyState state) const {
+  Copies candidates;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    const NodeState& node = topology_.node_state(copy.node_id());
+    if (copy.state() != state || !topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
+    if (state == proto::COPY_SPARE && node.draining) continue;
+    if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id())) continue;
+    candidates.push_back(&copy);
+  }
+  if (candidates.empty()) return std::nullopt;
+  const proto::BlockCopy& adopted = *candidates[DrawSeed() % candidates.size()];
+  RepairStep step = MakeStep(RepairStep::Kind::kAdopt);
+  step.adopted_copy = MakeExpectedCopy(block, adopted.copy_id());
+  step.adopted_node = adopted.node_id();
+  // A replicated block keeps all its other copies until it has been replicated again.
+  AddRepair(block, group_.stripe ? 1 : 0, step);
+  auto& replaced = *step.commit.mutable_repairs(0)->mutable_replaced();
+  if (!replaced.empty() && replaced[0].copy_id() == adopted.copy_id()) replaced.Clear();
+  return step;
+}
+
+std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
+  if (context_.are_deletes_frozen) return std::nullopt;
+  RepairStep step = MakeStep(RepairStep::Kind::kDrop);
+  for (const proto::BlockRecord& block : group_.blocks) {
+    const auto alive_count = std::ranges::count_if(block.copies(), [&](const auto& copy) {
+      return IsRetained(copy) && IsReadable(copy, topology_);
+    });
+    if (alive_count >= GetRequiredCopyCount(block) && !ListObsoleteCopies(block).empty()) {
+      AddRepair(block, SIZE_MAX, step);
+    }
+  }
+  if (step.commit.repairs().empty()) return std::nullopt;
+  return step;
+}
+
+// Adds as many of the missing replicas as there are nodes for.
+absl::StatusOr<RepairStep> StepChooser::AddReplicas(const proto::BlockRecord& block,
+                                                    std::vector<NodeId> holders) const {
+  const std::vector<NodeId> excluded = ListExcludedNodes(block);
+  std::vector<NodeId> destinations;
+  while (holders.size() < kLiveReplicaCount) {
+    const absl::StatusOr<NodeId> node =
+        context_.placer->ChooseReplacement(DrawSeed(), block.length(), holders, excluded);
+    if (!node.ok() && destinations.empty()) return node.status();
+    if (!node.ok()) break;
+    holders.push_back(*node);
+    destinations.push_back(*node);
+  }
+  return CopyBlock(block, destinations);
+}
+
+absl::StatusOr<RepairStep> StepChooser::MovePiece(uint8_t piece_index) const {
+  const proto::BlockRecord& piece = group_.blocks[piece_index];
+  ASSIGN_OR_RETURN(const NodeId node,
+                   ChoosePieceNode(GetStripePieces({&piece_index, 1}), piece_index,
+                                   ListExcludedNodes(piece), context_.planning, DrawSeed()));
+  return CopyBlock(piece, {&node, 1});
+}
+
+absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& block,
+                                                  std::span<const NodeId> destinations) const {
+  Block source{.length = static_cast<uint32_t>(block.length())};
+  size_t holder_count = 0;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (IsReadable(copy, topology_) && holder_count < source.holders.size() &&
+        !absl::c_linear_search(source.holders, copy.node_id()) &&
+        !absl::c_linear_search(destinations, copy.node_id())) {
+      source.holders[holder_count++] = copy.node_id();
+    }
+  }
+  RepairStep step = MakeStep(RepairStep::Kind::kCopy);
+  ASSIGN_OR_RETURN(step.plan, PlanCopy(source, destinations, context_.planning));
+  step.bindings.inputs.push_back(BindInput(block, step.plan.inputs.front().holders));
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    step.bindings.outputs.push_back(BindOutput(block));
+  }
+  AddRepair(block, destinations.size(), step);
+  return step;
+}
+
+absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> piece_indexes) const {
+  RepairStep step = MakeStep(RepairStep::Kind::kDecode);
+  ASSIGN_OR_RETURN(step.plan,
+                   PlanPieceRepair(GetStripePieces(piece_indexes), piece_indexes,
+                                   context_.excluded_nodes, context_.planning, DrawSeed()));
+  for (const PlanInput& input : step.plan.inputs) {
+    step.bindings.inputs.push_back(BindInput(group_.blocks[input.piece_index], input.holders));
+  }
+  for (const PlanOutput& output : step.plan.outputs) {
+    step.bindings.outputs.push_back(BindOutput(group_.blocks[output.piece_index]));
+    AddRepair(group_.blocks[output.piece_index], 1, step);
+  }
+  return step;
+}
+
+bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
+  const NodeState& node = topology_.node_state(copy.node_id());
+  return copy.state() == proto::COPY_LIVE && !context_.lost_nodes.contains(copy.node_id()) &&
+         (!node.draining || node.in_maintenance);
+}
+
+StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block,
+                                                    std::span<const NodeId> new_nodes) const {
+  std::vector<NodeId> holders = ListRetainedNodes(block);
+  holders.insert(holders.end(), new_nodes.begin(), new_nodes.end());
+  const bool is_misplaced =
+      CountMaxNodesInRack(topology_, holders) > context_.placer->replicas_per_rack();
+  Copies copies;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) continue;
+    const bool is_better_placed =
+        is_misplaced && copy.state() == proto::COPY_LIVE &&
+        !topology_.node_state(copy.node_id()).draining && !IsReadable(copy, topology_) &&
+        CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) == 0;
+    if (!is_better_placed) copies.push_back(&copy);
+  }
+  // A piece has one live copy, so that is the one that its new copy must replace.
+  const proto::CopyState first_state = IsStriped(block) ? proto::COPY_LIVE : proto::COPY_DAMAGED;
+  std::ranges::sort(copies, {}, [&](const proto::BlockCopy* copy) {
+    const bool is_displaced =
+        copy->state() == proto::COPY_LIVE && absl::c_linear_search(new_nodes, copy->node_id());
+    return std::tuple(!is_displaced, copy->state() != first_state, IsReadable(*copy, topology_),
+                      copy->node_id());
+  });
+  return copies;
+}
+
+std::vector<NodeId> StepChooser::ListRetainedNodes(const proto::BlockRecord& block) const {
+  std::vector<NodeId> nodes;
+  for (const proto::BlockCopy& copy : block.copies()) {
+    if (IsRetained(copy)) nodes.push_back(copy.node_id());
+  }
+  return nodes;
+}
+
+std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& block) const {
+  std::vector<NodeId> nodes = context_.excluded_nodes;
+  const bool has_retained_source = std::ranges::any_of(block.copies(), [&](const auto& copy) {
+    return IsRetained(copy) && IsReadable(copy, topology_);
+  });
+  for (const proto::BlockCopy& copy : block.copies()) {
+    // A node that loses a copy with one disk may take its replacement on another, unless it is
+    // needed as the source.
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy) ||
+        (!has_retained_source && IsReadable(copy, topology_))) {
+      nodes.push_back(copy.node_id());
+    }
+  }
+  return nodes;
+}
+
+bool StepChooser::HasReadableCopy(const proto::BlockRecord& block) const {
+  return std::ranges::any_of(block.copies(),
+                             [&](const auto& copy) { return IsReadable(copy, topology_); });
+}
+
+StripePieces StepChooser::GetStripePieces(std::span<const uint8_t> replaced_indexes) const {
+  StripePieces pieces;
+  for (const proto::BlockRecord& block : group_.blocks) {
+    StripePiece& piece = pieces[block.piece_index()];
+    piece.length = block.length();
+    if (absl::c_linear_search(replaced_indexes, block.piece_index())) continue;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.state() == proto::COPY_LIVE) piece.node = copy.node_id();
+    }
+  }
+  return pieces;
+}
+
+bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node) const {
+  int rack_piece_count = 1;
+  for (const StripePiece& piece : GetStripePieces({&piece_index, 1})) {
+    if (piece.node == kNoNode) continue;
+    if (piece.node == node) return false;
+    if (topology_.rack_of(piece.node) == topology_.rack_of(node)) ++rack_piece_count;
+  }
+  return rack_piece_count <= context_.planning.max_pieces_per_rack;
+}
+
+RepairStep StepChooser::MakeStep(RepairStep::Kind kind) const {
+  RepairStep step{.kind = kind};
+  step.commit.set_attempt_id(context_.generate_id().ToBytes());
+  step.commit.set_max_pieces_per_rack(context_.planning.max_pieces_per_rack);
+  return step;
+}
+
+void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced_count,
+                            RepairStep& step) const {
+  proto::BlockRepair& repair = *step.commit.add_repairs();
+  repair.set_block_id(block.block_id());
+  repair.set_block_version(block.version());
+  std::vector<NodeId> new_nodes;
+  if (!IsStriped(block)) {
+    for (const PlanOutput& output : step.plan.outputs) new_nodes.push_back(output.node);
+  }
+  Copies obsolete = ListObsoleteCopies(block, new_nodes);
+  obsolete.resize(std::min(obsolete.size(), max_replaced_count));
+  for (const proto::BlockCopy* copy : obsolete) {
+    *repair.add_replaced() = MakeCopyLocation(copy->node_id(), copy->copy_id());
+  }
+}
+
+OutputBinding StepChooser::BindOutput(const proto::BlockRecord& block) const {
+  const RawId copy_id = context_.generate_id();
+  return {.block_id = *BlockId::FromBytes(block.block_id()),
+          .copy_id = CopyId(copy_id.high, copy_id.low)};
+}
+
+}  // namespace stripeline

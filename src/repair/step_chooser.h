@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "planning/repair_planner.h"
+#include "repair/repair_step.h"
+
+namespace stripeline {
+
+// The implementation of ChooseRepairStep, for one call.
+class StepChooser {
+ public:
+  using Choice = absl::StatusOr<std::optional<RepairStep>>;
+
+  StepChooser(const ProtectionGroup& group, const RepairContext& context)
+      : group_(group), context_(context), topology_(*context.planning.topology) {}
+
+  Choice Choose() const;
+
+  // Returns the step that moves the group's copy on `source` to `destination`, unless the group is
+  // not intact or would then be placed worse.
+  std::optional<RepairStep> MoveCopy(NodeId source, NodeId destination) const;
+
+ private:
+  using Copies = std::vector<const proto::BlockCopy*>;
+
+  // True for a live copy on a node that is neither lost nor draining. The node may be down.
+  bool IsRetained(const proto::BlockCopy& copy) const;
+  // The damaged copies and the live ones that are not retained, in the order of replacement. While
+  // the retained copies and those on `new_nodes` are misplaced, a lost node's copy in another rack
+  // is not obsolete: if the node returns, it is the one to keep.
+  Copies ListObsoleteCopies(const proto::BlockRecord& block,
+                            std::span<const NodeId> new_nodes = {}) const;
+  std::vector<NodeId> ListRetainedNodes(const proto::BlockRecord& block) const;
+  // The context's excluded nodes and those with a retained or spare copy of `block`.
+  std::vector<NodeId> ListExcludedNodes(const proto::BlockRecord& block) const;
+  bool HasReadableCopy(const proto::BlockRecord& block) const;
+  // The nodes of the live copies, without those of the pieces `replaced_indexes`.
+  StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
+  bool FitsInStripe(uint8_t piece_index, NodeId node) const;
+  bool KeepsSpread(const proto::BlockRecord& block, NodeId source, NodeId destination) const;
+
+  Choice RepairReplicas(const proto::BlockRecord& block) const;
+  Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
+  Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
+  // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
+  bool CanCompactInsteadOfRepair() const;
+  // True if more than four pieces have only damaged copies, which no returning node changes.
+  bool IsUndecodable() const;
+  Choice Compact() const;
+  // Adds spares to one readable data block that is on fewer than three nodes, if there is one.
+  Choice ReplicateBlocks() const;
+
+  std::optional<RepairStep> AdoptCopy(const proto::BlockRecord& block,
+                                      proto::CopyState state) const;
+  std::optional<RepairStep> DropObsoleteCopies() const;
+  absl::StatusOr<RepairStep> AddReplicas(const proto::BlockRecord& block,
+                                         std::vector<NodeId> holders) const;
+  absl::StatusOr<RepairStep> MovePiece(uint8_t piece_index) const;
+  absl::StatusOr<RepairStep> CopyBlock(const proto::BlockRecord& block,
+                                       std::span<const NodeId> destinations) const;
+  absl::StatusOr<RepairStep> DecodePieces(std::span<const uint8_t> piece_indexes) const;
+
+  RepairStep MakeStep(RepairStep::Kind kind) const;
+  // Adds `block` to the step's commit, replacing up to `max_replaced_count` obsolete copies.
+  void AddRepair(const proto::BlockRecord& block, size_t max_replaced_count,
+                 RepairStep& step) const;
+  OutputBinding BindOutput(const proto::BlockRecord& block) const;
+  uint64_t DrawSeed() const { return context_.generate_id().low; }
+
+  const ProtectionGroup& group_;
+  const RepairContext& context_;
+  const Topology& topology_;
+};
+
+}  // namespace stripeline
