@@ -107,10 +107,16 @@ TEST_F(StripePolicyTest, ScarceUplinksSendOnlyBlocksThatHaveNoOtherWayOut) {
   const auto slow_only_count = std::ranges::count_if(blocks_, [&](const Block& block) {
     return topology_.rack_of(std::ranges::min(block.holders)) >= kFirstSlowRack;
   });
-  const auto slow_stripe_count = std::ranges::count_if(
-      Build({.recombines = false}).value().stripes,
-      [](const StripeGroup& stripe) { return stripe.source_rack >= kFirstSlowRack; });
-  EXPECT_NEAR(slow_stripe_count, slow_only_count / 10.0, 1);
+  const auto count_slow_stripes = [&](const StripingOptions& options) {
+    return std::ranges::count_if(Build(options).value().stripes, [](const StripeGroup& stripe) {
+      return stripe.source_rack >= kFirstSlowRack;
+    });
+  };
+  EXPECT_NEAR(count_slow_stripes({.recombines = false}), slow_only_count / 10.0, 1);
+  // For recombination, each slow rack may complete its last stripe with other blocks.
+  const auto slow_rack_count = static_cast<double>(topology_.rack_count() - kFirstSlowRack);
+  EXPECT_GE(count_slow_stripes({}), slow_only_count / 10);
+  EXPECT_LT(count_slow_stripes({}), (slow_only_count / 10.0) + slow_rack_count);
 }
 
 TEST_F(StripePolicyTest, ScarceNodeLinksGetStripesOnFewNodes) {

@@ -1,4 +1,4 @@
-"""Recombined stripes on a cluster in which two blocks in five exist only in slow racks."""
+"""Recombined stripes on a cluster in which one block in five exists only in slow racks."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -11,11 +11,15 @@ from support.objects import verify_objects
 from support.storage import run_fsck
 
 BLOCK_COUNT = 400
-SLOW_RACKS = ("r2", "r3", "r4", "r5")
+# With fewer fast racks, the slow racks must receive most parities. Their incoming uplinks then set
+# the time, and the planner rightly does not recombine.
+FAST_RACKS = ("r0", "r1", "r2", "r3")
+SLOW_RACKS = ("r4", "r5", "r6", "r7")
 
 
 def create_two_rack_cluster(create_cluster: Callable[..., Cluster]) -> Cluster:
     return create_cluster(
+        rack_count=len(FAST_RACKS + SLOW_RACKS),
         uplink_overrides=dict.fromkeys(SLOW_RACKS, "500Mbit/s"),
         **archival.create_slow_topology(
             4e6, '[cluster]\nplacement = "two-rack"\nlink_aware = false'
@@ -49,7 +53,7 @@ def test_recombined_parities_decode_the_blocks_of_a_lost_rack(
     verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
 
 
-@pytest.mark.parametrize("racks", [("r0", "r1"), SLOW_RACKS[:1]], ids=["relays", "slow-rack"])
+@pytest.mark.parametrize("racks", [FAST_RACKS, SLOW_RACKS[:1]], ids=["relays", "slow-rack"])
 def test_job_finishes_after_a_crash_during_the_transfers(
     create_cluster: Callable[..., Cluster],
     monkeypatch: pytest.MonkeyPatch,
