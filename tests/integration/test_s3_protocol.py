@@ -191,6 +191,7 @@ def test_trickling_upload_is_ended_and_stores_nothing(
 
 
 def test_client_that_stops_reading_is_disconnected(cluster: Cluster, s3: Any, bucket: str) -> None:
+    """The delay follows min_transfer_rate; transfer_allowance_test.cc has the default's."""
     s3.put_object(Bucket=bucket, Key="k", Body=bytes(64 * MIB))
     with connect_to_gateway(cluster) as connection:
         connection.sendall(RawRequest(cluster, "GET", f"/{bucket}/k", {}).header)
@@ -225,6 +226,10 @@ def test_reads_ignore_what_a_cdn_adds(cluster: Cluster, s3: Any, bucket: str) ->
     assert send_request(cluster, request.header)[0] == 501
 
 
+def count_alive_nodes(cluster: Cluster) -> int:
+    return sum(node["state"] == "up" for node in cluster.run_json("status")["nodes"])
+
+
 @pytest.mark.parametrize("is_bucket_deleted", [False, True])
 def test_slow_copy_keeps_its_connection_alive(
     cluster: Cluster, s3: Any, bucket: str, is_bucket_deleted: bool
@@ -239,6 +244,8 @@ def test_slow_copy_keeps_its_connection_alive(
             connection.sendall(RawRequest(cluster, "PUT", f"/{destination}/k", headers).header)
             response = http.client.HTTPResponse(connection)
             response.begin()
+            # The copy then resumes before `meta` has a heartbeat from the nodes that it needs.
+            wait_until(lambda: count_alive_nodes(cluster) == 0, "every node counts as down")
             if is_bucket_deleted:
                 s3.delete_bucket(Bucket=destination)
         finally:
@@ -248,7 +255,7 @@ def test_slow_copy_keeps_its_connection_alive(
     if is_bucket_deleted:
         assert document.findtext("Code") == "NoSuchBucket"
     else:
-        assert document.tag.endswith("CopyObjectResult")
+        assert document.tag.endswith("CopyObjectResult"), document.findtext("Message")
         assert read_object(s3, destination, "k") == b"photo"
 
 

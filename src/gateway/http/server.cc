@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "gateway/http/date.h"
+#include "gateway/http/transfer_allowance.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -34,9 +35,6 @@ using Parser = http::request_parser<http::buffer_body>;
 constexpr size_t kReadBufferBytes = 64 * kKiB;
 // The client's progress is checked after each write of this size.
 constexpr size_t kMaxWriteBytes = 256 * kKiB;
-// A client's kernel accepts up to this much unread data, and reopens its window in large steps. So
-// a client that reads steadily can accept nothing for minutes.
-constexpr size_t kMaxClientBufferBytes = 6 * kMiB;
 // TCP_NOTSENT_LOWAT. Without it, megabytes in the gateway's own send buffer count as transferred.
 constexpr int kMaxUnsentBytes = 256 * kKiB;
 // Closing a socket with unread input resets it, which can discard the response at the client. So
@@ -127,7 +125,8 @@ class Connection final : public HttpExchange {
       ErrorCode error;
       co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
       if (error == http::error::need_buffer) error = {};
-      CO_RETURN_IF_ERROR(FinishTransfer(start, previous_size - body.size, 0, error));
+      allowance_.RecordReceived(previous_size - body.size, Clock::now() - start);
+      CO_RETURN_IF_ERROR(FinishTransfer(error));
     }
     co_return buffer.size() - body.size;
   }
@@ -179,7 +178,7 @@ class Connection final : public HttpExchange {
     parser_->body_limit(std::numeric_limits<uint64_t>::max());
     request_ = {};
     has_sent_response_ = keep_alive_ = expects_continue_ = false;
-    transfer_allowance_ = limits_.transfer_timeout;
+    allowance_ = TransferAllowance(limits_);
     GetTcpStream().expires_after(limits_.idle_timeout);
     ErrorCode error;
     co_await http::async_read_header(stream_, input_, *parser_, CaptureError(error));
@@ -230,7 +229,8 @@ class Connection final : public HttpExchange {
       const TimePoint start = StartTransfer();
       ErrorCode error;
       const size_t byte_count = co_await stream_.async_write_some(buffers, CaptureError(error));
-      CO_RETURN_IF_ERROR(FinishTransfer(start, byte_count, kMaxClientBufferBytes, error));
+      allowance_.RecordSent(byte_count, Clock::now() - start);
+      CO_RETURN_IF_ERROR(FinishTransfer(error));
       const size_t header_byte_count = std::min(byte_count, header.size());
       header.remove_prefix(header_byte_count);
       body.remove_prefix(byte_count - header_byte_count);
@@ -240,21 +240,11 @@ class Connection final : public HttpExchange {
 
   TimePoint StartTransfer() {
     const TimePoint now = Clock::now();
-    GetTcpStream().expires_at(now + transfer_allowance_);
+    GetTcpStream().expires_at(now + allowance_.remaining());
     return now;
   }
 
-  Duration GetTransferTime(size_t byte_count) const {
-    return FromSeconds(static_cast<double>(byte_count) / limits_.min_bytes_per_s);
-  }
-
-  // Waiting for the client uses the allowance up, and transferred bytes restore it. It also covers
-  // up to `max_buffered_bytes` that were transferred and that the client may still be reading.
-  absl::Status FinishTransfer(TimePoint start, size_t byte_count, size_t max_buffered_bytes,
-                              const ErrorCode& error) {
-    transfer_allowance_ =
-        std::min(limits_.transfer_timeout + GetTransferTime(max_buffered_bytes),
-                 transfer_allowance_ - (Clock::now() - start) + GetTransferTime(byte_count));
+  absl::Status FinishTransfer(const ErrorCode& error) {
     if (!error) return absl::OkStatus();
     keep_alive_ = false;
     return absl::CancelledError(absl::StrCat("client connection failed: ", error.message()));
@@ -277,7 +267,7 @@ class Connection final : public HttpExchange {
   beast::flat_buffer input_{2 * kReadBufferBytes};
   std::optional<Parser> parser_;
   HttpRequest request_;
-  Duration transfer_allowance_{};
+  TransferAllowance allowance_{limits_};
   uint64_t unsent_bytes_ = 0;
   bool expects_continue_ = false;
   bool has_sent_response_ = false;

@@ -14,6 +14,9 @@ constexpr Duration kCopyWriteTimeout = 30s;
 constexpr Duration kWriteFailurePeriod = 3s;
 // When a whole cluster starts, the first writes should not all go to the nodes that came up first.
 constexpr Duration kNodeStartTimeout = 3s;
+// After a pause or a partition, nodes serve requests before `meta` has their next heartbeat.
+constexpr Duration kNodeReturnTimeout = 3s;
+constexpr Duration kNodeReturnPollInterval = 250ms;
 // Decoding gets this fraction of the buffer memory, and read-ahead and write-behind the rest.
 constexpr uint64_t kDecodeMemoryDivisor = 2;
 
@@ -102,10 +105,16 @@ bool Backend::CanStore(NodeId node, uint64_t length) const {
 }
 
 Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length) {
-  const auto nodes = GetPlacer().ChooseReplicas(seed, length, ListRecentlyFailedNodes());
+  auto nodes = GetPlacer().ChooseReplicas(seed, length, ListRecentlyFailedNodes());
   if (nodes.ok()) co_return nodes;
-  CO_RETURN_IF_ERROR(co_await cluster_.Refresh());
-  co_return GetPlacer().ChooseReplicas(seed, length);
+  const TimePoint deadline = Clock::now() + kNodeReturnTimeout;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await cluster_.Refresh());
+    nodes = GetPlacer().ChooseReplicas(seed, length);
+    const bool is_any_node_down = CountAliveNodes() < cluster_.topology().node_count();
+    if (nodes.ok() || !is_any_node_down || Clock::now() >= deadline) co_return nodes;
+    co_await Sleep(kNodeReturnPollInterval);
+  }
 }
 
 Duration Backend::GetTransferTime(NodeId node, uint64_t byte_count) const {
