@@ -67,7 +67,7 @@ def test_stripe_show_names_the_files_that_hold_the_objects(loaded) -> None:
     [
         (("stripe", "show", "0" * 32), "no committed stripe"),
         (("stripe", "show", "xyz"), "xyz"),
-        (("drain", "r9n9"), "no registered node named r9n9"),
+        (("drain", "r9n9"), "no registered node or rack named r9n9"),
         (("fsck", "--rate", "fast"), "fast"),
     ],
 )

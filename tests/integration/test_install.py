@@ -87,4 +87,4 @@ def test_example_builds_against_the_installed_libraries(package_root: Path, tmp_
         ["cmake", "-GNinja", "-S", source_directory, "-B", tmp_path, *options], check=True
     )
     subprocess.run(["cmake", "--build", tmp_path], check=True)
-    assert "chain" in subprocess.check_output([tmp_path / "plan_stripes"], text=True)
+    assert "step 0: " in subprocess.check_output([tmp_path / "plan_stripes"], text=True)
