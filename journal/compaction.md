@@ -48,4 +48,4 @@ so a window is at most 1/32 of the stripes.
 
 A sealed block only loses live bytes, so any shortened file holds every object that was not deleted. It replaces a block
 only if that is unreadable. The first version left such a block with one copy for good, because repair listed only blocks
-with a damaged copy. Parities are not adopted, since a parity file does not name its stripe's blocks.
+with a damaged copy. [Later stripes](restore-of-later-stripes.md) cover the time until it has replicas.

@@ -12,6 +12,9 @@ _FOOTER_END = struct.Struct("<16sQ4xI4x8s")
 # Version 2 is a header (magic, format version, copy ID, block ID, checksum) and then cells, each
 # of checksum slots and a chunk of the payload.
 _HEADER = struct.Struct("<8sI16x16s4x")
+# The file of a parity ends with its manifest and: the manifest's size, block ID, magic.
+_MANIFEST_FOOTER = struct.Struct("<I16s8s")
+_MANIFEST_MAGIC = b"MANIFST1"
 _SLOT_BYTES = 12
 _CHUNK_BYTES = 4096
 _FILE_NAME = re.compile("[0-9a-f]{32}")
@@ -60,6 +63,7 @@ class PieceFile:
                 cell_count, rest = divmod(size - _HEADER.size, _SLOT_BYTES + _CHUNK_BYTES)
                 self.length = cell_count * _CHUNK_BYTES + max(rest - _SLOT_BYTES, 0)
                 self.block_id, self._start, self._slot_bytes = block_id, _HEADER.size, _SLOT_BYTES
+                self._exclude_manifest()
                 return
         if size >= _FOOTER_END.size:
             block_id, length, version, magic = self._unpack(_FOOTER_END, size - _FOOTER_END.size)
@@ -83,6 +87,12 @@ class PieceFile:
     def invert_byte(self, position: int) -> None:
         inverse = bytes([self.read(position, 1)[0] ^ 0xFF])
         os.pwrite(self._descriptor, inverse, self._get_file_offset(position))
+
+    def _exclude_manifest(self) -> None:
+        footer = self.read(max(self.length - _MANIFEST_FOOTER.size, 0), _MANIFEST_FOOTER.size)
+        size, block_id, magic = _MANIFEST_FOOTER.unpack(footer.ljust(_MANIFEST_FOOTER.size, b"\0"))
+        if (block_id, magic) == (self.block_id, _MANIFEST_MAGIC):
+            self.length = max(self.length - _MANIFEST_FOOTER.size - size, 0)
 
     def _get_file_offset(self, position: int) -> int:
         return self._start + position + (position // _CHUNK_BYTES + 1) * self._slot_bytes

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "packing/trailer.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {
@@ -43,7 +44,12 @@ class PlanCompiler {
 
   std::map<NodeId, proto::NodeTask> Compile() && {
     // Declared first, because an empty copy is the output of no step.
-    for (size_t output = 0; output < plan_.outputs.size(); ++output) DeclareOutput(output);
+    for (size_t output = 0; output < plan_.outputs.size(); ++output) {
+      const uint32_t index = DeclareOutput(output);
+      tasks_[plan_.outputs[output].node]
+          .mutable_outputs(static_cast<int>(index))
+          ->set_trailer(MakeTrailer(output));
+    }
     for (size_t input = 0; input < plan_.kept.size(); ++input) DeclareKeptReplica(input);
     for (size_t index = 0; index < plan_.steps.size(); ++index) AddLocalWork(index);
     const std::vector<Flow> flows = ListFlows(plan_);
@@ -82,6 +88,20 @@ class PlanCompiler {
   uint32_t DeclareOutput(size_t output) {
     return DeclareNewCopy(plan_.outputs[output].node, bindings_.outputs[output],
                           plan_.outputs[output].length);
+  }
+
+  std::string MakeTrailer(size_t output) const {
+    const OutputBinding& binding = bindings_.outputs[output];
+    if (plan_.kind != PlanKind::kEncode) return binding.trailer;
+    proto::ParityManifest manifest;
+    manifest.set_row(output);
+    for (size_t input = 0; input < plan_.inputs.size(); ++input) {
+      proto::ParityManifest::Block& block = *manifest.add_blocks();
+      block.set_block_id(bindings_.inputs[input].block_id.ToBytes());
+      block.set_length(plan_.inputs[input].length);
+      block.set_crc32c(bindings_.inputs[input].crc32c);
+    }
+    return EncodeTrailer(TrailerKind::kParity, binding.block_id.ToBytes(), manifest);
   }
 
   uint32_t DeclareMovedCopy(size_t input) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct InputBinding {
 struct OutputBinding {
   BlockId block_id;
   CopyId copy_id;
+  // For another copy of a parity. CompilePlan computes those of an encoding.
+  std::string trailer;
 };
 
 struct PlanBindings {

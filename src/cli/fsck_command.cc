@@ -21,6 +21,7 @@ struct FsckArguments {
   bool is_quick = false;
   bool is_read_only = false;
   bool force_unfreeze = false;
+  bool accept_data_loss = false;
   std::string rate;
 };
 
@@ -34,6 +35,7 @@ void PrintJsonReport(const FsckReport& report, bool deletes_frozen) {
              {"node_count", report.node_count},
              {"copy_count", report.copy_count},
              {"adopted_copy_count", report.adopted_copy_count},
+             {"rebuilt_block_count", report.rebuilt_block_count},
              {"verified_bytes", report.verified_bytes},
              {"object_count", report.object_count},
              {"block_count", report.block_count},
@@ -49,6 +51,9 @@ void PrintReport(const FsckReport& report, bool deletes_frozen) {
                report.node_count, FormatByteSize(report.verified_bytes),
                report.problems.empty() ? ": no problems" : "");
   if (report.adopted_copy_count > 0) absl::PrintF("Adopted %d files\n", report.adopted_copy_count);
+  if (report.rebuilt_block_count > 0) {
+    absl::PrintF("Rebuilt %d blocks from later stripes\n", report.rebuilt_block_count);
+  }
   if (deletes_frozen) absl::PrintF("Deletes stay frozen\n");
 }
 
@@ -70,6 +75,40 @@ void ReportUnregisteredNodes(const ClusterConfig& config, FsckContext& context) 
   }
 }
 
+// A new writer presumes a node alive until its first heartbeat is overdue. The copies on a dead one
+// would count as readable meanwhile, and nothing would be adopted or rebuilt in their place.
+Task<absl::Status> WaitForHeartbeats(ClusterViewWatcher& cluster) {
+  const auto is_presumed = [](const auto& node) { return node.alive() && !node.reported(); };
+  while (std::ranges::any_of(cluster.view().statuses(), is_presumed)) {
+    co_await Sleep(200ms);
+    CO_RETURN_IF_ERROR(co_await cluster.Refresh());
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns why a forced end of the freeze could delete files that known blocks need.
+Task<absl::StatusOr<std::optional<std::string>>> FindUnfreezeRefusal(
+    FsckContext& context, const FsckArguments& arguments) {
+  // The copies listed for an unchecked node may not exist, and its unindexed files may be needed.
+  if (!context.report.unchecked_node_names.empty()) {
+    co_return "start these nodes, or run `drain --no-wait` for each: " +
+        absl::StrJoin(context.report.unchecked_node_names, " ");
+  }
+  if (arguments.accept_data_loss) co_return std::nullopt;
+  if (context.report.problem_counts.contains(kFailedRebuild)) {
+    co_return "lost blocks have yet to be rebuilt; run fsck again, or add --accept-data-loss";
+  }
+  const auto print_wait = [](size_t count) {
+    absl::FPrintF(stderr, "Waiting for repair to replicate %d blocks\n", count);
+  };
+  CO_ASSIGN_OR_RETURN(const size_t block_count,
+                      co_await WaitUntilParitiesAreUnneeded(context, print_wait));
+  if (block_count == 0) co_return std::nullopt;
+  co_return absl::StrCat(block_count,
+                         " blocks lack replicas and depend on orphaned parities; run fsck again "
+                         "when repair has finished, or add --accept-data-loss");
+}
+
 Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   MetaConnection connection(client);
   RpcClient rpc(client.executor, client.tls, /*is_low_priority=*/true);
@@ -85,18 +124,24 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
-  if (initial_freeze_id) ReportUnregisteredNodes(client.config, context);
+  if (initial_freeze_id) {
+    CO_RETURN_IF_ERROR(co_await WaitForHeartbeats(connection.cluster));
+    ReportUnregisteredNodes(client.config, context);
+  }
   co_await CheckDisks(context);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  co_await RebuildLostBlocks(context);
   CO_RETURN_IF_ERROR(co_await CheckRecords(context));
 
   FsckReport& report = context.report;
   const bool has_passed = report.problems.empty() && !arguments.is_quick;
   const bool is_forced = initial_freeze_id && arguments.force_unfreeze;
-  // The copies listed for an unchecked node may not exist, and its unindexed files may be needed.
-  if (is_forced && !report.unchecked_node_names.empty()) {
-    report.AddProblem("unfreeze_refused", "start these nodes, or run `drain --no-wait` for each: " +
-                                              absl::StrJoin(report.unchecked_node_names, " "));
+  std::optional<std::string> refusal;
+  if (is_forced) {
+    CO_ASSIGN_OR_RETURN(refusal, co_await FindUnfreezeRefusal(context, arguments));
+  }
+  if (refusal) {
+    report.AddProblem("unfreeze_refused", *refusal);
   } else if (is_forced || (initial_freeze_id && !arguments.is_read_only && has_passed)) {
     proto::UnfreezeDeletesRequest request;
     request.set_freeze_id(*initial_freeze_id);
@@ -121,11 +166,16 @@ void DefineFsck(CLI::App& root) {
   CLI::Option* read_only = command->add_flag(
       "--read-only", arguments->is_read_only,
       "Do not queue bad copies for repair or quarantine orphans, and do not unfreeze deletes");
+  CLI::Option* force_unfreeze =
+      command
+          ->add_flag(
+              "--force-unfreeze", arguments->force_unfreeze,
+              "Unfreeze deletes despite problems; files that no known block needs are then deleted")
+          ->excludes(read_only);
   command
-      ->add_flag(
-          "--force-unfreeze", arguments->force_unfreeze,
-          "Unfreeze deletes despite problems; files that no known block needs are then deleted")
-      ->excludes(read_only);
+      ->add_flag("--accept-data-loss", arguments->accept_data_loss,
+                 "Unfreeze even if known blocks still depend on the parities of later stripes")
+      ->needs(force_unfreeze);
   command->add_option("--rate", arguments->rate, "Disk rate on each node (default 200MiB/s)");
   SetClientAction(*command,
                   [arguments](ClientContext& context) { return RunFsck(context, *arguments); });

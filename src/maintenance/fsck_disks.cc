@@ -67,6 +67,10 @@ class NodeCheck {
           co_await context_.rpc.Call<proto::AdoptFilesResponse>(
               context_.cluster.GetAddress(node_), request, {.timeout = kAdoptionTimeout}));
       context_.report.adopted_copy_count += response.adopted_count();
+      for (const proto::AdoptFilesResponse::File& file : response.files()) {
+        AddUnlistedFile(file);
+        context_.forgotten_stripes.AddParity(file.block_id(), file.manifest());
+      }
     }
     CO_RETURN_IF_ERROR(co_await ReportOrphans());
     ++context_.report.node_count;
@@ -74,6 +78,12 @@ class NodeCheck {
   }
 
  private:
+  template <typename File>
+  void AddUnlistedFile(const File& file) {
+    context_.forgotten_stripes.AddFile(
+        file.block_id(), {node_, static_cast<DiskIndex>(file.disk_index()), file.copy_id()});
+  }
+
   // Returns the copy IDs of the node's files, sorted.
   Task<absl::StatusOr<std::vector<std::string>>> ListFiles() {
     std::vector<std::string> copy_ids;
@@ -95,6 +105,7 @@ class NodeCheck {
       const auto file = std::ranges::lower_bound(file_ids_, copy.copy_id());
       if (file != file_ids_.end() && *file == copy.copy_id()) {
         is_indexed_[file - file_ids_.begin()] = true;
+        if (AreDeletesFrozen() && copy.state() == proto::COPY_TOMBSTONED) AddUnlistedFile(copy);
       }
     }
     CO_ASSIGN_OR_RETURN(std::vector<ExpectedCopy> copies,

@@ -14,6 +14,7 @@
 #include "metadata/operations.h"
 #include "metadata/stripe_commit.h"
 #include "packing/block_origin.h"
+#include "packing/trailer.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -124,7 +125,7 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
   RETURN_IF_ERROR(CheckId("block_id", report.block_id()));
   ASSIGN_OR_RETURN(const ByteRanges kept, DecodeRanges(origin.kept_runs()));
   if (state.FindBlock(report.block_id()) ||
-      report.length() != SumLengths(kept) + origin.ByteSizeLong() + kOriginFooterBytes) {
+      report.length() != SumLengths(kept) + origin.ByteSizeLong() + kTrailerFooterBytes) {
     return absl::InvalidArgumentError(absl::StrCat("block_id=", EncodeHex(report.block_id()),
                                                    " is in use, or its length=", report.length(),
                                                    " does not fit its ranges"));

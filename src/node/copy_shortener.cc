@@ -9,7 +9,7 @@
 #include "node/output_stream.h"
 #include "node/source_stream.h"
 #include "node/task_failure.h"
-#include "packing/block_origin.h"
+#include "packing/byte_ranges.h"
 
 namespace stripeline {
 namespace {
@@ -100,24 +100,6 @@ Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(NodeContext& contex
     *response.mutable_failure() = ToTaskFailure(report.status());
   }
   co_return response;
-}
-
-absl::StatusOr<std::optional<proto::BlockOrigin>> ReadOrigin(const PieceReader& reader) {
-  if (reader.info().length < kOriginFooterBytes) return std::nullopt;
-  const uint64_t footer_offset = reader.info().length - kOriginFooterBytes;
-  ChunkBuffer buffer;
-  const auto footer = reader.ReadVerified(footer_offset, kOriginFooterBytes, buffer);
-  // The file of an open block may end with a torn append, after an intact prefix.
-  if (absl::IsDataLoss(footer.status())) return std::nullopt;
-  RETURN_IF_ERROR(footer.status());
-  const std::optional<uint64_t> size =
-      DecodeOriginFooter(reader.info().block_id.ToBytes(), *footer);
-  if (!size || *size > footer_offset) return std::nullopt;
-  ASSIGN_OR_RETURN(const std::string_view bytes,
-                   reader.ReadVerified(footer_offset - *size, *size, buffer));
-  proto::BlockOrigin origin;
-  if (!origin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
-  return origin;
 }
 
 }  // namespace stripeline

@@ -6,11 +6,31 @@
 #include <utility>
 
 #include "node/copy_report.h"
-#include "node/copy_shortener.h"
 #include "node/disk_calls.h"
+#include "packing/trailer.h"
 
 namespace stripeline {
 namespace {
+
+// Returns nullopt unless the file ends with an intact trailer of that `kind`. The file of an open
+// block may end with a torn append. Blocks.
+template <typename Message>
+absl::StatusOr<std::optional<Message>> ReadTrailer(const PieceReader& reader, TrailerKind kind) {
+  if (reader.info().length < kTrailerFooterBytes) return std::nullopt;
+  const uint64_t footer_offset = reader.info().length - kTrailerFooterBytes;
+  ChunkBuffer buffer;
+  auto bytes = reader.ReadVerified(footer_offset, kTrailerFooterBytes, buffer);
+  if (bytes.ok()) {
+    const auto size = DecodeTrailerFooter(kind, reader.info().block_id.ToBytes(), *bytes);
+    if (!size || *size > footer_offset) return std::nullopt;
+    bytes = reader.ReadVerified(footer_offset - *size, *size, buffer);
+  }
+  if (absl::IsDataLoss(bytes.status())) return std::nullopt;
+  RETURN_IF_ERROR(bytes.status());
+  Message message;
+  if (!message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) return std::nullopt;
+  return message;
+}
 
 class Adoption {
  public:
@@ -39,6 +59,11 @@ class Adoption {
         (*offer.mutable_origins())[offer.files_size()].set_block_id(file->origin->block_id());
       }
       *offer.add_files() = file->copy;
+      proto::AdoptFilesResponse::File& entry = result_.files.emplace_back();
+      entry.set_copy_id(file->copy.copy_id());
+      entry.set_block_id(file->copy.block_id());
+      entry.set_disk_index(disk_index_);
+      if (file->manifest) *entry.mutable_manifest() = *file->manifest;
     }
     if (offer.files().empty()) co_return std::move(result_);
     CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(offer)));
@@ -52,6 +77,7 @@ class Adoption {
   struct DescribedFile {
     proto::VerifiedCopy copy;
     std::optional<proto::BlockOrigin> origin;
+    std::optional<proto::ParityManifest> manifest;
   };
 
   absl::StatusOr<DescribedFile> DescribeFile(CopyId copy_id) const {
@@ -62,8 +88,12 @@ class Adoption {
     file.set_copy_id(copy_id.ToBytes());
     file.set_block_id(reader.info().block_id.ToBytes());
     file.set_length(reader.info().length);
-    ASSIGN_OR_RETURN(auto origin, ReadOrigin(reader));
-    return DescribedFile{.copy = std::move(file), .origin = std::move(origin)};
+    DescribedFile described{.copy = std::move(file)};
+    ASSIGN_OR_RETURN(described.origin,
+                     ReadTrailer<proto::BlockOrigin>(reader, TrailerKind::kOrigin));
+    ASSIGN_OR_RETURN(described.manifest,
+                     ReadTrailer<proto::ParityManifest>(reader, TrailerKind::kParity));
+    return described;
   }
 
   Task<absl::Status> OfferVerifiedFile(proto::VerifiedCopy file) {
@@ -133,6 +163,7 @@ Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& con
         co_await AbandonIfUnavailable(disk.disk, AdoptFiles(context, meta, disk, copy_ids)));
     CO_RETURN_IF_ERROR(result.read_status);
     response.set_adopted_count(response.adopted_count() + result.adopted_count);
+    response.mutable_files()->Add(result.files.begin(), result.files.end());
   }
   co_return response;
 }

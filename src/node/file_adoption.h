@@ -14,7 +14,8 @@ struct AdoptionResult {
   // The files that were adopted, are not needed or are damaged. Only these may be reported as
   // unknown.
   std::vector<CopyId> examined_ids;
-  absl::Status read_status;  // Why some other file could not be examined.
+  std::vector<proto::AdoptFilesResponse::File> files;  // Those with an intact header.
+  absl::Status read_status;                            // Why some other file could not be examined.
 };
 
 // Offers at most 1,000 files of `disk` to `meta` by their block IDs, and verifies those that it

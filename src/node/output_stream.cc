@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "coding/piece_limits.h"
 #include "node/copy_report.h"
 #include "node/task_failure.h"
 
@@ -10,26 +11,32 @@ namespace stripeline {
 absl::StatusOr<OutputFile> OutputFile::Create(DiskSet& disks, JobPriority priority,
                                               const proto::OutputCopy& output) {
   STRIPELINE_CHECK(IsBackground(priority.io_class));
+  if (output.trailer().size() > kMaxPieceTrailerBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "trailer_length=%d exceeds limit=%d", output.trailer().size(), kMaxPieceTrailerBytes));
+  }
   PieceInfo info{.length = output.length()};
   ASSIGN_OR_RETURN(info.copy_id, CopyId::FromBytes(output.copy_id()));
   ASSIGN_OR_RETURN(info.block_id, BlockId::FromBytes(output.block_id()));
-  absl::StatusOr<IndexedDisk> disk =
-      disks.ChooseDisk(info.copy_id, info.length, SpaceClass::kMaintenance);
+  absl::StatusOr<IndexedDisk> disk = disks.ChooseDisk(
+      info.copy_id, info.length + output.trailer().size(), SpaceClass::kMaintenance);
   RETURN_IF_ERROR(AttributeToDisk(disk.status()));
-  return OutputFile(*std::move(disk), priority, info);
+  return OutputFile(*std::move(disk), priority, info, output.trailer());
 }
 
-OutputFile::OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info)
+OutputFile::OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info,
+                       std::string trailer)
     : disk_(std::move(disk)),
       priority_(priority),
       info_(info),
+      trailer_(std::move(trailer)),
       writer_(disk_.disk->MakeResident<Writer>(
           priority.io_class, absl::UnavailableError("the output file is not open"))) {}
 
 Task<absl::Status> OutputFile::Open() {
   co_return AttributeToDisk(co_await disk().Run(priority_, [&] {
-    *writer_ = disk().store().CreatePiece(info_.copy_id, info_.block_id, info_.length,
-                                          SpaceClass::kMaintenance);
+    *writer_ = disk().store().CreatePiece(info_.copy_id, info_.block_id,
+                                          info_.length + trailer_.size(), SpaceClass::kMaintenance);
     return writer_->status();
   }));
 }
@@ -41,8 +48,11 @@ Task<absl::Status> OutputFile::Write(uint64_t offset, std::string_view bytes) {
 }
 
 Task<absl::StatusOr<proto::CopyReport>> OutputFile::Commit() {
-  CO_RETURN_IF_ERROR(AttributeToDisk(co_await disk().Run(
-      priority_, [&] { return writer_->ok() ? (**writer_)->Commit() : writer_->status(); })));
+  CO_RETURN_IF_ERROR(AttributeToDisk(co_await disk().Run(priority_, [&] {
+    RETURN_IF_ERROR(writer_->status());
+    if (!trailer_.empty()) RETURN_IF_ERROR((**writer_)->WritePayload(info_.length, trailer_));
+    return (**writer_)->Commit();
+  })));
   absl::StatusOr<proto::CopyReport> report =
       co_await ReportCopy(ScannedCopy::Create(disk_, priority_, info_, /*needs_digests=*/true));
   // An absent file was deleted, which says nothing about the disk.

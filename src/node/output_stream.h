@@ -31,11 +31,12 @@ class OutputFile {
  private:
   using Writer = absl::StatusOr<std::unique_ptr<PieceWriter>>;
 
-  OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info);
+  OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& info, std::string trailer);
 
   IndexedDisk disk_;
   JobPriority priority_;
-  PieceInfo info_;
+  PieceInfo info_;  // Without the trailer.
+  std::string trailer_;
   std::shared_ptr<Writer> writer_;  // Used only in jobs.
 };
 

@@ -2,12 +2,11 @@
 
 // Compaction replaces a block by a shortened one without changing any object: extents keep naming
 // the original block, and the shortened block records which of its ranges it holds. Its payload is
-// those ranges and then a trailer that repeats the record. See docs/on-disk-format.md.
+// those ranges and then a trailer that repeats the record. See packing/trailer.h.
 
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <string_view>
 
 #include "packing/byte_ranges.h"
 #include "proto/records.pb.h"
@@ -31,14 +30,5 @@ inline uint64_t GetDataLength(const proto::BlockRecord& block) {
 // Returns where a block with the `kept` ranges holds a range of the original block, or nullopt
 // unless it holds all of it.
 std::optional<uint64_t> FindStoredOffset(const ByteRanges& kept, uint64_t offset, uint64_t length);
-
-// The last bytes of a trailer, which give its size.
-inline constexpr uint64_t kOriginFooterBytes = 28;
-
-std::string EncodeOriginTrailer(std::string_view block_id, const proto::BlockOrigin& origin);
-
-// Returns the size of the serialized BlockOrigin before `footer`, or nullopt if block `block_id` is
-// not shortened. Customer bytes cannot imitate a footer, because it contains that random ID.
-std::optional<uint64_t> DecodeOriginFooter(std::string_view block_id, std::string_view footer);
 
 }  // namespace stripeline

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "packing/block_origin.h"
+#include "packing/trailer.h"
 
 namespace stripeline {
 namespace {
@@ -59,10 +60,10 @@ TEST(BlockOriginTest, AFooterBelongsToOneBlock) {
   const std::string block_id(16, 'a');
   proto::BlockOrigin origin;
   origin.set_block_id("original");
-  const std::string trailer = EncodeOriginTrailer(block_id, origin);
-  const std::string footer = trailer.substr(trailer.size() - kOriginFooterBytes);
-  EXPECT_EQ(DecodeOriginFooter(block_id, footer), origin.ByteSizeLong());
-  EXPECT_EQ(DecodeOriginFooter(std::string(16, 'b'), footer), std::nullopt);
+  const std::string trailer = EncodeTrailer(TrailerKind::kOrigin, block_id, origin);
+  const std::string footer = trailer.substr(trailer.size() - kTrailerFooterBytes);
+  EXPECT_EQ(DecodeTrailerFooter(TrailerKind::kOrigin, block_id, footer), origin.ByteSizeLong());
+  EXPECT_EQ(DecodeTrailerFooter(TrailerKind::kOrigin, std::string(16, 'b'), footer), std::nullopt);
 }
 
 }  // namespace

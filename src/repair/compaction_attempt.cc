@@ -5,6 +5,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
 #include "packing/block_origin.h"
+#include "packing/trailer.h"
 #include "repair/repair_step.h"
 
 namespace stripeline {
@@ -52,7 +53,7 @@ absl::Status CompactionAttempt::AddBlock(const proto::LiveBlock& source,
   proto::OutputCopy& output = *request.mutable_output();
   output.set_block_id(generate_id().ToBytes());
   *request.mutable_kept_runs() = source.live_runs();
-  request.set_trailer(EncodeOriginTrailer(output.block_id(), shortened.origin()));
+  request.set_trailer(EncodeTrailer(TrailerKind::kOrigin, output.block_id(), shortened.origin()));
   output.set_length(SumLengths(live_ranges) + request.trailer().size());
   rewritten_bytes_ += output.length();
   for (const proto::BlockCopy& copy : block.copies()) {

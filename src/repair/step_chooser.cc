@@ -9,6 +9,7 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
+#include "packing/trailer.h"
 #include "repair/compaction_policy.h"
 
 namespace stripeline {
@@ -24,6 +25,20 @@ InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& hold
     }
   }
   return binding;
+}
+
+// Returns the trailer for a new copy of `piece`, which is empty unless it is a parity.
+std::string MakeTrailer(const ProtectionGroup& group, const proto::BlockRecord& piece) {
+  if (piece.piece_index() < kDataPieceCount) return "";
+  proto::ParityManifest manifest;
+  manifest.set_row(piece.piece_index() - kDataPieceCount);
+  for (const proto::BlockRecord& record : std::span(group.blocks).first(kDataPieceCount)) {
+    proto::ParityManifest::Block& block = *manifest.add_blocks();
+    block.set_block_id(record.block_id());
+    block.set_length(record.length());
+    block.set_crc32c(record.crc32c());
+  }
+  return EncodeTrailer(TrailerKind::kParity, piece.block_id(), manifest);
 }
 
 }  // namespace
@@ -416,7 +431,8 @@ void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced
 OutputBinding StepChooser::BindOutput(const proto::BlockRecord& block) const {
   const RawId copy_id = context_.generate_id();
   return {.block_id = *BlockId::FromBytes(block.block_id()),
-          .copy_id = CopyId(copy_id.high, copy_id.low)};
+          .copy_id = CopyId(copy_id.high, copy_id.low),
+          .trailer = MakeTrailer(group_, block)};
 }
 
 }  // namespace stripeline

@@ -149,7 +149,7 @@ absl::StatusOr<std::unique_ptr<PieceWriter>> PieceStore::CreatePiece(CopyId copy
                                                                      BlockId block_id,
                                                                      uint64_t length,
                                                                      SpaceClass space_class) {
-  STRIPELINE_CHECK(length <= kMaxPieceBytes);
+  STRIPELINE_CHECK(length <= kMaxPieceBytes + kMaxPieceTrailerBytes);
   const PieceInfo info{.copy_id = copy_id, .block_id = block_id, .length = length};
   RETURN_IF_ERROR(ReserveIncoming(info, space_class));
   absl::StatusOr<File> file = File::Open(incoming_ / copy_id.ToHex(), O_WRONLY | O_CREAT | O_EXCL);

@@ -2,7 +2,11 @@
 
 import random
 import re
+import shutil
+from collections import Counter
 from pathlib import Path
+
+import pytest
 
 from support import archival
 from support.cluster import Cluster, wait_until
@@ -119,6 +123,70 @@ def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
     for name, expected in in_open_blocks.items():
         expected |= archival.upload_blocks(cluster, [3000], name, prefix="after-restore-")
         verify_objects(cluster.create_s3_client(), name, expected)
+
+
+@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "large"])
+def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, history: str) -> None:
+    cluster = create_cluster(pack_objects=history == "compacted", settings=SETTINGS)
+    sizes = {"compacted": [3000] * 1500, "large": [5_000_001, 4_194_304, 70_000] * 10}
+    objects = archival.upload_blocks(cluster, sizes.get(history, range(1, 40_000, 200)))
+    if history == "compacted":
+        archival.run_job(cluster)
+        objects |= archival.upload_blocks(cluster, [3000] * 305, prefix="replicated-")
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    # The later stripes also hold blocks that the backup does not know.
+    archival.upload_blocks(cluster, [3000] * 100, prefix="later-")
+    archival.run_job(cluster)
+    deleted_keys: set[str] = set()
+    for _ in range(2 if history == "compacted" else 0):
+        deleted_keys.update(delete_sample(cluster, BUCKET, objects, 0.3))
+        wait_for_compaction(cluster)
+    if history == "repaired":
+        # Every parity is written again by repair, which must give it a manifest too.
+        for index in range(10, 14):
+            wait_until_settled(cluster)
+            for stripe in list_stripes(cluster):
+                Path(stripe["pieces"][index]["file"]).unlink()
+            run_fsck(cluster)
+    wait_until_settled(cluster)
+    data_piece_counts = Counter(
+        piece["node"] for stripe in list_stripes(cluster) for piece in stripe["pieces"][:10]
+    )
+    dead_nodes = [name for name, _ in data_piece_counts.most_common(2)]
+
+    restore_metadata(cluster, tmp_path / "backup")
+    for name in dead_nodes:
+        shutil.rmtree(cluster.directory / name)
+    names = [process["name"] for process in cluster.list_processes()]
+    cluster.start(*(name for name in names if name not in dead_nodes))
+    report = run_fsck(cluster)
+    assert report["deletes_frozen"] and report["rebuilt_block_count"] > 0
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+    for name in dead_nodes:
+        cluster.run("drain", name, "--no-wait")
+    finish_recovery(cluster, objects, deleted_keys)
+
+
+def test_parities_stay_until_repair_has_made_replicas(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(settings=SETTINGS)
+    objects = archival.upload_blocks(cluster, [SIZE] * 100)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    archival.run_job(cluster)
+    wait_until_settled(cluster)
+    dead_nodes = [piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:2]]
+
+    restore_metadata(cluster, tmp_path / "backup")
+    # Without an archiver nothing is repaired.
+    names = [process["name"] for process in cluster.list_processes()]
+    cluster.start(*(name for name in names if not name.startswith("archiver")))
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert report["deletes_frozen"] and "unfreeze_refused" in report["problem_counts"]
+    cluster.stop(*dead_nodes)
+    cluster.start("archiver0")
+    for name in dead_nodes:
+        cluster.run("drain", name, "--no-wait")
+    wait_until(lambda: run_fsck(cluster)["rebuilt_block_count"], "the lost blocks to be rebuilt")
+    finish_recovery(cluster, objects, set())
 
 
 def test_files_on_nodes_added_after_the_backup(create_cluster, tmp_path: Path) -> None:

@@ -1,0 +1,47 @@
+#include "maintenance/forgotten_stripes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stripeline {
+
+const std::string& ForgottenStripes::Stripe::GetBlockId(int piece_index) const {
+  return piece_index < kDataPieceCount ? manifest.blocks(piece_index).block_id()
+                                       : parity_block_ids[piece_index - kDataPieceCount];
+}
+
+uint64_t ForgottenStripes::Stripe::GetLength(int piece_index) const {
+  if (piece_index < kDataPieceCount) return manifest.blocks(piece_index).length();
+  return std::ranges::max(manifest.blocks(), {}, &proto::ParityManifest::Block::length).length();
+}
+
+void ForgottenStripes::AddFile(const std::string& block_id, FileLocation location) {
+  files_.emplace(block_id, std::move(location));
+}
+
+void ForgottenStripes::AddParity(const std::string& block_id,
+                                 const proto::ParityManifest& manifest) {
+  if (manifest.blocks_size() != kDataPieceCount || manifest.row() >= kParityPieceCount) return;
+  proto::ParityManifest blocks = manifest;
+  blocks.clear_row();
+  Stripe& stripe = stripes_[blocks.SerializeAsString()];
+  stripe.manifest = std::move(blocks);
+  stripe.parity_block_ids[manifest.row()] = block_id;
+}
+
+std::vector<FileLocation> ForgottenStripes::ListFiles(const std::string& block_id) const {
+  std::vector<FileLocation> locations;
+  for (auto [file, end] = files_.equal_range(block_id); file != end; ++file) {
+    locations.push_back(file->second);
+  }
+  return locations;
+}
+
+std::vector<const ForgottenStripes::Stripe*> ForgottenStripes::ListStripes() const {
+  std::vector<const Stripe*> stripes;
+  stripes.reserve(stripes_.size());
+  for (const auto& [key, stripe] : stripes_) stripes.push_back(&stripe);
+  return stripes;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,49 @@
+#pragma once
+
+// A stripe that was committed after a metadata backup is *forgotten*: the restored metadata lists
+// its data blocks as they were before, and each has only one file left. The manifests in its parity
+// files name the ten blocks, so fsck can decode those whose file is lost.
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coding/reed_solomon.h"
+#include "proto/node.pb.h"
+#include "topology/topology.h"
+
+namespace stripeline {
+
+struct FileLocation {
+  NodeId node = kNoNode;
+  DiskIndex disk_index = 0;
+  std::string copy_id;
+};
+
+// Collects the files that no block record lists as intact.
+class ForgottenStripes {
+ public:
+  struct Stripe {
+    proto::ParityManifest manifest;
+    // Empty for a parity of which no file was found.
+    std::array<std::string, kParityPieceCount> parity_block_ids;
+
+    const std::string& GetBlockId(int piece_index) const;
+    uint64_t GetLength(int piece_index) const;
+  };
+
+  void AddFile(const std::string& block_id, FileLocation location);
+  // Ignores a malformed `manifest`.
+  void AddParity(const std::string& block_id, const proto::ParityManifest& manifest);
+
+  std::vector<FileLocation> ListFiles(const std::string& block_id) const;
+  std::vector<const Stripe*> ListStripes() const;
+
+ private:
+  std::multimap<std::string, FileLocation> files_;  // By block ID.
+  // By serialized blocks. Attempts with equal blocks have equal parities.
+  std::map<std::string, Stripe> stripes_;
+};
+
+}  // namespace stripeline

@@ -1,0 +1,276 @@
+// Decodes the lost blocks of forgotten stripes into new files, which the metadata adopts like any
+// other file.
+
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <set>
+#include <utility>
+
+#include "client/node_client.h"
+#include "coding/checksum.h"
+#include "maintenance/fsck.h"
+#include "maintenance/group_lookup.h"
+#include "metadata/block_copies.h"
+#include "packing/block_origin.h"
+#include "packing/trailer.h"
+
+namespace stripeline {
+namespace {
+
+constexpr size_t kConcurrentStripeCount = 16;
+constexpr size_t kMaxDestinationCount = 3;
+constexpr Duration kTransferTimeout = 2min;
+constexpr Duration kRepairPollInterval = 1s;
+constexpr Duration kRepairStallTimeout = 1min;
+
+// Returns how many more nodes `block` of `group` may lose, which is negative if it is unreadable.
+int GetBlockMargin(const proto::BlockRecord& block, const ProtectionGroup& group,
+                   const Topology& topology) {
+  return std::max(GetLossMargin(ProtectionGroup::FromBlock(block), topology),
+                  GetLossMargin(group, topology));
+}
+
+class StripeRebuild {
+ public:
+  StripeRebuild(FsckContext& context, const ForgottenStripes::Stripe& stripe)
+      : context_(context), stripe_(stripe) {}
+
+  Task<absl::Status> Run() {
+    CO_RETURN_IF_ERROR(co_await LocatePieces());
+    absl::Status status;
+    for (int index = 0; index < kDataPieceCount; ++index) {
+      const absl::Status result = co_await RebuildIfNeeded(index);
+      // The other checks report the objects of a block that too few pieces are left to decode.
+      if (absl::IsNotFound(result)) continue;
+      status.Update(AddContext(result, "block_id=" + EncodeHex(stripe_.GetBlockId(index))));
+    }
+    co_return status;
+  }
+
+ private:
+  const Topology& topology() const { return context_.cluster.topology(); }
+
+  Task<absl::Status> LocatePieces() {
+    proto::LookupBlocksRequest request;
+    for (const auto& block : stripe_.manifest.blocks()) request.add_block_ids(block.block_id());
+    CO_ASSIGN_OR_RETURN(const auto found, co_await context_.meta.Call(std::move(request)));
+    for (int index = 0; index < kStripePieceCount; ++index) {
+      const std::string& block_id = stripe_.GetBlockId(index);
+      files_[index] = context_.forgotten_stripes.ListFiles(block_id);
+      const auto block = std::ranges::find(found.blocks(), block_id, &proto::BlockRecord::block_id);
+      if (block == found.blocks().end()) continue;
+      records_[index] = *block;
+      for (const proto::BlockCopy& copy : block->copies()) {
+        if (!IsReadable(copy, topology())) continue;
+        files_[index].push_back(
+            {copy.node_id(), static_cast<DiskIndex>(copy.disk_index()), copy.copy_id()});
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> RebuildIfNeeded(int index) {
+    CO_ASSIGN_OR_RETURN(const bool is_needed, co_await IsNeeded(index));
+    if (!is_needed) co_return absl::OkStatus();
+    absl::Status status = absl::ResourceExhaustedError("no node can store the block");
+    for (const NodeId node : ChooseDestinations(stripe_.GetLength(index))) {
+      status = co_await WriteAndAdopt(index, node);
+      if (status.ok() || absl::IsNotFound(status)) break;
+    }
+    co_return status;
+  }
+
+  // Returns whether a known object is unreadable without data block `index`.
+  Task<absl::StatusOr<bool>> IsNeeded(int index) {
+    if (records_[index]) co_return co_await IsLost(*records_[index]);
+    CO_ASSIGN_OR_RETURN(const auto origin, co_await ReadOrigin(index));
+    if (!origin) co_return false;
+    proto::LookupLiveRangesRequest request;
+    request.add_block_ids(origin->block_id());
+    CO_ASSIGN_OR_RETURN(const auto found, co_await context_.meta.Call(std::move(request)));
+    const proto::LiveBlock& source = found.blocks(0);
+    CO_ASSIGN_OR_RETURN(const ByteRanges live, DecodeRanges(source.live_runs()));
+    CO_ASSIGN_OR_RETURN(const ByteRanges kept, DecodeRanges(origin->kept_runs()));
+    if (MapToShortened(kept, MapToOriginal(GetKeptRanges(source.block()), live)).empty()) {
+      co_return false;
+    }
+    co_return co_await IsLost(source.block());
+  }
+
+  Task<absl::StatusOr<bool>> IsLost(const proto::BlockRecord& block) {
+    if (block.deleted() || GetLossMargin(ProtectionGroup::FromBlock(block), topology()) >= 0) {
+      co_return false;
+    }
+    CO_ASSIGN_OR_RETURN(const auto groups,
+                        co_await LookupBlockGroups(context_.meta, {block.block_id()}));
+    co_return !groups.empty() && GetLossMargin(groups.front(), topology()) < 0;
+  }
+
+  Task<absl::StatusOr<std::optional<proto::BlockOrigin>>> ReadOrigin(int index) {
+    if (stripe_.GetLength(index) < kTrailerFooterBytes) co_return std::nullopt;
+    const uint64_t footer_offset = stripe_.GetLength(index) - kTrailerFooterBytes;
+    CO_ASSIGN_OR_RETURN(const std::string footer,
+                        co_await ReadOrDecode(index, footer_offset, kTrailerFooterBytes));
+    const std::optional<uint64_t> size =
+        DecodeTrailerFooter(TrailerKind::kOrigin, stripe_.GetBlockId(index), footer);
+    if (!size || *size > footer_offset) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const std::string bytes,
+                        co_await ReadOrDecode(index, footer_offset - *size, *size));
+    proto::BlockOrigin origin;
+    if (!origin.ParseFromString(bytes)) co_return std::nullopt;
+    co_return origin;
+  }
+
+  // Returns the part of the range that lies within the piece. NotFound if no file has it intact.
+  Task<absl::StatusOr<std::string>> ReadPiece(int index, uint64_t offset, uint64_t length) {
+    if (offset >= stripe_.GetLength(index)) co_return std::string();
+    absl::Status status = absl::NotFoundError("no intact file");
+    for (const FileLocation& file : files_[index]) {
+      PieceRange range{.offset = offset,
+                       .length = std::min(length, stripe_.GetLength(index) - offset),
+                       .disk_index = file.disk_index};
+      CO_ASSIGN_OR_RETURN(range.copy_id, CopyId::FromBytes(file.copy_id));
+      CO_ASSIGN_OR_RETURN(range.block_id, BlockId::FromBytes(stripe_.GetBlockId(index)));
+      auto read = co_await ReadPieceRange(context_.rpc, context_.cluster.GetAddress(file.node),
+                                          range, {.timeout = kTransferTimeout});
+      if (read.ok()) co_return std::move(read->bytes).value_or("");
+      if (!absl::IsNotFound(read.status()) && !absl::IsDataLoss(read.status())) {
+        status = read.status();
+      }
+    }
+    co_return status;
+  }
+
+  // NotFound if fewer than ten pieces have the range intact. After any other error, they may.
+  Task<absl::StatusOr<std::string>> ReadOrDecode(int index, uint64_t offset, uint64_t length) {
+    absl::StatusOr<std::string> direct = co_await ReadPiece(index, offset, length);
+    if (direct.ok()) co_return direct;
+    absl::Status status = direct.status();
+    std::vector<int> source_indexes;
+    std::vector<std::string> sources;
+    for (int source = 0; source < kStripePieceCount && sources.size() < kDataPieceCount; ++source) {
+      if (source == index) continue;
+      absl::StatusOr<std::string> bytes = co_await ReadPiece(source, offset, length);
+      if (bytes.ok()) {
+        source_indexes.push_back(source);
+        sources.push_back(*std::move(bytes));
+      } else if (!absl::IsNotFound(bytes.status())) {
+        status = bytes.status();
+      }
+    }
+    if (sources.size() < kDataPieceCount) co_return status;
+    co_return DecodePiece(source_indexes,
+                          std::vector<std::string_view>(sources.begin(), sources.end()), index,
+                          length);
+  }
+
+  std::vector<NodeId> ChooseDestinations(uint64_t length) const {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < topology().node_count(); ++node) {
+      if (topology().CanStore(node, length)) nodes.push_back(node);
+    }
+    std::ranges::shuffle(nodes, std::mt19937_64(CopyId::Generate().high()));
+    nodes.resize(std::min(nodes.size(), kMaxDestinationCount));
+    return nodes;
+  }
+
+  Task<absl::Status> WriteAndAdopt(int index, NodeId node) {
+    const proto::ParityManifest::Block& block = stripe_.manifest.blocks(index);
+    CO_ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(block.block_id()));
+    const Address address = context_.cluster.GetAddress(node);
+    proto::WritePieceRequest request;
+    request.set_copy_id(CopyId::Generate().ToBytes());
+    request.set_block_id(block.block_id());
+    request.set_length(block.length());
+    uint32_t crc32c = 0;
+    for (uint64_t offset = 0; offset < block.length(); offset += kMaxPiecePartBytes) {
+      const uint64_t length = std::min<uint64_t>(kMaxPiecePartBytes, block.length() - offset);
+      CO_ASSIGN_OR_RETURN(std::string part, co_await ReadOrDecode(index, offset, length));
+      crc32c = ExtendCrc32c(crc32c, part);
+      // Before the last part, because the metadata has no checksum of a shortened block.
+      if (offset + length == block.length() && crc32c != block.crc32c()) {
+        co_return absl::DataLossError(absl::StrFormat(
+            "the decoded block has crc32c=%#010x, expected %#010x", crc32c, block.crc32c()));
+      }
+      request.set_offset(offset);
+      request.set_chunk_checksums(ComputeChunkChecksums(block_id, offset, part));
+      CallOptions options{.timeout = kTransferTimeout};
+      options.payload = std::make_shared<const std::string>(std::move(part));
+      CO_RETURN_IF_ERROR(
+          (co_await context_.rpc.Call<proto::WritePieceResponse>(address, request, options))
+              .status());
+    }
+    proto::AdoptFilesRequest adoption;
+    adoption.add_copy_ids(request.copy_id());
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context_.rpc.Call<proto::AdoptFilesResponse>(
+                                                 address, adoption, {.timeout = kTransferTimeout}));
+    context_.report.rebuilt_block_count += response.adopted_count();
+    // Another file of the block may have been adopted meanwhile.
+    if (!response.files().empty()) co_return absl::OkStatus();
+    co_return absl::AbortedError("the new file is absent from node " + topology().node(node).name);
+  }
+
+  FsckContext& context_;
+  const ForgottenStripes::Stripe& stripe_;
+  std::array<std::vector<FileLocation>, kStripePieceCount> files_;
+  std::array<std::optional<proto::BlockRecord>, kDataPieceCount> records_;
+};
+
+// Returns those of `block_ids` that are readable but would not survive the loss of two nodes.
+Task<absl::StatusOr<std::set<std::string>>> ListEndangeredBlocks(
+    FsckContext& context, const std::set<std::string>& block_ids) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
+  std::set<std::string> endangered_ids;
+  for (auto next = block_ids.begin(); next != block_ids.end();) {
+    std::vector<std::string> page;
+    while (next != block_ids.end() && page.size() < kGroupPageSize) page.push_back(*next++);
+    CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(context.meta, page));
+    for (const ProtectionGroup& group : groups) {
+      for (const proto::BlockRecord& block : group.blocks) {
+        if (block.deleted() || !block_ids.contains(block.block_id())) continue;
+        const int margin = GetBlockMargin(block, group, context.cluster.topology());
+        if (margin >= 0 && margin < kLiveReplicaCount - 1) endangered_ids.insert(block.block_id());
+      }
+    }
+  }
+  co_return endangered_ids;
+}
+
+}  // namespace
+
+Task<void> RebuildLostBlocks(FsckContext& context) {
+  const std::vector<const ForgottenStripes::Stripe*> stripes =
+      context.forgotten_stripes.ListStripes();
+  size_t next_index = 0;
+  const auto run_worker = [&]() -> Task<void> {
+    while (next_index < stripes.size()) {
+      StripeRebuild rebuild(context, *stripes[next_index++]);
+      const absl::Status status = co_await rebuild.Run();
+      if (!status.ok()) context.report.AddProblem(kFailedRebuild, std::string(status.message()));
+    }
+  };
+  std::vector<Task<void>> workers(kConcurrentStripeCount);
+  std::ranges::generate(workers, std::cref(run_worker));
+  co_await WhenAll(std::move(workers));
+}
+
+Task<absl::StatusOr<size_t>> WaitUntilParitiesAreUnneeded(FsckContext& context,
+                                                          std::function<void(size_t)> on_wait) {
+  std::set<std::string> block_ids;
+  for (const ForgottenStripes::Stripe* stripe : context.forgotten_stripes.ListStripes()) {
+    for (const auto& block : stripe->manifest.blocks()) block_ids.insert(block.block_id());
+  }
+  CO_ASSIGN_OR_RETURN(block_ids, co_await ListEndangeredBlocks(context, block_ids));
+  if (!block_ids.empty()) on_wait(block_ids.size());
+  TimePoint deadline = Clock::now() + kRepairStallTimeout;
+  while (!block_ids.empty() && Clock::now() < deadline) {
+    co_await Sleep(kRepairPollInterval);
+    const size_t old_count = block_ids.size();
+    CO_ASSIGN_OR_RETURN(block_ids, co_await ListEndangeredBlocks(context, block_ids));
+    if (block_ids.size() < old_count) deadline = Clock::now() + kRepairStallTimeout;
+  }
+  co_return block_ids.size();
+}
+
+}  // namespace stripeline
