@@ -99,7 +99,6 @@ def main() -> None:
             nodes_per_rack=arguments.nodes_per_rack,
             node_link="25Gbit/s",
             settings="\n".join(settings + arguments.setting),
-            pack_objects=True,
         )
         try:
             cluster.start()

@@ -51,7 +51,7 @@ def retry_command(command: list[str]) -> None:
 
 @contextlib.contextmanager
 def run_stripeline(directory: Path) -> Iterator[list[str]]:
-    cluster = Cluster(directory, pack_objects=True)
+    cluster = Cluster(directory)
     try:
         cluster.start()
         summary, port = cluster.get_summary(), cluster.get_process("gateway0")["port"]

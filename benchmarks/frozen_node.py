@@ -33,7 +33,7 @@ def measure_puts(cluster: Cluster) -> int:
 
 def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory), pack_objects=True)
+        cluster = Cluster(Path(directory))
         try:
             cluster.start()
             return measure_puts(cluster)

@@ -74,7 +74,6 @@ def main() -> None:
             rack_count=RACK_COUNT,
             nodes_per_rack=node_count // RACK_COUNT,
             node_disks=node_disks,
-            pack_objects=True,
             settings='[cluster]\nmax_block_size = "512KiB"',
         )
         cleanup.callback(cluster.stop)

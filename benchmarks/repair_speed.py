@@ -76,6 +76,7 @@ def main() -> None:
             nodes_per_rack=3,
             uplink=uplink,
             settings=SETTINGS,
+            pack_objects=False,
         )
         try:
             cluster.start()

@@ -32,7 +32,7 @@ def create_cluster(directory: Path) -> Cluster:
         name = "gateway1"
         host = "{cluster.host}"
         port = 6996"""
-    cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings, pack_objects=True)
+    cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings)
     return cluster
 
 

@@ -115,7 +115,8 @@ def limit_capacity(cluster: Cluster, used_fraction: float) -> None:
     cluster.start()
 
 
-def test_disks_that_are_95_percent_full_are_archived_stripe_by_stripe(cluster) -> None:
+def test_disks_that_are_95_percent_full_are_archived_stripe_by_stripe(create_cluster) -> None:
+    cluster = create_cluster(pack_objects=False)
     objects = upload_blocks(cluster, [BLOCK_SIZE // 4] * 600)
     limit_capacity(cluster, 0.95)
     assert run_job(cluster)["archived_blocks"] == 600

@@ -28,7 +28,7 @@ STRATEGIES = ["auto", "central", "chain-naive", "archpipe", "ear", "central-pric
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
-    return create_module_cluster()
+    return create_module_cluster(pack_objects=False)
 
 
 @pytest.fixture

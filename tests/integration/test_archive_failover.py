@@ -124,7 +124,7 @@ def test_pause_and_share_survive_a_failover(create_cluster) -> None:
 
 
 def test_every_block_is_accounted_for_when_objects_are_deleted_mid_run(create_cluster) -> None:
-    cluster = create_cluster(**create_slow_topology(100e3))
+    cluster = create_cluster(pack_objects=False, **create_slow_topology(100e3))
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 300)
     s3 = cluster.create_s3_client()
     start_job(cluster)

@@ -34,7 +34,8 @@ def open_window(cluster: Cluster, duration: timedelta, cap_bytes_per_s: float) -
     cluster.start()
 
 
-def test_job_stops_at_the_end_of_the_window_and_the_next_one_takes_the_rest(cluster) -> None:
+def test_job_stops_at_the_end_of_the_window_and_the_next_one_takes_the_rest(create_cluster) -> None:
+    cluster = create_cluster(pack_objects=False)
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 1000)
     upload_blocks(cluster, [BLOCK_SIZE] * 10, bucket="other")
 

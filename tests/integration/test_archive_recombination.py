@@ -20,6 +20,7 @@ SLOW_RACKS = ("r4", "r5", "r6", "r7")
 def create_two_rack_cluster(create_cluster: Callable[..., Cluster]) -> Cluster:
     return create_cluster(
         rack_count=len(FAST_RACKS + SLOW_RACKS),
+        pack_objects=False,
         uplink_overrides=dict.fromkeys(SLOW_RACKS, "500Mbit/s"),
         **archival.create_slow_topology(
             4e6, '[cluster]\nplacement = "two-rack"\nlink_aware = false'

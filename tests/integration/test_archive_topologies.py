@@ -50,7 +50,7 @@ def test_too_few_racks_fail_the_job_with_the_cause_and_keep_every_replica(create
 
 
 def test_rack_added_mid_run_receives_parities(create_cluster) -> None:
-    topology = create_slow_topology(100e3)
+    topology = create_slow_topology(100e3) | {"pack_objects": False}
     cluster = create_cluster(rack_count=5, **topology)
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 400)
     start_job(cluster)

@@ -52,7 +52,7 @@ def start_loaded_cluster(create_cluster, history: History) -> tuple[Cluster, lis
     cluster = create_cluster(start=False)
     gateway = f'[[gateways]]\nname = "gateway1"\nhost = "{cluster.host}"\n'
     settings = f"{SETTINGS}{gateway}port = {SECOND_GATEWAY_PORT}"
-    cluster.initialize(rack_count=5, nodes_per_rack=5, settings=settings, pack_objects=True)
+    cluster.initialize(rack_count=5, nodes_per_rack=5, settings=settings)
     cluster.start()
     gateways = [
         create_gateway_client(cluster.get_summary(), f"http://{cluster.host}:{process['port']}")

@@ -37,7 +37,7 @@ def verify_cluster(cluster: Cluster, objects: dict[str, bytes]) -> None:
 
 
 def test_requests_race_with_repeated_compaction(create_cluster) -> None:
-    cluster = create_cluster(pack_objects=True, settings=SETTINGS)
+    cluster = create_cluster(settings=SETTINGS)
     s3 = cluster.create_s3_client()
     objects = upload_photos(cluster, 800, "archived-")
     archival.run_job(cluster)
@@ -81,7 +81,7 @@ def test_requests_race_with_repeated_compaction(create_cluster) -> None:
 
 
 def test_a_stalled_download_follows_its_blocks(create_cluster) -> None:
-    cluster = create_cluster(pack_objects=True, settings=SETTINGS + 'max_deleted_age = "1ms"')
+    cluster = create_cluster(settings=SETTINGS + 'max_deleted_age = "1ms"')
     s3 = cluster.create_s3_client()
     objects = archival.upload_blocks(cluster, [40 * MIB + 1000] * 2)
     archival.run_job(cluster)
@@ -95,7 +95,7 @@ def test_a_stalled_download_follows_its_blocks(create_cluster) -> None:
 
 
 def test_max_deleted_age_removes_the_bytes_of_one_object(create_cluster) -> None:
-    cluster = create_cluster(pack_objects=True, settings=SETTINGS + 'max_deleted_age = "2s"')
+    cluster = create_cluster(settings=SETTINGS + 'max_deleted_age = "2s"')
     objects = upload_photos(cluster, 300, "photo-")
     archival.run_job(cluster)
     key = "photo-00100"
@@ -120,7 +120,7 @@ def test_max_deleted_age_removes_the_bytes_of_one_object(create_cluster) -> None
 @pytest.mark.parametrize("role", ["archiver", "node", "meta"])
 def test_crashes_during_compaction(create_cluster, role: str) -> None:
     slow_repair = f"[archive]\nrepair_share = {archival.get_share(500e3)}\n"
-    cluster = create_cluster(pack_objects=True, settings=SETTINGS + slow_repair)
+    cluster = create_cluster(settings=SETTINGS + slow_repair)
     objects = upload_photos(cluster, 600, "photo-")
     archival.run_job(cluster)
     wait_until(lambda: get_space(cluster)["pending_copy_count"] == 0, "unused writes to be aborted")

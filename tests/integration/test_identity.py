@@ -16,7 +16,7 @@ STAND_IN = "[cluster]\ntest_stand_in = true\n"
 
 def create_separate_hosts_topology(**topology: int) -> str:
     """Returns a topology in which each process has a host name of its own."""
-    text = create_topology("HOST", pack_objects=True, **topology)
+    text = create_topology("HOST", **topology)
     return re.sub(r'name = "(\w+)"\nhost = "HOST"', r'name = "\1"\nhost = "\1.invalid"', text)
 
 
@@ -91,7 +91,7 @@ def count_nodes_with(cluster: Cluster, contents: bytes) -> int:
 
 
 def test_address_that_leads_to_another_node_receives_no_copy(create_cluster) -> None:
-    cluster = create_cluster(rack_count=4, nodes_per_rack=1)
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1, pack_objects=False)
     s3 = cluster.create_s3_client()
     bucket = create_bucket(s3)
     cluster.stop("r0n0")

@@ -26,7 +26,9 @@ NO_SCRUB = '[maintenance]\nscrub_interval = "1000h"\n'
 @pytest.fixture(scope="module")
 def loaded(create_module_cluster) -> tuple[Cluster, dict[str, bytes]]:
     """Returns a cluster with four stripes and twenty replicated blocks, and its objects."""
-    cluster = create_module_cluster(settings=NO_SCRUB + '[meta]\nquarantine = "0s"\n')
+    cluster = create_module_cluster(
+        settings=NO_SCRUB + '[meta]\nquarantine = "0s"\n', pack_objects=False
+    )
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     objects = upload_objects(s3, BUCKET, [64 * KIB] * 40, prefix="cold-")

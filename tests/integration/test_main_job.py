@@ -24,9 +24,7 @@ def measure_piece_bytes(cluster: Cluster) -> int:
 
 
 def test_objects_stay_exact_through_archival_losses_and_restart(create_cluster) -> None:
-    cluster = create_cluster(
-        uplink="20Mbit/s", settings='[cluster]\nmax_block_size = "256KiB"', pack_objects=True
-    )
+    cluster = create_cluster(uplink="20Mbit/s", settings='[cluster]\nmax_block_size = "256KiB"')
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     objects = upload_objects(s3, BUCKET, [256 * KIB] * 190 + [2560 * KIB])

@@ -23,7 +23,7 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     assert cluster.run_json("metadata", "backup", "--output", backup)["size_bytes"] > 0
     assert backup.stat().st_mode & 0o077 == 0
     assert "exists" in cluster.run("metadata", "backup", "--output", backup, check=False).stderr
-    upload_objects(s3, "media", [10_000] * 5, prefix="after-backup-")
+    upload_objects(s3, "media", [100_000] * 5, prefix="after-backup-")
     file_count = len(list_piece_files(cluster))
 
     restore = ("metadata", "restore", "--name", VOTERS[2], "--from")
@@ -109,7 +109,8 @@ def test_fsck_started_before_a_restore_keeps_deletes_frozen(
     s3.create_bucket(Bucket="media")
     upload_objects(s3, "media", [object_bytes])
     cluster.run("metadata", "backup", "--output", tmp_path / "backup")
-    upload_objects(s3, "media", [1024], prefix="after-backup-")
+    s3.create_bucket(Bucket="after-backup")
+    upload_objects(s3, "after-backup", [1024])
     assert cluster.run_json("status")["deletes_frozen"] == starts_frozen
 
     # Without the archivers' scrubber, only fsck makes the nodes read their files.

@@ -229,7 +229,7 @@ def test_a_file_shorter_than_its_block_counts_as_missing(create_cluster, paths) 
 
 
 def test_replicas_that_lost_committed_appends_are_rebuilt(create_cluster) -> None:
-    cluster = create_cluster(rack_count=4, nodes_per_rack=1, pack_objects=True)
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1)
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     objects = upload_objects(s3, BUCKET, [500] * 40, "early-")
@@ -279,7 +279,9 @@ def test_a_node_with_100_disks_takes_part_in_archival(create_cluster, tmp_path) 
 def test_a_job_goes_around_a_faulty_disk(create_disk, create_cluster, paths, fault) -> None:
     disk, *_ = [create_disk(path.name) for path in paths]
     topology = create_slow_topology(settings='[maintenance]\nrepair_delays = ["1s", "1h"]')
-    cluster = create_cluster(rack_count=6, nodes_per_rack=3, node_disks={NODE: paths}, **topology)
+    cluster = create_cluster(
+        rack_count=6, nodes_per_rack=3, node_disks={NODE: paths}, pack_objects=False, **topology
+    )
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 1500, BUCKET)
     start_job(cluster)
     wait_for_stripes_in_flight(cluster)

@@ -7,8 +7,10 @@ from pathlib import Path
 import pytest
 
 from conftest import ClusterFactory
+from support.archival import upload_mixed_blocks
 from support.cluster import Cluster, run_stripeline, wait_until
 from support.objects import upload_objects, verify_objects
+from support.storage import list_blocks
 
 BUCKET = "bucket"
 NODE = "r0n0"
@@ -20,8 +22,7 @@ class LoadedCluster:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.s3 = cluster.create_s3_client()
-        self.s3.create_bucket(Bucket=BUCKET)
-        self.objects = upload_objects(self.s3, BUCKET, [10_000] * 200)
+        self.objects = upload_mixed_blocks(cluster, 200, BUCKET)
 
     def get_directory(self, node: str = NODE) -> Path:
         return Path(self.cluster.get_process(node)["data_directory"])
@@ -63,7 +64,7 @@ def loaded(shared_cluster: LoadedCluster) -> Iterator[LoadedCluster]:
     shared_cluster.cluster.stop(NODE)
     yield shared_cluster
     shared_cluster.cluster.start()
-    expected_count = 3 * len(shared_cluster.objects)
+    expected_count = 3 * len(list_blocks(shared_cluster.cluster))
     wait_until(lambda: shared_cluster.count_pieces() == expected_count, "three copies of each")
     verify_objects(shared_cluster.s3, BUCKET, shared_cluster.objects)
 

@@ -13,7 +13,7 @@ import botocore.exceptions
 import pytest
 
 from stripeline_lab.piece_file import read_payload
-from support.archival import BUCKET, run_job
+from support.archival import BUCKET, FIRST_PACKED_SIZE, run_job
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.s3 import KIB, MIB, RawRequest, connect_to_gateway, read_object
@@ -28,13 +28,12 @@ from support.storage import (
     wait_until_settled,
 )
 
-FIRST_PACKED_SIZE = 64 * KIB
 ONE_EVENT_LOOP = "[gateway]\nthreads = 1\n"
 
 
 def start_cluster(create_cluster, settings: str = ONE_EVENT_LOOP, **topology: Any) -> Cluster:
     shape = {"rack_count": 5, "nodes_per_rack": 3} | topology
-    cluster: Cluster = create_cluster(settings=settings, pack_objects=True, **shape)
+    cluster: Cluster = create_cluster(settings=settings, **shape)
     cluster.create_s3_client().create_bucket(Bucket=BUCKET)
     return cluster
 

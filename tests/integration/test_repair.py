@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from stripeline_lab.piece_file import read_payload
-from support.archival import get_job_status, wait_for_stripes_in_flight
+from support.archival import get_job_status, upload_mixed_blocks, wait_for_stripes_in_flight
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.storage import (
@@ -22,18 +22,14 @@ from support.storage import (
 KIB = 1024
 BUCKET = "media"
 FAST_REPAIR = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "1000h"\n'
-# Unequal lengths, none a multiple of a chunk or of a SIMD register.
-UNEQUAL_SIZES = [60 * KIB + 997 * index + 1 for index in range(10)]
 
 
 def load_cluster(cluster: Cluster, stripe_count: int, replicated_count: int) -> dict[str, bytes]:
-    s3 = cluster.create_s3_client()
-    s3.create_bucket(Bucket=BUCKET)
-    objects = upload_objects(s3, BUCKET, UNEQUAL_SIZES * stripe_count, prefix="cold-")
+    objects = upload_mixed_blocks(cluster, 10 * stripe_count, BUCKET, "cold-")
     if stripe_count:
         cluster.run("archive", "run", "--older-than", "0s")
         assert len(list_stripes(cluster)) == stripe_count
-    return objects | upload_objects(s3, BUCKET, [50 * KIB] * replicated_count, prefix="hot-")
+    return objects | upload_mixed_blocks(cluster, replicated_count, BUCKET, "hot-")
 
 
 def assert_healthy(cluster: Cluster, objects: dict[str, bytes]) -> None:
@@ -61,8 +57,7 @@ def test_a_lost_rack_is_rebuilt_and_survives_the_loss_of_another(create_cluster)
 def test_wiped_and_rolled_back_nodes_are_repaired(create_cluster, tmp_path: Path) -> None:
     cluster = create_cluster(settings='[meta]\nquarantine = "0s"')
     s3 = cluster.create_s3_client()
-    s3.create_bucket(Bucket="old")
-    old_objects = upload_objects(s3, "old", [40 * KIB] * 60)
+    old_objects = upload_mixed_blocks(cluster, 60, "old")
     cluster.stop("r1n0")
     shutil.copytree(cluster.directory / "r1n0", tmp_path / "old_disk")
     cluster.start()

@@ -92,7 +92,7 @@ def test_deletes_and_compaction_after_the_backup(create_cluster, tmp_path: Path)
 def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
     create_cluster, tmp_path: Path
 ) -> None:
-    cluster = create_cluster(pack_objects=True, settings=SETTINGS)
+    cluster = create_cluster(settings=SETTINGS)
     objects = archival.upload_blocks(cluster, [3000] * 600)
     archival.run_job(cluster)
     delete_sample(cluster, BUCKET, objects, 0.3)

@@ -21,7 +21,7 @@ MIN_PART_SIZE = 5 * MIB
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
     settings = f"[cluster]\nmax_block_size = {BLOCK_SIZE}"
-    return create_module_cluster(settings=settings, pack_objects=True)
+    return create_module_cluster(settings=settings)
 
 
 def fetch_url(url: str, method: str = "GET", **arguments: Any) -> tuple[int, bytes]:

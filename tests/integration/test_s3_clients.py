@@ -106,7 +106,7 @@ def sync_with_boto3(cluster: Cluster, source: str, destination: str) -> None:
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
-    return create_module_cluster(settings=SETTINGS, pack_objects=True)
+    return create_module_cluster(settings=SETTINGS)
 
 
 @pytest.mark.parametrize(

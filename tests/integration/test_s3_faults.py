@@ -48,7 +48,9 @@ def list_holders(cluster: Cluster, objects: dict[str, bytes]) -> list[list[str]]
 
 @pytest.mark.parametrize("placement, rack_count", [("three-rack", 3), ("two-rack", 2)])
 def test_placement_depends_only_on_seed_and_name(create_cluster, placement, rack_count) -> None:
-    cluster = create_cluster(settings=f'[cluster]\nplacement = "{placement}"\nplacement_seed = 7')
+    cluster = create_cluster(
+        settings=f'[cluster]\nplacement = "{placement}"\nplacement_seed = 7', pack_objects=False
+    )
     s3 = cluster.create_s3_client()
     bucket = create_bucket(s3)
     holders = list_holders(cluster, upload_objects(s3, bucket, [KIB] * 40, seed=1))
@@ -144,7 +146,7 @@ def test_small_writes_replace_failed_nodes(create_cluster, fault) -> None:
 
 
 def test_large_write_survives_two_nodes_failing_mid_block(create_cluster) -> None:
-    cluster = create_cluster(rack_count=5, nodes_per_rack=1)
+    cluster = create_cluster(rack_count=5, nodes_per_rack=1, pack_objects=False)
     s3 = cluster.create_s3_client()
     bucket = create_bucket(s3)
     contents = random.Random(1).randbytes(20 * MIB + 1)

@@ -39,7 +39,7 @@ PAYLOAD = random.Random(1).randbytes(MIB + 100_001)
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
-    return create_module_cluster(settings=SETTINGS, pack_objects=True)
+    return create_module_cluster(settings=SETTINGS)
 
 
 def receive_response(connection: socket.socket) -> tuple[int, str]:

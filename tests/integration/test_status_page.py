@@ -54,7 +54,7 @@ def run_chromium(cluster: Cluster, name: str, action: str, url: str | None = Non
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
-    cluster: Cluster = create_module_cluster(**create_slow_topology(20e3))
+    cluster: Cluster = create_module_cluster(pack_objects=False, **create_slow_topology(20e3))
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 500, prefix=MARKUP_PREFIX)
     url = f"https://{cluster.host}:{get_port(cluster, get_leader(cluster), 1)}/"
 

@@ -33,7 +33,6 @@ FIXTURE_NAMES = ["format-1", "format-2"]
 TOPOLOGY = {
     "rack_count": 5,
     "nodes_per_rack": 4,
-    "pack_objects": True,
     "settings": '[cluster]\nmax_block_size = "8KiB"\n[maintenance]\ncompaction_interval = "200ms"',
 }
 # Keys and logs are not stored data, and etcd's directory is never read back.

@@ -8,9 +8,10 @@ from typing import Any
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
 from support.s3 import KIB
-from support.storage import list_stripes
+from support.storage import list_blocks, list_stripes
 
 BLOCK_SIZE = 128 * KIB
+FIRST_PACKED_SIZE = 64 * KIB
 BUCKET = "cold"
 LINK_BYTES_PER_S = 10e9 / 8
 ENDED_STATES = ("done", "cancelled", "failed")
@@ -35,11 +36,37 @@ def create_slow_topology(cap_bytes_per_s: float = 500e3, settings: str = "") -> 
 def upload_blocks(
     cluster: Cluster, sizes: Iterable[int], bucket: str = BUCKET, prefix: str = "object-"
 ) -> dict[str, bytes]:
-    """Uploads one single-block object of each size, creating `bucket` if necessary."""
+    """Uploads one object of each size, creating `bucket` if necessary."""
     s3 = cluster.create_s3_client()
     if bucket not in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]:
         s3.create_bucket(Bucket=bucket)
     return upload_objects(s3, bucket, sizes, prefix)
+
+
+def upload_mixed_blocks(
+    cluster: Cluster,
+    block_count: int,
+    bucket: str = BUCKET,
+    prefix: str = "object-",
+    min_dedicated_size: int = FIRST_PACKED_SIZE,
+) -> dict[str, bytes]:
+    """Adds exactly `block_count` blocks to a cluster that stores under 16 MiB.
+
+    Half of them are packed, and the last of those stays open. The others have unequal lengths, none
+    a multiple of a chunk or of a SIMD register.
+    """
+    expected_count = len(list_blocks(cluster)) + block_count
+    objects = upload_blocks(cluster, [], bucket)
+    s3 = cluster.create_s3_client()
+    # One connection has one open block.
+    packed_bytes = block_count // 2 * FIRST_PACKED_SIZE - FIRST_PACKED_SIZE // 8
+    for index in range(packed_bytes // 20_100):
+        objects |= upload_objects(s3, bucket, [20_000], f"{prefix}packed-{index}-")
+    dedicated_count = expected_count - len(list_blocks(cluster))
+    sizes = [min_dedicated_size + 997 * (index % 10) + 1 for index in range(dedicated_count)]
+    objects |= upload_objects(s3, bucket, sizes, prefix)
+    assert len(list_blocks(cluster)) == expected_count
+    return objects
 
 
 def run_job(cluster: Cluster, *arguments: object) -> JobStatus:
@@ -86,15 +113,19 @@ def list_copy_files(cluster: Cluster) -> set[Path]:
 
 
 def verify_archived_cluster(
-    cluster: Cluster, objects: dict[str, bytes], replicated_block_count: int = 0
+    cluster: Cluster,
+    objects: dict[str, bytes],
+    replicated_block_count: int = 0,
+    archived_block_count: int | None = None,
 ) -> None:
     """Asserts exact reads, valid placement, and that no file is missing or left over.
 
-    `objects` are the archived blocks in BUCKET; the cluster has `replicated_block_count` others.
+    `objects` are in BUCKET and fill `archived_block_count` blocks, by default one each. The cluster
+    has `replicated_block_count` other blocks.
     """
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
     stripes = list_stripes(cluster)
-    assert 10 * len(stripes) == len(objects)
+    assert 10 * len(stripes) == (archived_block_count or len(objects))
     for stripe in stripes:
         pieces = stripe["pieces"]
         assert len({piece["node"] for piece in pieces}) == 14, stripe

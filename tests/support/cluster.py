@@ -62,17 +62,17 @@ def create_topology(
     read_replica_count: int = 0,
     uplink_overrides: Mapping[str, str] | None = None,
     node_disks: Mapping[str, Iterable[Path]] | None = None,
-    pack_objects: bool = False,
+    pack_objects: bool = True,
 ) -> str:
     """Returns a topology file.
 
     `settings` holds whole tables, such as [cluster]. `node_settings` is added to every node.
     `uplink_overrides` replaces `uplink` for the racks that it names. The nodes in `node_disks` have
     those disks instead of a directory in the cluster's.
-    The product packs objects by default, but a test must ask for `pack_objects`: without it
-    each object is one block, so a test can count blocks and files.
+    Without `pack_objects` each object is one block. With it, that holds for an object of 64 KiB
+    while the cluster stores under 16 MiB, and for one of 128 KiB under 32 MiB.
     """
-    if not pack_objects and "pack_objects" not in settings:
+    if not pack_objects:
         settings = settings if "[cluster]" in settings else f"{settings}\n[cluster]"
         settings = settings.replace("[cluster]", "[cluster]\npack_objects = false")
     tables = [settings]

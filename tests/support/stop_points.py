@@ -28,7 +28,9 @@ def crash_at_each_step(
     cluster = create_cluster(**archival.create_slow_topology(2e6))
     objects: dict[str, bytes] = {}
     for step in STEPS:
-        objects |= archival.upload_blocks(cluster, [archival.BLOCK_SIZE] * 30, prefix=step)
+        objects |= archival.upload_mixed_blocks(
+            cluster, 30, prefix=step, min_dedicated_size=archival.BLOCK_SIZE
+        )
         (directory / step).touch()
         leader = archival.start_job(cluster)["leader"]
         wait_until(lambda: not (directory / step).exists(), f"the stop point {step}")
@@ -44,4 +46,4 @@ def crash_at_each_step(
         verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
         # A late delete of an aborted attempt's parity would reach the next step's stop point.
         wait_until_settled(cluster)
-    archival.verify_archived_cluster(cluster, objects)
+    archival.verify_archived_cluster(cluster, objects, archived_block_count=30 * len(STEPS))
