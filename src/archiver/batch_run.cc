@@ -62,7 +62,10 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
 }
 
 BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
-    : services_(services), job_id_(job_id), segment_(std::move(segment)) {}
+    : services_(services),
+      job_id_(job_id),
+      segment_(std::move(segment)),
+      admission_limit_(services.directory.topology().node_count()) {}
 
 Task<void> BatchRun::Run() {
   services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
@@ -192,6 +195,7 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
   co_await ResolveAttempt(attempt);
   if (attempt.protocol.step() == Step::kCommitted) {
     engine_->CommitAttempt(attempt.id);
+    admission_limit_.RecordCommit();
   } else {
     co_await HandleFailure(attempt);
   }
