@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/wire_cost.h"
+#include "dispatch/trace_points.h"
 
 namespace stripeline {
 namespace {
@@ -174,6 +175,7 @@ void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
     RecordFailure(MakeRefusalFailure(state.node, status));
   } else {
     RecordFailure(MakeLostNodeFailure(state.node, status));
+    TraceSessionAbandonment(state.node, task_id_);
     idle_at =
         std::max(idle_at, channel_.directory().AbandonSession(state.node, state.session.session));
   }
@@ -205,6 +207,7 @@ void PlanExecution::UpdateGrants(TaskState& state) const {
 
 void PlanExecution::ReleaseFlows(TaskState& state) {
   if (std::exchange(state.has_released_flows, true)) return;
+  TraceCapacityRelease(state.node, task_id_);
   for (size_t index = 0; index < flows_.size(); ++index) {
     if (flows_[index].flow.source == state.node) on_flow_end_(index);
   }

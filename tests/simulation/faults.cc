@@ -119,9 +119,9 @@ void ScheduleMessageFaults(World& world) {
     const double fraction = world.timeline.random().DrawFraction();
     return world.timeline.DrawChance(0.5) ? maximum * fraction * fraction : 0;
   };
-  NetworkFaults faults{.loss = draw_probability(0.03), .long_delay = draw_probability(0.03)};
-  // This bug needs a delayed request. With the usual delays, finding it takes hundreds of seeds.
-  if (world.bug == PlantedBug::kRetryAsNewRequest) faults.long_delay = 0.2;
+  const NetworkFaults faults{.loss = draw_probability(0.03),
+                             .duplication = draw_probability(0.1),
+                             .long_delay = draw_probability(0.03)};
   world.bit_flip_probability = draw_probability(0.03);
   world.timeline.Schedule(kFirstFaultTime, [faults] { GetNetwork().faults = faults; });
   world.timeline.Schedule(world.fault_end_time - world.timeline.now(), [&world] {
@@ -134,8 +134,6 @@ void ScheduleMessageFaults(World& world) {
 
 void ScheduleFaults(World& world) {
   ScheduleMessageFaults(world);
-  if (world.bug == PlantedBug::kTakeOverUnexpiredLease)
-    for (const auto& archiver : world.archivers) archiver->set_clock_rate(2);
   SeededRandom& random = world.timeline.random();
   const auto draw_node = [&] { return static_cast<NodeId>(random.DrawIndex(world.nodes.size())); };
   const std::array failing_disks = {draw_node(), draw_node()};

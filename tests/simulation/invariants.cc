@@ -6,6 +6,7 @@
 #include "metadata/object_codec.h"
 #include "proto/archiver.pb.h"
 #include "tests/simulation/gateway.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 #include "tests/support/reference_encoder.h"
@@ -60,9 +61,11 @@ void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bo
 
 void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
   const Reader state(after);
-  const uint64_t epoch = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey).epoch();
-  if (epoch != before.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey).epoch())
-    world_.Count("leader_elected");
+  if (after.writes().contains(std::string(metadata::kLeaseKey))) {
+    world_.lease_invariants->CheckLeaseChange(
+        before.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey),
+        state.Get<proto::LeaseRecord>(metadata::kLeaseKey));
+  }
   std::set<std::string> changed_stripe_ids;
   for (const auto& [key, value] : after.writes()) {
     if (key.front() != static_cast<char>(Table::kStripe) || !value || before.Contains(key))
@@ -75,6 +78,11 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
       CheckObject(before, state, key.substr(object_prefix.size()));
     if (key.front() == static_cast<char>(Table::kTombstone) && value) {
       CheckTombstone(state, metadata::ParseRecord<proto::CopyRecord>(*value));
+    }
+    if (key.front() == static_cast<char>(Table::kOperation) && value &&
+        metadata::ParseRecord<proto::OperationRecord>(*value).state() == proto::OPERATION_ABORTED &&
+        before.GetOrDefault<proto::OperationRecord>(key).pinned_block_ids_size() > 0) {
+      world_.Count("attempt_aborted");
     }
     if (key.front() != static_cast<char>(Table::kBlock) || !value) continue;
     const auto block = metadata::ParseRecord<proto::BlockRecord>(*value);
@@ -195,34 +203,6 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
   const auto copy = world_.meta->state().FindCopy(node, copy_id);
   if (copy && copy->state() != proto::COPY_TOMBSTONED && copy->state() != proto::COPY_PENDING) {
     world_.Fail("deleted a copy in use: block_id=" + EncodeHex(copy->block_id()));
-  }
-}
-
-void Invariants::CheckLinkCaps() {
-  const Topology& topology = world_.topology;
-  std::vector<double> archival_rates(topology.link_id_limit());
-  std::vector<double> repair_rates(topology.link_id_limit());
-  for (NodeId node = 0; node < topology.node_count(); ++node) {
-    for (const Node::ActiveFlow& flow : world_.nodes[node]->ListActiveFlows()) {
-      const bool is_archival = flow.traffic_class == TrafficClass::kArchival;
-      topology.VisitPath(node, flow.destination, [&](LinkId link) {
-        const double rate = (is_archival ? archival_rates : repair_rates)[link] += flow.rate;
-        const double share = is_archival ? topology.link_share(link) : world_.config.repair_share;
-        if (rate > share * topology.link_rate(link)) {
-          world_.Fail("link cap exceeded: link=" + topology.GetLinkName(link));
-        }
-      });
-    }
-  }
-}
-
-void Invariants::CheckEarlierEpochs(uint64_t epoch) {
-  for (NodeId node = 0; node < world_.nodes.size(); ++node) {
-    for (const Node::ActiveFlow& flow : world_.nodes[node]->ListActiveFlows()) {
-      if (flow.epoch == epoch) continue;
-      world_.Fail(absl::StrCat("an earlier epoch still sends: epochs=", epoch, ",", flow.epoch,
-                               " node_id=", node));
-    }
   }
 }
 

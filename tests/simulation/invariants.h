@@ -33,9 +33,6 @@ class Invariants {
   // `after` holds a transaction's writes on top of `before`.
   void CheckTransaction(const metadata::Reader& before, const BufferedTransaction& after);
   void CheckDeletion(NodeId node, const std::string& copy_id);
-  void CheckLinkCaps();
-  // The leader of `epoch` takes every link to be free, so no earlier epoch may still send.
-  void CheckEarlierEpochs(uint64_t epoch);
 
   // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
   std::string FindUnfinishedWork() const;

@@ -1,5 +1,4 @@
-// Runs one fault schedule and prints its outcome as JSON. The order of hash tables depends on
-// addresses, so a seed reproduces its schedule only under `setarch --addr-no-randomize`.
+// Runs one fault schedule and prints its outcome as JSON.
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -21,6 +20,9 @@ int main(int argc, char** argv) {
       {"send-after-lease", PlantedBug::kSendAfterLease},
       {"ignore-retransmissions", PlantedBug::kIgnoreRetransmissions},
       {"retry-as-new-request", PlantedBug::kRetryAsNewRequest},
+      {"never-abort-attempts", PlantedBug::kNeverAbortAttempts},
+      {"exceed-granted-rate", PlantedBug::kExceedGrantedRate},
+      {"lead-after-deposition", PlantedBug::kLeadAfterDeposition},
       {"never-purge-copies", PlantedBug::kNeverPurgeCopies},
       {"take-over-unexpired-lease", PlantedBug::kTakeOverUnexpiredLease},
   };

@@ -1,6 +1,5 @@
 #include "tests/simulation/meta_server.h"
 
-#include "meta/meta_service.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/planted_bugs.h"
 
@@ -10,21 +9,39 @@ namespace {
 // Short, so that abandoned writes and unknown files are deleted within a schedule.
 constexpr Duration kWriteTimeout = 8s;
 constexpr Duration kQuarantineDuration = 2s;
+// Message faults alone leave few commits unanswered.
+constexpr double kLateCommitProbability = 0.1;
 
 }  // namespace
 
 Task<absl::Status> MetaServer::Run() {
   MetaService service(*this, kQuarantineDuration, kWriteTimeout);
   RpcServer server(executor(), nullptr);
-  server.Register<proto::MetaRequest>([&](proto::MetaRequest request) {
-    ApplyPlantedBug(world_, request);
-    return service.Handle(std::move(request));
-  });
+  server.Register<proto::MetaRequest>(
+      [&](proto::MetaRequest request) { return HandleRequest(service, std::move(request)); });
   for (const ProcessConfig& voter : world_.config.metas)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
   co_await service.AdvanceTimeForever();
   co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<proto::MetaResponse>> MetaServer::HandleRequest(MetaService& service,
+                                                                    proto::MetaRequest request) {
+  ApplyPlantedBug(world_, request);
+  if (request.method() == proto::CommitStripesRequest::descriptor()->name() &&
+      timeline().now() < world_.fault_end_time && timeline().DrawChance(kLateCommitProbability)) {
+    Spawn(RunLateCommit(service, std::move(request)));
+    co_return absl::UnavailableError("the outcome is unknown");
+  }
+  CO_ASSIGN_OR_RETURN(proto::MetaResponse response, co_await service.Handle(request));
+  ApplyPlantedBug(world_, request, response);
+  co_return response;
+}
+
+Task<void> MetaServer::RunLateCommit(MetaService& service, proto::MetaRequest request) {
+  co_await SleepBetween({}, timeline().DrawChance(0.5) ? 5ms : 4s);
+  (co_await service.Handle(std::move(request))).IgnoreError();
 }
 
 Task<absl::Status> MetaServer::Execute(TransactionFunction function,

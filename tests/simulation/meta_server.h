@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/meta_service.h"
 #include "metadata/reader.h"
 #include "metadata/state_machine.h"
 #include "metalog/replicated_store.h"
@@ -27,6 +28,10 @@ class MetaServer final : public Process, private ReplicatedStore {
  private:
   void OnStart() override { Spawn(World::FailOnReturn(Run())); }
   absl::StatusOr<std::string> RunMessage(const google::protobuf::Message& request);
+  Task<absl::StatusOr<proto::MetaResponse>> HandleRequest(MetaService& service,
+                                                          proto::MetaRequest request);
+  // Runs a commit whose caller has had an error, before or after its retry.
+  Task<void> RunLateCommit(MetaService& service, proto::MetaRequest request);
   absl::Status ApplyTransaction(const TransactionFunction& function);
 
   Task<absl::Status> Run() override;

@@ -11,8 +11,9 @@ namespace stripeline::simulation {
 
 // The probabilities that apply to each message.
 struct NetworkFaults {
-  double loss = 0;        // The connection breaks. Earlier messages may still arrive.
-  double long_delay = 0;  // Seconds instead of milliseconds. Other connections overtake it.
+  double loss = 0;         // The connection breaks. Earlier messages may still arrive.
+  double duplication = 0;  // A request arrives again, on another connection.
+  double long_delay = 0;   // Seconds instead of milliseconds. Other connections overtake it.
 };
 
 // A listening RpcServer.
@@ -25,8 +26,8 @@ struct Listener {
 struct Network {
   NetworkFaults faults;
   std::map<uint16_t, Listener*> listeners;  // By port. All processes have the same host.
-  // Runs for each successful call.
-  std::function<void(const std::string& method)> on_response;
+  // Runs in the caller.
+  std::function<void(const google::protobuf::Message& request, const absl::Status&)> on_call_end;
 };
 
 Network& GetNetwork();

@@ -9,6 +9,7 @@
 #include "leases/lease_timing.h"
 #include "proto/archiver.pb.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
 
 namespace stripeline::simulation {
@@ -117,11 +118,13 @@ Task<void> Node::RenewLeases() {
     const auto response = co_await client.Call<proto::RenewLeaseResponse>(*leader_address_, request,
                                                                           {.timeout = 500ms});
     if (!response.ok()) continue;
+    const Duration duration = std::chrono::milliseconds(response->duration_ms());
+    world_.lease_invariants->CheckNodeLease(id_, response->epoch(),
+                                            requested_at + duration - now());
     // Tasks end with their lease, even if a late reply renews the same session.
     for (const uint64_t task_id : std::set(running_task_ids_)) CanContinue(GetTask(task_id));
     grants_.ApplyRenewal({.epoch = response->epoch(), .session = response->session()}, requested_at,
-                         std::chrono::milliseconds(response->duration_ms()) +
-                             (world_.bug == PlantedBug::kSendAfterLease ? 10s : 0s));
+                         duration + (world_.bug == PlantedBug::kSendAfterLease ? 1s : 0s));
     for (const uint64_t task_id : running_task_ids_) {
       if (TaskState& task = GetTask(task_id); HoldsLease(task))
         task.lease_expiry = grants_.expiry();

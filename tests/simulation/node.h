@@ -34,6 +34,7 @@ class Node final : public Process {
   proto::RegisterNodeRequest MakeRegistration() const;
   // The flows that may be on the wire right now.
   std::vector<ActiveFlow> ListActiveFlows() const;
+  bool IsRunningTask(uint64_t task_id) const { return running_task_ids_.contains(task_id); }
   // Returns whether the task has started and its lease plus kMaxRetransmissionTime has not expired.
   bool IsWithinLeaseBound(uint64_t task_id) const;
 

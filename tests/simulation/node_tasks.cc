@@ -8,6 +8,7 @@
 #include "coding/reed_solomon.h"
 #include "packing/byte_ranges.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/node.h"
 
 namespace stripeline::simulation {
@@ -45,13 +46,14 @@ std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   std::vector<ActiveFlow> flows;
   // The kernel of a paused process retransmits until the user timeout.
   const bool is_paused = timeline().now() < paused_until();
+  const double rate_factor = world_.bug == PlantedBug::kExceedGrantedRate ? 2 : 1;
   for (const uint64_t task_id : running_task_ids_) {
     const TaskState& task = tasks_.at(task_id);
     const bool may_retransmit = is_paused && IsWithinLeaseBound(task_id);
     if (!HoldsLease(task) && !may_retransmit) continue;
     for (const auto& [index, destination] : task.active_flows) {
       flows.push_back({task.traffic_class, destination,
-                       task.rates.contains(index) ? task.rates.at(index) : 0,
+                       task.rates.contains(index) ? rate_factor * task.rates.at(index) : 0,
                        task.request.epoch()});
     }
   }
@@ -104,7 +106,7 @@ Task<absl::StatusOr<proto::SetRatesResponse>> Node::SetRates(proto::SetRatesRequ
           static_cast<double>(grant.wire_bytes_per_s());
     }
   }
-  world_.invariants->CheckLinkCaps();
+  world_.lease_invariants->CheckLinkCaps();
   co_return proto::SetRatesResponse();
 }
 
@@ -139,8 +141,8 @@ Task<void> Node::ExecuteTask(TaskState& task) {
     Spawn(RunStep(task, step));
   }
   if (!task.active_flows.empty()) {
-    world_.invariants->CheckEarlierEpochs(task.request.epoch());
-    world_.invariants->CheckLinkCaps();
+    world_.lease_invariants->CheckEarlierEpochs(task.request.epoch());
+    world_.lease_invariants->CheckLinkCaps();
   }
   while (task.running_step_count > 0 && !task.response) co_await task.changed.WaitFor(1h);
 

@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "coding/fingerprint.h"
+#include "leases/lease_timing.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 #include "tests/support/reference_encoder.h"
@@ -48,20 +50,57 @@ void ApplyToCommit(World& world, proto::StripeCommit& stripe) {
   }
 }
 
+template <typename Request>
+bool HasMethod(const proto::MetaRequest& request) {
+  return request.method() == Request::descriptor()->name();
+}
+
+// Applies `edit` to the body of `request` if that is a `Request`.
+template <typename Request, typename Function>
+void EditBody(proto::MetaRequest& request, Function edit) {
+  if (!HasMethod<Request>(request)) return;
+  auto body = metadata::ParseRecord<Request>(request.body());
+  edit(body);
+  request.set_body(body.SerializeAsString());
+}
+
 }  // namespace
 
 void ApplyPlantedBug(World& world, proto::MetaRequest& request) {
   if (world.bug == PlantedBug::kRetryAsNewRequest)
     request.set_request_id(RawId::Generate().ToBytes());
-  if (world.bug == PlantedBug::kNeverPurgeCopies &&
-      request.method() == proto::PurgeCopiesRequest::descriptor()->name()) {
-    request.clear_body();
+  if (world.bug == PlantedBug::kNeverPurgeCopies)
+    EditBody<proto::PurgeCopiesRequest>(request, [](auto& body) { body.Clear(); });
+  if (world.bug == PlantedBug::kNeverAbortAttempts) {
+    EditBody<proto::AbortAttemptsRequest>(request, [](auto& body) {
+      for (std::string& attempt_id : *body.mutable_attempt_ids())
+        attempt_id = RawId::Generate().ToBytes();
+    });
   }
-  if (request.method() == proto::CommitStripesRequest::descriptor()->name()) {
-    auto commit = metadata::ParseRecord<proto::CommitStripesRequest>(request.body());
-    for (proto::StripeCommit& stripe : *commit.mutable_stripes()) ApplyToCommit(world, stripe);
-    request.set_body(commit.SerializeAsString());
+  if (world.bug == PlantedBug::kTakeOverUnexpiredLease &&
+      world.lease_invariants->GetLeadershipAge() > kLeadershipDuration / 2) {
+    EditBody<proto::AcquireLeaseRequest>(request, [&](auto& body) {
+      body.set_expired_revision(
+          world.meta->state().Get<proto::LeaseRecord>(metadata::kLeaseKey).revision());
+    });
   }
+  EditBody<proto::CommitStripesRequest>(request, [&](auto& body) {
+    for (proto::StripeCommit& stripe : *body.mutable_stripes()) ApplyToCommit(world, stripe);
+  });
+}
+
+void ApplyPlantedBug(World& world, const proto::MetaRequest& request,
+                     proto::MetaResponse& response) {
+  if (world.bug != PlantedBug::kLeadAfterDeposition ||
+      !HasMethod<proto::AcquireLeaseRequest>(request)) {
+    return;
+  }
+  static std::map<std::string, std::string> accepted_responses;  // By holder ID.
+  const auto holder_id =
+      metadata::ParseRecord<proto::AcquireLeaseRequest>(request.body()).holder_id();
+  if (metadata::ParseRecord<proto::AcquireLeaseResponse>(response.body()).acquired())
+    accepted_responses[holder_id] = response.body();
+  if (accepted_responses.contains(holder_id)) response.set_body(accepted_responses[holder_id]);
 }
 
 }  // namespace stripeline::simulation

@@ -7,8 +7,10 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "archiver/process_restart.h"
+#include "dispatch/trace_points.h"
 #include "monitoring/status_page.h"
 #include "net/http_client.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/process.h"
 
 namespace stripeline {
@@ -83,6 +85,16 @@ Task<void> BlockingPool::Execute(std::function<void()> function) {
 
 void SpawnOnNewThread(std::function<Task<void>()> function) {
   Spawn(GetCurrentProcess().executor(), std::move(function));
+}
+
+// ---- dispatch/trace_points.cc ----
+
+void TraceSessionAbandonment(NodeId node, uint64_t task_id) {
+  simulation::World::GetInstance().lease_invariants->RecordAbandonment(node, task_id);
+}
+
+void TraceCapacityRelease(NodeId node, uint64_t task_id) {
+  simulation::World::GetInstance().lease_invariants->CheckCapacityRelease(node, task_id);
 }
 
 // ---- The archiver's restart and its HTTP ----

@@ -7,7 +7,9 @@
 #include <algorithm>
 
 #include "net/threaded_rpc_client.h"
+#include "proto/node.pb.h"
 #include "tests/simulation/network.h"
+#include "tests/simulation/world.h"
 
 namespace stripeline {
 namespace {
@@ -16,6 +18,7 @@ using simulation::GetNetwork;
 using simulation::Listener;
 using simulation::Process;
 using simulation::Timeline;
+using simulation::World;
 
 constexpr Duration kMaxDelay = 5ms;
 constexpr Duration kMaxLongDelay = 4s;
@@ -89,7 +92,6 @@ Task<void> AnswerCall(std::shared_ptr<Connection> connection, uint64_t call_id, 
   absl::StatusOr<std::string> response = absl::UnimplementedError(method);
   if (handler != connection->listener.methods.end())
     response = co_await handler->second(std::move(request), call);
-  if (response.ok()) GetNetwork().on_response(method);
   connection->Send(connection->server, connection->client,
                    [connection, call_id, response, bytes = std::move(call.response_payload)] {
                      const auto pending = connection->calls.extract(call_id);
@@ -98,6 +100,20 @@ Task<void> AnswerCall(std::shared_ptr<Connection> connection, uint64_t call_id, 
                      pending.mapped()->payload = bytes;
                      pending.mapped()->finished.Set();
                    });
+}
+
+void SendRequest(const std::shared_ptr<Connection>& connection,
+                 const google::protobuf::Message& request, const std::function<void()>& deliver) {
+  Timeline& timeline = Timeline::GetInstance();
+  connection->Send(connection->client, connection->server, deliver);
+  if (connection->is_broken || !timeline.DrawChance(GetNetwork().faults.duplication)) return;
+  World::GetInstance().Count("request_duplicated");
+  // Rates have no sequence number: they rely on the order of one connection and are never retried.
+  const bool is_ordered = request.GetDescriptor() == proto::SetRatesRequest::descriptor();
+  const Duration max_delay = timeline.DrawChance(0.5) ? kMaxLongDelay : kMaxDelay;
+  timeline.ScheduleAt(connection->server.last_arrival_time +
+                          (is_ordered ? Duration() : timeline.DrawDuration({}, max_delay)),
+                      deliver, connection->server.process);
 }
 
 std::shared_ptr<Connection> OpenConnection(uint16_t port) {
@@ -144,20 +160,23 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   const std::shared_ptr<Connection> connection = slot;
   if (!connection) {
     co_await Sleep(1ms);
-    co_return absl::UnavailableError("connection refused");
+    const absl::Status refusal = absl::UnavailableError("connection refused");
+    GetNetwork().on_call_end(request, refusal);
+    co_return refusal;
   }
   PendingCall call;
   const uint64_t call_id = connection->next_call_id++;
   connection->calls[call_id] = &call;
   const absl::Cleanup unregister = [&] { connection->calls.erase(call_id); };
-  connection->Send(
-      connection->client, connection->server,
+  SendRequest(
+      connection, request,
       [connection, call_id, method = request.GetDescriptor()->name(),
        bytes = request.SerializeAsString(), payload = options.payload ? *options.payload : ""] {
         connection->server.process->Spawn(AnswerCall(connection, call_id, method, bytes, payload));
       });
   if (!co_await call.finished.WaitFor(options.timeout))
-    co_return absl::DeadlineExceededError("no response");
+    call.response = absl::DeadlineExceededError("no response");
+  GetNetwork().on_call_end(request, call.response.status());
   CO_RETURN_IF_ERROR(call.response.status());
   STRIPELINE_CHECK(response.ParseFromString(*call.response));
   if (options.response_payload != nullptr) *options.response_payload = std::move(call.payload);

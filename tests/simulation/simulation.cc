@@ -5,10 +5,12 @@
 #include <array>
 
 #include "base/units.h"
+#include "net/rpc_status.h"
 #include "tests/simulation/archiver.h"
 #include "tests/simulation/faults.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 #include "tests/simulation/operator.h"
@@ -24,6 +26,8 @@ constexpr Duration kMaxFaultPhase = 20s;
 // No message is delayed for longer.
 constexpr Duration kMaxMessageDelay = 4s;
 constexpr Duration kConvergenceTimeout = 180s;
+
+World* instance = nullptr;
 
 // Six or seven racks of three nodes, one of them behind a slow uplink.
 Topology DrawTopology(SeededRandom& random) {
@@ -79,6 +83,22 @@ std::vector<Process*> ListProcesses(const World& world) {
   return processes;
 }
 
+void RecordCall(World& world, const google::protobuf::Message& request,
+                const absl::Status& status) {
+  const auto* envelope = dynamic_cast<const proto::MetaRequest*>(&request);
+  const std::string method =
+      envelope != nullptr ? envelope->method() : request.GetDescriptor()->name();
+  if (status.ok()) world.Count(method);
+  if (IsRetryable(status) && method == proto::CommitStripesRequest::descriptor()->name())
+    world.Count("commit_unanswered");
+  if (!absl::IsUnavailable(status) || method != proto::GetJobStatusRequest::descriptor()->name())
+    return;
+  for (size_t index = 0; index < world.archivers.size(); ++index) {
+    if (world.archivers[index].get() == world.timeline.current_process())
+      world.lease_invariants->RecordFailedProbe(world.config.archivers[index].address.port);
+  }
+}
+
 void StartCluster(World& world) {
   // Registering in order gives each node its index as its ID.
   for (const auto& node : world.nodes)
@@ -86,7 +106,7 @@ void StartCluster(World& world) {
   proto::CreateBucketRequest bucket;
   bucket.set_bucket(kBucket);
   STRIPELINE_CHECK(world.meta->RunRequest(bucket).ok());
-  GetNetwork().on_response = std::bind_front(&World::Count, &world);
+  GetNetwork().on_call_end = std::bind_front(RecordCall, std::ref(world));
   for (Process* process : ListProcesses(world)) process->Restart();
 }
 
@@ -119,8 +139,10 @@ World::World(uint64_t seed, PlantedBug planted_bug)
       config(DrawConfig(topology, timeline.random())),
       fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase)),
       invariants(std::make_unique<Invariants>(*this)),
+      lease_invariants(std::make_unique<LeaseInvariants>(*this)),
       meta(std::make_unique<MetaServer>(*this)),
       job_starter(std::make_unique<Operator>(*this)) {
+  instance = this;
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     nodes.push_back(std::make_unique<Node>(*this, node));
   }
@@ -133,6 +155,8 @@ World::World(uint64_t seed, PlantedBug planted_bug)
 }
 
 World::~World() = default;
+
+World& World::GetInstance() { return *instance; }
 
 Task<void> World::FailOnReturn(Task<absl::Status> task) {
   const absl::Status status = co_await std::move(task);
@@ -149,7 +173,7 @@ void World::Fail(const std::string& violation) {
 
 Outcome RunSchedule(uint64_t seed, PlantedBug bug) {
   // Never destroyed, like the roles in it.
-  static World& world = *new World(seed, bug);
+  World& world = *new World(seed, bug);
   StartCluster(world);
   ScheduleFaults(world);
   RunUntilConverged(world);

@@ -23,7 +23,10 @@ enum class PlantedBug : uint8_t {
   kSendAfterLease,         // A node takes its lease to be longer than the leader does.
   kIgnoreRetransmissions,  // A paused node retransmits for longer than the leader waits.
   kRetryAsNewRequest,      // Gives each retry of a metadata call a fresh request ID.
+  kNeverAbortAttempts,
   kNeverPurgeCopies,
+  kExceedGrantedRate,
+  kLeadAfterDeposition,     // A leader takes a refused renewal for an accepted one.
   kTakeOverUnexpiredLease,  // A standby waits only a fraction of the leadership duration.
 };
 

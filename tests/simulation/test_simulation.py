@@ -23,19 +23,26 @@ EXPECTED_EVENTS = [
     "read",
     "stripe_committed",
     "deleted_block_committed",
+    "attempt_aborted",
+    "commit_unanswered",
+    "session_abandoned",
+    "abandoned_capacity_released",
+    "early_takeover",
+    "request_duplicated",
     "replica_copied",
     "piece_rebuilt",
     "spare_adopted",
     "CancelTasksRequest",
     "ShortenCopyRequest",
+    "RetireStripeRequest",
     "bit_flip",
     "fault_rollback",
 ]
 
 
 def run_schedule(seed: int, *options: str) -> dict[str, Any]:
-    command = ["setarch", "--addr-no-randomize", str(BINARY_DIRECTORY / "fault_simulation")]
-    result = subprocess.run([*command, str(seed), *options], capture_output=True, text=True)
+    command = [str(BINARY_DIRECTORY / "fault_simulation"), str(seed), *options]
+    result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, f"seed={seed}: {result.stderr}"
     outcome: dict[str, Any] = json.loads(result.stdout)
     return outcome
@@ -72,11 +79,14 @@ def test_a_seed_reproduces_its_schedule() -> None:
         ("delete-spares-before-commit", "copy in use"),
         ("acknowledge-before-sync", "not durable"),
         ("skip-fingerprint-check", "wrong bytes"),
-        ("send-after-lease", "cap exceeded|earlier epoch"),
-        ("ignore-retransmissions", "cap exceeded|earlier epoch"),
+        ("exceed-granted-rate", "cap exceeded"),
+        ("send-after-lease", "lease bound"),
+        ("ignore-retransmissions", "lease bound"),
         ("retry-as-new-request", "was undone"),
         ("never-purge-copies", "no convergence"),
-        ("take-over-unexpired-lease", "cap exceeded|earlier epoch"),
+        ("never-abort-attempts", "no convergence"),
+        ("take-over-unexpired-lease", "earlier epoch still has a leader"),
+        ("lead-after-deposition", "outlasts its leadership"),
     ],
 )
 def test_planted_bug_is_caught(bug: str, expected_violation: str) -> None:

@@ -16,6 +16,7 @@ namespace stripeline::simulation {
 class Archiver;
 class Gateway;
 class Invariants;
+class LeaseInvariants;
 class MetaServer;
 class Node;
 class Operator;
@@ -24,6 +25,8 @@ class Operator;
 struct World {
   World(uint64_t seed, PlantedBug planted_bug);
   ~World();
+  // A program has one world.
+  static World& GetInstance();
 
   // Records that something worth covering has happened.
   void Count(const std::string& event) { ++outcome.event_counts[event]; }
@@ -45,6 +48,7 @@ struct World {
   double bit_flip_probability = 0;
 
   std::unique_ptr<Invariants> invariants;
+  std::unique_ptr<LeaseInvariants> lease_invariants;
   std::unique_ptr<MetaServer> meta;
   std::vector<std::unique_ptr<Node>> nodes;  // By NodeId.
   std::vector<std::unique_ptr<Archiver>> archivers;
