@@ -1,5 +1,7 @@
 #include "scheduling/batch_engine.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -9,6 +11,12 @@
 
 namespace stripeline {
 namespace {
+
+// Regrouping blocks the caller for up to a second, so a link must lag behind the others by both.
+constexpr double kMinRegroupingLagSeconds = 2;
+constexpr double kMinRegroupingLagFraction = 0.05;
+// The part of a link that grouping may use even if the attempts in flight need all of its time.
+constexpr double kMinGroupingRateFraction = 0.1;
 
 template <typename Ledger>
 Ledger& SetCustomerLoads(std::span<const double> rates, const Topology& topology, Ledger& ledger) {
@@ -66,6 +74,11 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
   for (const NodeId node : options.returning_nodes) nodes_.ExpectReturn(node);
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
   queue_.SkipRemainder();
+  if (options_.batch.striping.policy == StripePolicy::kLocality &&
+      UsesPrices(options_.batch.strategy)) {
+    regrouping_stripe_count_ =
+        std::min(kRegroupBlockCount / kStripeBlockCount, queue_.open_count() / 2);
+  }
 }
 
 Decisions BatchEngine::Poll(TimePoint now) {
@@ -194,6 +207,7 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   queue_.RequeueDueRetries(now);
   transfers_.BeginRound(now);
   if (!is_paused_) {
+    RegroupIfUnbalanced();
     if (queue_.NeedsRegrouping(queue_.open_count() - attempts_.size())) {
       queue_.RegroupBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
     }
@@ -210,6 +224,32 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   transfers_.EndRound();
   progress_.max_stripes_in_flight =
       std::max<uint64_t>(progress_.max_stripes_in_flight, attempts_.size());
+}
+
+// Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again
+// moves them to their other racks for free.
+void BatchEngine::RegroupIfUnbalanced() {
+  const size_t waiting_count = queue_.open_count() - attempts_.size();
+  const double reference_s = pricer_.reference_backlog_s();
+  const double lag_s = pricer_.longest_backlog_s() - reference_s;
+  if (waiting_count > regrouping_stripe_count_ || waiting_count <= attempts_.size() ||
+      lag_s < std::max(kMinRegroupingLagSeconds, kMinRegroupingLagFraction * reference_s)) {
+    return;
+  }
+  regrouping_stripe_count_ = waiting_count / 2;
+  std::vector<double> rates = GetPayloadRates(topology_, ledger());
+  for (const LinkId link : topology_.links()) {
+    const double running_s = transfers_.remaining_bytes()[link] / ledger().GetBudget(link);
+    rates[link] *= std::max(kMinGroupingRateFraction, 1 - (running_s / reference_s));
+  }
+  absl::flat_hash_set<StripeIndex> running_stripes;
+  for (const auto& [id, attempt] : attempts_) running_stripes.insert(attempt.stripe);
+  std::vector<StripeIndex> stripes = queue_.ListOpenStripes();
+  std::erase_if(stripes, [&](StripeIndex stripe) { return running_stripes.contains(stripe); });
+  const auto batch = queue_.FindFasterGrouping(stripes, nodes_.GetExpectedTopology(), rates);
+  if (!batch) return;
+  for (const StripeIndex stripe : stripes) pool_.DropStripe(stripe);
+  queue_.ReplaceStripes(stripes, *batch);
 }
 
 std::optional<AttemptId> BatchEngine::StartAttempt(Candidate& candidate, TimePoint now) {

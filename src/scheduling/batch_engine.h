@@ -122,6 +122,7 @@ class BatchEngine {
 
   BatchContext GetContext();
   void RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids);
+  void RegroupIfUnbalanced();
   std::optional<AttemptId> StartAttempt(Candidate& candidate, TimePoint now);
   Admission MakeAdmission(AttemptId id) const;
   std::optional<Attempt> FinishAttempt(AttemptId id);
@@ -137,6 +138,7 @@ class BatchEngine {
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.
+  size_t regrouping_stripe_count_ = 0;   // RegroupIfUnbalanced() waits until so few are left.
   bool is_paused_ = false;
   bool is_pool_filling_ = true;
   TimePoint next_poll_time_;

@@ -348,6 +348,23 @@ TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {
   for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
 }
 
+TEST(BatchEngineTest, GroupsWaitingStripesAgainWhenARackLags) {
+  EngineOptions options;
+  options.batch.striping.max_core_racks = 1;
+  EngineDriver driver(6000, options);
+  ASSERT_TRUE(driver.topology.SetRackShare(0, 0.03).ok());
+  driver.engine->UpdateTopology(driver.topology);
+  driver.RunFor(1h);
+  EXPECT_EQ(std::set(driver.archived_blocks.begin(), driver.archived_blocks.end()).size(), 6000);
+  EXPECT_EQ(driver.archived_blocks.size(), 6000);
+  const auto count_stripes = [&](RackId rack) {
+    return std::ranges::count(driver.admissions, rack, [](const Admission& admission) {
+      return admission.stripe.source_rack;
+    });
+  };
+  EXPECT_LT(2 * count_stripes(0), count_stripes(1));
+}
+
 TEST(BatchEngineTest, GroupsTheBlocksOfNodesThatAreExpectedBack) {
   EngineDriver driver(200);
   const std::vector<Block> blocks(driver.engine->blocks().begin(), driver.engine->blocks().end());

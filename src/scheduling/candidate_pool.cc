@@ -20,6 +20,9 @@ constexpr double kWeightTolerance = 0.02;
 constexpr size_t kScanCount = 16;
 // The whole pool is planned again this often in the batch's remaining time.
 constexpr double kRebalancingPassCount = 13;
+// A candidate that needs a link for over this part of the batch's remaining time goes ahead of
+// shorter ones, so that it does not run alone at the end.
+constexpr double kLongCandidateFraction = 1.0 / 30;
 
 }  // namespace
 
@@ -75,7 +78,7 @@ void CandidatePool::Rebalance(TimePoint now) {
         [this](LinkId drawn) { return context_.pricer->GetBacklogSeconds(drawn); });
     WaitList& list = wait_lists_[link];
     if (list.empty()) continue;
-    std::unique_ptr<Candidate> waiting = Extract(list, 0);
+    std::unique_ptr<Candidate> waiting = Extract(list, random_.DrawIndex(list.size()));
     auto candidate = PlanCandidate(waiting->stripe);
     waiting->cost = context_.pricer->GetCost(waiting->transfer.demand);
     const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
@@ -180,15 +183,21 @@ void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
   context_.pricer->AddBacklog(candidate->transfer.demand, sample.weight);
   LinkId dominant_link = GetUplinkOut(0);  // A plan without flows waits anywhere.
   double highest_weight = 0;
+  double duration_s = 0;
   for (const LinkDemand& entry : candidate->transfer.demand) {
-    const double weight = entry.wire_bytes / context_.transfers->ledger().GetBudget(entry.link) *
-                          context_.pricer->GetBacklogSeconds(entry.link);
+    const double link_s = entry.wire_bytes / context_.transfers->ledger().GetBudget(entry.link);
+    duration_s = std::max(duration_s, link_s);
+    const double weight = link_s * context_.pricer->GetBacklogSeconds(entry.link);
     if (weight <= highest_weight) continue;
     highest_weight = weight;
     dominant_link = entry.link;
   }
   dominant_links_[candidate->stripe] = dominant_link;
-  wait_lists_[dominant_link].push_back(std::move(candidate));
+  candidate->min_duration_s = duration_s;
+  WaitList& list = wait_lists_[dominant_link];
+  const auto is_shorter = [&](const auto& other) { return other->min_duration_s < duration_s; };
+  const bool is_long = duration_s > kLongCandidateFraction * context_.pricer->reference_backlog_s();
+  list.insert(is_long ? std::ranges::find_if(list, is_shorter) : list.end(), std::move(candidate));
 }
 
 std::unique_ptr<Candidate> CandidatePool::Extract(WaitList& list, size_t index) {

@@ -1,6 +1,7 @@
 #include "scheduling/stripe_queue.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "placement/random.h"
@@ -16,9 +17,9 @@ constexpr int kMaxFailureCount = 12;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 10s;
 
-// Regrouping runs inside Poll(), so one call handles a bounded number of blocks.
-constexpr size_t kRegroupBlockCount = 50'000;
 constexpr size_t kRegroupBlocksPerWaitingStripe = 5;
+// A smaller difference of two solved times is within the solver's error.
+constexpr double kMaxRegroupedTimeRatio = 0.98;
 
 }  // namespace
 
@@ -32,8 +33,7 @@ StripeQueue::StripeQueue(const Topology& topology, std::vector<Block> blocks, co
       queues_(topology.rack_count()) {
   options_.striping.listed_stripes = {};
   groups_.reserve(batch.stripes.size());
-  for (const StripeGroup& group : batch.stripes) AddStripe(group);
-  for (const SkippedBlock& skipped : batch.skipped) AddSkippedBlock(skipped);
+  AddBatch(batch);
   for (BlockIndex index = 0; index < blocks_.size(); ++index) {
     selected_bytes_ += blocks_[index].length;
     if (options_.striping.policy == StripePolicy::kList && block_stripes_[index] == kNoStripe) {
@@ -127,24 +127,50 @@ void StripeQueue::RegroupBlocks(const Topology& topology, std::span<const double
                                   ungrouped_.end());
   ungrouped_.resize(kept_count);
   has_new_ungrouped_ = kept_count > 0;
-  std::ranges::sort(indexes);
-  std::vector<Block> subset;
-  subset.reserve(indexes.size());
-  for (const BlockIndex index : indexes) subset.push_back(blocks_[index]);
-
-  options_.striping.seed = MixBits(options_.striping.seed);
-  const absl::StatusOr<Batch> batch = PrepareBatch(topology, link_rates, subset, options_);
+  const absl::StatusOr<Batch> batch = GroupBlocks(indexes, topology, link_rates);
   if (!batch.ok()) {
     for (const BlockIndex index : indexes) SkipBlock(index, "failed", batch.status().ToString());
     return;
   }
-  for (StripeGroup group : batch->stripes) {
-    for (BlockIndex& index : group.blocks) index = indexes[index];
-    AddStripe(group);
+  AddBatch(*batch);
+}
+
+std::optional<Batch> StripeQueue::FindFasterGrouping(std::span<const StripeIndex> stripes,
+                                                     const Topology& topology,
+                                                     std::span<const double> link_rates) {
+  std::vector<BlockIndex> indexes = ungrouped_;
+  std::vector<StripeGroup> groups;
+  for (const StripeIndex stripe : stripes) {
+    const auto& members = groups.emplace_back(groups_[stripe]).blocks;
+    std::ranges::copy_if(members, std::back_inserter(indexes),
+                         [this](BlockIndex index) { return block_outcomes_[index] == kPending; });
   }
-  for (const SkippedBlock& skipped : batch->skipped) {
-    AddSkippedBlock({.block = indexes[skipped.block], .reason = skipped.reason});
+  absl::StatusOr<Batch> batch = GroupBlocks(indexes, topology, link_rates);
+  if (!batch.ok() || batch->stripes.size() < stripes.size()) return std::nullopt;
+  const double current_s = SolveBatch(topology, link_rates, blocks_, groups, options_).makespan_s *
+                           static_cast<double>(batch->stripes.size()) /
+                           static_cast<double>(stripes.size());
+  if (batch->solution.makespan_s >= kMaxRegroupedTimeRatio * current_s) return std::nullopt;
+  return *std::move(batch);
+}
+
+void StripeQueue::ReplaceStripes(std::span<const StripeIndex> stripes, const Batch& batch) {
+  for (const StripeIndex stripe : stripes) {
+    if (stripes_[stripe].state != StripeState::kFinished) DissolveStripe(stripe);
   }
+  ungrouped_.clear();
+  has_new_ungrouped_ = false;
+  for (std::deque<StripeIndex>& queue : queues_) queue.clear();
+  queued_count_ = 0;
+  AddBatch(batch);
+}
+
+std::vector<StripeIndex> StripeQueue::ListOpenStripes() const {
+  std::vector<StripeIndex> stripes;
+  for (StripeIndex stripe = 0; stripe < stripes_.size(); ++stripe) {
+    if (stripes_[stripe].state != StripeState::kFinished) stripes.push_back(stripe);
+  }
+  return stripes;
 }
 
 void StripeQueue::SkipRemainder() {
@@ -168,6 +194,27 @@ std::optional<std::string> StripeQueue::GetSkipReason(BlockIndex index) const {
   const uint8_t outcome = block_outcomes_.at(index);
   if (outcome == kPending || outcome == kArchived) return std::nullopt;
   return skipped_[outcome - 1].reason;
+}
+
+absl::StatusOr<Batch> StripeQueue::GroupBlocks(std::vector<BlockIndex> indexes,
+                                               const Topology& topology,
+                                               std::span<const double> link_rates) {
+  std::ranges::sort(indexes);
+  std::vector<Block> subset;
+  subset.reserve(indexes.size());
+  for (const BlockIndex index : indexes) subset.push_back(blocks_[index]);
+  options_.striping.seed = MixBits(options_.striping.seed);
+  ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, link_rates, subset, options_));
+  for (StripeGroup& group : batch.stripes) {
+    for (BlockIndex& index : group.blocks) index = indexes[index];
+  }
+  for (SkippedBlock& skipped : batch.skipped) skipped.block = indexes[skipped.block];
+  return batch;
+}
+
+void StripeQueue::AddBatch(const Batch& batch) {
+  for (const StripeGroup& group : batch.stripes) AddStripe(group);
+  for (const SkippedBlock& skipped : batch.skipped) AddSkippedBlock(skipped);
 }
 
 void StripeQueue::AddStripe(const StripeGroup& group) {

@@ -18,6 +18,8 @@ namespace stripeline {
 
 using StripeIndex = uint32_t;
 inline constexpr StripeIndex kNoStripe = std::numeric_limits<StripeIndex>::max();
+// Regrouping runs inside BatchEngine::Poll(), so one call handles a bounded number of blocks.
+inline constexpr size_t kRegroupBlockCount = 50'000;
 
 // Tracks every block of a batch until it is archived or skipped. A block is in one stripe, or is
 // ungrouped because its stripe was dissolved. A stripe is queued under its source rack, waits for a
@@ -44,6 +46,13 @@ class StripeQueue {
   // Waiting gives better stripes, but one that needs a slow link must not come last.
   bool NeedsRegrouping(size_t waiting_stripe_count) const;
   void RegroupBlocks(const Topology& topology, std::span<const double> link_rates);
+  // Returns new stripes for the ungrouped blocks and those of `stripes`, if they would end sooner.
+  std::optional<Batch> FindFasterGrouping(std::span<const StripeIndex> stripes,
+                                          const Topology& topology,
+                                          std::span<const double> link_rates);
+  // `batch` is the result of FindFasterGrouping() for `stripes`, which are all the waiting ones.
+  void ReplaceStripes(std::span<const StripeIndex> stripes, const Batch& batch);
+  std::vector<StripeIndex> ListOpenStripes() const;
   // Skips the ungrouped blocks if no stripe is left that could add to them.
   void SkipRemainder();
 
@@ -72,6 +81,10 @@ class StripeQueue {
     bool has_removed_block = false;
   };
 
+  // Returns PrepareBatch() of some blocks, with indexes into `blocks_`.
+  absl::StatusOr<Batch> GroupBlocks(std::vector<BlockIndex> indexes, const Topology& topology,
+                                    std::span<const double> link_rates);
+  void AddBatch(const Batch& batch);
   void AddStripe(const StripeGroup& group);
   void AddSkippedBlock(const SkippedBlock& skipped);
   void FinishStripe(StripeIndex stripe);
