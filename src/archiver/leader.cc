@@ -30,6 +30,10 @@ ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
                           .disk_share = config.disk_share};
   for (const RackConfig& rack : config.racks) {
     shares.rack_shares[rack.name] = rack.link_share.value_or(config.link_share);
+    shares.max_uplink_rates[rack.name] = rack.uplink_bytes_per_s;
+  }
+  for (const ProcessConfig& node : config.nodes) {
+    shares.max_node_link_rates[node.name] = node.link_bytes_per_s;
   }
   spdlog::info("Shares: link_share={} repair_share={}", shares.link_share, shares.repair_share);
   return shares;

@@ -59,6 +59,18 @@ TEST_F(NodeDirectoryTest, ConfiguredSharesReplaceTheDeclaredOnes) {
   EXPECT_EQ(directory_.topology().link_share(GetUplinkOut(2)), 0.25);
 }
 
+TEST_F(NodeDirectoryTest, ConfiguredRatesLimitTheDeclaredOnes) {
+  directory_ = NodeDirectory(
+      std::make_shared<NodeLeases>(1),
+      {.max_uplink_rates = {{"r0", 1e7}, {"r1", 1e9}}, .max_node_link_rates = {{"r1n0", 2e7}}});
+  PublishView();
+  const Topology& topology = directory_.topology();
+  EXPECT_EQ(topology.link_cap(GetUplinkIn(0)), 0.25 * 1e7);
+  EXPECT_EQ(topology.link_cap(GetUplinkOut(1)), 0.25 * 1e8);
+  EXPECT_EQ(topology.link_cap(GetNodeOutLink(0)), 0.25 * 1e8);
+  EXPECT_EQ(topology.link_cap(GetNodeOutLink(1)), 0.25 * 2e7);
+}
+
 TEST_F(NodeDirectoryTest, APendingShareAppliesAtOnceOnlyIfItIsLower) {
   const auto add_pending_share = [&](const char* rack, double share) {
     proto::SetShareRequest request;

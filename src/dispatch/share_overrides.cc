@@ -49,6 +49,12 @@ void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology) {
                              : std::min(shares.link_share, spec.link_share);
     STRIPELINE_CHECK(topology.SetRackShare(rack, share).ok());
   }
+  for (const auto& [name, rate] : shares.max_uplink_rates) {
+    if (const auto rack = topology.FindRack(name)) topology.LimitUplinkRate(*rack, rate);
+  }
+  for (const auto& [name, rate] : shares.max_node_link_rates) {
+    if (const auto node = topology.FindNode(name)) topology.LimitNodeLinkRate(*node, rate);
+  }
 }
 
 absl::StatusOr<ShareOverrides> UpdateShareOverrides(ShareOverrides overrides,

@@ -15,10 +15,14 @@ struct ConfiguredShares {
   double repair_share = 1;
   double disk_share = kDefaultDiskShare;
   std::map<std::string, double> rack_shares;  // Of every rack in the file.
+  // By rack or node name. A node registers the rates of its own file, which may be outdated.
+  std::map<std::string, double> max_uplink_rates;
+  std::map<std::string, double> max_node_link_rates;
 };
 
 // Replaces the shares that nodes declared in `topology`. A rack that was added after the file was
-// read keeps its declared share, if that is lower than `shares.link_share`.
+// read keeps its declared share, if that is lower than `shares.link_share`. Lowers the
+// declared link rates to the configured ones.
 void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology);
 
 // Archival shares that an operator has set, by scope: "cluster", "rack:r3" or "link:r3.uplink.out".

@@ -114,10 +114,24 @@ void Topology::ApplyShare(LinkId link, double share) {
   total_caps_[static_cast<size_t>(GetLinkKind(link))] += get_finite(cap) - get_finite(old_cap);
 }
 
+void Topology::SetLinkRate(LinkId link, double rate) {
+  link_rates_[link] = rate;
+  ApplyShare(link, link_shares_[link]);
+}
+
 void Topology::SetNodeDisks(NodeId node, const NodeDisks& disks) {
   nodes_[node].disks = disks;
-  link_rates_[GetDiskLink(node)] = disks.rate;
-  ApplyShare(GetDiskLink(node), link_shares_[GetDiskLink(node)]);
+  SetLinkRate(GetDiskLink(node), disks.rate);
+}
+
+void Topology::LimitUplinkRate(RackId rack, double max_rate) {
+  const double rate = racks_[rack].uplink_rate = std::min(racks_[rack].uplink_rate, max_rate);
+  for (const LinkId link : {GetUplinkOut(rack), GetUplinkIn(rack)}) SetLinkRate(link, rate);
+}
+
+void Topology::LimitNodeLinkRate(NodeId node, double max_rate) {
+  const double rate = nodes_[node].link_rate = std::min(nodes_[node].link_rate, max_rate);
+  for (const LinkId link : {GetNodeOutLink(node), GetNodeInLink(node)}) SetLinkRate(link, rate);
 }
 
 absl::Status Topology::SetDiskShare(double share) {

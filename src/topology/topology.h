@@ -112,6 +112,10 @@ class Topology {
   // `disks.rate` must be above zero.
   void SetNodeDisks(NodeId node, const NodeDisks& disks);
 
+  // Lower a declared rate to `max_rate`, which must be above zero.
+  void LimitUplinkRate(RackId rack, double max_rate);
+  void LimitNodeLinkRate(NodeId node, double max_rate);
+
   // Set the archival share of one link, of a rack's uplink and node links, of every network link,
   // or of every disk's time. Return InvalidArgument for a share outside (0, 1].
   absl::Status SetLinkShare(LinkId link, double share);
@@ -192,6 +196,7 @@ class Topology {
 
  private:
   void AddLink(LinkId link, double rate, double share);
+  void SetLinkRate(LinkId link, double rate);
   void ApplyShare(LinkId link, double share);
 
   std::vector<RackSpec> racks_;

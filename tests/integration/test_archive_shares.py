@@ -33,6 +33,14 @@ def test_a_standby_takes_over_with_the_edited_shares(create_cluster) -> None:
     assert "repair_share=0.04" in cluster.read_log(leader)
 
 
+def test_a_lower_uplink_rate_applies_without_a_restart_of_the_nodes(create_cluster) -> None:
+    cluster = create_cluster()
+    old_leader = get_job_status(cluster)["leader"]
+    cluster.initialize(uplink="1Gbit/s")
+    cluster.stop(old_leader)
+    assert get_uplink_shares(cluster, get_job_status(cluster)["leader"]) == {0.03}
+
+
 def test_a_lower_share_applies_while_the_metadata_and_the_standby_hang(create_cluster) -> None:
     cluster = create_cluster()
     leader = get_job_status(cluster)["leader"]
