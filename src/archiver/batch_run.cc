@@ -21,7 +21,8 @@ constexpr Duration kMaxPollInterval = 50ms;
 constexpr Duration kPollDelayPerAttempt = 15us;
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kBlocksPerLookup = 200;
-constexpr BlockIndex kBlocksPerLogStep = 100'000;
+// A pass over all blocks yields the event loop after this many.
+constexpr BlockIndex kBlocksPerStep = 100'000;
 
 // A disk with one bad copy often has more, but a copy of a deleted block is rightly absent.
 NodeId FindFailedNode(const PlanFailure& failure, const proto::LookupBlocksResponse& records) {
@@ -75,6 +76,7 @@ Task<void> BatchRun::Run() {
     if (Clock::now() >= next_limit_update_) co_await UpdateAdmissionLimit();
     has_events_.Reset();
     SynchronizeEngine();
+    UpdateHolders();
     const TimePoint now = Clock::now();
     engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
                        now < services_.directory.links_idle_at());
@@ -116,7 +118,7 @@ Task<void> BatchRun::LogSkippedBlocks() const {
       spdlog::info("Block stays replicated: job_id={} block_id={} reason={}", job_id_.ToHex(),
                    segment_.table.GetBlockId(index).ToHex(), *reason);
     }
-    if ((index + 1) % kBlocksPerLogStep == 0) co_await Sleep(1ms);
+    if ((index + 1) % kBlocksPerStep == 0) co_await Sleep(1ms);
   }
 }
 
@@ -150,7 +152,7 @@ void BatchRun::SynchronizeEngine() {
     have_disks_changed |=
         std::exchange(avoided_disks_[node], GetAvoidedDisks(state)) != GetAvoidedDisks(state);
   }
-  if (have_disks_changed) UpdateHolders();
+  if (have_disks_changed) stale_block_count_ = segment_.table.block_count();
   for (const LinkId link : topology.links()) {
     engine_->SetCustomerLoad(link,
                              directory.customer_rates()[link] + directory.repair_rates()[link]);
@@ -158,7 +160,10 @@ void BatchRun::SynchronizeEngine() {
 }
 
 void BatchRun::UpdateHolders() {
-  for (BlockIndex index = 0; index < segment_.table.block_count(); ++index) {
+  for (BlockIndex count = 0; count < kBlocksPerStep && stale_block_count_ > 0; ++count) {
+    --stale_block_count_;
+    const BlockIndex index = next_stale_block_;
+    if (++next_stale_block_ == segment_.table.block_count()) next_stale_block_ = 0;
     Block block = engine_->blocks()[index];
     const ReplicaNodes holders = segment_.table.GetUsableHolders(index, engine_->topology());
     if (std::exchange(block.holders, holders) != holders) engine_->UpdateBlock(index, block);

@@ -58,6 +58,7 @@ class BatchRun {
 
   Task<void> UpdateAdmissionLimit();
   void SynchronizeEngine();
+  // Applies `avoided_disks_` to a bounded number of blocks.
   void UpdateHolders();
   void StartAttempt(Admission admission);
   Task<void> RunAttempt(Attempt attempt);
@@ -83,8 +84,11 @@ class BatchRun {
   std::optional<Plan> latest_plan_;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;
-  // The unavailable and the slow disks by NodeId, as applied to the engine's blocks.
+  // The unavailable and the slow disks by NodeId.
   std::vector<std::pair<DiskMask, DiskMask>> avoided_disks_;
+  // The cyclic range of blocks whose holders predate the last change of `avoided_disks_`.
+  BlockIndex next_stale_block_ = 0;
+  size_t stale_block_count_ = 0;
   AdmissionLimit admission_limit_;
   TimePoint next_limit_update_;
   bool is_paused_ = false;

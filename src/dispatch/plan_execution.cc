@@ -1,5 +1,7 @@
 #include "dispatch/plan_execution.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -28,6 +30,16 @@ size_t EstimateResponseBytes(const proto::NodeTask& task) {
   return kReportBytes * (task.outputs_size() + task.verified_source_indexes_size());
 }
 
+// Returns a task that only verifies the sources that `task` verifies.
+proto::NodeTask MakeVerificationTask(const proto::NodeTask& task) {
+  proto::NodeTask verification;
+  for (const uint32_t index : task.verified_source_indexes()) {
+    verification.add_verified_source_indexes(verification.sources_size());
+    *verification.add_sources() = task.sources(static_cast<int>(index));
+  }
+  return verification;
+}
+
 }  // namespace
 
 PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::NodeTask> tasks,
@@ -49,6 +61,19 @@ PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::No
 }
 
 Task<PlanResult> PlanExecution::Run() {
+  co_await RunTasks();
+  if (!result_.failure) co_await RepeatOutdatedVerifications();
+  if (result_.failure) {
+    const NodeId node = result_.failure->node;
+    if (node < channel_.directory().topology().node_count()) {
+      result_.failure->status = AddContext(
+          result_.failure->status, "node " + channel_.directory().topology().node(node).name);
+    }
+  }
+  co_return result_;
+}
+
+Task<void> PlanExecution::RunTasks() {
   for (TaskState& state : tasks_) {
     if (const auto session = channel_.directory().FindSession(state.node, Clock::now())) {
       state.session = *session;
@@ -68,14 +93,27 @@ Task<PlanResult> PlanExecution::Run() {
     if (slowest != tasks_.end()) RecordFailure(MakeTimeoutFailure(slowest->node));
     co_await all_tasks_ended_.Wait();
   }
-  if (result_.failure) {
-    const NodeId node = result_.failure->node;
-    if (node < channel_.directory().topology().node_count()) {
-      result_.failure->status = AddContext(
-          result_.failure->status, "node " + channel_.directory().topology().node(node).name);
-    }
+}
+
+Task<void> PlanExecution::RepeatOutdatedVerifications() {
+  std::map<NodeId, proto::NodeTask> tasks;
+  for (const TaskState& state : tasks_) {
+    const proto::NodeTask& task = state.request.task();
+    if (task.verified_source_indexes().empty() || !task.outputs().empty()) continue;
+    const auto session = channel_.directory().FindSession(state.node, Clock::now());
+    if (!session || session->incarnation == state.response.incarnation()) continue;
+    tasks[state.node] = MakeVerificationTask(task);
   }
-  co_return result_;
+  if (tasks.empty()) co_return;
+  spdlog::info("Verifying replicas again after a restart: node_count={}", tasks.size());
+  std::erase_if(result_.copies, [&](const auto& copy) { return tasks.contains(copy.node_id()); });
+  const auto repetition = std::make_shared<PlanExecution>(channel_, std::move(tasks),
+                                                          std::vector<GrantedFlow>(), nullptr);
+  co_await repetition->RunTasks();
+  const PlanResult& repeated = repetition->result_;
+  result_.copies.insert(result_.copies.end(), repeated.copies.begin(), repeated.copies.end());
+  result_.bad_copies = repeated.bad_copies;
+  if (repeated.failure) result_.AddFailure(*repeated.failure);
 }
 
 void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> confirm_decrease) {

@@ -52,6 +52,10 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
     bool has_released_flows = false;
   };
 
+  Task<void> RunTasks();
+  // A commit refuses the reports of a node's earlier incarnation. Replaces those of kept replicas.
+  Task<void> RepeatOutdatedVerifications();
+
   // The steps of a task, in order. Each runs as the callback of the one before.
   void StartTask(TaskState& state);
   void SendTask(TaskState& state);

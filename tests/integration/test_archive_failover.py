@@ -21,6 +21,7 @@ from support.archival import (
     wait_for_stripes_in_flight,
 )
 from support.cluster import DEFAULT_TIMEOUT_S, Cluster, wait_until
+from support.compaction import get_metric
 from support.objects import verify_objects
 from support.storage import list_stripes
 
@@ -54,6 +55,27 @@ def test_killed_parity_target_deletes_no_replica_and_leaves_no_file(create_clust
     cluster.run("archive", "set-share", "30%")
     cluster.run("archive", "resume")
     assert wait_for_job(cluster)["archived_blocks"] == 10
+    verify_archived_cluster(cluster, objects)
+
+
+def test_restart_of_a_node_that_has_verified_its_replica_costs_no_attempt(create_cluster) -> None:
+    cluster = create_cluster(**create_slow_topology(50e3))
+    objects = upload_blocks(cluster, [8 * BLOCK_SIZE] * 10)
+    start_job(cluster, "--strategy", "ear")
+
+    def list_finished_nodes() -> list[str]:
+        names = [node["name"] for node in cluster.list_processes("node")]
+        series = 'node_tasks_total{result="succeeded"}'
+        return [name for name in names if get_metric(cluster, name, series) > 0]
+
+    node = wait_until(list_finished_nodes, "a verified replica")[0]
+    cluster.stop(node)
+    cluster.start()
+    cluster.run("archive", "set-share", get_share(1e6))
+
+    status = wait_for_job(cluster)
+    assert (status["archived_blocks"], status["failed_attempts"]) == (10, 0)
+    assert "Verifying replicas again" in cluster.read_log(status["leader"])
     verify_archived_cluster(cluster, objects)
 
 
