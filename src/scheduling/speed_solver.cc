@@ -6,6 +6,8 @@ namespace stripeline {
 namespace {
 
 constexpr int kSweepCount = 12;
+// Most links stay below their capacity and keep a price of zero, so few sweeps visit those.
+constexpr int kFullSweepInterval = 4;
 
 }  // namespace
 
@@ -14,7 +16,9 @@ std::vector<double> SpeedSolver::Solve(const LinkLedger& ledger,
   CollectLinks(ledger, requests);
   CollectTerms(requests);
   for (int sweep = 0; sweep < kSweepCount; ++sweep) {
-    for (const LinkId link : scarce_links_) AdjustPrice(links_[link]);
+    for (const LinkId id : scarce_links_) {
+      if (links_[id].price > 0 || sweep % kFullSweepInterval == 0) AdjustPrice(links_[id]);
+    }
   }
   std::vector<double> speeds;
   speeds.reserve(requests_.size());

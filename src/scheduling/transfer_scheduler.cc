@@ -24,21 +24,25 @@ constexpr double kMaxAllowanceFraction = 0.04;
 // A shorter transfer would lose too large a part of its grant to its start and end.
 constexpr Duration kMinTargetDuration = 1300ms;
 constexpr double kMaxOversubscription = 0.15;
-constexpr double kMinUnreservedFraction = 0.1;
+constexpr double kMinUnreservedFraction = 0.04;
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
 constexpr double kMaxSpeedFactor = 8;
 // A flow takes at most this part of the unreserved rate of its path beyond what it needs.
 constexpr double kSurplusFraction = 0.1;
 
+// A round takes time in proportion to the transfers, so few of them get up to twice as many rounds.
 constexpr double kRoundsPerTransfer = 30;
+constexpr double kManyTransferCount = 128;
 constexpr Duration kMinRoundInterval = 25ms;
 constexpr Duration kMaxRoundInterval = 1s;
 // From the admission of a transfer until its nodes are ready to send.
 constexpr Duration kDispatchTime = 30ms;
 // A transfer that is late by this part of its time is no longer expected to end.
 constexpr double kOverdueFraction = 0.25;
-// A change costs messages, so it must move the transfer's end by this much for each flow.
-constexpr Duration kMinSavedTimePerFlow = 10ms;
+// A change costs messages, so it must move the transfer's end by this much for each flow that has
+// no surplus.
+constexpr Duration kMinSavedTimePerFlow = 20ms;
+constexpr double kMinSurplusFraction = 0.05;
 constexpr double kMaxIgnoredChange = 0.3;
 // A held transfer starts once this part of its solved speed is free.
 constexpr double kMinStartFraction = 0.4;
@@ -53,8 +57,7 @@ void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
 
 double TransferScheduler::Entry::GetMinSpeedChange() const {
   if (speed() == 0) return kMinStartFraction * solved_speed;
-  const double saved_s =
-      ToSeconds(kMinSavedTimePerFlow) * static_cast<double>(transfer.flows.size());
+  const double saved_s = ToSeconds(kMinSavedTimePerFlow) * std::max(limiting_flow_count, 1);
   return speed() * std::min(kMaxIgnoredChange, saved_s * speed() / std::abs(remaining_fraction));
 }
 
@@ -122,8 +125,10 @@ void TransferScheduler::BeginRound(TimePoint now) {
     speed_sum += std::max(entry->speed(), entry->target_speed);
   }
   const double mean_duration_s = speed_sum > 0 ? static_cast<double>(size()) / speed_sum : 0;
-  const double interval_s =
-      std::min(mean_duration_s / kRoundsPerTransfer, ToSeconds(kMaxRoundInterval));
+  const double round_count =
+      kRoundsPerTransfer *
+      std::clamp(kManyTransferCount / static_cast<double>(size() + 1), 1.0, 2.0);
+  const double interval_s = std::min(mean_duration_s / round_count, ToSeconds(kMaxRoundInterval));
   const Duration interval = std::max(kMinRoundInterval, FromSeconds(interval_s));
   next_round_time_ = now + std::max(interval, min_round_interval_);
 
@@ -224,8 +229,11 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
     const bool is_new = entry->announced_rates.empty();
     entry->announced_rates.resize(flows.size());
     RateChange change{.transfer = id, .is_decrease = std::exchange(entry->is_decreased, false)};
+    entry->limiting_flow_count = 0;
     for (uint32_t index = 0; index < flows.size(); ++index) {
       const double rate = flows[index].rate;
+      const double surplus = rate - (entry->speed() * flows[index].paced_bytes);
+      if (rate > 0 && surplus < kMinSurplusFraction * rate) ++entry->limiting_flow_count;
       if (std::exchange(entry->announced_rates[index], rate) == rate) continue;
       if (!flows[index].is_released) change.rates.push_back({.flow_index = index, .rate = rate});
     }

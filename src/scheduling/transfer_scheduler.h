@@ -94,6 +94,7 @@ class TransferScheduler {
     bool is_ending = false;
     bool has_stale_demand = false;
     std::vector<double> announced_rates;  // Empty until the first Poll().
+    int limiting_flow_count = 0;          // The flows whose announced rate has no surplus.
     bool is_changed = false;
     bool is_decreased = false;
     int unconfirmed_count = 0;
