@@ -176,6 +176,9 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     if (IsRetryable(response.status())) {
       call.last_error = AddContext(response.status(), members_[index].name);
       if (NeedsWriter(call.kind) && writer_ == index) writer_.reset();
+    } else if (absl::IsUnimplemented(response.status())) {
+      // A member of an earlier version. Another one may know the method, or it may be upgraded.
+      call.last_error = AddContext(response.status(), members_[index].name);
     } else if (!response.ok()) {
       call.result.emplace(response.status());
     } else if (response->redirect()) {

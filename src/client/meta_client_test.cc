@@ -89,6 +89,13 @@ TEST_F(MetaClientTest, QueriesAreSpreadAndBypassAPausedAndADeadMember) {
   for (int count = 0; count < 30; ++count) ASSERT_TRUE(RunQuery().ok());
 }
 
+TEST_F(MetaClientTest, QueriesBypassMembersOfAnEarlierVersion) {
+  members_[0].error = members_[1].error = absl::UnimplementedError("unknown metadata method");
+  for (int count = 0; count < 6; ++count) ASSERT_TRUE(RunQuery().ok());
+  // Callers repeat a request that has timed out.
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunTransaction(200ms)));
+}
+
 TEST_F(MetaClientTest, ARefusalIsFinalAndAnOutageEndsInATimeout) {
   members_[1].error = absl::AbortedError("the write was aborted");
   EXPECT_EQ(RunTransaction(), members_[1].error);
