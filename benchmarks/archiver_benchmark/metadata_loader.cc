@@ -196,7 +196,7 @@ class Loader {
 absl::StatusOr<std::filesystem::path> FindDatabasePath(const ProcessConfig& meta) {
   RETURN_IF_ERROR(LockDataDirectory(meta).status());
   const metalog::DataDirectory directory(meta.data_directory, meta.name);
-  ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/""));
+  ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/"", /*marker_path=*/""));
   return directory.GetDatabasePath(member);
 }
 

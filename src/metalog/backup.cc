@@ -105,7 +105,7 @@ absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
   const DataDirectory directory(process.data_directory, process.name);
   const fs::path marker_path = GetMarkerPath(config, process.name);
   ASSIGN_OR_RETURN(const std::string cluster_id, ReadMarker(marker_path));
-  ASSIGN_OR_RETURN(pb::MemberRecord record, directory.Recover(cluster_id));
+  ASSIGN_OR_RETURN(pb::MemberRecord record, directory.Recover(cluster_id, marker_path));
   ASSIGN_OR_RETURN(
       const pb::BackupRecord current,
       VerifyDatabase(directory.GetDatabasePath(record), Database::OpenMode::kCreateIfMissing));

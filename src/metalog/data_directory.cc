@@ -44,14 +44,15 @@ absl::Status ReadRecordFile(const fs::path& path, google::protobuf::Message& rec
       absl::StrFormat("%s is not a valid %s", path.string(), record.GetTypeName()));
 }
 
-absl::StatusOr<pb::MemberRecord> DataDirectory::Recover(const std::string& cluster_id) const {
+absl::StatusOr<pb::MemberRecord> DataDirectory::Recover(const std::string& cluster_id,
+                                                        const fs::path& marker_path) const {
   RETURN_IF_ERROR(CreateDirectories(root_));
   ASSIGN_OR_RETURN(std::vector<fs::path> databases, ListDirectory(root_));
   std::erase_if(databases, [](const fs::path& path) {
     return !path.filename().string().starts_with(kDatabasePrefix);
   });
   ASSIGN_OR_RETURN(pb::MemberRecord record, LoadOrCreateRecord(!databases.empty()));
-  RETURN_IF_ERROR(CheckClusterId(root_.string(), record.cluster_id(), cluster_id));
+  RETURN_IF_ERROR(CheckAgainstMarker(root_.string(), record.cluster_id(), cluster_id, marker_path));
   if (!record.member_name().empty() && record.member_name() != member_name_) {
     return absl::FailedPreconditionError(
         absl::StrFormat("%s belongs to another member: member_name=%s expected_member_name=%s",

@@ -23,8 +23,10 @@ class DataDirectory {
       : root_(std::move(root)), member_name_(std::move(member_name)) {}
 
   // Returns the record, creating it for an empty directory, and deletes temporary files. Changes
-  // nothing in a directory of another member, or of another cluster than `cluster_id`.
-  absl::StatusOr<pb::MemberRecord> Recover(const std::string& cluster_id) const;
+  // nothing in a directory of another member, or of another cluster than `cluster_id`, which
+  // is the one in the file at `marker_path`.
+  absl::StatusOr<pb::MemberRecord> Recover(const std::string& cluster_id,
+                                           const std::filesystem::path& marker_path) const;
 
   // Replaces MEMBER atomically and durably.
   absl::Status SaveRecord(const pb::MemberRecord& record) const;

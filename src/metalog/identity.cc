@@ -37,6 +37,18 @@ absl::Status CheckClusterId(std::string_view subject, const std::string& actual,
                       subject, actual, expected));
 }
 
+absl::Status CheckAgainstMarker(std::string_view subject, const std::string& actual,
+                                const std::string& marked_id,
+                                const std::filesystem::path& marker_path) {
+  absl::Status status = CheckClusterId(subject, actual, marked_id);
+  if (status.ok()) return status;
+  return absl::FailedPreconditionError(absl::StrCat(
+      status.message(), "; this member joined the expected cluster according to ",
+      marker_path.string(),
+      ". Use data of that cluster or an empty directory. If the voters formed that cluster by "
+      "mistake, on empty mount points, stop them all and delete that file for each"));
+}
+
 std::string FindMajorityClusterId(const std::vector<pb::MemberStatus>& voters) {
   for (const pb::MemberStatus& voter : voters) {
     const std::string& cluster_id = voter.cluster_id();

@@ -23,6 +23,11 @@ void EnsureClusterId(KeyValueTransaction& state);
 absl::Status CheckClusterId(std::string_view subject, const std::string& actual,
                             const std::string& expected);
 
+// As CheckClusterId, for the ID `marked_id` of the file at `marker_path`. The error has the remedy.
+absl::Status CheckAgainstMarker(std::string_view subject, const std::string& actual,
+                                const std::string& marked_id,
+                                const std::filesystem::path& marker_path);
+
 // Returns the ID that three of `voters` report, or an empty one.
 std::string FindMajorityClusterId(const std::vector<pb::MemberStatus>& voters);
 

@@ -41,13 +41,15 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
   std::unique_ptr<Replica> replica(
       new Replica(std::move(directory), std::move(marker_path), options, pool));
   ASSIGN_OR_RETURN(std::string cluster_id, ReadMarker(replica->marker_path_));
-  ASSIGN_OR_RETURN(replica->record_, replica->directory_.Recover(cluster_id));
+  ASSIGN_OR_RETURN(replica->record_,
+                   replica->directory_.Recover(cluster_id, replica->marker_path_));
   if (cluster_id.empty()) cluster_id = replica->record_.cluster_id();
   ASSIGN_OR_RETURN(replica->database_,
                    Database::Open(replica->directory_.GetDatabasePath(replica->record_), options,
                                   Database::OpenMode::kCreateIfMissing));
   const std::string stored_id = ReadClusterId(*replica->database_);
-  RETURN_IF_ERROR(CheckClusterId(replica->database_->directory().string(), stored_id, cluster_id));
+  RETURN_IF_ERROR(CheckAgainstMarker(replica->database_->directory().string(), stored_id,
+                                     cluster_id, replica->marker_path_));
   replica->cluster_id_ = cluster_id.empty() ? stored_id : cluster_id;
   RETURN_IF_ERROR(replica->WriteMarkerIfDataExists());
   replica->has_marker_ = std::filesystem::exists(replica->marker_path_);

@@ -90,3 +90,17 @@ def test_forced_recovery_does_not_choose_between_clusters(clusters: Clusters) ->
     wait_until(lambda: "belongs to another cluster" in force_recovery(), "the refusal")
     own.start(D, E, wait=False)
     expect_refusal(own, A, "belongs to another cluster")
+
+
+def test_voters_that_started_on_empty_mounts_name_the_remedy(clusters: Clusters) -> None:
+    own, other = clusters
+    own.kill()
+    # New machines that have formed another cluster before their disks were mounted.
+    for name in VOTERS:
+        shutil.copy(get_marker_path(other, name), get_marker_path(own, name))
+    own.start(*VOTERS, wait=False)
+    for name in VOTERS:
+        expect_refusal(own, name, f"according to {get_marker_path(own, name)}")
+        get_marker_path(own, name).unlink()
+    own.start(*VOTERS)
+    assert all(own.has_key(name, "own") for name in VOTERS)
