@@ -24,6 +24,9 @@ class RollbackCluster:
         self.s3 = self.cluster.create_s3_client()
         self.s3.create_bucket(Bucket=BUCKET)
         self.old_objects = upload_objects(self.s3, BUCKET, SIZES, prefix="old-")
+        # A later upload could use a write that the gateway has opened ahead of time. The snapshot
+        # would list its files as pending, so they would not be unknown.
+        wait_until(lambda: not get_space(self.cluster)["pending_copy_count"], "no open write")
         self.cluster.stop(*VOTERS)
         for name in VOTERS:
             self.disks.save_disk(name)
