@@ -44,3 +44,14 @@ which only removes behaviour from it. `require_all_voters` stays for voters that
 One source of unknown files is routine: the parities of an attempt that was aborted before its copies were bound, as after
 a failover. Holding those for days would waste space, so the abort records their IDs in the same table and they are
 deleted at once. The files that an old node disk brings back cannot be told from forgotten ones, and wait.
+
+The test of the quarantine failed in five of six runs: six files stayed after its end. They were not unknown. The gateway
+opens writes ahead of time, the snapshot listed two of them, and later uploads used them, so after the rollback their files
+waited for the write timeout. The test now takes its snapshot without open writes.
+
+## A disk that was replaced after the backup
+
+The restored record listed the old disk beside the new one, at one path. Verifying its copies failed, which made the whole
+node unchecked, so `fsck` adopted none of its files either. Any dead disk had that effect. `fsck` now checks a node's other
+disks, and `meta` retires a missing disk whose path holds an unknown disk of this cluster. If that inference is wrong,
+because mounts were swapped as well, nothing is deleted and `disk add` brings the disk back.

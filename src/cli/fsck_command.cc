@@ -94,6 +94,10 @@ Task<absl::StatusOr<std::optional<std::string>>> FindUnfreezeRefusal(
     co_return "start these nodes, or run `drain --no-wait` for each: " +
         absl::StrJoin(context.report.unchecked_node_names, " ");
   }
+  if (!context.report.unchecked_disk_names.empty()) {
+    co_return "mount these disks, or run `disk remove` for each: " +
+        absl::StrJoin(context.report.unchecked_disk_names, ", ");
+  }
   if (arguments.accept_data_loss) co_return std::nullopt;
   if (context.report.problem_counts.contains(kFailedRebuild)) {
     co_return "lost blocks have yet to be rebuilt; run fsck again, or add --accept-data-loss";

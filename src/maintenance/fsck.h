@@ -46,6 +46,8 @@ struct FsckReport {
   uint64_t stripe_count = 0;
   // The nodes that could not be checked, except those that are down and being drained.
   std::vector<std::string> unchecked_node_names;
+  // As "NODE PATH", the active disks that are out of service on the other nodes.
+  std::vector<std::string> unchecked_disk_names;
   std::set<std::string> undecodable_stripe_ids;
   std::map<std::string, uint64_t> problem_counts;  // By kind.
   std::vector<Problem> problems;                   // The first kMaxListedProblems.

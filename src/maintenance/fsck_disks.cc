@@ -6,6 +6,7 @@
 #include "maintenance/fsck.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 namespace {
@@ -52,6 +53,7 @@ class NodeCheck {
       if (!is_indexed_[index]) unindexed_ids_.push_back(std::move(file_ids_[index]));
     }
     file_ids_ = {};
+    ReportUncheckedDisks();
     co_return absl::OkStatus();
   }
 
@@ -84,6 +86,26 @@ class NodeCheck {
         file.block_id(), {node_, static_cast<DiskIndex>(file.disk_index()), file.copy_id()});
   }
 
+  bool IsDiskReadable(DiskIndex index) const {
+    const proto::DiskState state = GetDiskState(context_.cluster.status(node_).load(), index);
+    return state == proto::DISK_SERVING || state == proto::DISK_OPENING;
+  }
+
+  // While deletes are frozen, a disk may also hold needed files that no record lists.
+  void ReportUncheckedDisks() {
+    const proto::NodeRecord& node = context_.cluster.node(node_);
+    for (int index = 0; index < node.disks_size(); ++index) {
+      const bool is_active = node.disks(index).mode() == proto::DISK_ACTIVE;
+      if (IsDiskReadable(index) ||
+          !(disks_with_skipped_copies_[index] || (is_active && AreDeletesFrozen()))) {
+        continue;
+      }
+      const std::string name = absl::StrCat(name_, " ", node.disks(index).path());
+      context_.report.AddProblem("unchecked_disk", name + ": is out of service");
+      if (is_active) context_.report.unchecked_disk_names.push_back(name);
+    }
+  }
+
   // Returns the copy IDs of the node's files, sorted.
   Task<absl::StatusOr<std::vector<std::string>>> ListFiles() {
     std::vector<std::string> copy_ids;
@@ -110,6 +132,11 @@ class NodeCheck {
     }
     CO_ASSIGN_OR_RETURN(std::vector<ExpectedCopy> copies,
                         co_await LookupExpectedCopies(context_.meta, page));
+    std::erase_if(copies, [&](const ExpectedCopy& copy) {
+      if (IsDiskReadable(copy.source.disk_index())) return false;
+      disks_with_skipped_copies_.set(copy.source.disk_index());
+      return true;
+    });
     context_.report.copy_count += copies.size();
     if (!context_.options.verify_contents) {
       // The others may have been written since the listing, which verifying them shows.
@@ -191,6 +218,7 @@ class NodeCheck {
   std::vector<std::string> file_ids_;
   std::vector<bool> is_indexed_;  // Parallel to `file_ids_`.
   std::vector<std::string> unindexed_ids_;
+  DiskMask disks_with_skipped_copies_;
   absl::Status status_;
 };
 

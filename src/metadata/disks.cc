@@ -110,7 +110,11 @@ class DiskMatcher {
     RETURN_IF_ERROR(CheckNotDuplicate(disk));
     const std::optional<DiskIndex> index = FindIndex(disk);
     // The metadata was restored from a backup that predates the disk.
-    if (!index) return AddRecord(disk);
+    if (!index) {
+      ASSIGN_OR_RETURN(const DiskIndex new_index, AddRecord(disk));
+      if (!WasAdded(disk)) RetirePredecessor(disk);
+      return new_index;
+    }
     proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(*index));
     if (record.mode() == proto::DISK_RETIRED) {
       if (!WasAdded(disk)) {
@@ -121,6 +125,16 @@ class DiskMatcher {
       record.set_mode(proto::DISK_ACTIVE);
     }
     return UpdateRecord(*index, disk);
+  }
+
+  // Repeats the `disk replace` that the metadata has forgotten.
+  void RetirePredecessor(const proto::FoundDisk& disk) {
+    for (proto::DiskRecord& record : *node_.mutable_disks()) {
+      if (record.path() == disk.path() &&
+          std::ranges::count(found_, record.disk_id(), &proto::FoundDisk::disk_id) == 0) {
+        record.set_mode(proto::DISK_RETIRED);
+      }
+    }
   }
 
   absl::Status CheckNoDiskIsMissing(const proto::FoundDisk& disk) const {

@@ -118,6 +118,18 @@ TEST_F(DisksTest, ARetiredDiskReturnsOnlyWhenItIsAdded) {
   EXPECT_EQ(node_.disks(0).mode(), proto::DISK_ACTIVE);
 }
 
+TEST_F(DisksTest, ADiskOfAForgottenReplacementRetiresItsPredecessorUnlessThatIsFound) {
+  proto::FoundDisk replacement = disks_[0];
+  replacement.set_disk_id(MakeId());
+  EXPECT_THAT(Register({replacement, MoveDisk(disks_[0], "/srv/c")}), ElementsAre("2", "0"));
+  EXPECT_EQ(node_.disks(0).mode(), proto::DISK_ACTIVE);
+  EXPECT_EQ(node_.disks(1).mode(), proto::DISK_ACTIVE);
+
+  replacement.set_disk_id(MakeId());
+  EXPECT_THAT(Register({MoveDisk(replacement, "/srv/b")}), ElementsAre("3"));
+  EXPECT_EQ(node_.disks(1).mode(), proto::DISK_RETIRED);
+}
+
 TEST_F(DisksTest, OlderDisksWaitUntilTheCurrentProcessIsSilent) {
   dead_nodes_.clear();
   EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));

@@ -20,6 +20,7 @@ from support.archival import (
 )
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
+from support.restore import restore_metadata
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
 from support.storage import Record, list_blocks, list_piece_files, run_fsck, wait_until_settled
 
@@ -334,3 +335,31 @@ def test_a_disk_that_limits_a_job_is_shown_against_its_cap(create_cluster) -> No
     wait_until(is_disk_at_its_cap, "a disk is the bottleneck")
     for text in (cluster.run("archive", "status").stdout, fetch_page(cluster, get_leader(cluster))):
         assert re.search(r"r\dn\d\.disk at \d+% of its cap", text)
+
+
+def test_restore_after_one_disk_was_replaced_and_one_removed(
+    create_cluster, paths, tmp_path: Path
+) -> None:
+    replaced_path, removed_path, _ = paths
+    setup = DiskCluster(create_cluster, paths)
+    cluster = setup.cluster
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    for path in (replaced_path, removed_path):
+        path.rename(path.with_suffix(".pulled"))
+        path.mkdir()
+        setup.wait_for_state(path, "absent")
+    cluster.run("disk", "replace", NODE, replaced_path)
+    cluster.run("disk", "remove", NODE, removed_path)
+    setup.wait_for_state(replaced_path, "up")
+    wait_until(lambda: run_fsck(cluster)["ok"], "repair")
+
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.start()
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert report["node_count"] == 4 and report["deletes_frozen"]
+    problems = {entry["kind"]: entry["detail"] for entry in report["problems"]}
+    assert problems["unfreeze_refused"].endswith(f"`disk remove` for each: {NODE} {removed_path}")
+    cluster.run("disk", "remove", NODE, removed_path)
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
+    wait_until(lambda: run_fsck(cluster)["ok"], "repair and the deletion of the orphans")
+    verify_objects(setup.s3, BUCKET, setup.objects)
