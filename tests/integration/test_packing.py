@@ -22,8 +22,8 @@ from support.storage import (
     list_blocks,
     list_piece_files,
     list_records,
-    list_stripes,
     run_fsck,
+    stop_four_data_nodes,
     wait_until_evacuated,
     wait_until_settled,
 )
@@ -61,7 +61,7 @@ def test_200_mib_of_photos_end_under_1_6_times_their_size(create_cluster) -> Non
     allocated_bytes = sum(512 * path.stat().st_blocks for path in list_piece_files(cluster))
     assert allocated_bytes < 1.6 * sum(map(len, objects.values()))
     assert run_fsck(cluster)["ok"]
-    cluster.stop(*(piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:4]))
+    stop_four_data_nodes(cluster)
     verify_objects(s3, BUCKET, objects)
 
 
@@ -125,7 +125,7 @@ def test_writer_leaves_a_block_whose_replica_fails(create_cluster, fault) -> Non
     wait_until_settled(cluster)
     assert run_fsck(cluster)["ok"]
     assert run_job(cluster)["archived_blocks"] == 10
-    cluster.stop(*(piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:4]))
+    stop_four_data_nodes(cluster)
     verify_objects(s3, BUCKET, objects)
 
 
@@ -240,5 +240,5 @@ def test_crash_during_appends_keeps_acknowledged_objects(create_cluster, role: s
     run_job(cluster)
     assert list_open_blocks(cluster) == []
     assert run_fsck(cluster)["ok"]
-    cluster.stop(*(piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:4]))
+    stop_four_data_nodes(cluster)
     verify_objects(s3, BUCKET, objects)

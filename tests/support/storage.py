@@ -1,5 +1,6 @@
 """What the metadata and the disks hold, and ways to damage the disks."""
 
+import itertools
 import json
 from pathlib import Path
 from typing import Any
@@ -60,6 +61,20 @@ def wait_until_evacuated(cluster: Cluster, nodes: set[str]) -> None:
         return all(copy["node"] not in nodes for block in blocks for copy in block["copies"])
 
     wait_until(is_evacuated, f"the copies on {sorted(nodes)} to be replaced")
+
+
+def stop_four_data_nodes(cluster: Cluster) -> None:
+    """Stops the nodes of four data pieces of a stripe, but no replicated block's last holder."""
+    replica_nodes = [
+        {copy["node"] for copy in block["copies"]}
+        for block in list_blocks(cluster)
+        if block["stripe"] is None
+    ]
+    data_nodes = [piece["node"] for piece in list_stripes(cluster)[0]["pieces"][:10]]
+    for nodes in itertools.combinations(data_nodes, 4):
+        if not any(holders <= set(nodes) for holders in replica_nodes):
+            return cluster.stop(*nodes)
+    raise AssertionError(f"any four of data_nodes={data_nodes} hold all replicas of a block")
 
 
 def flip_byte(path: str | Path, offset: int = 0) -> None:
