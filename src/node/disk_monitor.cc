@@ -39,7 +39,7 @@ absl::Status InspectDisk(Disk& disk, const proto::FoundDisk& identity, bool read
   RETURN_IF_ERROR(disk.store().RefreshUsage());
   if (reads_identity) RETURN_IF_ERROR(CheckDiskIdentity(identity));
   RETURN_IF_ERROR(GetFileSize(directory / "incoming" / ".").status());
-  // A disk that is merely full has not failed; one that lacks inodes or quota has.
+  // A disk without free bytes or inodes is full. One that has both and creates no file has failed.
   if (!disk.queue().TakeSpaceError() || disk.store().GetUsage().free_bytes == 0) {
     return absl::OkStatus();
   }

@@ -14,9 +14,19 @@ constexpr uint64_t kMaxReserveBytes = 4 * kGiB;
 // No copy takes the end of a file system, which a voter, the logs and directories may need.
 constexpr uint64_t kUnusedSpaceDivisor = 20;
 constexpr uint64_t kMaxUnusedSpaceBytes = kGiB;
+// Inodes have a reserve too, since a stripe needs four new files before it frees twenty.
+constexpr uint64_t kMaxReserveInodeCount = 1000;
 
 uint64_t GetReserveBytes(uint64_t capacity_bytes) {
   return std::min(capacity_bytes / kReserveDivisor, kMaxReserveBytes);
+}
+
+// A file system that allocates inodes on demand reports a total of zero.
+bool HasFreeInodes(const struct statvfs& file_system, SpaceClass space_class) {
+  const uint64_t reserve_count =
+      std::min<uint64_t>(file_system.f_files / kReserveDivisor, kMaxReserveInodeCount);
+  return file_system.f_files == 0 ||
+         file_system.f_favail > (space_class == SpaceClass::kCustomer ? reserve_count : 0);
 }
 
 }  // namespace
@@ -28,13 +38,16 @@ StoreUsage DiskSpace::GetUsage() const {
   const uint64_t file_system_left = SubtractSaturating(
       file_system.f_bavail * file_system.f_frsize,
       std::min(file_system_bytes / kUnusedSpaceDivisor, kMaxUnusedSpaceBytes) + incoming_bytes);
-  const uint64_t free_bytes =
+  uint64_t available_bytes = std::min(capacity_left, file_system_left);
+  uint64_t free_bytes =
       std::min(SubtractSaturating(capacity_left, GetReserveBytes(capacity)),
                SubtractSaturating(file_system_left, GetReserveBytes(file_system_bytes)));
+  if (!HasFreeInodes(file_system, SpaceClass::kCustomer)) free_bytes = 0;
+  if (!HasFreeInodes(file_system, SpaceClass::kMaintenance)) available_bytes = 0;
   return {.capacity_bytes = capacity,
           .used_bytes = used_bytes,
           .free_bytes = free_bytes,
-          .reserve_bytes = std::min(capacity_left, file_system_left) - free_bytes,
+          .reserve_bytes = available_bytes - free_bytes,
           .piece_count = piece_count};
 }
 

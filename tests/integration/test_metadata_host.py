@@ -1,10 +1,7 @@
 """What a voter's machine can do to it: a full file system, and another version of etcd."""
 
-import contextlib
 import errno
 import os
-import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -13,19 +10,9 @@ from conftest import ClusterFactory
 from support.append_history import AppendHistory
 from support.cluster import wait_until
 from support.metalog_cluster import METRICS_PORT_OFFSET, VOTERS, MetalogCluster, run_metas
+from support.mounts import mount_tmpfs
 
 SHARING_VOTERS = VOTERS[:3]
-
-
-@contextlib.contextmanager
-def mount_tmpfs(mount_point: Path, size: str) -> Iterator[Path]:
-    mount_point.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", f"-osize={size}", "tmpfs", mount_point]).returncode:
-        pytest.skip("needs the privilege to mount")
-    try:
-        yield mount_point
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
 def fill_file_system(path: Path) -> None:
@@ -39,7 +26,7 @@ def test_voters_wait_on_a_full_file_system_and_resume(
     create_cluster: ClusterFactory, tmp_path: Path
 ) -> None:
     metas = MetalogCluster(create_cluster(start=False))
-    with mount_tmpfs(tmp_path / "disk", "640m") as disk, metas:
+    with mount_tmpfs(tmp_path / "disk", "size=640m") as disk, metas:
         for name in SHARING_VOTERS:
             (disk / name).mkdir()
             metas.get_directory(name).symlink_to(disk / name)

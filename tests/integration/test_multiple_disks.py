@@ -1,5 +1,8 @@
 """A node with several disks, which fail, hang, move and are replaced while it runs."""
 
+import contextlib
+import errno
+import itertools
 import os
 import re
 import shutil
@@ -19,6 +22,7 @@ from support.archival import (
     wait_for_stripes_in_flight,
 )
 from support.cluster import Cluster, wait_until
+from support.mounts import mount_tmpfs
 from support.objects import upload_objects, verify_objects
 from support.restore import restore_metadata
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
@@ -146,6 +150,33 @@ def test_only_the_faulty_disk_is_taken_out(
     setup.fill_disks(paths)
     assert setup.fetch_health() == "ok\n" and f"{gauge} 0" in fetch_metrics(cluster, NODE)
     verify_objects(setup.s3, BUCKET, setup.objects)
+
+
+def test_a_disk_without_free_inodes_is_full_and_keeps_its_copies(create_cluster, paths) -> None:
+    full_path = paths[0]
+    with contextlib.ExitStack() as mounts:
+        for path in paths:
+            mounts.enter_context(mount_tmpfs(path, "size=256m,nr_inodes=1000,mode=0700"))
+        setup = DiskCluster(create_cluster, paths)
+        files = setup.list_files(full_path)
+        (full_path / "other").mkdir()
+        with pytest.raises(OSError) as error:
+            for index in itertools.count():
+                (full_path / "other" / str(index)).touch()
+        assert error.value.errno == errno.ENOSPC
+
+        def is_full() -> bool:
+            setup.upload_objects(10)
+            return bool(setup.get_disks()[full_path]["free_bytes"] == 0)
+
+        wait_until(is_full, "the disk is full")
+        setup.cluster.stop(NODE)
+        setup.cluster.start(NODE)
+        setup.wait_for_state(full_path, "up")
+        setup.upload_objects()
+        setup.assert_healthy(start_count=2)
+        assert setup.fetch_health() == "ok\n"
+        assert setup.list_files(full_path) == files
 
 
 @pytest.mark.parametrize("fault", ["fail", "hang"])

@@ -1,0 +1,32 @@
+#include "store/disk_space.h"
+
+#include <gtest/gtest.h>
+
+namespace stripeline {
+namespace {
+
+StoreUsage GetUsageOfEmptyDisk(uint64_t inode_count, uint64_t free_inode_count) {
+  DiskSpace space;
+  space.file_system.f_frsize = 4096;
+  space.file_system.f_blocks = space.file_system.f_bavail = 1'000'000;
+  space.file_system.f_files = inode_count;
+  space.file_system.f_favail = free_inode_count;
+  return space.GetUsage();
+}
+
+TEST(DiskSpaceTest, DiskWithoutFreeInodesIsFull) {
+  EXPECT_EQ(GetUsageOfEmptyDisk(1000, 0).GetAvailableBytes(SpaceClass::kMaintenance), 0);
+}
+
+TEST(DiskSpaceTest, LastInodesAreReservedForMaintenance) {
+  EXPECT_EQ(GetUsageOfEmptyDisk(1000, 100).free_bytes, 0);
+  EXPECT_GT(GetUsageOfEmptyDisk(1000, 100).reserve_bytes, 0);
+  EXPECT_GT(GetUsageOfEmptyDisk(1000, 101).free_bytes, 0);
+}
+
+TEST(DiskSpaceTest, FileSystemWithoutInodeLimitHasFreeSpace) {
+  EXPECT_GT(GetUsageOfEmptyDisk(0, 0).free_bytes, 0);
+}
+
+}  // namespace
+}  // namespace stripeline
