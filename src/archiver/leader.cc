@@ -89,6 +89,7 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                 .planning_pool = planning_pool_},
       jobs_(services_, std::move(nightly)),
       read_latency_(context.config) {
+  leadership.node_leases->SetDiskShare(shares_.disk_share);
   directory_.Subscribe(
       {.on_session_start = [this](NodeId node) { archival_channel_.Preconnect(node); }});
 }

@@ -30,12 +30,18 @@ class NodeLeases {
     return now < leadership_end_ ? std::optional(leading_since_) : std::nullopt;
   }
 
+  void SetDiskShare(double share) {
+    const std::scoped_lock lock(mutex_);
+    disk_share_ = static_cast<float>(share);
+  }
+
   absl::StatusOr<proto::RenewLeaseResponse> RenewLease(const proto::RenewLeaseRequest& request,
                                                        TimePoint now) {
     const std::scoped_lock lock(mutex_);
     ASSIGN_OR_RETURN(proto::RenewLeaseResponse response,
                      issuer_.RenewLease(request, now, leadership_end_));
     response.set_read_notice_key(read_notice_key_);
+    response.set_disk_share(disk_share_);
     if (request.node_id() < read_notice_rates_.size()) {
       response.set_read_notice_bytes_per_s(
           static_cast<uint32_t>(read_notice_rates_[request.node_id()]));
@@ -69,6 +75,7 @@ class NodeLeases {
  private:
   mutable std::mutex mutex_;
   LeaseIssuer issuer_;
+  float disk_share_ = 0;
   const std::string read_notice_key_ = RawId::Generate().ToBytes();
   std::vector<double> read_notice_rates_;
   TimePoint leading_since_;

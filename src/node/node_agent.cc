@@ -122,16 +122,13 @@ void NodeAgent::MeasureTraffic() {
   const TrafficSample previous = last_traffic_;
   last_traffic_ = {
       .time = Clock::now(),
-      .bytes = {metrics.customer.received_bytes.Value(), metrics.customer.sent_bytes.Value(),
-                metrics.repair.received_bytes.Value(), metrics.repair.sent_bytes.Value()}};
+      .bytes = {metrics.customer.received_bytes.Value(), metrics.customer.sent_bytes.Value()}};
   const auto get_rate = [&](size_t index) {
     return (last_traffic_.bytes[index] - previous.bytes[index]) /
            ToSeconds(last_traffic_.time - previous.time);
   };
   traffic_.set_customer_in_bytes_per_second(get_rate(0));
   traffic_.set_customer_out_bytes_per_second(get_rate(1));
-  traffic_.set_repair_in_bytes_per_second(get_rate(2));
-  traffic_.set_repair_out_bytes_per_second(get_rate(3));
 }
 
 Task<absl::Status> NodeAgent::SendHeartbeat() {
@@ -231,6 +228,12 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
     // A heartbeat's answer names the leader's successor.
     if (held != GrantLease{}) is_heartbeat_due_.Set();
     co_return false;
+  }
+  if (const double share = response->disk_share(); share > 0) {
+    if (std::exchange(disk_share_, share) != share)
+      spdlog::info("the leader sets disk_share={:g}", share);
+    for (const auto& [index, disk] : context_.disks.ListDisks())
+      disk->queue().SetArchivalShare(share);
   }
   const GrantLease lease{.epoch = response->epoch(), .session = response->session()};
   const Duration duration = std::chrono::milliseconds(response->duration_ms());

@@ -34,10 +34,10 @@ class NodeAgent {
   const DiskManager& disks() const { return disks_; }
 
  private:
-  // Cumulative customer in, customer out, repair in and repair out bytes.
+  // Cumulative customer bytes, in and out.
   struct TrafficSample {
     TimePoint time;
-    std::array<double, 4> bytes{};
+    std::array<double, 2> bytes{};
   };
 
   Task<absl::Status> TryToRegister();
@@ -58,6 +58,7 @@ class NodeAgent {
   DiskManager disks_;
 
   TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
+  double disk_share_ = 0;        // Of the latest lease.
   TrafficSample last_traffic_;
   proto::NodeLoad traffic_;  // Only the rates are set.
   Semaphore heartbeat_lock_{1};

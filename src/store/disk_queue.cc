@@ -234,6 +234,12 @@ bool DiskQueue::TakeSpaceError() {
   return std::exchange(has_space_error_, false);
 }
 
+void DiskQueue::SetArchivalShare(double share) {
+  STRIPELINE_CHECK(share > 0);
+  const std::scoped_lock lock(mutex_);
+  scheduler_.set_archival_share(share);
+}
+
 DiskSpeed DiskQueue::GetSpeed() const {
   const std::scoped_lock lock(mutex_);
   return scheduler_.speed();

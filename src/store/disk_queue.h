@@ -71,6 +71,9 @@ class DiskQueue {
   void SetFault(const absl::Status& status);
   // Returns whether the file system has refused a request for lack of space since the last call.
   bool TakeSpaceError();
+
+  // `share` must be positive.
+  void SetArchivalShare(double share);
   // These are DiskScheduler's.
   DiskSpeed GetSpeed() const;
   Duration GetStallTime() const;

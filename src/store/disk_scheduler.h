@@ -66,6 +66,8 @@ class DiskScheduler {
 
   DiskScheduler(std::optional<DiskSpeed> declared_speed, double archival_share);
 
+  void set_archival_share(double share) { archival_share_ = share; }
+
   void Add(DiskRequest& request, TimePoint now);
   // Returns `now` if the waiting request may start. Otherwise returns when to ask again, unless
   // another call changes the state first.
@@ -105,7 +107,7 @@ class DiskScheduler {
   DiskSpeedMeter meter_;
   DiskBackoff backoff_;
   TimePoint backoff_end_time_;
-  const double archival_share_;
+  double archival_share_;
   std::array<ClassState, kIoClassCount> classes_;
   std::vector<const DiskRequest*> waiting_;    // In order of arrival.
   std::vector<const DiskRequest*> in_flight_;  // In order of start.

@@ -24,13 +24,16 @@ def test_a_standby_takes_over_with_the_edited_shares(create_cluster) -> None:
     cluster = create_cluster(settings="[archive]\nlink_share = 0.3\nrepair_share = 0.2")
     old_leader = get_job_status(cluster)["leader"]
     assert get_uplink_shares(cluster, old_leader) == {0.3}
-    cluster.initialize(settings="[archive]\nlink_share = 0.05\nrepair_share = 0.04")
+    cluster.initialize(
+        settings="[archive]\nlink_share = 0.05\nrepair_share = 0.04\ndisk_share = 0.03"
+    )
     cluster.stop(old_leader)
 
     leader = get_job_status(cluster)["leader"]
     assert leader != old_leader
     assert get_uplink_shares(cluster, leader) == {0.05}
     assert "repair_share=0.04" in cluster.read_log(leader)
+    wait_until(lambda: "disk_share=0.03" in cluster.read_log("r0n0"), "a node has the disk share")
 
 
 def test_a_lower_uplink_rate_applies_without_a_restart_of_the_nodes(create_cluster) -> None:
