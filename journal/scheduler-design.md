@@ -98,6 +98,8 @@ Disks need smaller parts than links: disk-bound took 2.22, 1.92, 1.72, 1.65 and 
 
 ## Left to try
 
+The tail after faults is in [fault-time.md](fault-time.md).
+
 With mixed block sizes the uplinks are granted 87% of their cap and carry 78%, against 92% with equal blocks. Control
 messages and the admission limit are not the cause. A short flow keeps its grant until its sender's whole task has ended, so
 nodes should report each flow's end. The worst generated clusters (4.0 and 4.8 times the resource bound; median 1.60 of 20)

@@ -1,0 +1,59 @@
+# Time lost to faults
+
+## Problem
+
+lab-faults took 111 to 124 s against a goal of 100 s. lab-real-night took 122 s for its 120 s window on an idle machine
+(d4f6d73, seed 8101), and 137 to 265 s on busy ones.
+
+Each uplink's use over time showed the same picture in the model and in the lab. A fault costs a few seconds while it lasts,
+but it also leaves some racks behind, and the batch ends with a long tail. In lab-faults the fast uplinks were idle for the last
+16 s of 122, while four slow racks finished stripes of 2 MiB blocks. With two-rack placement a stripe has one core rack, so
+prices can move it only by adding crossings. Each of its blocks has a second rack, but only grouping can use that.
+
+## Options
+
+Model, mean seconds. lab-real-night has one delete a second here, because the model deletes a whole block for each object. The
+last column is the geometric mean of the relative time on generated clusters 1 to 24, without the three largest. The first four rows
+have 8 and 6 seeds for the first two columns, the others 12 and 8; the other scenarios have 2.
+
+| Version | lab-faults | lab-real-night | three-rack | two-rack | hard-disks | Generated |
+|---|---|---|---|---|---|---|
+| d4f6d73 | 106.5 | 117.1 | 66.5 | 62.7 | 69.5 | 1 |
+| Long stripes first: over 1/30 of the remaining time | 106.6 | 115.3 | 66.6 | 61.5 | 69.3 | 0.994 |
+| All stripes by duration | 109.1 | 115.4 | 66.6 | 61.5 | 69.3 | 1.001 |
+| Regrouping at each halving, if a link lags | 100.3 | 109.8 | 69.3 | 64.1 | 83.5 | 1.015 |
+| The same, only if the solved time is 2% shorter | 99.7 | 109.4 | 66.5 | 65.2 | 69.5 | 0.988 |
+| **That, and long stripes first** | **96.9** | **109.3** | 66.5 | 61.6 | 69.7 | 0.991 |
+
+- Unconditional regrouping loses where stripes have two core racks, because fewer blocks offer fewer pairs of racks. So the old
+  stripes are solved too, at the same rates, and the faster grouping is kept.
+- Regrouping at every 0.7 of the count, without the 2% margin, gained nothing and took hard-disks to 89.6 s.
+- Two transfers a link in place of three lose less work in a failover: lab-faults 98.1 to 96.2 s, fixed-stripes 80.1 to 81.5 s. Not
+  kept, since the lab pays more for each handover than the model.
+- The order was meant to be longest first already. Planning stripes again rotated each waiting list, which had undone it.
+
+Regrouping runs on the leader's event loop, so it is limited to the last 50,000 blocks. A rack that loses an hour of a long night
+is still relieved by prices alone.
+
+## Other causes
+
+- **A restart wasted finished verifications.** On 1,000 nodes, 203 of 277 aborted attempts ran to their end and were refused,
+  because a node had restarted since it verified a kept replica. That node now verifies it again. A restarted parity node, or one
+  that has not reconciled yet, still costs the attempt.
+- **A failover beside an unreachable rack** stops transfers for 5 s, not 2 s: those nodes cannot confirm that their flows have
+  ended ([leases.md](leases.md)). Not changed.
+- **The slowest read of lab-faults,** 2.9 s in the run that was examined, began when a rack was cut off and ended when two paused
+  nodes resumed. Two-rack placement can put all three replicas behind those two faults.
+- **Uploads** fill an incoming uplink for 100 ms at a time, and archival then carries 0.51 of its cap in both directions. That is
+  4% of the intervals, and explains about 2 points of the 0.80 that lab-faults' fast uplinks carry between faults.
+- **Busy machines.** With a load average of 50 to 90, uplink use in lab-real-night moved between 0.5 and 0.85 of the cap, together with
+  the median latency of every request, deletes included. In its quiet periods read p99 was 35 to 95 ms. Linux's scheduler
+  autogroups divide CPU time by session, so a whole lab gets the share of one build, whatever its niceness. Two runs at a load
+  average of 130 to 320 lost their metadata writer repeatedly and were discarded; the one that finished had no violation.
+
+## Read p99 in lab-two-rack
+
+The suspect was recombination, which leaves fewer crossings for moving kept replicas to fast racks. In the model 4 to 6% of the
+blocks stay on a slow rack despite a faster holder. They are the least-read ones, with 1.5 to 2.0% of the cold reads, so 0.35% of
+all reads, beside the 3% that go to blocks that exist only in slow racks. Doubling or quadrupling the price that the planner pays
+for read speed gave 1.2 to 1.7%. That is too little to move p99, so the price was not changed.
