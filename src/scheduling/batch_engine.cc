@@ -229,6 +229,7 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
 // Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again
 // moves them to their other racks for free.
 void BatchEngine::RegroupIfUnbalanced() {
+  if (futile_regrouping_failure_count_ == progress_.failed_attempts) return;
   const size_t waiting_count = queue_.open_count() - attempts_.size();
   const double reference_s = pricer_.reference_backlog_s();
   const double lag_s = pricer_.longest_backlog_s() - reference_s;
@@ -247,7 +248,10 @@ void BatchEngine::RegroupIfUnbalanced() {
   std::vector<StripeIndex> stripes = queue_.ListOpenStripes();
   std::erase_if(stripes, [&](StripeIndex stripe) { return running_stripes.contains(stripe); });
   const auto batch = queue_.FindFasterGrouping(stripes, nodes_.GetExpectedTopology(), rates);
-  if (!batch) return;
+  if (!batch) {
+    futile_regrouping_failure_count_ = progress_.failed_attempts;
+    return;
+  }
   for (const StripeIndex stripe : stripes) pool_.DropStripe(stripe);
   queue_.ReplaceStripes(stripes, *batch);
 }

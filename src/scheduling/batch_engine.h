@@ -139,6 +139,8 @@ class BatchEngine {
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.
   size_t regrouping_stripe_count_ = 0;   // RegroupIfUnbalanced() waits until so few are left.
+  // The failed attempts when regrouping last gained nothing. It waits for a further one.
+  std::optional<uint64_t> futile_regrouping_failure_count_;
   bool is_paused_ = false;
   bool is_pool_filling_ = true;
   TimePoint next_poll_time_;
