@@ -17,7 +17,7 @@ constexpr double kBacklogGain = 4;
 constexpr double kFixedPriceFraction = 0.2;
 // A link is priced as if it had this many more blocks, which keeps new work off a slow link near
 // the end of the batch.
-constexpr double kMarginBlockCount = 2;
+constexpr double kMarginBlockCount = 4;
 // The planner counts payload only, so a price includes that of acknowledgements and handshakes.
 constexpr double kReverseByteFraction = 0.08;
 constexpr double kWindowBusyFraction = 0.9;
