@@ -33,6 +33,8 @@ constexpr double kDurationClassesPerOctave = 2;
 // also grouped with one core rack, unless it is too large to be grouped twice.
 constexpr double kMaxTwoCoreCrossings = 2.5;
 constexpr size_t kMaxRegroupedBlockCount = 1'000'000;
+// The local search delays the start, so it is skipped if the makespan is this near to its minimum.
+constexpr double kMinRefinedMakespanRatio = 1.03;
 // Solved makespans that differ by less than this do not predict which grouping ends first.
 constexpr double kMaxOneCoreMakespanRatio = 0.9;
 
@@ -152,6 +154,18 @@ bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> 
   return cross_rack_bytes > kMaxTwoCoreCrossings * parity_length_sum;
 }
 
+// Returns the time of two crossings for each stripe if all uplinks are busy.
+double ComputeMinMakespan(const Topology& topology, std::span<const double> link_rates,
+                          std::span<const Block> blocks) {
+  double total_bytes = 0;
+  for (const Block& block : blocks) total_bytes += block.length;
+  double total_rate = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    total_rate += link_rates[GetUplinkOut(rack)];
+  }
+  return 2 * total_bytes / kStripeBlockCount / total_rate;
+}
+
 }  // namespace
 
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
@@ -172,7 +186,9 @@ absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const dou
     if (batch.solution.makespan_s < max_makespan_ratio * best.solution.makespan_s)
       best = std::move(batch);
   };
-  if (options.strategy == Strategy::kAuto && striping_options.policy == StripePolicy::kLocality) {
+  if (options.strategy == Strategy::kAuto && striping_options.policy == StripePolicy::kLocality &&
+      best.solution.makespan_s >
+          kMinRefinedMakespanRatio * ComputeMinMakespan(topology, link_rates, blocks)) {
     const LocalityInput input(topology, link_rates, blocks, striping_options);
     // The search knows neither node links, disks nor recombination, so the solver decides.
     if (auto stripes = RefineStripes(input, best.stripes)) {
