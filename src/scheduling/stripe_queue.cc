@@ -19,7 +19,7 @@ constexpr Duration kMaxBackoff = 10s;
 
 constexpr size_t kRegroupBlocksPerWaitingStripe = 5;
 // A smaller difference of two solved times is within the solver's error.
-constexpr double kMaxRegroupedTimeRatio = 0.98;
+constexpr double kMaxRegroupedTimeRatio = 0.9;
 
 }  // namespace
 
