@@ -81,10 +81,11 @@ RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
 }
 
 void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
-                        const std::string& copy_id) {
+                        const std::string& copy_id, uint64_t length) {
   std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), copy_id);
   if (!copy || copy->state() != proto::COPY_PENDING) return;
   copy->set_confirmed_incarnation(node.incarnation());
+  copy->set_confirmed_length(length);
   state.Put(MakeKey(Table::kCopy, node.node_id(), copy_id), *copy);
 }
 
@@ -157,8 +158,12 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   for (const std::string& copy_id : request.missing_copy_ids()) {
     MarkCopyDamaged(state, node.node_id(), copy_id);
   }
-  for (const std::string& copy_id : request.present_pending_copy_ids()) {
-    ConfirmPendingCopy(state, node, copy_id);
+  // A node of an earlier release reports no lengths, and so confirms nothing.
+  for (int index = 0; index < std::min(request.present_pending_copy_ids_size(),
+                                       request.present_pending_lengths_size());
+       ++index) {
+    ConfirmPendingCopy(state, node, request.present_pending_copy_ids(index),
+                       request.present_pending_lengths(index));
   }
   for (const proto::ReconcileNodeRequest::MovedCopy& copy : request.moved_copies()) {
     RETURN_IF_ERROR(RecordMovedCopy(state, node, copy));

@@ -27,14 +27,16 @@ absl::StatusOr<proto::OperationRecord> LoadUnfinishedWrite(const Reader& state,
 }
 
 absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
-                             const proto::SyncedCopy& synced) {
+                             const proto::SyncedCopy& synced, uint64_t length) {
   const std::optional<proto::CopyRecord> copy = state.FindCopy(synced.node_id(), synced.copy_id());
   if (!copy || copy->state() != proto::COPY_PENDING || copy->operation_id() != write_id) {
     return absl::FailedPreconditionError(absl::StrCat("copy_id=", EncodeHex(synced.copy_id()),
                                                       " on node_id=", synced.node_id(),
                                                       " is not a pending copy of this write"));
   }
-  return CheckCopyHolder(state, synced, copy->confirmed_incarnation());
+  // A disk that was rolled back may hold only the first appends.
+  const bool is_complete = copy->confirmed_length() >= length;
+  return CheckCopyHolder(state, synced, is_complete ? copy->confirmed_incarnation() : 0);
 }
 
 absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequest& request) {
@@ -120,7 +122,7 @@ absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
   RETURN_IF_ERROR(CheckId("block_id", block.block_id()));
   std::set<NodeId> node_ids;
   for (const proto::SyncedCopy& copy : block.copies()) {
-    RETURN_IF_ERROR(CheckSyncedCopy(state, write_id, copy));
+    RETURN_IF_ERROR(CheckSyncedCopy(state, write_id, copy, block.length()));
     node_ids.insert(copy.node_id());
   }
   if (block.copies_size() != kLiveReplicaCount || node_ids.size() != kLiveReplicaCount) {

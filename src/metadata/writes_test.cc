@@ -91,12 +91,18 @@ TEST_F(WritesTest, AnAbandonedWriteExpiresAndATouchedOneDoesNot) {
   EXPECT_FALSE(Try(abandoned).ok());
 }
 
-TEST_F(WritesTest, ACopyOfARestartedNodeCountsOnlyIfItsReconcileFoundIt) {
+TEST_F(WritesTest, ACopyOfARestartedNodeCountsOnlyIfItsReconcileFoundAllOfIt) {
   const proto::CommitWriteRequest commit = OpenObject("key", {"data"});
   RestartNode(0);
   EXPECT_TRUE(absl::IsAborted(Try(commit).status()));
   proto::ReconcileNodeRequest reconcile = MakeReconcile(0);
   reconcile.add_present_pending_copy_ids(commit.blocks(0).copies(0).copy_id());
+  Call(reconcile);
+  EXPECT_TRUE(absl::IsAborted(Try(commit).status()));
+  reconcile.add_present_pending_lengths(commit.blocks(0).length() - 1);
+  Call(reconcile);
+  EXPECT_TRUE(absl::IsAborted(Try(commit).status()));
+  reconcile.set_present_pending_lengths(0, commit.blocks(0).length());
   Call(reconcile);
   EXPECT_EQ(Call(commit).outcome(), proto::OBJECT_OK);
 }

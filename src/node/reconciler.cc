@@ -26,16 +26,18 @@ absl::StatusOr<proto::ReconcileNodeRequest> ExamineCopies(const PieceStore& stor
   proto::ReconcileNodeRequest report;
   for (const proto::CopyRecord& copy : copies) {
     ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(copy.copy_id()));
+    const absl::StatusOr<uint64_t> size = GetFileSize(store.GetPiecePath(copy_id));
+    if (absl::IsUnavailable(size.status())) return size.status();
     if (copy.state() == proto::COPY_PENDING) {
+      if (!size.ok()) continue;
       // It may be visible before its writer has synced the directory.
       const absl::Status status = store.SyncPieceEntry(copy_id);
       if (IsDeletedCopy(status)) continue;
       RETURN_IF_ERROR(status);
       report.add_present_pending_copy_ids(copy.copy_id());
+      report.add_present_pending_lengths(GetStoredLength(*size));
       continue;
     }
-    const absl::StatusOr<uint64_t> size = GetFileSize(store.GetPiecePath(copy_id));
-    if (absl::IsUnavailable(size.status())) return size.status();
     // A file of version 1 is elsewhere, and never grows.
     const bool is_intact = size.ok() ? GetStoredLength(*size) >= copy.length()
                                      : store.ContainsPiece(copy_id).value_or(false);

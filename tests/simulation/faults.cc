@@ -84,6 +84,17 @@ void ReplaceDisk(World& world, NodeId node_id, const Disk::Files& files) {
   node.disk().Replace(files);
 }
 
+// Restores `snapshot`. A block of the product is many appends long, so a snapshot can also hold the
+// start of a copy that is written here in one.
+void RollBackDisk(World& world, NodeId node_id, Disk::Files snapshot) {
+  for (const auto& [copy_id, file] : world.nodes[node_id]->disk().files()) {
+    const auto copy = world.meta->state().FindCopy(node_id, copy_id);
+    if (!copy || copy->state() != proto::COPY_PENDING || world.timeline.DrawChance(0.5)) continue;
+    snapshot.try_emplace(copy_id, file.payload.substr(0, file.payload.size() / 2), file.is_corrupt);
+  }
+  ReplaceDisk(world, node_id, snapshot);
+}
+
 void InjectDiskFault(World& world, NodeId node_id) {
   Disk& disk = world.nodes[node_id]->disk();
   switch (world.timeline.random().DrawIndex(3)) {
@@ -94,7 +105,7 @@ void InjectDiskFault(World& world, NodeId node_id) {
       world.Count("fault_rollback");
       return world.timeline.Schedule(
           DrawFaultDuration(world),
-          [&world, node_id, files = disk.synced_files()] { ReplaceDisk(world, node_id, files); });
+          [&world, node_id, files = disk.synced_files()] { RollBackDisk(world, node_id, files); });
     default:
       world.Count("fault_corruption");
       for (const auto& [copy_id, file] : disk.files()) {

@@ -146,9 +146,11 @@ void Invariants::CheckNewCopy(const Reader& after, const proto::BlockRecord& blo
       after.GetNode(copy.node_id())->incarnation() <= destroyed->second) {
     return;
   }
-  const bool exists = world_.nodes[copy.node_id()]->disk().synced_files().contains(copy.copy_id());
+  const Disk::Files& files = world_.nodes[copy.node_id()]->disk().synced_files();
+  const auto file = files.find(copy.copy_id());
+  const bool is_complete = file != files.end() && file->second.payload.size() >= block.length();
   world_.Fail(
-      absl::StrCat(exists ? "published copy has wrong bytes" : "published copy is not durable",
+      absl::StrCat(is_complete ? "published copy has wrong bytes" : "published copy is not durable",
                    ": block_id=", EncodeHex(block.block_id()), " node_id=", copy.node_id()));
 }
 

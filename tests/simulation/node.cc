@@ -133,8 +133,9 @@ Task<void> Node::RenewLeases() {
 }
 
 Task<void> Node::ReconcileForever() {
-  while (true) {
-    const absl::Status status = co_await Reconcile();
+  for (bool is_first_pass = true;;) {
+    const absl::Status status = co_await Reconcile(/*checks_lengths=*/is_first_pass);
+    is_first_pass &= !status.ok();
     if (absl::IsFailedPrecondition(status)) {
       // A delayed registration of an earlier process has overtaken this one's.
       ScheduleRestart();
@@ -143,7 +144,7 @@ Task<void> Node::ReconcileForever() {
   }
 }
 
-Task<absl::Status> Node::Reconcile() {
+Task<absl::Status> Node::Reconcile(bool checks_lengths) {
   std::set<std::string> unknown_ids;
   for (const auto& [copy_id, file] : disk_.files()) unknown_ids.insert(copy_id);
   proto::ListNodeCopiesRequest listing;
@@ -158,9 +159,11 @@ Task<absl::Status> Node::Reconcile() {
     if (copy.state() == proto::COPY_PENDING) {
       if (disk_.synced_files().contains(copy.copy_id())) {
         request.add_present_pending_copy_ids(copy.copy_id());
+        request.add_present_pending_lengths(disk_.files().at(copy.copy_id()).payload.size());
       }
     } else if (!disk_.files().contains(copy.copy_id()) ||
-               disk_.files().at(copy.copy_id()).payload.size() < copy.length()) {
+               (checks_lengths &&
+                disk_.files().at(copy.copy_id()).payload.size() < copy.length())) {
       request.add_missing_copy_ids(copy.copy_id());
     }
   }

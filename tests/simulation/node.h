@@ -63,7 +63,7 @@ class Node final : public Process {
   Task<void> SendHeartbeats();
   Task<void> RenewLeases();
   Task<void> ReconcileForever();
-  Task<absl::Status> Reconcile();
+  Task<absl::Status> Reconcile(bool checks_lengths);
 
   // The service of proto/node.proto.
   Task<absl::StatusOr<proto::AppendPieceResponse>> AppendPiece(proto::AppendPieceRequest request,
