@@ -53,7 +53,7 @@ class Archiver {
       leadership_ = lease_service->PollStatus();
     }
     spdlog::warn("Deposed; restarting as a standby: new_leader={}", leadership_.leader_name);
-    co_return co_await RestartProcess(context_.process);
+    co_return co_await RestartProcess();
   }
 
  private:

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "base/status.h"
-#include "config/cluster_config.h"
 #include "net/task.h"
 
 namespace stripeline {
 
-// Replaces the process with a fresh start of the same command. Returns only on failure.
-Task<absl::Status> RestartProcess(const ProcessConfig& process);
+// ExecuteSameCommand() as a coroutine, which the deterministic simulation replaces with one that
+// never resumes.
+Task<absl::Status> RestartProcess();
 
 }  // namespace stripeline

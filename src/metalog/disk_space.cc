@@ -1,20 +1,16 @@
 #include "metalog/disk_space.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
-#include <unistd.h>
 
 #include <cstdlib>
 #include <mutex>
 #include <string>
 #include <thread>
-#include <vector>
 
-#include "base/argument_vector.h"
-#include "config/files.h"
 #include "metalog/etcd_process.h"
 #include "net/async.h"
+#include "net/process_restart.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -81,16 +77,7 @@ void RestartProcess() {
   spdlog::error("restarting because the metadata file system is full");
   EtcdProcess::KillCurrent();
   std::this_thread::sleep_until(kStartTime + kMinRunTime);
-  std::string command = ReadWholeFile("/proc/self/cmdline", kMiB).value_or("");
-  if (!command.empty()) command.pop_back();
-  const std::vector<std::string> arguments = absl::StrSplit(command, '\0');
-  // The resolved path keeps the name of the process. It is gone after a package upgrade.
-  std::error_code ignored;
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  for (const fs::path& program :
-       {fs::read_symlink("/proc/self/exe", ignored), fs::path("/proc/self/exe")}) {
-    execv(program.c_str(), MakeArgumentVector(arguments).data());
-  }
+  spdlog::critical("cannot restart: {}", ExecuteSameCommand().ToString());
   std::_Exit(EXIT_FAILURE);
 }
 

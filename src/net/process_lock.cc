@@ -10,11 +10,13 @@
 namespace stripeline {
 namespace {
 
+constexpr const char* kLockFileName = "process.lock";
+
 // A POSIX record lock, unlike flock, reveals its holder and is not inherited by child processes.
 constexpr struct flock kExclusiveLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 std::filesystem::path GetLockPath(const ProcessConfig& process) {
-  return process.data_directory / "process.lock";
+  return process.data_directory / kLockFileName;
 }
 
 }  // namespace
@@ -32,6 +34,19 @@ absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process) {
         "data_directory=", process.data_directory.string(), " is in use by another process"));
   }
   return file;
+}
+
+// Closing any descriptor of the file releases the lock, so each restart keeps one more.
+absl::Status KeepLockAcrossExec() {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const std::filesystem::path target = std::filesystem::read_symlink(entry, error);
+    if (target.filename() == kLockFileName &&
+        fcntl(std::stoi(entry.path().filename()), F_SETFD, 0) != 0) {
+      return MakeErrnoStatus("fcntl " + target.string());
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::optional<pid_t>> FindRunningProcess(const ProcessConfig& process) {

@@ -14,6 +14,10 @@ namespace stripeline {
 // descriptor is closed or the process ends. Returns FailedPrecondition if another process has it.
 absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process);
 
+// Keeps the lock through the next exec. Otherwise `cluster up` and `cluster down` could take the
+// process for stopped.
+absl::Status KeepLockAcrossExec();
+
 // Returns the ID of the process on this machine that holds the lock, if any. Fails if the lock
 // cannot be read, as on a failed disk.
 absl::StatusOr<std::optional<pid_t>> FindRunningProcess(const ProcessConfig& process);

@@ -99,7 +99,7 @@ void TraceCapacityRelease(NodeId node, uint64_t task_id) {
 
 // ---- The archiver's restart and its HTTP ----
 
-Task<absl::Status> RestartProcess(const ProcessConfig& /*process*/) {
+Task<absl::Status> RestartProcess() {
   GetCurrentProcess().ScheduleRestart();
   co_await Event().Wait();
   co_return absl::InternalError("a crashed process was resumed");
