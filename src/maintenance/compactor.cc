@@ -15,8 +15,10 @@ namespace stripeline {
 namespace {
 
 // The blocks of a window of stripes are regrouped together. A larger one gives closer lengths, but
-// its old stripes are freed only at its end, so it is at most this fraction of all stripes.
+// its old stripes are freed only at its end, so it is only this fraction of all stripes.
 constexpr int64_t kStripesPerWindowStripe = 32;
+// A stripe that is regrouped alone stays padded to its longest block.
+constexpr int64_t kMinWindowStripeCount = 4;
 constexpr int64_t kMaxWindowStripeCount = 500;
 // The next pass waits this many times as long as the listings of the last one took.
 constexpr int kScanIdleFactor = 4;
@@ -76,8 +78,8 @@ Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& pag
 
 Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& page) {
   const int64_t window_size =
-      std::min(services_.cluster.view().space().stripe_count() / kStripesPerWindowStripe,
-               kMaxWindowStripeCount);
+      std::clamp(services_.cluster.view().space().stripe_count() / kStripesPerWindowStripe,
+                 kMinWindowStripeCount, kMaxWindowStripeCount);
   std::vector<const proto::StripeRecord*> stripes;
   for (const proto::StripeDetail& detail : page.stripes()) {
     if (detail.stripe().compacting()) {
