@@ -15,6 +15,7 @@ from support.status_page import get_leader
 from support.storage import get_space, list_blocks, list_piece_files, list_stripes, run_fsck
 
 BUCKET = archival.BUCKET
+PARITY_COUNT = 4
 SETTINGS = '[maintenance]\ncompaction_interval = "200ms"\n'
 
 
@@ -133,9 +134,20 @@ def test_crashes_during_compaction(create_cluster, role: str) -> None:
         cluster.stop(*targets)
         cluster.start()
         verify_objects(cluster.create_s3_client(), BUCKET, objects)
-    wait_until(
-        lambda: not old_stripe_ids & {stripe["id"] for stripe in list_stripes(cluster)},
-        "every stripe to be replaced",
-    )
+
+    def are_old_stripes_replaced() -> bool:
+        """Fewer than ten blocks form no new stripe, so theirs stays until half of it is deleted."""
+        stripes = [stripe for stripe in list_stripes(cluster) if stripe["id"] in old_stripe_ids]
+        live_block_count = sum(
+            block["stripe"] in old_stripe_ids and block["deleted_bytes"] < block["length"]
+            for block in list_blocks(cluster)
+        )
+        return not stripes or (
+            len(stripes) == 1
+            and live_block_count - PARITY_COUNT < 10
+            and 2 * stripes[0]["deleted_bytes"] < stripes[0]["data_bytes"]
+        )
+
+    wait_until(are_old_stripes_replaced, "every stripe to be replaced")
     wait_for_compaction(cluster)
     verify_cluster(cluster, objects)
