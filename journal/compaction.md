@@ -38,9 +38,25 @@ racks. The last design was not measured with 64 MiB as the largest block.
 
 ## Footprint
 
-The threshold of 0.2 follows from `1.4 / (1 - t) = 1.75`; no other value was measured. A delete raises the footprint at
+The threshold of 0.2 follows from `1.4 / (1 - t) = 1.75`. A delete raises the footprint at
 once, so it peaks at up to 2.15 before compaction brings it back to 1.6. A window's old stripes are freed at its end,
-so a window is at most 1/32 of the stripes.
+so a window is 1/32 of the stripes.
+
+| Change | Data | Footprint after each of three rounds | Peaks | Rewritten |
+|---|---|---|---|---|
+| None (429af01, seed 5101) | 1 GiB | 1.57, 1.56, 1.62 | 1.87, 1.95, 2.16 | 1,092 MiB |
+| `compaction_threshold = 0.1`; rejected | 1 GiB | 1.51, 1.54, 1.55 | 1.89, 1.92, 2.14 | 1,604 MiB |
+
+No threshold keeps the peak under 1.9: a delete of 20% alone multiplies the footprint by 1.25, and a window's old and new
+stripes exist together.
+
+A cluster with fewer than 64 stripes had windows of one stripe, which stayed padded to its longest block: 2.13 in an audit.
+A window now has at least four. With 40 MiB of objects of 256 bytes to 900 KiB on 24 nodes and three deletes of 30%, seeds 1
+to 3 ended at 2.04, 2.46 and 2.13 before, and at 2.02, 1.89 and 1.76 after. The highest peak was 4.3 and 4.2. The rest is
+padding, and the last blocks, which are too few for a stripe.
+
+Those last blocks also failed `test_crashes_during_compaction`, in 1 of 42 runs. It expected every old stripe to go, but one
+had eight live blocks and 48% of its bytes deleted, so three replicas would have been larger. The test now allows that.
 
 `max_deleted_age` is off because one deleted photo then rewrites its stripe, and in time every stripe has one.
 
