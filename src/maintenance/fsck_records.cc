@@ -126,16 +126,19 @@ struct ObjectExtent {
   const proto::Extent* extent;
 };
 
+// The kind and the object of each problem, which several of its extents may have.
+using ReportedProblems = std::set<std::pair<std::string_view, const proto::ObjectRecord*>>;
+
 Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
                                 const proto::LiveBlock& block,
-                                std::span<const ObjectExtent> extents) {
+                                std::span<const ObjectExtent> extents, ReportedProblems& reported) {
   CO_ASSIGN_OR_RETURN(const ByteRanges live_ranges, DecodeRanges(block.live_runs()));
   const CheckedBlock checked{
       .record = block.block(),
       .live_ranges = MapToOriginal(GetKeptRanges(block.block()), live_ranges)};
   for (const auto& [object, extent] : extents) {
     const char* kind = FindExtentProblem(context, *extent, checked);
-    if (kind == nullptr) continue;
+    if (kind == nullptr || !reported.emplace(kind, object).second) continue;
     CO_RETURN_IF_ERROR(
         co_await ConfirmObjectProblem(context, kind, bucket, object->key(), extent->block_id()));
   }
@@ -150,6 +153,7 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
     for (const proto::Extent& extent : object.extents())
       extents[extent.block_id()].push_back({&object, &extent});
   }
+  ReportedProblems reported;
   for (auto next = extents.begin(); next != extents.end();) {
     proto::LookupLiveRangesRequest request;
     for (size_t count = 0; count < kMaxLiveRangeLookups && next != extents.end(); ++count, ++next) {
@@ -158,7 +162,7 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
     CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(request));
     for (int index = 0; index < found.blocks_size(); ++index) {
       CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, found.blocks(index),
-                                               extents.at(request.block_ids(index))));
+                                               extents.at(request.block_ids(index)), reported));
     }
   }
   co_return absl::OkStatus();
