@@ -27,6 +27,7 @@ void PieceMatcher::AddPiece(Options options) {
   }
   for (Step step = search.end; step.option != nullptr; step = search.displacements[step.piece]) {
     choices_[step.piece] = *step.option;
+    chosen_racks_[step.piece] = step.option->rack;
   }
 }
 
@@ -37,10 +38,13 @@ void PieceMatcher::TryOption(const Step& step, Search& search) const {
     return;
   }
   uint32_t rack_pieces = 0;
+  for (size_t piece = 0; piece < chosen_racks_.size(); ++piece) {
+    rack_pieces |= static_cast<uint32_t>(chosen_racks_[piece] == option.rack) << piece;
+  }
   uint32_t conflicting_pieces = 0;
-  for (size_t piece = 0; piece < choices_.size(); ++piece) {
-    if (choices_[piece].rack != option.rack) continue;
-    rack_pieces |= 1U << piece;
+  const bool may_conflict = option.node != kNoNode || option.is_exclusive;
+  for (uint32_t mask = may_conflict ? rack_pieces : 0; mask != 0; mask &= mask - 1) {
+    const size_t piece = std::countr_zero(mask);
     if ((option.node != kNoNode && choices_[piece].node == option.node) ||
         (option.is_exclusive && choices_[piece].is_exclusive)) {
       conflicting_pieces = 1U << piece;

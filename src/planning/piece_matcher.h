@@ -32,7 +32,9 @@ class PieceMatcher {
   // The pieces in `fixed`, which must outlive the matcher, take rack slots. Each piece in a rack
   // costs `crowding_cost` more than the one before it.
   PieceMatcher(const PieceOccupancy& fixed, int max_pieces_per_rack, int64_t crowding_cost)
-      : fixed_(&fixed), max_pieces_per_rack_(max_pieces_per_rack), crowding_cost_(crowding_cost) {}
+      : fixed_(&fixed), max_pieces_per_rack_(max_pieces_per_rack), crowding_cost_(crowding_cost) {
+    chosen_racks_.fill(kNoRack);
+  }
 
   // Adds the next piece, and may change the choices of earlier ones. One of `options` must have
   // kNoRack, and none a node of `fixed`.
@@ -63,6 +65,8 @@ class PieceMatcher {
   int64_t crowding_cost_;
   absl::InlinedVector<Options, kStripePieceCount> options_;
   absl::InlinedVector<PieceOption, kStripePieceCount> choices_;
+  // The racks of `choices_`, in a fixed array that is searched without branches.
+  std::array<RackId, kStripePieceCount> chosen_racks_{};
 };
 
 }  // namespace stripeline

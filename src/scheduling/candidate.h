@@ -16,6 +16,7 @@ struct Candidate {
   StripeIndex stripe = kNoStripe;
   Transfer transfer;
   double target_speed = 0;
+  uint64_t budget_revision = 0;  // That of `target_speed`.
   double min_duration_s = 0;     // With the whole budget of its busiest link.
   double cost = 0;               // At the prices when it was planned.
   size_t live_holder_count = 0;  // When it was planned.

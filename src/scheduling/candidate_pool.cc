@@ -220,7 +220,10 @@ std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link) {
   const size_t count = std::min(list.size(), kScanCount);
   for (size_t index = 0; index < count && limits.max_extra_cost > 0; ++index) {
     Candidate& candidate = *list[index];
-    candidate.target_speed = transfers.GetTargetSpeed(candidate.transfer);
+    if (candidate.budget_revision != transfers.budget_revision()) {
+      candidate.budget_revision = transfers.budget_revision();
+      candidate.target_speed = transfers.GetTargetSpeed(candidate.transfer);
+    }
     if (candidate.target_speed <= 0) continue;
     if (std::optional<PlanFit> fit = fitter_.FitCandidate(candidate, limits)) {
       limits.max_extra_cost = fit->extra_cost;

@@ -49,7 +49,8 @@ void SpeedSolver::CollectLinks(const LinkLedger& ledger, std::span<const SpeedRe
       return std::max(others > 0 ? 2 * allowance : allowance, ledger.GetPeakAllowance(entry.link)) <
              ledger.GetBudget(entry.link);
     };
-    if (request.max_speed <= 0 || !std::ranges::all_of(request.demand, has_room)) continue;
+    if (request.max_speed <= 0) continue;
+    if (request.weight > 0 && !std::ranges::all_of(request.demand, has_room)) continue;
     requests_[index].weight = request.weight;
     for (const LinkDemand& entry : request.demand) {
       LinkState& link = links_[entry.link];

@@ -73,12 +73,12 @@ void TransferScheduler::RefreshBudgets() {
   paced_rates_.resize(topology_->link_id_limit());
   remaining_bytes_.resize(topology_->link_id_limit());
   next_round_time_ = now_;
-  have_budgets_changed_ = true;
+  ++budget_revision_;
 }
 
 void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
   ledger_.SetCustomerLoad(link, rate);
-  have_budgets_changed_ = true;
+  ++budget_revision_;
 }
 
 Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
@@ -116,7 +116,8 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
 void TransferScheduler::BeginRound(TimePoint now) {
   now_ = now;
   ledger_.AdvanceTime(now);
-  const bool have_budgets_changed = std::exchange(have_budgets_changed_, false);
+  const bool have_budgets_changed =
+      std::exchange(round_budget_revision_, budget_revision_) != budget_revision_;
   double speed_sum = 0;
   for (const auto& [id, entry] : entries_) {
     entry->UpdateProgress(now);

@@ -32,6 +32,8 @@ class TransferScheduler {
   // Call after links were added or shares changed.
   void RefreshBudgets();
   void SetCustomerLoad(LinkId link, double rate);
+  // Above zero, and raised by both calls above.
+  uint64_t budget_revision() const { return budget_revision_; }
 
   Transfer CreateTransfer(const Plan& plan);
   // Returns the speed at which `transfer` takes a fair part of its busiest link, or zero if a
@@ -136,7 +138,8 @@ class TransferScheduler {
   std::vector<double> remaining_bytes_;
   std::vector<double> paced_rates_;
   std::vector<double> excess_rates_;  // Scratch space of LowerRates().
-  bool have_budgets_changed_ = false;
+  uint64_t budget_revision_ = 0;
+  uint64_t round_budget_revision_ = 0;  // As of BeginRound().
   Duration min_round_interval_{};
   TimePoint now_;
   TimePoint next_round_time_;
