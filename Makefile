@@ -34,12 +34,14 @@ test-release: test-packages
 	ctest --test-dir build --output-on-failure -j $$(nproc)
 	$(PYTEST)
 
-# The unit tests and the main job, under AddressSanitizer and UndefinedBehaviorSanitizer.
+# The unit tests, the main job and some simulated schedules, under ASan and UBSan.
 test-sanitize: test-packages
 	cmake --preset sanitize > /dev/null
 	cmake --build build-sanitize
 	ctest --test-dir build-sanitize --output-on-failure -j $$(nproc)
-	STRIPELINE_BINARY_DIRECTORY=build-sanitize/bin $(PYTEST) tests/integration/test_main_job.py
+	STRIPELINE_BINARY_DIRECTORY=build-sanitize/bin STRIPELINE_SIMULATION_SEED_COUNT=30 $(PYTEST) \
+	    tests/integration/test_main_job.py \
+	    tests/simulation/test_simulation.py::test_fault_schedules_keep_every_invariant_and_converge
 
 lint: test-packages
 	clang-format-19 --dry-run --Werror $(CXX_FILES)

@@ -7,6 +7,9 @@ arrives after its abort, a reconcile between a file and its record, a delete ret
 write. A multi-process test takes ten seconds and hits such a window by luck, and a failure cannot be
 replayed.
 
+The current design is under [Running the real roles](#running-the-real-roles). The sections before it describe
+the first one.
+
 ## What runs for real
 
 | Option | For | Against |
@@ -140,16 +143,49 @@ product. The first option replaced it. Its three objections had short answers:
 | Objection | Answer |
 |---|---|
 | Timers and clocks | The program defines `net/event_loop.cc`, the RPC classes, `steady_clock::now` and `RAND_bytes` itself, so the linker leaves the originals out. The product gains no virtual call |
-| The order of hash tables | One process per schedule, under `setarch --addr-no-randomize` |
+| The order of hash tables | It does not matter today: 200 of 200 seeds gave equal traces in two runs with random addresses, and a test repeats that for ten. `setarch --addr-no-randomize` was dropped, since containers may refuse it |
 | Pauses and crashes | One `io_context` for each start of a process. Roles are crash-only, so a crash never polls it again |
 
 The archiver role, the metadata service, `MetaClient` and the gateway's packer, writer and reader now run
 unchanged, so schedules cover appends, seals, reads and compaction. Nodes are still simulated. A schedule takes
 about 0.26 s of CPU time, against 0.03 s.
 
-Three checks changed with the transport. Connections deliver in order, so duplicates come only from the
-product's own retries. A standby now takes over before old leases end, so the check is that flows of two epochs
-never overlap. The assertion at the release of capacity was inside a driver and went with it.
+The first version of this was weaker than the drivers. It had no duplicated messages, no check on elections and no
+assertion at the release of capacity, and four of its nine planted bugs did not give their violation: they could
+show only as an exceeded cap or as overlapping flows, or needed a late retry.
 
-Seed 197 failed because of the checker: a rollback shortened an open block's file between its sync and its commit,
-and only files that a rollback removed counted as destroyed by the fault.
+| Check | Now | Planted bug | First seed |
+|---|---|---|---|
+| Capacity is released only after the lease bound | `PlanExecution` calls two empty functions (`dispatch/trace_points.h`) that the simulation defines. Wrapping its constructor in the linker would break with each change of the signature | A lease 1 s too long; retransmissions for twice as long | 2; 2 |
+| An election waits for the earlier lease | Unless the standby's probe failed, which the product allows | A standby waits half the lease | 2 |
+| A deposed leader stops | No node lease ends after the last renewal of its epoch allows | A refused renewal counts as accepted | 10 |
+| Each change applies once | Up to 10% of the requests arrive again, up to 4 s later | A fresh request ID | 6 |
+| The sum of rates | Unchanged | Twice the granted rate | 1 |
+| Convergence | Unchanged | Attempts are never aborted | 1 |
+
+A duplicate of `SetRates` stays in order. That request has no sequence number: it relies on its connection and is never
+retried. One commit in ten gets an error and runs up to 4 s later. Seeds 1-200 reach 812 aborted attempts, 223 unanswered
+commits, 1,049 abandoned sessions and 22 early takeovers, and the test requires each kind.
+
+### Seed 197, and a replica that was too short
+
+Seed 197 of the first version reported wrong bytes. The guess was a fault of the checker: a rollback had shortened an
+open block's file between its sync and its commit, and only removed files counted as destroyed. The checker was changed
+without a test of that guess, and on later commits the seed gives another schedule.
+
+So the old rule was put back, and rollbacks were made 58% of the faults. Five of 1,000 schedules failed. In each, the file of
+an open block was a correct prefix and its node was still down, so `meta` could not have known. The node's first reconcile
+compares lengths and reports the copy. For that case the guess holds.
+
+Reading that code showed a product bug beside it. A reconcile *confirms* each pending copy whose file exists, so that a long
+PUT survives the restart of a node. That was right while files appeared whole. Since blocks are appended in 1 MiB slices, a
+disk that is rolled back to the middle of a write holds a prefix. The node confirmed it, the PUT committed, and the block had
+two good replicas until a read, the scrub or the next restart. The simulation could not see this, since its blocks fit in one
+slice. Its rollbacks now also cut pending copies in half, and its nodes compare lengths only in their first pass, as real ones do.
+
+| | Failing schedules of 1,000, with 58% rollbacks |
+|---|---|
+| The node confirms a file | 10 |
+| It also reports the length, and the commit compares it | 0 |
+
+`test_put_during_restart.py` shows the same on real processes.
