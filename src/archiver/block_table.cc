@@ -21,7 +21,8 @@ ReplicaNodes BlockTable::GetUsableHolders(BlockIndex index, const Topology& topo
     }
   }
   for (size_t replica = 0; replica < holders.size(); ++replica) {
-    if (holders[replica] != fast_holders[replica] && CanAvoidSlowReplica(topology, holders[replica], fast_holders)) {
+    if (holders[replica] != fast_holders[replica] &&
+        CanAvoidSlowReplica(topology, holders[replica], fast_holders)) {
       holders[replica] = kNoNode;
     }
   }

@@ -12,7 +12,8 @@ inline constexpr double kMinAvoidedDiskSlowdown = 3;
 
 // Returns whether archival should skip the replica on a slow disk of `slow_node`. It should not if
 // all of `other_holders` are behind much slower links, which cost more than the disk.
-inline bool CanAvoidSlowReplica(const Topology& topology, NodeId slow_node, const ReplicaNodes& other_holders) {
+inline bool CanAvoidSlowReplica(const Topology& topology, NodeId slow_node,
+                                const ReplicaNodes& other_holders) {
   return std::ranges::any_of(other_holders, [&](NodeId node) {
     return node != kNoNode && node != slow_node &&
            topology.GetReadRate(node) * kMinAvoidedDiskSlowdown >= topology.GetReadRate(slow_node);

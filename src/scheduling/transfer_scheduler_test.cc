@@ -65,6 +65,24 @@ TEST_F(TransferSchedulerTest, ReusesCapacityOnlyAfterTheDecreaseIsConfirmed) {
   EXPECT_NEAR(GetBudgetFraction(second), 0.49, 0.02);
 }
 
+TEST_F(TransferSchedulerTest, AdmitsASuccessorEarlierByTheStartupTimeOfTheDisks) {
+  const auto get_time_until_successor_fits = [&](double disk_startup_s) {
+    std::vector<TransferId> ids;
+    while (scheduler_.CanAdmit(MakeCopy(0, 2))) {
+      Transfer transfer = MakeCopy(0, 2);
+      transfer.disk_startup_s = disk_startup_s;
+      ids.push_back(scheduler_.Add(std::move(transfer)));
+    }
+    const TimePoint start_time = now_;
+    while (!scheduler_.CanAdmit(MakeCopy(0, 2))) RunRound();
+    const double seconds = ToSeconds(now_ - start_time);
+    for (const TransferId id : ids) scheduler_.Remove(id);
+    RunRound();
+    return seconds;
+  };
+  EXPECT_NEAR(get_time_until_successor_fits(0) - get_time_until_successor_fits(10), 10, 1.5);
+}
+
 TEST_F(TransferSchedulerTest, AnUrgentTransferTakesMostOfAFullLink) {
   while (scheduler_.CanAdmit(MakeCopy(0, 2))) scheduler_.Add(MakeCopy(0, 2), /*rank=*/5);
   RunRound();

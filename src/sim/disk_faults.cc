@@ -40,7 +40,8 @@ std::function<void()> StartDiskFault(const Scenario& scenario, const ScenarioFau
   std::vector<BlockIndex> lost_blocks;
   for (BlockIndex index = 0; is_avoided && index < model.block_count(); ++index) {
     const ReplicaNodes& holders = model.blocks()[index].holders;
-    if (std::ranges::count(holders, node) > 0 && MixBits(index) % disk_count == 0 && (!is_slow || CanAvoidSlowReplica(model.topology(), node, holders))) {
+    if (std::ranges::count(holders, node) > 0 && MixBits(index) % disk_count == 0 &&
+        (!is_slow || CanAvoidSlowReplica(model.topology(), node, holders))) {
       lost_blocks.push_back(index);
       ReplaceHolder(index, node, kNoNode, model);
     }
