@@ -7,6 +7,12 @@
 A request of 3 s makes a disk `stalled`, which is cheap to undo: no data moves. After 60 s it is `failed`, and its copies are
 rebuilt. Both values are a judgement: far above a queue of seeks, and far below the 30 s of a write's timeout for the first.
 
+A disk without free inodes first counted as failed, because it cannot create files, and all its intact copies were rebuilt. `statvfs`
+tells that case apart, so it is now full. A disk that reports free bytes and inodes and still creates no file, as under a quota, fails.
+
+Archival was charged a hung request in full: a hang of 12 s at a share of 0.05 blocked the class for 240 s after the disk was back.
+The share is promised for 5 s windows, so the pause now ends after one.
+
 ## What was shared although each disk had its own threads
 
 - A handler that waited for a hung disk kept its part of the connection's 4 MiB of response bytes and the server's 32 MiB
@@ -29,10 +35,29 @@ One run each, on a busy machine. No run had a failed or wrong read.
 | The same (610dc92) | `--scale 0.3`, seed 7102 | 194 s | 174 s | 57 ms |
 
 Prices alone did not handle the slow disk: it was the reported bottleneck until the job ended. The guess that its price also
-raised crossings from 2.0 to 3.1 a stripe was wrong: they stayed at 3.0 with it excluded. The likely cause is that stripes keep
-their grouping after their core racks have lost replicas. Grouping them again is untried, and the goal of 15% is missed.
+raised crossings from 2.0 to 3.1 a stripe was wrong: they stayed at 3.0 with it excluded. The goal of 15% is missed.
 
 The scaled pair says nothing about faults. The load average was about 100, and the run without faults spent over a minute at 98%.
+
+### Why the faults cost more than 15%
+
+The model, `lab-disk-faults`, seeds 1 to 6. Its slow disk is now avoided, as in the archiver; priced only, it gave 77 to 177 s. It has no repair.
+
+| | Time, s | Crossings per stripe |
+|---|---|---|
+| No fault | 69 | 2.04 to 2.07 |
+| **Three faults** | 88 to 104 | 2.25 to 2.41 |
+| Also: all waiting stripes are regrouped once a tenth of them have lost a replica | 86 to 104 | 2.27 to 2.44 |
+| All racks fast: no fault | 56 | 2.03 to 2.05 |
+| Three faults | 65 to 69 | 2.28 to 2.37 |
+| With that regrouping | 64 to 68 | 2.27 to 2.34 |
+
+The guess that stale grouping was the cause was wrong, so the regrouping was dropped. A stripe uses about 20 of the 100 disks, and
+the three faults abort 20 to 35 of 409 attempts. A third of the loss is there with equal racks. The rest comes with the slow racks:
+a block that loses its only fast replica takes 11 s of a slow uplink, and so does each aborted feed from there.
+
+For that reason a slow disk is now read if the block's other replicas are behind much slower links. With that rule, and other changes
+to the planner, the six runs took 88 to 121 s, so the model shows no gain from it.
 
 ## Replicas that lost appends
 

@@ -40,7 +40,27 @@ reservations on all others. Choosing the parity's disk by its queue did not even
 The chosen variant took 92.1 and 93.1 s, 2.28 and 2.31 times the bound, on seeds 31 and 32.
 
 What remains is the busiest single disk, about a fifth above the mean with 43 reads per disk. The model does not see it, so
-its forecast for this scenario is 27 to 37% short. Pricing single disks is the next step for small batches.
+its forecast for this scenario is 27 to 37% short.
+
+## Startup time and single disks
+
+The model gave 1.24 times the bound for lab-hard-disks and the lab 1.39. A node reads a run of each source before it sends, which takes
+up to 0.5 s at the share. A successor was admitted one round before its predecessor's end, so its grant was unused meanwhile. It is
+now admitted earlier by that time.
+
+The choice of a parity's disk by queued jobs had failed because a queue holds only the next run of each stream. A disk now counts
+the bytes of its running tasks.
+
+An idle 32-core machine, seed 7301, `--quick`, one run each. lab-hard-disks has one disk per node, so it shows the first change alone;
+on lab-disk-bound the two were not measured apart.
+
+| | Before | With both |
+|---|---|---|
+| lab-hard-disks | 79.6 s, 1.43 times the bound | 75.7 s, 1.35 |
+| lab-disk-bound | 93.8 s, 2.32 | 85.2 s, 2.11 |
+| Its mean and highest disk time at the share | 66.9 s, 79.2 s | 67.1 s, 76.9 s |
+
+The model has no startup time, so the earlier admission costs it 1.5 s on lab-hard-disks. On lab-disk-bound it goes from 67 to 61 s.
 
 ## model-julebrook
 
