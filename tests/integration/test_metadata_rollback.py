@@ -8,7 +8,7 @@ from conftest import ClusterFactory
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS, MetalogCluster
 from support.objects import upload_objects, verify_objects
-from support.storage import get_space, list_piece_files, run_fsck
+from support.storage import get_space, list_piece_files, run_fsck, wait_until_settled
 
 A, B, C, D, E = VOTERS
 BUCKET = "media"
@@ -27,6 +27,7 @@ class RollbackCluster:
         # A later upload could use a write that the gateway has opened ahead of time. The snapshot
         # would list its files as pending, so they would not be unknown.
         wait_until(lambda: not get_space(self.cluster)["pending_copy_count"], "no open write")
+        wait_until_settled(self.cluster)
         self.cluster.stop(*VOTERS)
         for name in VOTERS:
             self.disks.save_disk(name)
