@@ -125,7 +125,7 @@ def test_drain_empties_a_running_node_and_a_dead_one(loaded) -> None:
 
 
 def test_drain_says_why_it_cannot_finish_and_loses_nothing(create_cluster) -> None:
-    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1, pack_objects=False)
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     objects = upload_objects(s3, BUCKET, [KIB] * 3)

@@ -33,7 +33,7 @@ DATASET = Dataset(cold=[OLD_VALUE], hot=[])
 def test_only_a_failed_write_may_take_effect_after_the_final_read(
     create_cluster, error: str, timeout_s: float, expected_checks: set[str]
 ) -> None:
-    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1, pack_objects=False)
     nodes = cluster.list_processes("node")
     access = ClusterAdmin(STRIPELINE, cluster.directory / "cluster.json").get_s3_access([])
     load_dataset(access, DATASET)
