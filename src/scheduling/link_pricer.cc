@@ -25,13 +25,18 @@ constexpr double kWindowBusyFraction = 0.9;
 // Headers, an acknowledgement for every two segments in the other direction, and pacing slack.
 constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBytes / 2) /
                                             kSegmentPayloadBytes * (1 + ToSeconds(kPacingSlack));
+// A link loses up to this many bytes per second, whatever its rate: to allowances, to long reads
+// and to gaps between its few transfers. Stripes that are grouped for a slow link cannot leave it
+// later.
+constexpr double kSlowLinkLossRate = 60'000;
 
 }  // namespace
 
 std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& ledger) {
   std::vector<double> rates(topology.link_id_limit());
   for (const LinkId link : topology.links()) {
-    rates[link] = ledger.GetBudget(link) / kWireBytesPerPayloadByte;
+    const double budget = ledger.GetBudget(link);
+    rates[link] = budget / kWireBytesPerPayloadByte / (1 + (kSlowLinkLossRate / budget));
   }
   return rates;
 }

@@ -63,7 +63,8 @@ class LinkPricer {
   double longest_backlog_s_ = 0;
 };
 
-// Returns the payload bytes per second that `ledger` can grant, indexed by LinkId.
+// Returns the payload bytes per second that links with the budgets of `ledger` can carry, indexed
+// by LinkId.
 std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& ledger);
 
 }  // namespace stripeline
