@@ -71,6 +71,12 @@ With the disks' own mean price, a fault-free run of 30 TB has 2.26 crossings and
 misses the goal of 1.3. Its busiest resource is a disk in an old rack: those racks read ten blocks for every stripe in
 which they are the second core.
 
+The disks are a second bottleneck, not a fault of the prices. On a third of the cluster with 20 TB, the new racks' disks are busy for
+89% of the run and the uplinks for 93%; without disks it takes 1.148 times the bound, and with them 1.325. Each block is read 2.7 times:
+in one or two cores, as a kept replica outside them, and as its part of the parities' verification. With 14 TB, where it takes 1.341,
+a disk price of 0.4 times the mean gives 1.334, twelve transfers per disk 1.320 and both 1.313. On lab-hard-disks both cost 2.6%,
+so neither was kept.
+
 ## Link-aware placement
 
 With `link_aware = true`, model-one-uplink-two-rack takes 6.24 h on seed 21, against 9.35 h. Its stripes have exactly three

@@ -66,6 +66,13 @@ which are within 2% of 2/6, 2/9, 2/4 and 2/8 for the small counts.
 
 Under the scheduler of 683996b only two thirds of the stripes were recombined, and the tenth of the night took 2,779 s.
 
+## A test on the wrong cluster
+
+The integration test had two fast racks and four slow ones, and failed after 0fc49fc because nothing was recombined. The planner was
+right. Two fast racks take only two of a stripe's parities, so the slow racks' incoming uplinks set the time, and recombination
+adds to their load. The deleted margin had understated the outgoing rates: with it the model recombines 2 to 5 of 40 stripes and
+takes 17.1 s, and without it 0 or 1 and 15.6 s (eight seeds). The test now has four fast racks, where 5 to 8 are recombined.
+
 ## Not built
 
 With two core racks, one row would do in place of two if the other two parity racks held nine of the blocks. That helps only

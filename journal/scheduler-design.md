@@ -94,7 +94,7 @@ Disks need smaller parts than links: disk-bound took 2.22, 1.92, 1.72, 1.65 and 
   fifth. Archival now reads repair's grants.
 - **lab-three-rack is 3% slower than at 683996b** on a quiet machine (1.21 against 1.17, at a0108ad). In the model no single
   constant gains more than 0.006. With 80 rounds, a lower threshold for changes and a smaller margin it gives 1.182, for three
-  times the messages; not kept. More solver sweeps and a longer scan gain 0.004 each.
+  times the messages; not kept. [steady-state.md](steady-state.md) has the causes and the fix.
 
 ## Left to try
 
