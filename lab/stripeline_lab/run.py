@@ -138,6 +138,8 @@ class LabRun:
         )
         traffic: Traffic = testbed.traffic_worker.call("finish")
         file_log: FileLog = testbed.file_event_worker.call(("list", None))
+        # If the cluster never became quiet, the log has deletes that follow the latest listing.
+        self._stripe_collector.list_stripes()
         resources = self._processes.measure_resources()
         if not self._options.is_quick:
             _LOGGER.info("reading every object back")
