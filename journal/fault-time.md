@@ -57,3 +57,32 @@ The suspect was recombination, which leaves fewer crossings for moving kept repl
 blocks stay on a slow rack despite a faster holder. They are the least-read ones, with 1.5 to 2.0% of the cold reads, so 0.35% of
 all reads, beside the 3% that go to blocks that exist only in slow racks. Doubling or quadrupling the price that the planner pays
 for read speed gave 1.2 to 1.7%. That is too little to move p99, so the price was not changed.
+
+## Requests under faults
+
+lab-request-latency, seed 1, at a load average of about 85, with no failed request. The slowest requests fell in CPU stalls that also
+occur between the faults.
+
+| Fault | Requests | p99.9 | Slowest in the 2 s after the fault |
+|---|---|---|---|
+| Busiest node frozen for 12 s | 1,201 PUTs | 1.43 s | 0.56 s |
+| Another node frozen | 1,174 PUTs | 0.90 s | 0.52 s |
+| Metadata writer killed | 3,847 GETs | 126 ms | 169 ms |
+
+## Uplinks that uploads saturate
+
+lab-losses-slow (seed 9502) at 00c7921, at a load average of 70 to 180. **Its job still misses the 420 s timeout.**
+
+- The last block with two replicas was repaired 277 s after the loss, with the shapers in place; it took 456 s before repair had a
+  minimum rate. No read failed, and the cap peaked at 0.85. 363 writes failed, since they offer more than the slow uplinks carry.
+- 86% was archived after about a minute, and 93% after 420 s. The rest needs the slow racks. Their outgoing uplinks look idle, but each
+  frame waits for an acknowledgement in the full incoming queue. They were granted 94% of their cap and mostly carried under 10%.
+- Compaction was still running when the settle timeout ended, which left 21 `orphan` findings. The lab also reported 29 early deletes.
+  All followed commits after its last stripe listing, so it now lists the stripes again after its file log ends.
+
+| Tried | Result |
+|---|---|
+| A link's budget follows the higher customer load of its two directions | 40 TB of model-old-racks-busy took 3% longer. Not run in the lab. |
+| The same only above 80% of the link | No gain: 88% archived after 200 s, against 92%. The measured load crosses that threshold all the time, and the minimum budget of a fifth is still several times what flows achieve. |
+
+Neither was kept. The scheduler would need the rate that flows achieve on each link, which nodes do not report.
