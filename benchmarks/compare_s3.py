@@ -88,6 +88,8 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
                 [weed, "-logtostderr", *command.split(), f"-ip={host}"],
                 cwd=directory / str(index),
                 env=environment,
+                # As `cluster up` does. Linux's autogroups divide CPU time by session.
+                start_new_session=True,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
             )
