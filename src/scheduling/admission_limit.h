@@ -24,7 +24,7 @@ class AdmissionLimit {
   static constexpr Duration kOverloadRoundInterval = 500ms;
 
   explicit AdmissionLimit(size_t node_count)
-      : limit_(std::clamp(kInitialAttemptsPerNode * node_count, kMinLimit, kLeaderLimit)) {}
+      : initial_limit_(std::clamp(kInitialAttemptsPerNode * node_count, kMinLimit, kLeaderLimit)) {}
 
   void RecordCommit() { ++commit_count_; }
 
@@ -42,8 +42,10 @@ class AdmissionLimit {
       limit_ = std::max(kMinLimit, count - (count / 8));
     } else if (leader_delay > kPacingSlack && limit_ >= kLeaderLimit) {
       limit_ = std::max(kLeaderLimit, limit_ - (2 * step));
+    } else if (limit_ < initial_limit_) {
+      limit_ = std::min(initial_limit_, limit_ + step);
     } else if (attempt_count + step >= limit_) {
-      // As in TCP's slow start, it grows no faster than attempts finish.
+      // From here on, as in TCP's slow start, it grows no faster than attempts finish.
       limit_ = std::min(kMaxAttemptsInFlight, limit_ + std::min(step, commit_count + 1));
     }
   }
@@ -53,7 +55,8 @@ class AdmissionLimit {
   Duration GetMinRoundInterval() const { return min_round_interval_; }
 
  private:
-  size_t limit_;
+  const size_t initial_limit_;
+  size_t limit_ = initial_limit_;
   size_t commit_count_ = 0;  // Since the last update.
   Duration min_round_interval_{};
 };

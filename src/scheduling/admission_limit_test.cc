@@ -50,8 +50,8 @@ TEST(AdmissionLimitTest, FallsFarWhileNodesLackCpuAndThenRecovers) {
   EXPECT_LT(limit.limit(), 200);
   for (int step = 0; step < 50; ++step) limit.Update(0ms, 1s, limit.limit());
   EXPECT_EQ(limit.limit(), AdmissionLimit::kMinLimit);
-  RunWithoutDelay(limit, 50);
-  EXPECT_GE(limit.limit(), AdmissionLimit::kLeaderLimit);
+  for (int step = 0; step < 50; ++step) limit.Update(0ms, 1ms, /*attempt_count=*/0);
+  EXPECT_EQ(limit.limit(), AdmissionLimit::kLeaderLimit);
 }
 
 }  // namespace
