@@ -29,7 +29,7 @@ from support.storage import (
 )
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
-FIXTURE_NAMES = ["format-1", "format-2"]
+FIXTURE_NAMES = ["format-1", "format-2", "format-2-manifests"]
 TOPOLOGY = {
     "rack_count": 5,
     "nodes_per_rack": 4,
