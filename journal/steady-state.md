@@ -56,7 +56,7 @@ start and the tail add 1.5%, and the slow racks' whole stripes 0.6%. That is 1.1
 goal needs fewer acknowledgements or a shorter slack, and not a better schedule. Neither was tried.
 
 On 1,000 nodes the control reserve takes 3.5% and allowances 3.3%, which makes the same floor 1.19 before the 2.03 crossings. No
-constant moved its 1.35 by more than 0.006.
+constant lowered its 1.35 by more than 0.006.
 
 ## Slow links
 
@@ -75,7 +75,7 @@ applied to outgoing uplinks only, and so made plans recombine where that loses.
 Cluster 107 stays the worst. It has blocks of 4 MiB that exist only behind 2 Mbit/s uplinks, and one stripe holds such an uplink
 for 146 s, twice the bound of the whole batch.
 
-Reporting each flow's end by itself, as [scheduler-design.md](scheduler-design.md) proposed for mixed sizes, changes eight of
+Reporting each flow's end by itself, as [scheduler-design.md](scheduler-design.md) proposed for mixed sizes, changes seven of
 eleven such clusters by under 2.5% in the model and the others by 3 to 11%. It was not built.
 
 ## Regrouping without a fault
