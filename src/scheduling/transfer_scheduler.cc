@@ -44,6 +44,9 @@ constexpr double kOverdueFraction = 0.25;
 // A change costs messages, so it must move the transfer's end by this much for each flow that has
 // no surplus.
 constexpr Duration kMinSavedTimePerFlow = 20ms;
+// And by this part of its target duration: long transfers run on slow links, whose control reserve
+// holds few messages.
+constexpr double kMinSavedFraction = 0.015;
 constexpr double kMinSurplusFraction = 0.05;
 constexpr double kMaxIgnoredChange = 0.3;
 // A held transfer starts once this part of its solved speed is free.
@@ -59,7 +62,8 @@ void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
 
 double TransferScheduler::Entry::GetMinSpeedChange() const {
   if (speed() == 0) return kMinStartFraction * solved_speed;
-  const double saved_s = ToSeconds(kMinSavedTimePerFlow) * std::max(limiting_flow_count, 1);
+  const double saved_s = std::max(ToSeconds(kMinSavedTimePerFlow) * limiting_flow_count,
+                                  kMinSavedFraction / target_speed);
   return speed() * std::min(kMaxIgnoredChange, saved_s * speed() / std::abs(remaining_fraction));
 }
 
