@@ -15,6 +15,8 @@
 namespace stripeline {
 namespace {
 
+bool IsParity(const proto::BlockRecord& block) { return block.piece_index() >= kDataPieceCount; }
+
 InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders) {
   InputBinding binding{.block_id = *BlockId::FromBytes(block.block_id()), .crc32c = block.crc32c()};
   for (size_t index = 0; index < holders.size(); ++index) {
@@ -119,15 +121,22 @@ std::optional<RepairStep> StepChooser::MoveCopy(NodeId source, NodeId destinatio
   if (!step.ok()) return std::nullopt;
   *step->commit.mutable_repairs(0)->add_replaced() =
       MakeCopyLocation(source, moved_copy->copy_id());
+  // The destination depends on the racks of the other parities. The commit checks and raises their
+  // versions, so that of two concurrent steps on a stripe's parities only one commits.
+  for (const proto::BlockRecord& block : group_.blocks) {
+    if (!IsParity(*moved_block) || !IsParity(block) || &block == moved_block) continue;
+    proto::BlockRepair& unchanged = *step->commit.add_repairs();
+    unchanged.set_block_id(block.block_id());
+    unchanged.set_block_version(block.version());
+  }
   return *std::move(step);
 }
 
 bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
                               NodeId destination) const {
-  const auto is_parity = [](const auto& piece) { return piece.piece_index() >= kDataPieceCount; };
   std::vector<NodeId> peers;
   for (const proto::BlockRecord& other : group_.blocks) {
-    if (is_parity(other) != is_parity(block)) continue;
+    if (IsParity(other) != IsParity(block)) continue;
     for (const NodeId node : ListRetainedNodes(other)) {
       if (node != source) peers.push_back(node);
     }

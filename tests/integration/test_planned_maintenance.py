@@ -5,7 +5,13 @@ from collections import Counter
 
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
-from support.storage import list_blocks, run_fsck, wait_until_evacuated, wait_until_settled
+from support.storage import (
+    list_blocks,
+    list_stripes,
+    run_fsck,
+    wait_until_evacuated,
+    wait_until_settled,
+)
 
 BUCKET = "media"
 BLOCK_SIZE = 70_000
@@ -106,4 +112,24 @@ def test_a_new_rack_is_filled_and_then_drained(create_cluster) -> None:
 
     assert cluster.run("drain", "r5").stdout.count("is drained") == 3
     assert count_new_copies() == [0, 0, 0]
+    assert_healthy(cluster, objects)
+
+
+def test_concurrent_moves_keep_the_parities_in_distinct_racks(create_cluster) -> None:
+    # Slow transfers make the moves of one stripe overlap.
+    settings = (
+        CLUSTER_SETTINGS + '[maintenance]\nrebalance_delay = "1s"\n[archive]\nrepair_share = 0.002'
+    )
+    cluster = create_cluster(rack_count=5, nodes_per_rack=4, settings=settings)
+    objects = load_cluster(cluster, archived_count=400, replicated_count=0)
+    share = len(list_copy_nodes(cluster)) / 6
+    cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings)
+    cluster.start()
+
+    def count_new_copies() -> int:
+        return sum(node.startswith("r5") for node in list_copy_nodes(cluster).values())
+
+    wait_until(lambda: count_new_copies() >= 0.85 * share, "the new rack is filled")
+    for stripe in list_stripes(cluster):
+        assert len({piece["rack"] for piece in stripe["pieces"][10:]}) == 4
     assert_healthy(cluster, objects)
