@@ -80,6 +80,7 @@ void LinkPricer::Refresh(std::span<const double> running_bytes, size_t open_stri
   solution_.prices.resize(limit);
   waiting_bytes_.resize(limit);
   prices_.resize(limit);
+  min_budget_fractions_.resize(limit, 1);
   stale_links_.Resize(limit);
   open_stripe_count_ = open_stripe_count;
   peak_weight_ = std::max(solution_.peak_weight, 1 / static_cast<double>(open_stripe_count + 1));
@@ -89,6 +90,7 @@ void LinkPricer::Refresh(std::span<const double> running_bytes, size_t open_stri
   longest_backlog_s_ = 0;
   for (const LinkId link : topology_->links()) {
     if (std::isinf(ledger_->GetBudget(link))) continue;
+    min_budget_fractions_[link] = std::min(min_budget_fractions_[link], GetBudgetFraction(link));
     const double weight = solution_.prices[link];
     weighted_bytes += weight * GetBacklogBytes(link);
     weighted_budget += weight * ledger_->GetBudget(link);
@@ -123,12 +125,18 @@ double LinkPricer::GetBacklogBytes(LinkId link) const {
                                       : 0;
 }
 
+double LinkPricer::GetBudgetFraction(LinkId link) const {
+  return std::isinf(ledger_->GetBudget(link)) ? 1 : ledger_->GetBudget(link) / ledger_->GetCap(link);
+}
+
 double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   if (open_stripe_count_ <= 1) return solution_.prices[link];
   // The price of the batch's only bottleneck: each of its seconds adds a second to the batch.
   const double max_price = 1 / ledger_->GetBudget(link);
-  const double bytes =
-      GetBacklogBytes(link) + std::max(added_bytes, kMarginBlockCount * block_bytes_);
+  // Customers may return, so the margin lasts as long as at the lowest budget that they have left.
+  const double margin_bytes =
+      kMarginBlockCount * block_bytes_ * GetBudgetFraction(link) / min_budget_fractions_[link];
+  const double bytes = GetBacklogBytes(link) + std::max(added_bytes, margin_bytes);
   const double excess = (bytes * max_price / reference_backlog_s_) - 1;
   const double price = solution_.prices[link];
   const double mean_price = GetLinkKind(link) == LinkKind::kDisk ? mean_disk_price_ : mean_price_;

@@ -43,6 +43,7 @@ class LinkPricer {
   double mean_price() const { return mean_price_; }
 
  private:
+  double GetBudgetFraction(LinkId link) const;  // Of the cap.
   double ComputePrice(LinkId link, double added_bytes) const;
   void UpdatePrice(LinkId link);
 
@@ -54,6 +55,7 @@ class LinkPricer {
   std::vector<double> waiting_bytes_;
   std::vector<double> running_bytes_;
   std::vector<double> prices_;
+  std::vector<double> min_budget_fractions_;  // Since the start of the batch.
   LinkSet stale_links_;
   size_t open_stripe_count_ = 0;
   double mean_price_ = 0;

@@ -56,6 +56,16 @@ TEST_F(LinkPricerTest, UplinkPriceFollowsItsBacklog) {
   EXPECT_GT(GetCostPerSecond(GetUplinkOut(0)), 4 * price);
 }
 
+TEST_F(LinkPricerTest, LinkThatCustomersHaveSaturatedStaysMoreExpensive) {
+  const LinkId link = GetUplinkIn(0);
+  const double price = GetCostPerSecond(link);
+  for (const double load : {topology_.link_rate(link), 0.0}) {
+    ledger_.SetCustomerLoad(link, load);
+    pricer_.Refresh(running_bytes_, batch_.stripes.size());
+  }
+  EXPECT_GT(GetCostPerSecond(link), 1.1 * price);
+}
+
 TEST_F(LinkPricerTest, SlowLinkThatOutlastsTheBatchIsPricedAsTheOnlyBottleneck) {
   AddPlannedBlocks(GetNodeOutLink(0), 10'000);
   EXPECT_NEAR(GetCostPerSecond(GetNodeOutLink(0)), 1, 1e-3);
