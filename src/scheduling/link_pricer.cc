@@ -126,7 +126,8 @@ double LinkPricer::GetBacklogBytes(LinkId link) const {
 }
 
 double LinkPricer::GetBudgetFraction(LinkId link) const {
-  return std::isinf(ledger_->GetBudget(link)) ? 1 : ledger_->GetBudget(link) / ledger_->GetCap(link);
+  return std::isinf(ledger_->GetBudget(link)) ? 1
+                                              : ledger_->GetBudget(link) / ledger_->GetCap(link);
 }
 
 double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
