@@ -35,6 +35,28 @@ have 8 and 6 seeds for the first two columns, the others 12 and 8; the other sce
 Regrouping runs on the leader's event loop, so it is limited to the last 50,000 blocks. A rack that loses an hour of a long night
 is still relieved by prices alone.
 
+## A second tail: uploads into slow racks
+
+The lab did not follow the model. With regrouping (a830dcc, idle machine, one seed each) lab-faults took 108.1 s, but lab-real-night
+took 131.7 s, 9 s more than before. That commit also had other changes to prices, rounds and the admission limit, and no trace was kept.
+
+Two traced runs on a busy machine showed the fast uplinks ending together, and then 10 to 18 s in which a few transfers crawled through slow
+racks. In lab-real-night they were parities entering those racks. Uploads saturate such an uplink for seconds at a time. In between, its budget is
+back at the cap and its backlog is empty, so it looks like the best destination. The model's load is steady, so it never showed this.
+
+For these rows the model was changed to fill each slow incoming uplink to 95% in a random 35% of all 4 s periods. Mean of 8 seeds:
+
+| Price margin | lab-real-night | lab-faults |
+|---|---|---|
+| Four blocks at the current budget | 142.8 | 145.0 |
+| **Four blocks at the lowest budget so far** | **129.7** | **130.2** |
+| Twelve such blocks on links that were saturated | 143.5 | 117.7 |
+| The whole backlog at the lowest budget | 132.0 | 123.4 |
+| The kept margin, without regrouping | 134.8 | 125.5 |
+
+Seeds differ by up to 40 s, so only the first step is clear. Under steady load it changes nothing. Without the added uploads the model gives 109
+and 97 s, so varying load on slow links remains the largest loss.
+
 ## Other causes
 
 - **A restart wasted finished verifications.** On 1,000 nodes, 203 of 277 aborted attempts ran to their end and were refused,
@@ -58,6 +80,18 @@ blocks stay on a slow rack despite a faster holder. They are the least-read ones
 all reads, beside the 3% that go to blocks that exist only in slow racks. Doubling or quadrupling the price that the planner pays
 for read speed gave 1.2 to 1.7%. That is too little to move p99, so the price was not changed.
 
+On an idle machine (a830dcc, one seed) p99 was 19.7 ms before, 25.4 during and 24.8 after: 1.29x. Most of the rise stays after the job, so it
+comes from archived blocks having one copy, or from sampling, and not from archival traffic. It was not reduced.
+
+## Popular holders with bursts
+
+lab-popular-bursts on an idle machine (a830dcc, one seed): read p99 was 21.8, 25.1 and 22.9 ms before, during and after, so 1.15x, and 23.0, 28.0 and
+24.5 ms inside the bursts, so 1.22x.
+
+The job took 37 s, against 30 s in the model. In a traced run the transfers ended after 31 s, and for 8 s more only control messages moved, on the
+uplink of the most popular rack; up to 469 stripes waited for their commit. That rack verifies and deletes the most replicas, but the control reserve
+depends only on a link's cap. Sizing it by a rack's replicas was not built.
+
 ## Requests under faults
 
 lab-request-latency, seed 1, at a load average of about 85, with no failed request. The slowest requests fell in CPU stalls that also
@@ -68,6 +102,8 @@ occur between the faults.
 | Busiest node frozen for 12 s | 1,201 PUTs | 1.43 s | 0.56 s |
 | Another node frozen | 1,174 PUTs | 0.90 s | 0.52 s |
 | Metadata writer killed | 3,847 GETs | 126 ms | 169 ms |
+
+On an idle machine (a830dcc) the three were 535, 477 and 121 ms. PUT p99.9 was 1.8 s while the writer was replaced.
 
 ## Uplinks that uploads saturate
 
