@@ -41,7 +41,7 @@ connections (`pacing.md`). Full-size lab timings need more than 8 cores.
 ## Against df82029
 
 The same method, seeds 201 to 203, with fixed-stripes and node-bound as a second pair. The times are in
-`docs/performance.md`. Median time against the baseline's: three-rack 0.95, two-rack 0.89, fixed-stripes 0.96 and node-bound
+`docs/performance.md` of that commit. Median time against the baseline's: three-rack 0.95, two-rack 0.89, fixed-stripes 0.96 and node-bound
 0.64; no ranges overlap. Read p99 during the job fell from 24-79 ms to 17-26 ms on the first three, and from 12-14 ms to
 8-9 ms on node-bound. The two racks' runs together cost 8-16% more CPU time, for a reason that was not measured. The
 baseline's first run again waited for host CPUs.
@@ -80,3 +80,49 @@ waited 182 to 365 s for host CPUs. No run had a violation, a failed request or a
 | | a84860f | 32.4, 31.5, 31.6 | 19.0 | 28.6, 18.8, 20.7 | Under 0.1 |
 | lab-faults | a84860f | 120.9, 111.5, 123.6 | 61.4 | 65, 60, 64 | 6.3, 3.1, 2.0 |
 | lab-disk-bound | a84860f | 102.0, 94.5, 95.6 | 40.4 (disks) | 43, 35, 34 | About 0.1 |
+
+## Version 0.1.0
+
+`git show 683996b:docs/performance.md` has all its figures. These are the ones that later work is compared with; seeds 301 to 303
+on 16 idle cores, alternating with the baseline.
+
+| Scenario | Time, s | / bound | Baseline, s | Read p99 during / before |
+|---|---|---|---|---|
+| lab-three-rack | 65.5, 65.5, 65.6 | 1.17 | 68.8, 71.5, 72.8 | 1.16, 1.10, 1.03 |
+| lab-two-rack | 71.1, 67.7, 71.8 | 1.24 to 1.28 | 82.6, 75.0, 82.9 | 1.26, 1.20, 1.03 |
+| lab-fixed-stripes | 83.7, 82.6, 81.9 | 1.30 to 1.32 | 86.8, 87.2, 86.0 | |
+| lab-node-bound | 68.7 (short of host CPU), 48.9, 45.1 | | 76.1, 64.4, 75.5 | |
+| lab-faults, ten seeds on eight cores each | 131 to 175 | | | |
+| lab-thousand-nodes without faults, 32 cores | 67.4, 68.1, 64.8 | 1.39 to 1.46 | | |
+
+In lab-three-rack the time above the bound was headers, TLS and acknowledgements (7.5%), the reserve that keeps each second under the cap
+(4.7%), capacity between plans (2.5%), and the start and end (2.5%). An archiver failover stopped transfers for 8 s. The modelled
+nights took 4.06 h (one-uplink-three-rack), 9.35 h (one-uplink-two-rack), 2.54 h (four-uplinks-two-rack), 5.66 h
+(four-uplinks-fixed-stripes) and 4.18 h (headroom).
+
+## a830dcc against 683996b and the baseline
+
+lab-three-rack with `--quick`, seeds 8201 to 8203, on an otherwise idle 32-core machine. The two older commits ran side by side, in turn
+with a830dcc, and each turn had one or two other scenarios beside it.
+
+| Commit | Time, s | Read p99 during, ms |
+|---|---|---|
+| Baseline | 74.2, 69.8, 75.7 | 59, 26, 29 |
+| 683996b | 66.1, 65.6, 65.5 | 22, 18, 20 |
+| a830dcc | 70.3, 70.6, 69.4 | 18, 18, 18 |
+
+a830dcc had lost 7% against 683996b, which the model did not show. It had a smaller price margin and sent more rate changes to slow racks; both
+were changed afterwards. An attempt to separate the causes lost 1,322 CPU seconds to the host, and all three variants took 85 s.
+
+The single runs under "Other scenarios" in `docs/performance.md` are from these turns, except lab-small-objects (6109754, alone) and
+lab-disk-faults (429a171, 137 s, with 582 CPU seconds lost). Its S3 table is from a busy machine, with fewer objects and requests than the default.
+
+## An idle machine is not always quiet
+
+Three pairs of lab-photos and lab-real-night on d4f6d73, seeds 8101 to 8103, with no other work on the machine:
+
+| CPU seconds lost to the host | lab-photos, s | Its read p99, ms | lab-real-night, s |
+|---|---|---|---|
+| 50 | 69.9 | 12 | 122 |
+| 2,178 | 72.7 | 58 | 133 |
+| 5,443 | 118.6 | 683 | 265; stopped before its check ended |
