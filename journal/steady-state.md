@@ -49,6 +49,20 @@ Skipping the local search near the bound saves a further 0.1 s, which the model 
 **The margin was a wrong guess.** It lets each slow rack take one more stripe, and was committed for its gain in the model. In the
 lab the slow uplinks deliver less than modelled, and one of them ended 2.5 s after the fast ones.
 
+**The threshold for changes was a second one.** It was a fixed time for each flow, so a long transfer changed its rates in most rounds.
+Long transfers run on slow links, whose control reserve holds few messages, and verification and deletes wait behind them. The model has
+no control queue. With both mistakes and the first form of regrouping, a830dcc took 69.4 to 70.6 s on a quiet machine; their parts were
+not separated. A change must now also save 1.5% of the transfer's duration. Rate changes to slow racks, per stripe:
+
+| | lab-three-rack | lab-real-night | three-rack, elapsed / bound |
+|---|---|---|---|
+| The constants of d4f6d73 | 2.1 | 11.9 | 1.193 |
+| A fixed time | 2.5 | 19.6 | 1.175 |
+| **Also 1.5%** | **0.5** | **5.9** | **1.176** |
+| 4% | 0.2 | 1.7 | 1.177 |
+
+At 3% a unit test left a link 18% idle.
+
 ## The floor
 
 Headers, TLS and acknowledgements cost 7.3%, the pacing slack 2%, allowances 1.6% and the control reserve 1.25%: 1.126. The
@@ -77,6 +91,32 @@ for 146 s, twice the bound of the whole batch.
 
 Reporting each flow's end by itself, as [scheduler-design.md](scheduler-design.md) proposed for mixed sizes, changes seven of
 eleven such clusters by under 2.5% in the model and the others by 3 to 11%. It was not built.
+
+## Long reads
+
+On generated clusters with heavy reads, flows deliver only 70 to 85% of their grants: a read of 128 KiB holds a 15 Mbit/s uplink for 70 ms,
+and only flows with one-segment frames [catch up](scheduling.md#catching-up-on-slow-links). The branch `experiment/catch-up` extends that to
+two segments. It takes the median of the survey below from 1.71 to 1.61, and generated cluster 112 with 2 GB in the lab from 46.9 to 44.1 s
+(one run each on a busy machine; cap peaks 0.92 and 0.96, read p99 147 and 152 ms). It also applies to the fast uplinks of lab-three-rack,
+where it was not timed on a quiet machine, so it is not merged.
+
+## The survey and the nights
+
+`stripeline-lab survey --count 40 --first-seed N`, median and worst:
+
+| Seeds | Before | 5104d61 |
+|---|---|---|
+| 101 to 140, partly used for tuning | 1.78, 6.0 | 1.75, 4.8 |
+| 301 to 340, not seen before | 1.71, 13.1 | 1.69, 15.7 |
+
+In cluster 331, the worst, reads saturate the slow uplinks that hold the only replicas of some blocks. Archival gets a fifth of its cap
+there and yields most of that. Without reads it takes 193 s in place of 1,420. The next worst has 3.2.
+
+At 66100a4, seed 21: model-julebrook takes 4,473 s, or 1.375 times its uplink bound; the two-rack night takes 6.20 h with new data and 6.66 h
+with placed data. The new data's wire bytes and slack alone need 5.92 h. Simulating model-julebrook took 22 minutes of CPU time on a machine
+with a load of 60 to 150. Skipping links with slack in the speed solver, caching target speeds and a branch-free search in the piece
+matcher together saved 4% on a short batch, which is within that machine's noise. Twenty rounds in place of 30 would save more, for 0.7% of a
+night's time.
 
 ## Regrouping without a fault
 
