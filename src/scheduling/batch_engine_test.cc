@@ -106,11 +106,12 @@ class EngineDriver {
 
   // Returns the fraction of its plan that an attempt transfers per second.
   static double GetSpeed(const Admission& admission) {
-    double speed = kUnlimitedRate;
+    double plans_per_s = kUnlimitedRate;
     for (size_t index = 0; index < admission.flows.size(); ++index) {
-      speed = std::min(speed, admission.flows[index].rate / GetCost(admission, index).wire_bytes);
+      plans_per_s =
+          std::min(plans_per_s, admission.flows[index].rate / GetCost(admission, index).wire_bytes);
     }
-    return speed;
+    return plans_per_s;
   }
 
   void ApplyRateChange(const RateChange& change) {

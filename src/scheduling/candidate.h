@@ -15,8 +15,8 @@ namespace stripeline {
 struct Candidate {
   StripeIndex stripe = kNoStripe;
   Transfer transfer;
-  double target_speed = 0;
-  uint64_t budget_revision = 0;  // That of `target_speed`.
+  double target_plans_per_s = 0;
+  uint64_t budget_revision = 0;  // That of `target_plans_per_s`.
   double min_duration_s = 0;     // With the whole budget of its busiest link.
   double cost = 0;               // At the prices when it was planned.
   size_t live_holder_count = 0;  // When it was planned.

@@ -222,9 +222,9 @@ std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link) {
     Candidate& candidate = *list[index];
     if (candidate.budget_revision != transfers.budget_revision()) {
       candidate.budget_revision = transfers.budget_revision();
-      candidate.target_speed = transfers.GetTargetSpeed(candidate.transfer);
+      candidate.target_plans_per_s = transfers.GetTargetSpeed(candidate.transfer);
     }
-    if (candidate.target_speed <= 0) continue;
+    if (candidate.target_plans_per_s <= 0) continue;
     if (std::optional<PlanFit> fit = fitter_.FitCandidate(candidate, limits)) {
       limits.max_extra_cost = fit->extra_cost;
       best = std::move(fit);

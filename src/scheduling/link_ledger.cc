@@ -92,10 +92,10 @@ std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
   return demand_;
 }
 
-LinkLedger::Reach LinkLedger::GetReachableSpeed(const Grant& grant, double max_speed) {
+LinkLedger::Reach LinkLedger::GetReachableSpeed(const Grant& grant, double max_plans_per_s) {
   demand_.clear();
   for (const FlowGrant& flow : grant.flows) {
-    const double extra_rate = (max_speed * flow.paced_bytes) - flow.rate;
+    const double extra_rate = (max_plans_per_s * flow.paced_bytes) - flow.rate;
     if (flow.is_released || extra_rate <= 0) continue;
     VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
       AddDemand(link, 0, ratio * extra_rate, flow.charged_rate > 0 ? 0 : allowance);
@@ -114,12 +114,13 @@ LinkLedger::Reach LinkLedger::GetReachableSpeed(const Grant& grant, double max_s
     fraction = std::max(free_rate, 0.0) / entry.paced_bytes;
     blocking_link = entry.link;
   }
-  return {.speed = grant.speed + (fraction * (max_speed - grant.speed)), .link = blocking_link};
+  return {.plans_per_s = grant.plans_per_s + (fraction * (max_plans_per_s - grant.plans_per_s)),
+          .link = blocking_link};
 }
 
-void LinkLedger::RaiseSpeed(Grant& grant, double speed) {
-  grant.speed = speed;
-  for (FlowGrant& flow : grant.flows) RaiseFlowRate(flow, speed * flow.paced_bytes);
+void LinkLedger::RaiseSpeed(Grant& grant, double plans_per_s) {
+  grant.plans_per_s = plans_per_s;
+  for (FlowGrant& flow : grant.flows) RaiseFlowRate(flow, plans_per_s * flow.paced_bytes);
 }
 
 double LinkLedger::GetFreePathRate(const FlowGrant& flow) const {

@@ -31,7 +31,7 @@ struct Grant {
   std::vector<FlowGrant> flows;  // In the order of ListFlows().
   // The fraction of the plan that is transferred per second. Each flow's rate is at least
   // speed x paced_bytes.
-  double speed = 0;
+  double plans_per_s = 0;
 };
 
 // What a plan needs on one link: `paced_bytes` x speed + `allowance_bytes`.
@@ -85,14 +85,15 @@ class LinkLedger {
   std::vector<LinkDemand> ComputeDemand(const Grant& grant);
   // A speed, and the link that prevents a higher one, if any.
   struct Reach {
-    double speed = 0;
+    double plans_per_s = 0;
     LinkId link = kNoLink;
   };
-  // Returns a speed, at most `max_speed`, to which `grant` can be raised.
-  Reach GetReachableSpeed(const Grant& grant, double max_speed);
+  // Returns a speed, at most `max_plans_per_s`, to which `grant` can be raised.
+  Reach GetReachableSpeed(const Grant& grant, double max_plans_per_s);
 
-  // Raises each rate to at least `speed` x paced_bytes. `speed` comes from GetReachableSpeed().
-  void RaiseSpeed(Grant& grant, double speed);
+  // Raises each rate to at least `plans_per_s` x paced_bytes. `plans_per_s` comes from
+  // GetReachableSpeed().
+  void RaiseSpeed(Grant& grant, double plans_per_s);
   // Returns by how much the rate of `flow` alone can be raised.
   double GetFreePathRate(const FlowGrant& flow) const;
   // Does nothing unless `rate` is above the flow's. The increase must fit.

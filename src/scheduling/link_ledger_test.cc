@@ -16,7 +16,7 @@ class LinkLedgerTest : public testing::Test {
   // Returns a grant with `fraction` of the highest speed that fits.
   Grant AcquireGrant(const std::vector<Flow>& flows, double fraction = 1) {
     Grant grant = ledger_.CreateGrant(flows);
-    ledger_.RaiseSpeed(grant, fraction * ledger_.GetReachableSpeed(grant, 1000).speed);
+    ledger_.RaiseSpeed(grant, fraction * ledger_.GetReachableSpeed(grant, 1000).plans_per_s);
     return grant;
   }
 
@@ -34,7 +34,7 @@ TEST_F(LinkLedgerTest, GrantsMostOfTheCapAndNoMore) {
   EXPECT_GT(flow.rate, 0.9 * topology_.link_cap(uplink_));
   EXPECT_LE(flow.rate + GetForwardAllowance(flow.cost, flow.rate) + ledger_.GetControlRate(uplink_),
             topology_.link_cap(uplink_));
-  EXPECT_EQ(AcquireGrant(crossing_).speed, 0);
+  EXPECT_EQ(AcquireGrant(crossing_).plans_per_s, 0);
 }
 
 TEST_F(LinkLedgerTest, LeavesAFixedReserveUnderAVerySmallCap) {
@@ -71,10 +71,10 @@ TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
 TEST_F(LinkLedgerTest, ALimitedGrantAdmitsAFlowInTheOppositeDirection) {
   const std::vector<Flow> opposite = {{.source = 2, .destination = 0, .bytes = kMiB}};
   Grant full = AcquireGrant(crossing_);
-  EXPECT_EQ(AcquireGrant(opposite).speed, 0);
+  EXPECT_EQ(AcquireGrant(opposite).plans_per_s, 0);
   ledger_.Release(full);
   const Grant limited = AcquireGrant(crossing_, 0.92);
-  EXPECT_GT(AcquireGrant(opposite).speed, limited.speed);
+  EXPECT_GT(AcquireGrant(opposite).plans_per_s, limited.plans_per_s);
 }
 
 TEST_F(LinkLedgerTest, HoldsAnAllowanceForOneWindowAfterRelease) {

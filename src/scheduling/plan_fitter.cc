@@ -48,11 +48,11 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
   for (const LinkRate& added : added_rates_) added_rate_indexes_[added.link] = 0;
   added_rates_.resize(1);
 
-  const double idle_cost = (candidate.cost * candidate.target_speed) + 1e-12;
+  const double idle_cost = (candidate.cost * candidate.target_plans_per_s) + 1e-12;
   PlanFit fit;
   for (const LinkDemand& disk : candidate.transfer.disks()) {
     fit.extra_cost +=
-        GetSurcharge(disk.link, candidate.target_speed * disk.paced_bytes) / idle_cost;
+        GetSurcharge(disk.link, candidate.target_plans_per_s * disk.paced_bytes) / idle_cost;
   }
   if (fit.extra_cost > limits.max_extra_cost) return std::nullopt;
   // The fixed flows come first, so that the others are routed around them.
@@ -60,7 +60,7 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
     for (uint32_t index = 0; index < candidate.transfer.grant.flows.size(); ++index) {
       if (IsReroutable(candidate, index) != are_reroutable) continue;
       const FlowGrant& flow = candidate.transfer.grant.flows[index];
-      const double rate = candidate.target_speed * flow.paced_bytes;
+      const double rate = candidate.target_plans_per_s * flow.paced_bytes;
       Path path = {.source = flow.source, .destination = flow.destination};
       context_.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
         path.extra_cost += GetSurcharge(link, rate);

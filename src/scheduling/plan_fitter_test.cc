@@ -43,7 +43,7 @@ class PlanFitterTest : public testing::Test {
                                    .peak_weight = pricer_.peak_weight()},
                                   1);
     candidate_.transfer = transfers_.CreateTransfer(candidate_.plan);
-    candidate_.target_speed = transfers_.GetTargetSpeed(candidate_.transfer);
+    candidate_.target_plans_per_s = transfers_.GetTargetSpeed(candidate_.transfer);
     candidate_.cost = pricer_.GetCost(candidate_.transfer.demand);
   }
 

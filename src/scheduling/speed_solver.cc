@@ -20,19 +20,21 @@ std::vector<double> SpeedSolver::Solve(const LinkLedger& ledger,
       if (links_[id].price > 0 || sweep % kFullSweepInterval == 0) AdjustPrice(links_[id]);
     }
   }
-  std::vector<double> speeds;
-  speeds.reserve(requests_.size());
+  std::vector<double> plans_per_s_by_request;
+  plans_per_s_by_request.reserve(requests_.size());
   for (const RequestState& request : requests_)
-    speeds.push_back(request.weight / request.path_price);
+    plans_per_s_by_request.push_back(request.weight / request.path_price);
   // The descent is cut short, so some links are still slightly over their capacity.
   for (const LinkId id : scarce_links_) {
     const LinkState& link = links_[id];
     double load = 0;
-    for (const Term& term : GetTerms(link)) load += speeds[term.request] * term.paced_bytes;
+    for (const Term& term : GetTerms(link))
+      load += plans_per_s_by_request[term.request] * term.paced_bytes;
     if (load <= link.capacity) continue;
-    for (const Term& term : GetTerms(link)) speeds[term.request] *= link.capacity / load;
+    for (const Term& term : GetTerms(link))
+      plans_per_s_by_request[term.request] *= link.capacity / load;
   }
-  return speeds;
+  return plans_per_s_by_request;
 }
 
 void SpeedSolver::CollectLinks(const LinkLedger& ledger, std::span<const SpeedRequest> requests) {
@@ -49,7 +51,7 @@ void SpeedSolver::CollectLinks(const LinkLedger& ledger, std::span<const SpeedRe
       return std::max(others > 0 ? 2 * allowance : allowance, ledger.GetPeakAllowance(entry.link)) <
              ledger.GetBudget(entry.link);
     };
-    if (request.max_speed <= 0) continue;
+    if (request.max_plans_per_s <= 0) continue;
     if (request.weight > 0 && !std::ranges::all_of(request.demand, has_room)) continue;
     requests_[index].weight = request.weight;
     for (const LinkDemand& entry : request.demand) {
@@ -57,11 +59,11 @@ void SpeedSolver::CollectLinks(const LinkLedger& ledger, std::span<const SpeedRe
       if (link.term_count == 0 && link.fixed_load == 0) used_links_.push_back(entry.link);
       link.allowance += entry.allowance_bytes;
       if (request.weight == 0) {
-        link.fixed_load += request.max_speed * entry.paced_bytes;
+        link.fixed_load += request.max_plans_per_s * entry.paced_bytes;
         continue;
       }
       link.term_count++;
-      link.load += request.max_speed * entry.paced_bytes;
+      link.load += request.max_plans_per_s * entry.paced_bytes;
     }
   }
   scarce_links_.clear();
@@ -85,7 +87,7 @@ void SpeedSolver::CollectTerms(std::span<const SpeedRequest> requests) {
   for (uint32_t index = 0; index < requests.size(); ++index) {
     RequestState& state = requests_[index];
     if (state.weight == 0) continue;
-    state.path_price = state.min_path_price = state.weight / requests[index].max_speed;
+    state.path_price = state.min_path_price = state.weight / requests[index].max_plans_per_s;
     for (const LinkDemand& entry : requests[index].demand) {
       LinkState& link = links_[entry.link];
       if (link.term_count == 0) continue;

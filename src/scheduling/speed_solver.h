@@ -11,8 +11,9 @@ namespace stripeline {
 
 struct SpeedRequest {
   std::span<const LinkDemand> demand;
-  double weight = 0;  // Zero fixes the speed at `max_speed`; Solve() then returns zero for it.
-  double max_speed = 0;
+  double weight =
+      0;  // Zero fixes the speed at `max_plans_per_s`; Solve() then returns zero for it.
+  double max_plans_per_s = 0;
 };
 
 // Divides the budgets among transfers by weighted proportional fairness: maximizes the sum of

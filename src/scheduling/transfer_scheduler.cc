@@ -57,14 +57,15 @@ constexpr double kRankWeight = 16;
 }  // namespace
 
 void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
-  remaining_fraction -= speed() * ToSeconds(now - std::exchange(progress_time, now));
+  remaining_fraction -= plans_per_s() * ToSeconds(now - std::exchange(progress_time, now));
 }
 
 double TransferScheduler::Entry::GetMinSpeedChange() const {
-  if (speed() == 0) return kMinStartFraction * solved_speed;
+  if (plans_per_s() == 0) return kMinStartFraction * solved_plans_per_s;
   const double saved_s = std::max(ToSeconds(kMinSavedTimePerFlow) * limiting_flow_count,
-                                  kMinSavedFraction / target_speed);
-  return speed() * std::min(kMaxIgnoredChange, saved_s * speed() / std::abs(remaining_fraction));
+                                  kMinSavedFraction / target_plans_per_s);
+  return plans_per_s() *
+         std::min(kMaxIgnoredChange, saved_s * plans_per_s() / std::abs(remaining_fraction));
 }
 
 TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptions& options,
@@ -109,18 +110,18 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
 }
 
 double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
-  double speed = 1 / ToSeconds(kMinTargetDuration);
+  double plans_per_s = 1 / ToSeconds(kMinTargetDuration);
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
     if (GetLinkKind(entry.link) == LinkKind::kDisk) {
-      speed = std::min(speed, budget / kTransfersPerDisk / entry.wire_bytes);
+      plans_per_s = std::min(plans_per_s, budget / kTransfersPerDisk / entry.wire_bytes);
       continue;
     }
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
                                              budget / kTransfersPerLink, budget);
-    speed = std::min(speed, (charge - entry.allowance_bytes) / entry.paced_bytes);
+    plans_per_s = std::min(plans_per_s, (charge - entry.allowance_bytes) / entry.paced_bytes);
   }
-  return std::max(speed, 0.0) / concurrency_factor_;
+  return std::max(plans_per_s, 0.0) / concurrency_factor_;
 }
 
 void TransferScheduler::BeginRound(TimePoint now) {
@@ -128,14 +129,15 @@ void TransferScheduler::BeginRound(TimePoint now) {
   ledger_.AdvanceTime(now);
   const bool have_budgets_changed =
       std::exchange(round_budget_revision_, budget_revision_) != budget_revision_;
-  double speed_sum = 0;
+  double total_plans_per_s = 0;
   for (const auto& [id, entry] : entries_) {
     entry->UpdateProgress(now);
     if (RefreshDemand(*entry) || have_budgets_changed)
-      entry->target_speed = GetTargetSpeed(entry->transfer);
-    speed_sum += std::max(entry->speed(), entry->target_speed);
+      entry->target_plans_per_s = GetTargetSpeed(entry->transfer);
+    total_plans_per_s += std::max(entry->plans_per_s(), entry->target_plans_per_s);
   }
-  const double mean_duration_s = speed_sum > 0 ? static_cast<double>(size()) / speed_sum : 0;
+  const double mean_duration_s =
+      total_plans_per_s > 0 ? static_cast<double>(size()) / total_plans_per_s : 0;
   const double round_count =
       kRoundsPerTransfer *
       std::clamp(kManyTransferCount / static_cast<double>(size() + 1), 1.0, 2.0);
@@ -151,10 +153,10 @@ void TransferScheduler::BeginRound(TimePoint now) {
     for (LinkDemand& disk : std::span(entry->transfer.demand).last(entry->transfer.disk_count)) {
       if (fraction < 0) disk.paced_bytes = kLateDiskFraction * disk.wire_bytes;
     }
-    entry->is_ending = fraction < entry->speed() * lead_s && fraction > -kOverdueFraction &&
-                       entry->speed() > 0 && !HasOverloadedLink(*entry);
+    entry->is_ending = fraction < entry->plans_per_s() * lead_s && fraction > -kOverdueFraction &&
+                       entry->plans_per_s() > 0 && !HasOverloadedLink(*entry);
     for (const LinkDemand& demand : entry->transfer.demand) {
-      if (fraction > 0) paced_rates_[demand.link] += entry->speed() * demand.paced_bytes;
+      if (fraction > 0) paced_rates_[demand.link] += entry->plans_per_s() * demand.paced_bytes;
       remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
     }
   }
@@ -177,9 +179,9 @@ bool TransferScheduler::HasUnreservedRate(LinkId link) const {
 }
 
 bool TransferScheduler::CanAdmit(const Transfer& transfer) const {
-  const double speed = GetTargetSpeed(transfer);
-  return speed > 0 && std::ranges::all_of(transfer.demand, [&](const LinkDemand& entry) {
-           return (speed * entry.paced_bytes) - unreserved_rates_[entry.link] <=
+  const double plans_per_s = GetTargetSpeed(transfer);
+  return plans_per_s > 0 && std::ranges::all_of(transfer.demand, [&](const LinkDemand& entry) {
+           return (plans_per_s * entry.paced_bytes) - unreserved_rates_[entry.link] <=
                   GetMaxExcessRate(entry.link);
          });
 }
@@ -189,7 +191,7 @@ TransferId TransferScheduler::Add(Transfer transfer, int rank) {
   Entry& entry = *(entries_[id] = std::make_unique<Entry>());
   entry.id = id;
   entry.rank = rank;
-  entry.target_speed = GetTargetSpeed(transfer);
+  entry.target_plans_per_s = GetTargetSpeed(transfer);
   entry.transfer = std::move(transfer);
   entry.progress_time = now_;
   Reserve(entry);
@@ -208,9 +210,9 @@ void TransferScheduler::EndRound() {
   std::vector<Entry*> unchanged_entries;
   for (Entry* entry : entries) {
     const bool is_unchanged =
-        std::abs(entry->solved_speed - entry->speed()) < entry->GetMinSpeedChange() &&
+        std::abs(entry->solved_plans_per_s - entry->plans_per_s()) < entry->GetMinSpeedChange() &&
         !HasOverloadedLink(*entry);
-    if (is_unchanged) entry->solved_speed = entry->speed();
+    if (is_unchanged) entry->solved_plans_per_s = entry->plans_per_s();
     (is_unchanged ? unchanged_entries : changed_entries).push_back(entry);
   }
   SolveSpeeds(changed_entries, unchanged_entries);
@@ -243,7 +245,7 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
     entry->limiting_flow_count = 0;
     for (uint32_t index = 0; index < flows.size(); ++index) {
       const double rate = flows[index].rate;
-      const double surplus = rate - (entry->speed() * flows[index].paced_bytes);
+      const double surplus = rate - (entry->plans_per_s() * flows[index].paced_bytes);
       if (rate > 0 && surplus < kMinSurplusFraction * rate) ++entry->limiting_flow_count;
       if (std::exchange(entry->announced_rates[index], rate) == rate) continue;
       if (!flows[index].is_released) change.rates.push_back({.flow_index = index, .rate = rate});
@@ -297,7 +299,7 @@ bool TransferScheduler::RefreshDemand(Entry& entry) {
 void TransferScheduler::Reserve(const Entry& entry) {
   for (const LinkDemand& demand : entry.transfer.demand) {
     unreserved_rates_[demand.link] -=
-        (entry.target_speed * demand.paced_bytes) + demand.allowance_bytes;
+        (entry.target_plans_per_s * demand.paced_bytes) + demand.allowance_bytes;
   }
 }
 
@@ -320,14 +322,14 @@ void TransferScheduler::SolveSpeeds(std::span<Entry* const> entries,
         std::ranges::count_if(ranks, [&](int rank) { return rank > entry->rank; });
     requests.push_back({.demand = entry->transfer.demand,
                         .weight = std::pow(kRankWeight, lower_rank_count),
-                        .max_speed = kMaxSpeedFactor * entry->target_speed});
+                        .max_plans_per_s = kMaxSpeedFactor * entry->target_plans_per_s});
   }
   for (const Entry* entry : unchanged_entries) {
-    requests.push_back({.demand = entry->transfer.demand, .max_speed = entry->speed()});
+    requests.push_back({.demand = entry->transfer.demand, .max_plans_per_s = entry->plans_per_s()});
   }
-  const std::vector<double> speeds = solver_.Solve(ledger_, requests);
+  const std::vector<double> plans_per_s_by_request = solver_.Solve(ledger_, requests);
   for (size_t index = 0; index < entries.size(); ++index) {
-    entries[index]->solved_speed = speeds[index];
+    entries[index]->solved_plans_per_s = plans_per_s_by_request[index];
   }
 }
 
@@ -345,19 +347,20 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
   };
   for (const auto& [id, entry] : entries_) {
     const bool is_raised = !entry->is_ending && entry->NeedsIncrease();
-    const double speed = is_raised ? entry->solved_speed : 0;
+    const double plans_per_s = is_raised ? entry->solved_plans_per_s : 0;
     for (const FlowGrant& flow : entry->transfer.grant.flows) {
-      const double rate = std::max(flow.rate, speed * flow.paced_bytes);
+      const double rate = std::max(flow.rate, plans_per_s * flow.paced_bytes);
       add_excess(flow, flow.charged_rate, entry->is_ending || flow.is_released ? 0 : rate);
     }
   }
   std::ranges::sort(entries, {}, [](const Entry* entry) {
-    return std::pair(entry->speed() > 0 ? entry->solved_speed / entry->speed() : 0, entry->id);
+    return std::pair(
+        entry->plans_per_s() > 0 ? entry->solved_plans_per_s / entry->plans_per_s() : 0, entry->id);
   });
   for (Entry* entry : entries) {
     Grant& grant = entry->transfer.grant;
     for (FlowGrant& flow : grant.flows) {
-      const double rate = entry->solved_speed * flow.paced_bytes;
+      const double rate = entry->solved_plans_per_s * flow.paced_bytes;
       if (flow.rate <= rate) continue;
       bool is_needed = false;
       ledger_.VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
@@ -366,7 +369,7 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
       });
       if (!is_needed) continue;
       add_excess(flow, std::exchange(flow.rate, rate), rate);
-      grant.speed = std::min(grant.speed, entry->solved_speed);
+      grant.plans_per_s = std::min(grant.plans_per_s, entry->solved_plans_per_s);
       entry->is_decreased = true;
       MarkChanged(*entry);
     }
@@ -378,9 +381,9 @@ bool TransferScheduler::RaiseSpeed(Entry& entry, PendingIncrease& pending) {
   entry.UpdateProgress(now_);
   Grant& grant = entry.transfer.grant;
   if (!entry.NeedsIncrease()) return true;
-  const LinkLedger::Reach reach = ledger_.GetReachableSpeed(grant, entry.solved_speed);
-  if (reach.speed > entry.speed() + entry.GetMinSpeedChange()) {
-    ledger_.RaiseSpeed(grant, reach.speed);
+  const LinkLedger::Reach reach = ledger_.GetReachableSpeed(grant, entry.solved_plans_per_s);
+  if (reach.plans_per_s > entry.plans_per_s() + entry.GetMinSpeedChange()) {
+    ledger_.RaiseSpeed(grant, reach.plans_per_s);
     MarkChanged(entry);
   }
   if (reach.link == kNoLink) return true;
@@ -392,10 +395,10 @@ bool TransferScheduler::RaiseSpeed(Entry& entry, PendingIncrease& pending) {
 // A flow within a rack starts at once and with a surplus if its links are idle. That fills its
 // chain while the other flows are still held, and later increases need no message for it.
 void TransferScheduler::RaiseFlowsOnIdleLinks(Entry& entry) {
-  if (entry.solved_speed == 0) return;
+  if (entry.solved_plans_per_s == 0) return;
   for (FlowGrant& flow : entry.transfer.grant.flows) {
     if (topology_->rack_of(flow.source) != topology_->rack_of(flow.destination)) continue;
-    const double target_rate = entry.target_speed * flow.paced_bytes;
+    const double target_rate = entry.target_plans_per_s * flow.paced_bytes;
     const double spare_rate = ledger_.GetFreePathRate(flow) - target_rate;
     if (spare_rate <= 0) continue;
     ledger_.RaiseFlowRate(flow, std::min(target_rate + (kSurplusFraction * spare_rate),

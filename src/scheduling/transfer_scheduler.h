@@ -86,8 +86,8 @@ class TransferScheduler {
     TransferId id = 0;
     Transfer transfer;
     int rank = 0;
-    double target_speed = 0;
-    double solved_speed = 0;
+    double target_plans_per_s = 0;
+    double solved_plans_per_s = 0;
     // The fraction that is left at `progress_time` if flows reach their rates. Negative once the
     // transfer is late.
     double remaining_fraction = 1;
@@ -101,11 +101,11 @@ class TransferScheduler {
     bool is_decreased = false;
     int unconfirmed_count = 0;
 
-    double speed() const { return transfer.grant.speed; }
+    double plans_per_s() const { return transfer.grant.plans_per_s; }
     void UpdateProgress(TimePoint now);
     // Returns the smallest change of speed that is worth its messages.
     double GetMinSpeedChange() const;
-    bool NeedsIncrease() const { return solved_speed > speed() + GetMinSpeedChange(); }
+    bool NeedsIncrease() const { return solved_plans_per_s > plans_per_s() + GetMinSpeedChange(); }
   };
 
   // A transfer below its solved speed. It waits until `link` has `rate` free.

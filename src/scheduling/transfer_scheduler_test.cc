@@ -118,8 +118,8 @@ TEST_F(TransferSchedulerTest, TransfersShareTheTimeOfADisk) {
   }
   RunRound();
   for (const TransferId id : ids) {
-    EXPECT_NEAR(scheduler_.Find(id)->grant.speed * kGiB / topology_.link_cap(GetDiskLink(0)), 0.5,
-                0.01);
+    EXPECT_NEAR(scheduler_.Find(id)->grant.plans_per_s * kGiB / topology_.link_cap(GetDiskLink(0)),
+                0.5, 0.01);
   }
 }
 

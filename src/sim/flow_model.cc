@@ -216,7 +216,7 @@ void FlowModel::ChangeRates(const RateChange& change) {
     meter_.ChangeRate(flow.flow, flow.cost, std::exchange(flow.rate, rate), rate);
   }
   const Duration fill_time = GetChainFillTime(attempt.flows);
-  if (attempt.speed == 0) {
+  if (attempt.plans_per_s == 0) {
     attempt.progress_time = std::max(attempt.progress_time, now_ + kResumeLatency) +
                             std::max(fill_time - earlier_fill_time, {});
   }
@@ -227,7 +227,7 @@ void FlowModel::ChangeRates(const RateChange& change) {
 
 void FlowModel::UpdateProgress(Attempt& attempt) const {
   if (now_ <= attempt.progress_time) return;
-  const double sent_fraction = attempt.speed * ToSeconds(now_ - attempt.progress_time);
+  const double sent_fraction = attempt.plans_per_s * ToSeconds(now_ - attempt.progress_time);
   attempt.progress = std::min(1.0, attempt.progress + sent_fraction);
   attempt.progress_time = now_;
 }
@@ -263,19 +263,19 @@ void FlowModel::UpdateSlowedAttempts() {
 void FlowModel::UpdateSpeed(Attempt& attempt) {
   if (attempt.phase != Phase::kTransferring) return;
   UpdateProgress(attempt);
-  attempt.speed = kUnlimitedRate;
+  attempt.plans_per_s = kUnlimitedRate;
   attempt.next_release = 1;
   for (const ModelFlow& flow : attempt.flows) {
     if (flow.is_stopped) continue;
     attempt.next_release = std::min(attempt.next_release, flow.release_progress);
-    attempt.speed =
-        std::min(attempt.speed, GetDeliveredFraction(attempt.admission.attempt, flow.flow) *
-                                    flow.rate * flow.end_progress / flow.cost.wire_bytes);
+    attempt.plans_per_s =
+        std::min(attempt.plans_per_s, GetDeliveredFraction(attempt.admission.attempt, flow.flow) *
+                                          flow.rate * flow.end_progress / flow.cost.wire_bytes);
   }
   const double remaining = std::max(0.0, attempt.next_release - attempt.progress);
   SetPhase(attempt, Phase::kTransferring,
-           remaining < attempt.speed * ToSeconds(kMaxTransferTime)
-               ? attempt.progress_time + FromSeconds(remaining / attempt.speed)
+           remaining < attempt.plans_per_s * ToSeconds(kMaxTransferTime)
+               ? attempt.progress_time + FromSeconds(remaining / attempt.plans_per_s)
                : kNever);
 }
 

@@ -92,7 +92,7 @@ class FlowModel {
     Admission admission;
     std::vector<ModelFlow> flows;
     Phase phase = Phase::kTransferring;
-    double speed = 0;
+    double plans_per_s = 0;
     double progress = 0;      // From 0 to 1, as of `progress_time`.
     double next_release = 1;  // The progress at `phase_end`.
     Duration progress_time{};
