@@ -57,6 +57,13 @@ For these rows the model was changed to fill each slow incoming uplink to 95% in
 Seeds differ by up to 40 s, so only the first step is clear. Under steady load it changes nothing. Without the added uploads the model gives 109
 and 97 s, so varying load on slow links remains the largest loss.
 
+With that margin, lab-real-night took 126.7 s at a load average of 20 to 50 (6ded9a3, seed 1), and **missed its window**. No request failed, and
+during each fault read p99 was at most 90 ms and p99.9 at most 132 ms. The tail was 6 s. The rest is steady: the uplinks carry 0.80 to 0.85 of their cap,
+and 0.67 to 0.77 while uploads fill the slow racks. Its 3.26 crossings a stripe need about 95 s at the full cap.
+
+The two mechanisms that 0fc49fc deleted were not timed again in the lab. In the [model's ablation](scheduler-design.md#each-mechanism-removed), deleting one
+shortened lab-faults by 4% and the other lengthened it by 2%.
+
 ## Other causes
 
 - **A restart wasted finished verifications.** On 1,000 nodes, 203 of 277 aborted attempts ran to their end and were refused,
