@@ -39,6 +39,9 @@ raised crossings from 2.0 to 3.1 a stripe was wrong: they stayed at 3.0 with it 
 
 The scaled pair says nothing about faults. The load average was about 100, and the run without faults spent over a minute at 98%.
 
+The full `lab-disk-faults` (429a171, `--quick`, one run) took 137 s against about 76 s without faults, with 32 aborted attempts, a read
+p99 of 136 ms and no failed read. Its machine lacked CPU time, so 137 s is no measurement of the product alone.
+
 ### Why the faults cost more than 15%
 
 The model, `lab-disk-faults`, seeds 1 to 6. Its slow disk is now avoided, as in the archiver; priced only, it gave 77 to 177 s. It has no repair.

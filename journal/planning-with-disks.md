@@ -62,6 +62,17 @@ on lab-disk-bound the two were not measured apart.
 
 The model has no startup time, so the earlier admission costs it 1.5 s on lab-hard-disks. On lab-disk-bound it goes from 67 to 61 s.
 
+What remains on lab-hard-disks includes its start: the first transfers all read whole blocks at once, and the uplinks need 5 s to fill.
+Two further designs were run side by side on 8 racks with 3 GiB (seed 9103, load average 50, one run each):
+
+| | Time | Uplink use in the third second | In flight |
+|---|---|---|---|
+| **As above** | 64.0 s | 0.36 | 51 |
+| A transfer takes a third of a disk that has slack, not an eighth, and verification yields to newer tasks (0521f5f) | 64.8 s | 0.65 | 41 |
+| Also: a transfer gets no rate until its disks should be ready (ff4bf3d) | 63.4 s | 0.65 | 42 |
+
+Both start faster, but the total times do not tell them apart, so neither was kept.
+
 ## model-julebrook
 
 Uplinks were 94% busy, but with 2.4 crossings per stripe. The scheduler's feedback gave a disk the mean price per byte of
