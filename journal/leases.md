@@ -73,3 +73,22 @@ ended the lease. That thread also held the lock of the read backlog while it was
 
 The lease is now shared between the threads, and nobody waits more than 1 ms for that lock. Each renewal reports how long the
 previous one waited for the task thread, and the leader admits fewer stripes while the median exceeds the pacing slack.
+
+## The first burst of a job
+
+With that, a saturated machine still aborted 7% of the attempts, at a read p99 of 1.05 s. In `lab-cpu-bound`, on four cores,
+the job admitted 700 stripes before any node had reported a delay. Almost nothing committed for ten seconds, and reads were
+slowest in that time. The limit now starts at two attempts per node, which no lab scenario reaches in the model, and beyond
+that it grows no faster than attempts commit.
+
+| Cores | Starts at 750: aborts of 1,024 stripes, read p99 | Starts at 200 |
+|---|---|---|
+| Idle machine | Not run | 0, 69 ms |
+| Shared, load average 60 to 180 | 0, 500 ms; 0, 161 ms; 0, 307 ms | 0, 108 ms; 0, 910 ms |
+| Shared, and the job took over 130 s instead of 40 | 698, 4.5 s | 58, 7.2 s |
+
+Other work on the shared cores was not controlled, so only the aborts of the last row differ clearly. There reads took
+seconds even before one of the jobs, and both goals are missed. The 910 ms come from four seconds of one run, for a reason that was not found.
+
+The first version also made the recovery from 8 attempts wait for commits, which could hold back a job that links limit after
+one short delay. Only the 910 ms run has the present rule, which returns to the initial limit within 3 s.

@@ -45,6 +45,62 @@ Wrong guess: group commit was expected to triple small PUTs. It gave 1.5 times S
 PUT takes 20 ms against 8 ms alone, probably because it waits for the append and the commit in flight before its own. This was
 not profiled.
 
+## One packer for several event loops
+
+Each event loop had its own open block, so 32 connections made batches of a few objects, and every batch cost three syncs and
+an etcd entry. A bucket's writes now go to one loop until it holds 1 MiB, and then to the next. Always using one loop would
+limit a bucket to one core and three disks. Alternating runs with four loops, on four shared cores at a load average near 200:
+
+| | A packer per loop | Shared (chosen) |
+|---|---|---|
+| 4 KiB PUTs/s | 440, 654, 632 | 627, 771, 185 |
+| CPU per PUT, all roles, ms | 4.2, 3.6, 3.6 | 2.9, 2.6, 6.6 |
+| 64 KiB PUTs/s | 253, 408, 409 | 387, 404, 232 |
+
+The best runs differ by 18% at 4 KiB and not at all at 64 KiB, but the ranges overlap, and no idle
+machine repeated this. `meta` and etcd still take two thirds of the CPU time, so the next gain is a cheaper log entry.
+
+Against SeaweedFS 4.18 on those cores, at a load average of 50 to 90, with fewer objects and requests than `compare_s3.py` has:
+
+| Requests/s, alternating | Stripeline | SeaweedFS | SeaweedFS, synced |
+|---|---|---|---|
+| PUT 4 KiB | 991, 823, 1,344 | 1,050, 865, 773 | 346, 483, 533 |
+| PUT 64 KiB | 633, 445, 569 | 755, 581, 693 | 324, 379, 399 |
+| GET 4 KiB | 3,307, 3,406, 2,836 | 3,974, 3,005, 3,059 | |
+| GET 64 KiB of 1 MiB | 3,164, 2,196, 2,471 | 2,361, 3,204, 2,591 | |
+| GET 1 MiB | 622, 413, 488 | 786, 1,085, 818 | |
+| GET of empty objects | 8,032, 5,238, 5,680 | 8,227, 12,655, 12,476 | |
+
+A first attempt had Stripeline ahead on GETs too. Linux divides CPU time by session, and only Stripeline's processes had one each.
+That probably favored it in the table under "Results" as well.
+
+## Why 64 KiB objects stay below 430 MB/s
+
+On an idle machine `lab-small-objects` took 7.4 s, or 333 MB/s, with 2.55 crossings. Those bytes need 5.45 s at the caps, and
+the goal allows 5.74 s in all, of which the start and the end take one. Smaller blocks find more stripes with two core racks:
+
+| Modelled, seeds 1 to 4 | `lab-small-objects`, s | Crossings | `lab-photos`, s | On hard disks, s |
+|---|---|---|---|---|
+| Blocks grow to 1 MiB (kept) | 6.6 to 7.2 | 2.50 | 66.8 to 67.1 | 71.2 to 71.8 |
+| They stay at 512 KiB up to 4 GiB | 6.3 | 2.30 | 67.5 to 67.7 | 72.4 to 72.9 |
+| Equal blocks of 256 KiB, seeds 1 to 3, earlier scheduler | 6.0 | 2.12 | | |
+
+None reaches the goal, the model has no CPU cost for the further stripes, and the larger stores lose 1%.
+
+## The goals
+
+| Goal | Measured | |
+|---|---|---|
+| `lab-photos` within 1.25x its bound | 1.22x and 1.252x; footprint 1.41, read p99 1.04x and 1.06x | Borderline, on two seeds |
+| The same on hard disks within 1.3x | 1.41x; read p99 1.14x, 2.83 bytes read per byte, 1.09 accesses per read | Time missed, on one seed |
+| 64 KiB objects at 430 MB/s | 333 MB/s | Missed |
+| 20,000 PUTs/s of 64 KiB | 10,300, before the shared packer | Missed |
+| Small PUTs 3x SeaweedFS's synced rate, and level with its unsynced one | 2.05x and level at 4 KiB; 1.5x and 18% slower at 64 KiB | Missed |
+| GET rows level | Two of the four above | Missed |
+| 120 bytes of metadata per object | [87.6](metadata-scale.md#300-million-packed-objects) | Met |
+| Footprint and traffic after deletes | See [compaction](compaction.md) | |
+| Under 1% aborts and a read p99 under 200 ms without spare CPU | [No abort and 69 ms](leases.md#the-first-burst-of-a-job) on cores of its own | Met there only |
+
 ## Separate machines
 
 `machines-uploads.toml` with 12 racks: twelve 4-core virtual machines for 24 nodes, and six of 8 cores for gateways, voters and
@@ -64,3 +120,6 @@ The one gateway machine that was sampled lost 12% to 44% of its CPU time to its 
   objects, and 55 of 433 GETs returned wrong bytes. The format version did not help, because it is checked only at startup.
   These records now start with a byte that no protobuf parser accepts.
 - Retries after a seal counted against a PUT's ten attempts, and PUTs failed while jobs ran back to back. Time limits them now.
+- A copy failed in one of eight runs of its test. Nodes that were paused for 3 s serve reads before `meta` has their next
+  heartbeat, so the write found too few live nodes. A write now waits up to 3 s for nodes that are down.
+- Making packing the default of the test clusters showed no fault of the product. The tests that failed count blocks or files.

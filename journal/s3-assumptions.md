@@ -75,3 +75,10 @@ stripe list (40 variants) gave no crash and no silent misread. Each rejection na
 
 A 501 for every unknown `x-amz-*` header looked safe and final. It is safe, but the list ages: one new default header
 in the aws CLI broke copies. Try the current CLI before each release.
+
+## A client that stops reading
+
+Version 0.1.0 cut such a client off after 20 s, and with it some that read steadily at 16 KiB/s: a receiver reopens its window
+in large steps, and until then the two look the same. So sent bytes are credited at `min_transfer_rate`, and a client that never
+reads stays for 119 s. A smaller credit would cut slow viewers off again, and would protect nothing, because a client can hold
+the same connection and buffers by reading 4 KiB/s.
