@@ -189,3 +189,17 @@ slice. Its rollbacks now also cut pending copies in half, and its nodes compare 
 | It also reports the length, and the commit compares it | 0 |
 
 `test_put_during_restart.py` shows the same on real processes.
+
+### Results with the real roles
+
+After that fix, 13,983 schedules passed, on four successive commits. The runs of 3,873 and 1,110 were stopped by a time limit.
+
+| Commit | First seed | Schedules |
+|---|---|---|
+| The fix, before its rebase | 1 | 3,000 |
+| 7dde5a4 | 10,001; 14,001 | 4,000; 3,873 |
+| 1590153 | 20,001 | 2,000 |
+| a4f0b3b | 30,001 | 1,110 |
+
+The last run simulated 7 hours, with 10,374 committed stripes, 4,425 aborted attempts and 5,719 abandoned sessions. On 7dde5a4,
+300 more passed under ASan and UBSan. The test file takes 77-98 s on four cores of a busy machine.
