@@ -180,6 +180,9 @@ void BatchRun::StartAttempt(Admission admission) {
 
   PlanBindings bindings = protocol.bindings();
   bindings.get_address = [this](NodeId node) { return services_.directory.GetAddress(node); };
+  bindings.has_min_rate = [this](NodeId source, NodeId destination) {
+    return engine_->ledger().IsBehindUploads(source, destination);
+  };
   auto execution = std::make_shared<PlanExecution>(
       services_.channel, CompilePlan(protocol.plan(), bindings), std::move(admission.flows),
       [this, id = admission.attempt](size_t flow_index) {

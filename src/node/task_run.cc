@@ -51,7 +51,7 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
       .connections = connections_.outgoing,
       .destination = peer.WithPortOffset(static_cast<int>(task_class)),
       .queue_bytes = sizes_.queue_bytes,
-      .has_min_rate = task_class == TaskClass::kRepair,
+      .has_min_rate = flow.has_min_rate() || task_class == TaskClass::kRepair,
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
       .get_read_drain_time =
           [this, peer](TimePoint now) { return context_.read_backlog.GetDrainTime(peer, now); },

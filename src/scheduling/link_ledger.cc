@@ -41,6 +41,18 @@ void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   RefreshBudget(link);
 }
 
+bool LinkLedger::IsBehindUploads(NodeId source, NodeId destination) const {
+  bool is_loaded = false;
+  const auto check_link = [&](LinkId link) {
+    const LinkKind kind = GetLinkKind(link);
+    is_loaded |= (kind == LinkKind::kNodeIn || kind == LinkKind::kUplinkIn) &&
+                 customer_rates_[link] > topology_->link_rate(link) / 2;
+  };
+  topology_->VisitPath(source, destination, check_link);
+  topology_->VisitPath(/*source=*/destination, /*destination=*/source, check_link);
+  return is_loaded;
+}
+
 void LinkLedger::AdvanceTime(TimePoint now) {
   if (now < period_start_ + kCapWindow) return;
   period_start_ = now;

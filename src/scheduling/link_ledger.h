@@ -110,6 +110,9 @@ class LinkLedger {
   double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
   double GetPeakAllowance(LinkId link) const { return links_[link].peak_allowance; }
   double GetCustomerLoad(LinkId link) const { return customer_rates_[link]; }
+  // Returns whether other traffic takes over half of an incoming link that the data or the
+  // acknowledgements of a flow cross. A queue there is then not of the flow's making.
+  bool IsBehindUploads(NodeId source, NodeId destination) const;
   // The wire bytes that control messages may put on `link` in any 1 s window.
   double GetControlRate(LinkId link) const;
   // Whether rates on `link` must be lowered.

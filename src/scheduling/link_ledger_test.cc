@@ -112,6 +112,17 @@ TEST_F(LinkLedgerTest, YieldsToCustomersWithoutStopping) {
   EXPECT_LT(ledger_.GetBudget(uplink_), 0.25 * idle_budget);
 }
 
+TEST_F(LinkLedgerTest, FindsFlowsWhoseDataOrAcknowledgementsQueueBehindUploads) {
+  ledger_.SetCustomerLoad(GetUplinkOut(0), kUplinkRate);
+  ledger_.SetCustomerLoad(GetUplinkIn(0), 0.4 * kUplinkRate);
+  EXPECT_FALSE(ledger_.IsBehindUploads(0, 2));
+  ledger_.SetCustomerLoad(GetUplinkIn(0), 0.9 * kUplinkRate);
+  EXPECT_TRUE(ledger_.IsBehindUploads(0, 2));
+  EXPECT_TRUE(ledger_.IsBehindUploads(2, 0));
+  EXPECT_FALSE(ledger_.IsBehindUploads(0, 1));
+  EXPECT_FALSE(ledger_.IsBehindUploads(2, 4));
+}
+
 TEST_F(LinkLedgerTest, UsesTheOverridingShare) {
   const LinkLedger repair_ledger(topology_, {.share_override = 0.1});
   EXPECT_DOUBLE_EQ(repair_ledger.GetCap(uplink_), 0.1 * kUplinkRate);
