@@ -1,8 +1,9 @@
+#include "repair/compaction_attempt.h"
+
 #include "coding/fingerprint.h"
 #include "metadata/block_copies.h"
 #include "metadata/packed_block_test_support.h"
 #include "packing/block_origin.h"
-#include "repair/compaction_attempt.h"
 
 namespace stripeline::metadata {
 namespace {
