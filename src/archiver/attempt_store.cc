@@ -46,7 +46,7 @@ Task<void> AttemptStore::ResizePool(size_t size) {
 
 std::optional<AttemptIds> AttemptStore::TakeReservation() {
   if (pool_.empty()) return std::nullopt;
-  const AttemptIds ids = pool_.back();
+  AttemptIds ids = pool_.back();
   pool_.pop_back();
   ++reserving_count_;
   Spawn(executor_, ReserveAttempt());
