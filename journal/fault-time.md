@@ -114,7 +114,7 @@ On an idle machine (a830dcc) the three were 535, 477 and 121 ms. PUT p99.9 was 1
 
 ## Uplinks that uploads saturate
 
-lab-losses-slow (seed 9502) at 00c7921, at a load average of 70 to 180. **Its job still misses the 420 s timeout.**
+lab-losses-slow (seed 9502) at 00c7921, at a load average of 70 to 180. **Its job missed the 420 s timeout.**
 
 - The last block with two replicas was repaired 277 s after the loss, with the shapers in place; it took 456 s before repair had a
   minimum rate. No read failed, and the cap peaked at 0.85. 363 writes failed, since they offer more than the slow uplinks carry.
@@ -129,3 +129,17 @@ lab-losses-slow (seed 9502) at 00c7921, at a load average of 70 to 180. **Its jo
 | The same only above 80% of the link | No gain: 88% archived after 200 s, against 92%. The measured load crosses that threshold all the time, and the minimum budget of a fifth is still several times what flows achieve. |
 
 Neither was kept. The scheduler would need the rate that flows achieve on each link, which nodes do not report.
+
+What helped was repair's minimum rate (74e5423). The pacer cannot tell whose queue delays it, but the leader can: if uploads take over
+half of an incoming link that a flow's data or acknowledgements cross, the link is not slower than declared and the queue is the
+customers'. Such a flow gets the queued mode. Giving it to every flow was not tried: on a link at a tenth of its declared rate, half of
+a 30% grant would fill the queue in front of the reads.
+
+| Seed 9502, load averages of 35 to 280 | The job | Cap peak |
+|---|---|---|
+| Without | Timed out in three runs, and finished in one | 0.83 to 0.87 |
+| With | 301 s and 283 s | 0.84 |
+
+The run deletes or overwrites most of its objects, so nearly every stripe is then compacted, at about one in 2 s: a stripe in a slow rack
+sends its parities at 100 KB/s, and each window of ten stripes waits for its slowest. That can outlast the 300 s that the lab allows for
+settling, and the files of the running attempts then count as orphans. Overlapping the windows would shorten it and raise the peak footprint.

@@ -48,10 +48,10 @@ not profiled.
 ## One packer for several event loops
 
 Each event loop had its own open block, so 32 connections made batches of a few objects, and every batch cost three syncs and
-an etcd entry. A bucket's writes now go to one loop until it holds 1 MiB, and then to the next. Always using one loop would
+an etcd entry. In c35cf73 a bucket's writes went to one loop until it held 1 MiB, and then to the next. Always using one loop would
 limit a bucket to one core and three disks. Alternating runs with four loops, on four shared cores at a load average near 200:
 
-| | A packer per loop | Shared (chosen) |
+| | A packer per loop (chosen) | Shared (c35cf73) |
 |---|---|---|
 | 4 KiB PUTs/s | 440, 654, 632 | 627, 771, 185 |
 | CPU per PUT, all roles, ms | 4.2, 3.6, 3.6 | 2.9, 2.6, 6.6 |
@@ -59,6 +59,17 @@ limit a bucket to one core and three disks. Alternating runs with four loops, on
 
 The best runs differ by 18% at 4 KiB and not at all at 64 KiB, but the ranges overlap, and no idle
 machine repeated this. `meta` and etcd still take two thirds of the CPU time, so the next gain is a cheaper log entry.
+
+**The shared packer was removed, because it slowed lab-real-night.** The likely cause is that a gateway's small uploads all go to one
+open block, and so at times into one 10 Mbit/s rack. The regression was first blamed on the scheduler's regrouping. Seed 8101, one run each:
+
+| | Job, s | PUT p99, s | Machine |
+|---|---|---|---|
+| d4f6d73, before the shared packer | 122.2 | 1.5 | Idle |
+| 74e5423, with it | 132.6 | 4.6 | Load average 100 |
+| 74e5423 without it | 122.3 | 1.5 | Load average 85 |
+
+One more run without it had no CPU to spare, beside 32 linter processes, and took 220 s. The next table has the shared packer.
 
 Against SeaweedFS 4.18 on those cores, at a load average of 50 to 90, with fewer objects and requests than `compare_s3.py` has:
 
@@ -94,7 +105,7 @@ None reaches the goal, the model has no CPU cost for the further stripes, and th
 | `lab-photos` within 1.25x its bound | 1.22x and 1.252x; footprint 1.41, read p99 1.04x and 1.06x | Borderline, on two seeds |
 | The same on hard disks within 1.3x | 1.41x; read p99 1.14x, 2.83 bytes read per byte, 1.09 accesses per read | Time missed, on one seed |
 | 64 KiB objects at 430 MB/s | 333 MB/s | Missed |
-| 20,000 PUTs/s of 64 KiB | 10,300, before the shared packer | Missed |
+| 20,000 PUTs/s of 64 KiB | 10,300 | Missed |
 | Small PUTs 3x SeaweedFS's synced rate, and level with its unsynced one | 2.05x and level at 4 KiB; 1.5x and 18% slower at 64 KiB | Missed |
 | GET rows level | Two of the four above | Missed |
 | 120 bytes of metadata per object | [87.6](metadata-scale.md#300-million-packed-objects) | Met |

@@ -96,8 +96,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
       .reads = options.reads,
       .metrics = GatewayMetrics(context.metrics),
       .slice_cache = SliceCache(options.cache_memory_bytes),
-      .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count),
-      .packer_balancer = PackerBalancer(options.thread_count)};
+      .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
   SetTimeSlice(kReadPathTimeSlice);
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {

@@ -1,7 +1,5 @@
 #include "gateway/storage/backend.h"
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <utility>
 
 #include "client/node_client.h"
@@ -133,14 +131,8 @@ BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
       config().pack_objects);
 }
 
-Task<absl::StatusOr<proto::ObjectChangeResponse>> Backend::PackWrite(
-    proto::CommitWriteRequest commit, FrameHeader header, std::string_view payload) {
-  const PackerBalancer::Assignment assignment =
-      shared_.packer_balancer.AssignWrite(commit.bucket(), commit.upload_id(), payload.size());
-  Packer& packer = *shared_.packers[assignment.packer_index()];
-  auto write = packer.Write(std::move(commit), std::move(header), payload);
-  if (&packer == &packer_) co_return co_await std::move(write);
-  co_return co_await asio::co_spawn(packer.executor(), std::move(write), asio::use_awaitable);
+Packer& Backend::GetUploadPacker(const std::string& upload_id) {
+  return *shared_.packers[std::hash<std::string>()(upload_id) % shared_.packers.size()];
 }
 
 Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies) {

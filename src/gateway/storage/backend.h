@@ -14,7 +14,6 @@
 #include "gateway/options.h"
 #include "gateway/storage/decode_limiter.h"
 #include "gateway/storage/packer.h"
-#include "gateway/storage/packer_balancer.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/slice_cache.h"
@@ -39,7 +38,6 @@ struct SharedResources {
   SliceCache slice_cache;
   BlockingPool digest_pool;
   std::vector<Packer*> packers;  // One for each event loop. Constant once requests are served.
-  PackerBalancer packer_balancer{1};
 };
 
 // Returns a location on `node` with a fresh copy ID.
@@ -94,10 +92,8 @@ class Backend {
   // For a cluster that holds `added_bytes` more than it does now.
   BlockSizes ChooseBlockSizes(uint64_t added_bytes) const;
 
-  // As Packer::Write, on the event loop that the balancer chooses.
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> PackWrite(proto::CommitWriteRequest commit,
-                                                              FrameHeader header,
-                                                              std::string_view payload);
+  // Returns the packer that collects the parts of an upload. It may run on another event loop.
+  Packer& GetUploadPacker(const std::string& upload_id);
 
   // Lists `copies` in the write `write_id`, which it opens or renews.
   Task<absl::Status> OpenCopies(WriteId write_id, std::vector<proto::CopyLocation> copies);

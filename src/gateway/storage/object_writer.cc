@@ -1,6 +1,8 @@
 #include "gateway/storage/object_writer.h"
 
 #include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
 #include <utility>
 
 #include "metadata/limits.h"
@@ -137,7 +139,14 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.PackWrite(std::move(commit_), std::move(header), *remainder_);
+  if (commit_.upload_id().empty()) {
+    return backend_.packer().Write(std::move(commit_), std::move(header), *remainder_);
+  }
+  // The parts of an upload arrive on many connections, and should fill blocks of their own.
+  Packer& packer = backend_.GetUploadPacker(commit_.upload_id());
+  return asio::co_spawn(packer.executor(),
+                        packer.Write(std::move(commit_), std::move(header), *remainder_),
+                        asio::use_awaitable);
 }
 
 }  // namespace stripeline::gateway
