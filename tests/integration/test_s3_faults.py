@@ -93,8 +93,14 @@ def test_read_combines_the_intact_ranges_of_corrupt_replicas(cluster: Cluster) -
     for path, slice_indexes in zip(files, [(0, 1), (0, 1, 2), (2,)]):
         for index in slice_indexes:
             corrupt_file(path, index * MIB + MIB // 2)
-    verify_objects(s3, bucket, objects)
-    assert get_gateway_metric(cluster, "bad_copies_total") > 0
+    bad_copy_count = get_gateway_metric(cluster, "bad_copies_total")
+
+    # By chance, a read can take each slice from an intact replica at the first attempt.
+    def has_read_a_corrupt_slice() -> bool:
+        verify_objects(s3, bucket, objects)
+        return get_gateway_metric(cluster, "bad_copies_total") > bad_copy_count
+
+    wait_until(has_read_a_corrupt_slice, "a read that meets a corrupt slice")
 
 
 def test_reads_decode_around_four_unavailable_pieces(cluster: Cluster) -> None:
