@@ -82,6 +82,17 @@ Against SeaweedFS 4.18 on those cores, at a load average of 50 to 90, with fewer
 | GET 1 MiB | 622, 413, 488 | 786, 1,085, 818 | |
 | GET of empty objects | 8,032, 5,238, 5,680 | 8,227, 12,655, 12,476 | |
 
+With a packer per loop (fea1196), `compare_s3.py` unchanged on eight cores, at a load average near 65:
+
+| Requests/s, alternating | Stripeline | SeaweedFS | SeaweedFS, synced |
+|---|---|---|---|
+| PUT 4 KiB | 953, 1,394, 1,326 | 1,429, 1,986, 1,836 | 1,056, 979, 864 |
+| PUT 64 KiB | 754, 817, 869 | 1,025, 1,176, 1,310 | 801, 744, 937 |
+| PUT 1 MiB | 192, 226, 203 | 231, 221, 278 | 226, 172, 250 |
+
+The lead over the synced rate at 4 KiB is 1.35 times here and was 2.05 times above, so the shared packer may be worth having for
+clusters with even links. The two tables differ in cores and load, and do not show that by themselves.
+
 A first attempt had Stripeline ahead on GETs too. Linux divides CPU time by session, and only Stripeline's processes had one each.
 That probably favored it in the table under "Results" as well.
 
