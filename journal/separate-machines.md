@@ -31,6 +31,28 @@ The checker passed and no read failed in all four. Other tuning changed between 
   showed links finishing near 60 s and commits trailing.
 - The p99 after the third run, 198 ms, is unexplained. Its p50 was unchanged, the phase is only 15 s, and it did not recur.
 
+### With photos and the new storage
+
+`scenarios/machines-thousand-nodes.toml`: 12 GiB of photos in packed blocks of 256 KiB, on the same 60 rack machines. Five
+eight-core machines run the voters, four gateways and the archiver, and a sixth the clients. A fast rack is partitioned from 12 s
+to 22 s, and another has no power from 30 s to 35 s. Orphans were quarantined for 5 s. The bound is 46.6 s, and the goal was 1.4 times that.
+
+| Commit | Seed | Time | / bound | Aborted attempts | Peak in flight | Read p99 before / during, ms | Cap | Requests checked |
+|---|---|---|---|---|---|---|---|---|
+| d4f6d73 | 6201 | 67.4 s | 1.45 | 277 | 1,368 | 50 / 55 | 0.943 | 263,204 |
+| 66100a4 | 6202 | 67.7 s | 1.45 | 128 | 1,241 | 29 / 47 | 0.944 | 258,175 |
+
+**The checker passed and no read failed in both; the time goal was missed by 2.5 s.** The cap is the peak over the 59 machines that kept their
+power. Each row is one run on newly started machines, whose processors can differ by a factor of two, so the p99 ratios of 1.1 and 1.6
+do not show a change in the product.
+
+- **A wrong guess.** In the first run, 203 attempts finished their transfers and were refused at the commit, because a node had
+  restarted after it verified a kept replica. That is 4% of the stripes, about the size of the miss. Since 00c7921 such a node verifies again, and
+  32 were refused. A fast uplink then carried 2% fewer bytes, but the job was no shorter. The seed and other scheduler changes differ too.
+- **Where the time goes.** The model takes 62 to 63 s without any fault, which is 1.34 times the bound. In the second run the average fast uplink carried 60.5 MB
+  each way, which is 53.8 s at its cap and 57 s at the 94% that archival reaches. The other 10 s are the start, the faults and the end; they were not separated.
+  Slow uplinks used 52% of their cap outwards and 62% inwards.
+
 ## 1,000 nodes on one machine
 
 A profile on a busy machine projected a need for 45 cores. That was wrong: on 32 idle cores the job runs at full rate with a
@@ -60,3 +82,19 @@ for ten minutes, and the disks were listed after four. `docs/guarantees.md` now 
 The second run (360dcd9) had eight power losses and listed the disks after those ten minutes: no violation in
 44,484 requests, no orphan, and a clean `fsck`. 1,672 reads and 132 writes failed, in a run where every
 machine was down three times.
+
+### With open blocks, compaction, several disks and recombination
+
+`scenarios/machines-power-loss.toml`: 32 nodes of two disks on eight machines, three of them slow racks; five voters on five; a gateway and an
+archiver on each of two. The lab's clients read, write, overwrite and delete photos, and the six clients of `test_audit.py` use a
+bucket that is not archived. `repair_share` was 0.6 and the quarantine 5 s. Power is cut on one rack, the slow racks, the fast racks,
+all racks, all voters, both gateways, and everything at once; one partition cuts off a rack and two voters. The cap is
+recorded until the first rack loses power.
+
+| Commit | Seed | Power losses | Lab requests | Failed reads / writes | Audit operations | Stripes, recombined | Cap | Result |
+|---|---|---|---|---|---|---|---|---|
+| d4f6d73 | 6101 | 14 | 144,840 | 1,528 / 1,641 | 29,518 | 399, 23 | 0.951 | No violation, no orphan, a clean `fsck` |
+
+Compaction rewrote over 1 GB meanwhile. Customers' writes and compaction kept the slow uplinks so busy that the job would have needed
+a further quarter of an hour, so all declared uplinks were raised to 200 Mbit/s before the last power loss. A listing of the disks 9.7 minutes after the gateways
+had lost power showed ten orphans, as in the first run; one minute later there were none.
