@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import math
 import random
+import re
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -29,6 +30,7 @@ REQUEST_ERRORS = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientE
 # The statuses that guarantee that a write had no effect, and the one that leaves it unknown.
 REFUSAL_STATUSES = (404, 412, 416)
 UNAVAILABLE_STATUS = 503
+COPY_ERROR_STATUSES = {"NoSuchKey": 404, "PreconditionFailed": 412, "ServiceUnavailable": 503}
 
 
 def compute_etag(contents: bytes) -> str:
@@ -44,6 +46,14 @@ def get_http_status(error: Exception) -> int | None:
     response = getattr(error, "response", None) or {}
     status: int | None = response.get("ResponseMetadata", {}).get("HTTPStatusCode")
     return status
+
+
+def set_copy_error_status(http_response: Any, parsed: dict[str, Any], **_: Any) -> None:
+    """A slow copy fails with status 200 and an Error document, whose code botocore discards."""
+    metadata = parsed["ResponseMetadata"]
+    code = re.search(r"<Error>.*<Code>(\w+)</Code>", http_response.text, re.DOTALL)
+    if code and metadata["HTTPStatusCode"] == 200:
+        metadata["HTTPStatusCode"] = COPY_ERROR_STATUSES.get(code[1], 500)
 
 
 def create_gateway_client(summary: dict[str, Any], endpoint: str) -> Any:
@@ -70,6 +80,7 @@ def create_gateway_client(summary: dict[str, Any], endpoint: str) -> Any:
     )
     client.meta.events.register("before-parameter-build.s3.PutObject", save_conditions)
     client.meta.events.register("before-call.s3.PutObject", add_conditions)
+    client.meta.events.register("after-call.s3.CopyObject", set_copy_error_status)
     return client
 
 
