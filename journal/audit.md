@@ -1,5 +1,87 @@
 # Audit of the promises
 
+## Sixth audit
+
+This continues the fifth audit, by a model that wrote none of the product's code. It covered what that one left out, checked the fixes of its open
+findings, and ran on [separate machines](separate-machines.md). **No run lost data or gave a wrong answer. It found one way to exceed
+the cap (28), one stall (29) and one erosion of placement (30); all are fixed. The full repeat ran on a4f0b3b, and a shorter one on
+74e5423, the last change to the product.** Local runs shared a machine at a load average of 60 to 230, so their times mean little.
+
+### Method
+
+The variants were scripted on clusters of up to 28 nodes, most with packed objects of 256 bytes to 256 KiB. They are not in the repository, apart
+from the tests that came with the fixes.
+
+| Kind | Variants that passed |
+|---|---|
+| Maintenance mode | Writes, archival and compaction beside a rack in maintenance, across a restart of both archivers and three voters; a disk lost in that rack; two more nodes lost while it is off; four concurrent commands, of which one was accepted; a refusal because other nodes are down |
+| Rebalancing | Three new racks fill while sources, destinations and archivers are killed or wiped and objects are deleted; concurrent moves into one rack (finding 30) |
+| Access keys | 31 requests outside a key's buckets or rights, among them copy sources with `..` and another bucket's upload ID; a revocation while the gateway is paused; no metadata |
+| `max_deleted_age` | Deleted, overwritten and aborted bytes in open, replicated and archived blocks, also across a restart of the archivers. With an age of 3 s, no piece file held them after 13 s. |
+| Large copies | 400 MiB, while the source is overwritten, deleted or archived, or nodes, the gateway or three voters are killed. The target was the whole old or the whole new object. Six of the seven copies failed with an error. |
+| `disk_share` | audit-photos on emulated disks with a share of 0.05 (finding 29). After the fix the peak was 1.04 of the share, within the documented 8%. |
+| Restores with lost nodes | 18 cases: stripes that mix blocks from before and after the backup; one and two compactions; parities that repair rebuilt or a drain moved; corrupt files; a lost rack; losses after the restore and after the unfreeze; snapshots; two restores; a killed `fsck`; deletes and a job during the freeze |
+| Restores with changed disks | A disk replaced once or twice, a machine replaced, a disk added and another removed |
+
+### Findings
+
+| | Finding | State on 74e5423 |
+|---|---|---|
+| 19 | New voter machines that started on empty mounts refuse their real directories | The message names `joined/NAME` and the remedy (d637cf9); verified. It still needs an operator. |
+| 20 | A client that stops reading keeps its connection for minutes | Kept on purpose, and documented in `docs/s3.md` |
+| 22 | A disk replaced since the backup blocks the unfreeze | Fixed in 4e0ac89; verified |
+| 23 | **A restore discarded later parities**: 90 of 1,000 objects were unreadable with two nodes lost | Fixed in 429af01; verified. Parities that 683996b wrote have no manifest, so a backup from before the upgrade keeps this limit for them. |
+| 24 | A disk without free inodes counts as failed | Fixed in 4017a58; not verified independently |
+| 25 | Nodes exit at their start if a voter is left on 683996b | 10f3ddd did not fix it, since that voter answers `PERMISSION_DENIED`: 10 of 24 nodes exited. Fixed in c64d428; verified. **While that voter is the writer, most GETs still fail**; the documented order of the upgrade avoids this. |
+| 26 | Compaction with few stripes leaves 2.1 times the live bytes | 1.76 to 2.02 since 5407528, by its author's measurement |
+| 28 | **The cap was ten times too high** after `uplink` was lowered in the file, until the nodes restarted, and again when one node restarted with an old file. By reading, `disk_share` also had two owners. | Fixed in edca5c4 and 5464686; the first is verified, by the leader's cap metric |
+| 29 | A disk request that hung for 12 s was charged to archival in full. At a share of 0.05, that disk then served no archival, compaction or delete for four minutes, while it counted as healthy. | Fixed in 24b6a7f; the same run passes |
+| 30 | **Rebalancing put two parities of a stripe in one rack**: 3 of 20 stripes when a rack was added. Concurrent moves each checked an old record. The rack limit held. | Fixed in cb96120; verified. Stripes that were moved before stay as they are. |
+
+The simulation's author found another: a PUT could commit a replica that a disk rollback had shortened (7f8a5c9).
+
+Every "Limits" entry and warning in `docs/` was read again. With default settings and at most two nodes or voters lost, none loses data or breaks the cap,
+apart from the old parities of finding 23. A rack in maintenance and one more node can make a stripe unreadable until either returns.
+
+### Runs
+
+| Commit | Runs | Result |
+|---|---|---|
+| d4f6d73 | Real power loss; 1,000 nodes; the first five kinds of variant | No violation |
+| d8b8b76 | audit-photos 6301 with emulated disks | Finding 29; stopped without a report |
+| 4b7b34a | `test_audit.py` 6401; drops-pause 9827 | No violation; peak 0.915 of the cap |
+| 4b7b34a | losses-slow 9502 | **Failed**: the job missed its 420 s timeout, and finding 30, which the lab also reported as two early deletes. One orphan entry listed moves in progress. |
+| 66100a4 | 1,000 nodes | No violation |
+| 1590153 | audit-photos 6301 with emulated disks | No violation; peak 0.934 |
+| a4f0b3b | `test_audit.py` 6510-6512 with 4 rounds: 13,897 operations. Rolling upgrade from 683996b: 6,133. All 37 variant tests, with a new seed. | No violation; no failed request in the upgrade |
+| a4f0b3b | audit-photos 6501, audit-recombination 6502, drops-pause 9827, losses-slow 9502; real power loss | No violation and, in the lab, no failed read; peak 0.947. 9502's job took 388 s. 9827 was starved of CPU and peaked at 0.71. |
+| 74e5423 | `test_audit.py` 6520 with 4 rounds: 8,654 operations. Rolling upgrade: 9,298. Real power loss. | No violation; no failed request in the upgrade; peak 0.948 |
+| 74e5423 | LASTRUNS |
+
+The files of 9827 and 9502 are reconstructions, since the fourth audit's were not kept; they are unchanged since they were committed. 9502's job
+also missed its timeout in two runs by the scheduler's author, before 74e5423.
+
+Not audited: power loss together with a restore; the cap of a machine after its power loss; the variants of the fifth audit on identity, damage, full disks
+and clocks, which were not repeated.
+
+### The changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation (d8b8b76) | Duplicates, the lease bound, elections and required events are back | As strict as 683996b's. The planted early reuse of capacity has no counterpart; planted in `plan_execution.cc`, it failed 6 of 12 seeds. |
+| Test clusters (130ca1f, c39b3e2) | Pack objects by default | Same assertions, on the default write path |
+| `test_archive_recombination.py` (8a029ee) | Four fast racks in place of two | Same assertions |
+| `test_packing.py` (4b7b34a) | No longer stops all three holders of a block | As strict |
+| `test_metadata_rollback.py` (853ee3d, 939e6c1) | Waits for open writes and tombstones before the snapshot | As strict |
+| `test_compaction_packed.py` (7e8df5c) | One old stripe may stay | Weaker by that stripe, under the documented conditions, which it asserts |
+| The lab (429af01, 8c26274) | Skips a parity's manifest; lists the stripes once more at the end | As strict. The lab does not check the manifest. |
+
+### Wrong alarms
+
+- On separate machines the audit's client reported an undocumented error. A copy had failed after 3 s, so with status 200 and an `Error` document, as `docs/s3.md`
+  says. The client now checks that document's code, and still reports any code but 404, 412 or 503. The auditor wrote this change.
+- A run of 9502 reported 29 early deletes and failed two-loss checks, all within a second of two compaction commits that the lab had not listed.
+
 ## Fifth audit
 
 After 683996b came peer and disk identity, open blocks, compaction by shortening, several disks per node, recombination and one
@@ -42,7 +124,7 @@ objects of 256 bytes to 900 KiB, and each ended by comparing every object. Those
 
 | Commit | Runs | Recorded | Result |
 |---|---|---|---|
-| 619f47f to eb5037b | Lab seeds 4401, 4411, 4430, 4440, 4441 and 4460, the last with hanging, slow and failing disks; `test_audit.py` 4501 | | No violation; peak 0.932 of the cap. Five more lab runs are under [wrong alarms](#wrong-alarms). |
+| 619f47f to eb5037b | Lab seeds 4401, 4411, 4430, 4440, 4441 and 4460, the last with hanging, slow and failing disks; `test_audit.py` 4501 | | No violation; peak 0.932 of the cap. Five more lab runs are under [wrong alarms](#wrong-alarms-1). |
 | bef279a | audit-photos 4470, audit-recombination 4450, audit-failover 4451, audit-drops-pause 4452 | 70,344 requests, 38 faults, no failed request | No violation; peaks of 0.941 of the cap and 0.958 of the repair share |
 | bef279a | `test_audit.py` 4502-4504 with 4 rounds | 23,682 operations, 273 with an unknown outcome | No violation |
 | bef279a | 14 of the variants: restores, compaction, disks, a clock, a full cluster and 683996b's data | | Every object was intact |

@@ -94,7 +94,14 @@ recorded until the first rack loses power.
 | Commit | Seed | Power losses | Lab requests | Failed reads / writes | Audit operations | Stripes, recombined | Cap | Result |
 |---|---|---|---|---|---|---|---|---|
 | d4f6d73 | 6101 | 14 | 144,840 | 1,528 / 1,641 | 29,518 | 399, 23 | 0.951 | No violation, no orphan, a clean `fsck` |
+| a4f0b3b | 6102 | 15 | 126,584 | 1,396 / 1,292 | 25,722 | 401, 0 | 0.947 | The same, but for one [wrong alarm](audit.md#wrong-alarms) of the audit's client |
+| 74e5423 | 6103 | 6, none of a gateway | 77,541 | 0 / 26 | 20,274 | 407, 3 | 0.948 | No violation, no orphan, a clean `fsck` |
 
-Compaction rewrote over 1 GB meanwhile. Customers' writes and compaction kept the slow uplinks so busy that the job would have needed
-a further quarter of an hour, so all declared uplinks were raised to 200 Mbit/s before the last power loss. A listing of the disks 9.7 minutes after the gateways
-had lost power showed ten orphans, as in the first run; one minute later there were none.
+- Customers' writes and compaction keep the slow uplinks busy for many minutes. All declared uplinks were therefore raised to
+  200 Mbit/s near the end of each run: in the first two before the last power losses, in the third after them.
+- Only the first run had recombined stripes between its power losses: eight before that change. Why the later ones had so few was not examined; the lab's
+  audit-recombination had 21 of 299 on a4f0b3b.
+- In the first run, compaction rewrote over 1 GB. A listing of the disks 9.7 minutes after the gateways had lost power showed ten orphans,
+  as in the earlier round; one minute later there were none.
+- Loading the 2.1 GiB took 88 s, 199 s and 150 s. The first run had other machines, with 2 ms of round trip against 3 ms. Whether a change to
+  the write path, such as 4b7b34a, adds to the difference was not measured.
