@@ -4,8 +4,8 @@
 
 This continues the fifth audit, by a model that wrote none of the product's code. It covered what that one left out, checked the fixes of its open
 findings, and ran on [separate machines](separate-machines.md). **No run lost data or gave a wrong answer. It found one way to exceed
-the cap (28), one stall (29) and one erosion of placement (30); all are fixed. The full repeat ran on a4f0b3b, and a shorter one on
-74e5423, the last change to the product.** Local runs shared a machine at a load average of 60 to 230, so their times mean little.
+the cap (28), one stall (29) and one erosion of placement (30); all are fixed. The full repeat ran on a4f0b3b, and shorter ones on
+74e5423 and on fea1196, the last change to the product. On 74e5423, losses-slow 9502 met its job timeout but failed the final check for orphans.** Local runs shared a machine at a load average of 60 to 230, so their times mean little.
 
 ### Method
 
@@ -18,14 +18,14 @@ from the tests that came with the fixes.
 | Rebalancing | Three new racks fill while sources, destinations and archivers are killed or wiped and objects are deleted; concurrent moves into one rack (finding 30) |
 | Access keys | 31 requests outside a key's buckets or rights, among them copy sources with `..` and another bucket's upload ID; a revocation while the gateway is paused; no metadata |
 | `max_deleted_age` | Deleted, overwritten and aborted bytes in open, replicated and archived blocks, also across a restart of the archivers. With an age of 3 s, no piece file held them after 13 s. |
-| Large copies | 400 MiB, while the source is overwritten, deleted or archived, or nodes, the gateway or three voters are killed. The target was the whole old or the whole new object. Six of the seven copies failed with an error. |
+| Large copies | 400 MiB, while the source is overwritten, deleted or archived, or nodes, the gateway or three voters are killed. The target was the whole old or the whole new object. A copy that could not finish returned an error. |
 | `disk_share` | audit-photos on emulated disks with a share of 0.05 (finding 29). After the fix the peak was 1.04 of the share, within the documented 8%. |
 | Restores with lost nodes | 18 cases: stripes that mix blocks from before and after the backup; one and two compactions; parities that repair rebuilt or a drain moved; corrupt files; a lost rack; losses after the restore and after the unfreeze; snapshots; two restores; a killed `fsck`; deletes and a job during the freeze |
 | Restores with changed disks | A disk replaced once or twice, a machine replaced, a disk added and another removed |
 
 ### Findings
 
-| | Finding | State on 74e5423 |
+| | Finding | State on fea1196 |
 |---|---|---|
 | 19 | New voter machines that started on empty mounts refuse their real directories | The message names `joined/NAME` and the remedy (d637cf9); verified. It still needs an operator. |
 | 20 | A client that stops reading keeps its connection for minutes | Kept on purpose, and documented in `docs/s3.md` |
@@ -56,10 +56,12 @@ apart from the old parities of finding 23. A rack in maintenance and one more no
 | a4f0b3b | `test_audit.py` 6510-6512 with 4 rounds: 13,897 operations. Rolling upgrade from 683996b: 6,133. All 37 variant tests, with a new seed. | No violation; no failed request in the upgrade |
 | a4f0b3b | audit-photos 6501, audit-recombination 6502, drops-pause 9827, losses-slow 9502; real power loss | No violation and, in the lab, no failed read; peak 0.947. 9502's job took 388 s. 9827 was starved of CPU and peaked at 0.71. |
 | 74e5423 | `test_audit.py` 6520 with 4 rounds: 8,654 operations. Rolling upgrade: 9,298. Real power loss. | No violation; no failed request in the upgrade; peak 0.948 |
-| 74e5423 | LASTRUNS |
+| 74e5423 | drops-pause 9827; audit-failover 6503 | No violation and no failed request; peaks of 0.914 and 0.935 |
+| 74e5423 | losses-slow 9502 | The job took 284 s, the cap peaked at 0.890 and no read failed. **Failed** with one `orphan`: an unfinished file on a running node when the 300 s to settle ended. Rebalancing and compaction were still running, so it is probably a transfer in progress; that was not confirmed, and the run was not repeated. |
+| fea1196 | `test_audit.py` 6620 with 4 rounds: 3,935 operations. Rolling upgrade: 10,696. audit-photos 6601. | No violation; no failed request in the upgrade or the lab; peak 0.930. The lab counted one unrepaired file, which was not examined. |
 
 The files of 9827 and 9502 are reconstructions, since the fourth audit's were not kept; they are unchanged since they were committed. 9502's job
-also missed its timeout in two runs by the scheduler's author, before 74e5423.
+also missed its timeout in the scheduler's author's run on 00c7921.
 
 Not audited: power loss together with a restore; the cap of a machine after its power loss; the variants of the fifth audit on identity, damage, full disks
 and clocks, which were not repeated.
