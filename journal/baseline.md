@@ -126,3 +126,33 @@ Three pairs of lab-photos and lab-real-night on d4f6d73, seeds 8101 to 8103, wit
 | 50 | 69.9 | 12 | 122 |
 | 2,178 | 72.7 | 58 | 133 |
 | 5,443 | 118.6 | 683 | 265; stopped before its check ended |
+
+## a4f0b3b and fea1196 against 683996b
+
+Seeds 41981, 52001 and 52002 on an otherwise idle 32-core machine, two or three runs at a time. The first seed of lab-real-night, lab-three-rack
+and lab-two-rack ran through `make figures`, on the commit before a4f0b3b, which only renames variables. The others ran through `sweep`. Runs
+used `--quick`, except lab-few-racks and the new version's first seed; lab-faults and 683996b always did. No run had a violation, a
+failed request or a wrong read. The turns of a4f0b3b lost at most 28 CPU seconds to the host, and those of fea1196 35 to 130.
+
+| Scenario | Commit | Time, s | Read p99 during, ms |
+|---|---|---|---|
+| lab-three-rack | 683996b | 65.8, 65.7, 65.5 | 18, 19, 19 |
+| | a4f0b3b | 67.0, 68.6, 71.0 | 19, 21, 45 |
+| lab-two-rack | 683996b | 66.5, 72.7, 71.7 | 23, 33, 24 |
+| | a4f0b3b | 54.7, 62.8, 59.5 | 24, 36, 28 |
+| lab-real-night | a4f0b3b | 135.2, 144.7, 120.3 | 127, 57, 57 |
+| | fea1196 | 123.3, 122.0, 118.6 | 46, 47, 46 |
+| lab-faults | a4f0b3b | 106.9, 115.2, 116.1 | 49, 52, 56 |
+| | fea1196 | 119.0, 116.1, 113.7 | 48, 51, 53 |
+
+- lab-three-rack is 2 to 8% slower than at 683996b, and the cause is not known. The new version ran beside heavier scenarios than the old one
+  did. lab-two-rack is 14 to 18% faster.
+- fea1196 returns to a packer per event loop, and gives archival flows behind uploads a minimum rate. PUT p99 in lab-real-night fell from
+  3.5-4.5 s to 1.2-1.7 s. At a4f0b3b one fault of seed 41981 had a read p99 of 1,363 ms; it did not recur and was not explained.
+- The other rows of `docs/performance.md`'s first table are from a4f0b3b. They have no uploads during the job, but fea1196 also changes how
+  lab-photos' objects are packed while they load. d4f6d73, with the same packer, took 69.9 s.
+- In the first run of lab-hard-disks the clients' own lag had a p99 of 22 ms, so its 68 ms overstates the product's latency. disk_read_ratio was
+  2.89 to 2.90 there, and 1.41 in lab-disk-bound; disk_peak_ratio 0.98 to 0.99, and 1.04; disk_accesses_per_read 1.02 to 1.07, and 1.07 to 1.12.
+- lab-disk-faults took 88.5 s on seed 41981 at a4f0b3b, with a disk_peak_ratio of 1.104.
+- lab-cpu-bound was not repeated on cores of its own after the admission limit changed (fd3e1d8). One run on shared cores had a read p99 of 910 ms.
+- The modelled nights are seed 8302 at 5cbffb5.
