@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "maintenance/group_lookup.h"
@@ -20,6 +21,10 @@ constexpr int64_t kStripesPerWindowStripe = 32;
 // A stripe that is regrouped alone stays padded to its longest block.
 constexpr int64_t kMinWindowStripeCount = 4;
 constexpr int64_t kMaxWindowStripeCount = 500;
+// Windows overlap, so that links do not idle while one waits for its slowest attempt. Together they
+// hold at most one in kStripesPerRunningStripe of all stripes, which bounds the peak footprint.
+constexpr int64_t kMaxWindowCount = 4;
+constexpr int64_t kStripesPerRunningStripe = 8;
 // The next pass waits this many times as long as the listings of the last one took.
 constexpr int kScanIdleFactor = 4;
 // Fewer than ten blocks are left without a new stripe, and they are in at most this many old ones.
@@ -35,10 +40,10 @@ constexpr int kShorteningTimeoutFactor = 4;
 Task<void> Compactor::RunForever() {
   while (true) {
     const TimePoint start_time = Clock::now();
-    Duration scan_time = attempt_time_ = {};
+    Duration scan_time = wait_time_ = {};
     if (services_.runner.directory().is_settled()) {
       if (const absl::Status status = co_await RunPass(); status.ok()) {
-        scan_time = Clock::now() - start_time - attempt_time_;
+        scan_time = Clock::now() - start_time - wait_time_;
         metrics_.compaction_passes.Increment();
       } else {
         spdlog::warn("compaction: {}", status.ToString());
@@ -51,18 +56,29 @@ Task<void> Compactor::RunForever() {
 Task<absl::Status> Compactor::RunPass() {
   if (services_.cluster.view().cluster().deletes_frozen()) co_return absl::OkStatus();
   due_stripe_ids_.clear();
+  window_status_ = absl::OkStatus();
   new_stripe_count_ = 0;
   CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
       proto::ListSparseBlocksRequest(), std::bind_front(&Compactor::CompactBlocks, this)));
-  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
-      proto::ListSparseStripesRequest(), std::bind_front(&Compactor::AddDueStripes, this)));
-  CO_RETURN_IF_ERROR(co_await CompactDueStripes());
+  const auto is_idle = [this] { return running_windows_.empty(); };
+  absl::Status status = co_await services_.meta.VisitPages(
+      proto::ListSparseStripesRequest(), std::bind_front(&Compactor::AddDueStripes, this));
+  co_await WaitForWindows(is_idle);
+  if (status.ok()) status = co_await StartWindow(due_stripe_ids_.size());
+  co_await WaitForWindows(is_idle);
+  status.Update(window_status_);
+  CO_RETURN_IF_ERROR(status);
   // Leftovers get one more pass to find other blocks.
   co_return new_stripe_count_ == 0 ? co_await ReplicateDueStripes() : absl::OkStatus();
 }
 
 size_t Compactor::GetConcurrency() const {
   return 1 + (topology().node_count() / kNodesPerAttempt);
+}
+
+int64_t Compactor::GetWindowSize() const {
+  return std::clamp(stripe_count() / kStripesPerWindowStripe, kMinWindowStripeCount,
+                    kMaxWindowStripeCount);
 }
 
 Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& page) {
@@ -72,14 +88,14 @@ Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& pag
       groups.push_back({block.block_id()});
     }
   }
+  const TimePoint start_time = Clock::now();
   co_await CompactGroups(std::move(groups));
+  wait_time_ += Clock::now() - start_time;
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& page) {
-  const int64_t window_size =
-      std::clamp(services_.cluster.view().space().stripe_count() / kStripesPerWindowStripe,
-                 kMinWindowStripeCount, kMaxWindowStripeCount);
+  const int64_t window_size = GetWindowSize();
   std::vector<const proto::StripeRecord*> stripes;
   for (const proto::StripeDetail& detail : page.stripes()) {
     if (detail.stripe().compacting()) {
@@ -94,24 +110,53 @@ Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& pa
     due_stripe_ids_.insert(due_stripe_ids_.begin(), stripe->stripe_id());
     if (++window_stripe_count_ < window_size) continue;
     window_stripe_count_ = 0;
-    CO_RETURN_IF_ERROR(co_await CompactDueStripes());
-    due_stripe_ids_.resize(std::min(due_stripe_ids_.size(), kMaxLeftoverStripeCount));
+    CO_RETURN_IF_ERROR(co_await StartWindow(kMaxLeftoverStripeCount));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Compactor::CompactDueStripes() {
-  while (!due_stripe_ids_.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        const auto stripes,
-        co_await LookupStripeGroups(services_.meta, std::exchange(due_stripe_ids_, {})));
-    for (const ProtectionGroup& stripe : stripes) due_stripe_ids_.push_back(stripe.id());
-    const size_t committed_count = co_await CompactGroups(
-        RegroupBlocks(stripes, topology(), services_.options.max_pieces_per_rack));
-    if (committed_count == 0) break;
+Task<absl::Status> Compactor::StartWindow(size_t max_leftover_count) {
+  if (due_stripe_ids_.empty()) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(Window window, co_await LookupStripeGroups(
+                                         services_.meta, std::exchange(due_stripe_ids_, {})));
+  co_await WaitForWindows([&] { return CanStartWindow(window); });
+  const auto entry = running_windows_.insert(running_windows_.end(), std::move(window));
+  Spawn(services_.executor, [this, entry, max_leftover_count]() -> Task<void> {
+    window_status_.Update(co_await CompactWindow(*entry, max_leftover_count));
+    running_windows_.erase(entry);
+    has_progressed_.NotifyAll();
+  });
+  co_return window_status_;
+}
+
+bool Compactor::CanStartWindow(const Window& window) const {
+  if (running_windows_.empty()) return true;
+  const int64_t max_window_count =
+      std::min(kMaxWindowCount, stripe_count() / kStripesPerRunningStripe / GetWindowSize());
+  std::vector<std::span<const ProtectionGroup>> windows = {window};
+  windows.insert(windows.end(), running_windows_.begin(), running_windows_.end());
+  return std::ssize(windows) <= max_window_count && running_attempt_count_ < GetConcurrency() &&
+         CanRegroupConcurrently(windows, topology());
+}
+
+Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_count) {
+  while (const size_t committed_count = co_await CompactGroups(
+             RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack))) {
     new_stripe_count_ += committed_count;
+    std::vector<std::string> stripe_ids;
+    for (const ProtectionGroup& stripe : window) stripe_ids.push_back(stripe.id());
+    CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(services_.meta, std::move(stripe_ids)));
+  }
+  for (const ProtectionGroup& stripe : window | std::views::take(max_leftover_count)) {
+    due_stripe_ids_.push_back(stripe.id());
   }
   co_return absl::OkStatus();
+}
+
+Task<void> Compactor::WaitForWindows(std::function<bool()> is_ready) {
+  const TimePoint start_time = Clock::now();
+  while (!is_ready()) co_await has_progressed_.Wait();
+  wait_time_ += Clock::now() - start_time;
 }
 
 Task<absl::Status> Compactor::ReplicateDueStripes() {
@@ -129,7 +174,6 @@ Task<absl::Status> Compactor::ReplicateDueStripes() {
 }
 
 Task<size_t> Compactor::CompactGroups(Groups groups) {
-  const TimePoint start_time = Clock::now();
   size_t next_index = 0;
   size_t committed_count = 0;
   const auto run_worker = [&]() -> Task<void> {
@@ -137,7 +181,11 @@ Task<size_t> Compactor::CompactGroups(Groups groups) {
       const std::vector<std::string>& block_ids = groups[next_index++];
       // A job would skip a selected block whose ID has changed.
       if (block_ids.size() == 1 && services_.is_job_running()) continue;
+      while (running_attempt_count_ >= GetConcurrency()) co_await has_progressed_.Wait();
+      ++running_attempt_count_;
       const absl::Status status = co_await CompactGroup(block_ids);
+      --running_attempt_count_;
+      has_progressed_.NotifyAll();
       committed_count += status.ok() ? 1 : 0;
       metrics_.steps.Add({{"step", "shorten"}, {"result", status.ok() ? "done" : "failed"}})
           .Increment();
@@ -148,7 +196,6 @@ Task<size_t> Compactor::CompactGroups(Groups groups) {
   std::vector<Task<void>> workers(GetConcurrency());
   std::ranges::generate(workers, std::cref(run_worker));
   co_await WhenAll(std::move(workers));
-  attempt_time_ += Clock::now() - start_time;
   co_return committed_count;
 }
 

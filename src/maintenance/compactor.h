@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <string>
 #include <vector>
 
@@ -22,18 +23,26 @@ class Compactor {
  private:
   // The block IDs of each attempt.
   using Groups = std::vector<std::vector<std::string>>;
+  // Stripes whose blocks are regrouped together.
+  using Window = std::vector<ProtectionGroup>;
 
   const Topology& topology() const { return services_.runner.directory().topology(); }
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
   const CompactionPolicy& policy() const { return services_.options.compaction; }
+  int64_t stripe_count() const { return services_.cluster.view().space().stripe_count(); }
   size_t GetConcurrency() const;
+  int64_t GetWindowSize() const;
 
   // One pass over everything that holds deleted bytes.
   Task<absl::Status> RunPass();
   Task<absl::Status> CompactBlocks(const proto::ListBlocksResponse& page);
   Task<absl::Status> AddDueStripes(const proto::ListStripesResponse& page);
-  // Compacts `due_stripe_ids_`, and leaves in it the few that could not be emptied.
-  Task<absl::Status> CompactDueStripes();
+  // Compacts `due_stripe_ids_` in the background, once the running windows leave room for it.
+  Task<absl::Status> StartWindow(size_t max_leftover_count);
+  bool CanStartWindow(const Window& window) const;
+  // Returns up to `max_leftover_count` stripes that it could not empty to `due_stripe_ids_`.
+  Task<absl::Status> CompactWindow(Window& window, size_t max_leftover_count);
+  Task<void> WaitForWindows(std::function<bool()> is_ready);
   Task<absl::Status> ReplicateDueStripes();
   // Returns how many of the attempts were committed.
   Task<size_t> CompactGroups(Groups groups);
@@ -46,11 +55,15 @@ class Compactor {
   const MaintenanceServices& services_;
   MaintenanceMetrics& metrics_;
   Repairer& repairer_;
+  std::list<Window> running_windows_;
+  size_t running_attempt_count_ = 0;
+  Condition has_progressed_;  // An attempt or a window has ended.
   // Of the current pass.
   std::vector<std::string> due_stripe_ids_;
+  absl::Status window_status_;
   int64_t window_stripe_count_ = 0;
   size_t new_stripe_count_ = 0;
-  Duration attempt_time_{};
+  Duration wait_time_{};  // For attempts, and not for listings.
 };
 
 }  // namespace stripeline

@@ -81,6 +81,10 @@ Task<absl::StatusOr<std::vector<ProtectionGroup>>> Rebalancer::SampleGroups(Node
   CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(std::move(request)));
   CO_ASSIGN_OR_RETURN(std::vector<ProtectionGroup> groups,
                       co_await LookupBlockGroups(services_.meta, ListBlockIds(page)));
+  // Compaction is about to replace their pieces.
+  std::erase_if(groups, [this](const ProtectionGroup& group) {
+    return group.stripe && services_.options.compaction.IsDue(*group.stripe, GetUnixMilliseconds());
+  });
   const auto replicated = std::ranges::partition(
       groups, [](const ProtectionGroup& group) { return group.stripe.has_value(); });
   // A moved replica would leave its copyset.

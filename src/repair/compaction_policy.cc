@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <ranges>
 #include <tuple>
 
 #include "coding/piece_limits.h"
@@ -17,6 +18,9 @@ namespace {
 // would stay on the disks, whereas moving a block off a crowded node or rack is paid once.
 constexpr double kMinLengthRatio = 0.8;
 constexpr uint64_t kMaxTrailerBytes = kMiB;
+// No old stripe may be freed before the last new one is committed, so beyond the first new stripe
+// the shortened blocks get half of a node's free space, and the parities the rest.
+constexpr uint64_t kFreeSpaceFactor = 2;
 
 struct Member {
   const proto::BlockRecord* block = nullptr;
@@ -54,8 +58,6 @@ std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& t
   return members;
 }
 
-// No old stripe may be freed before the last new one is committed, so beyond the first new stripe
-// the shortened blocks get half of a node's free space, and the parities the rest.
 std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
                                 const Topology& topology) {
   std::vector<std::vector<Member>> candidates;
@@ -67,7 +69,7 @@ std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
   std::list<Member> chosen;
   std::map<NodeId, uint64_t> planned_bytes;
   for (const std::vector<Member>& members : candidates) {
-    const uint64_t factor = chosen.size() < kDataPieceCount ? 1 : 2;
+    const uint64_t factor = chosen.size() < kDataPieceCount ? 1 : kFreeSpaceFactor;
     if (!std::ranges::all_of(members, [&](const Member& member) {
           return topology.CanStore(member.node,
                                    factor * (planned_bytes[member.node] + member.live_bytes));
@@ -136,6 +138,19 @@ bool CanShorten(const proto::BlockRecord& block, const Topology& topology) {
            return copy.state() == proto::COPY_LIVE && copy.node_id() < topology.node_count() &&
                   topology.CanStore(copy.node_id(), live_bytes) && IsReadable(copy, topology);
          }) == GetRequiredCopyCount(block);
+}
+
+bool CanRegroupConcurrently(std::span<const std::span<const ProtectionGroup>> windows,
+                            const Topology& topology) {
+  std::map<NodeId, uint64_t> planned_bytes;
+  for (const ProtectionGroup& stripe : std::views::join(windows)) {
+    for (const Member& member : ListMembers(stripe, topology)) {
+      planned_bytes[member.node] += member.live_bytes;
+    }
+  }
+  return std::ranges::all_of(planned_bytes, [&](const auto& entry) {
+    return topology.CanStore(entry.first, kFreeSpaceFactor * entry.second);
+  });
 }
 
 std::vector<std::vector<std::string>> RegroupBlocks(std::span<const ProtectionGroup> stripes,

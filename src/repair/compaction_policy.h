@@ -34,6 +34,10 @@ bool IsMostlyDeleted(const proto::StripeRecord& stripe);
 // Whether every required copy of `block` is on a node that can store a shortened one.
 bool CanShorten(const proto::BlockRecord& block, const Topology& topology);
 
+// Whether the nodes have room to regroup all of `windows` at the same time.
+bool CanRegroupConcurrently(std::span<const std::span<const ProtectionGroup>> windows,
+                            const Topology& topology);
+
 // Returns the block IDs of new stripes, ten each, that empty as many of `stripes` as the nodes have
 // room for, the emptiest first. At most one stripe is left partly moved.
 std::vector<std::vector<std::string>> RegroupBlocks(std::span<const ProtectionGroup> stripes,
