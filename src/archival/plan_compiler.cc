@@ -225,8 +225,6 @@ class PlanCompiler {
     outgoing.set_host(address.host);
     outgoing.set_port(address.port);
     outgoing.set_peer_name(address.name);
-    outgoing.set_has_min_rate(bindings_.has_min_rate &&
-                              bindings_.has_min_rate(flow.source, flow.destination));
   }
 
   const Plan& plan_;

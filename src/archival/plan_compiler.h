@@ -41,8 +41,6 @@ struct PlanBindings {
   std::vector<OutputBinding> outputs;
   // Returns a node's base address.
   std::function<Address(NodeId)> get_address;
-  // Returns whether a flow between two nodes keeps a minimum rate behind a queue. Optional.
-  std::function<bool(NodeId, NodeId)> has_min_rate;
 };
 
 // Returns the task of every node that takes part in `plan`, which must be valid and have one

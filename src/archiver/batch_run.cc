@@ -157,6 +157,7 @@ void BatchRun::SynchronizeEngine() {
     engine_->SetCustomerLoad(link,
                              directory.customer_rates()[link] + directory.repair_rates()[link]);
   }
+  for (const auto& [attempt, execution] : executions_) execution->GrantMinRates(engine_->ledger());
 }
 
 void BatchRun::UpdateHolders() {
@@ -180,9 +181,6 @@ void BatchRun::StartAttempt(Admission admission) {
 
   PlanBindings bindings = protocol.bindings();
   bindings.get_address = [this](NodeId node) { return services_.directory.GetAddress(node); };
-  bindings.has_min_rate = [this](NodeId source, NodeId destination) {
-    return engine_->ledger().IsBehindUploads(source, destination);
-  };
   auto execution = std::make_shared<PlanExecution>(
       services_.channel, CompilePlan(protocol.plan(), bindings), std::move(admission.flows),
       [this, id = admission.attempt](size_t flow_index) {
@@ -190,6 +188,7 @@ void BatchRun::StartAttempt(Admission admission) {
         engine_->ReleaseFlow(id, flow_index);
         has_events_.Set();
       });
+  execution->GrantMinRates(engine_->ledger());
   executions_.emplace(admission.attempt, execution);
   Spawn(services_.executor, RunAttempt({.id = admission.attempt,
                                         .stripe = admission.stripe,

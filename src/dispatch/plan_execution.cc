@@ -137,6 +137,7 @@ void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> 
       proto::FlowGrant& grant = *grants.add_grants();
       grant.set_flow_index(flow_index);
       grant.set_wire_bytes_per_s(static_cast<uint64_t>(rate));
+      grant.set_has_min_rate(flows_[flow_index].has_min_rate);
     }
     if (grants.grants().empty()) continue;
     ++*pending_count;
@@ -150,6 +151,17 @@ void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> 
                       });
   }
   count_answer();
+}
+
+void PlanExecution::GrantMinRates(const LinkLedger& ledger) {
+  RateChange change;
+  for (uint32_t index = 0; index < flows_.size(); ++index) {
+    GrantedFlow& granted = flows_[index];
+    if (granted.has_min_rate) continue;
+    granted.has_min_rate = ledger.IsBehindUploads(granted.flow.source, granted.flow.destination);
+    if (granted.has_min_rate) change.rates.push_back({.flow_index = index, .rate = granted.rate});
+  }
+  if (!change.rates.empty()) ChangeRates(change, nullptr);
 }
 
 void PlanExecution::Cancel(const absl::Status& cause) {
@@ -240,6 +252,7 @@ void PlanExecution::UpdateGrants(TaskState& state) const {
     grant.set_flow_index(index);
     grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
     grant.set_frame_segments(flows_[index].frame_segments);
+    grant.set_has_min_rate(flows_[index].has_min_rate);
   }
 }
 

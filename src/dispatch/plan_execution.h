@@ -37,6 +37,9 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // unless the run has failed or ended by then.
   void ChangeRates(const RateChange& change, std::function<void()> confirm_decrease);
 
+  // Gives a minimum rate, until they end, to the flows that `ledger` now finds behind uploads.
+  void GrantMinRates(const LinkLedger& ledger);
+
   // Makes Run fail with `cause`, unless it has failed already.
   void Cancel(const absl::Status& cause);
 

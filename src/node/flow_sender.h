@@ -43,6 +43,7 @@ class FlowSender {
   // Takes effect at once. A `frame_segments` of 0 keeps the current value. Returns the time until
   // which the earlier rate must stay granted.
   TimePoint SetGrant(double wire_bytes_per_s, uint32_t frame_segments);
+  void EnableMinRate() { pacer_.EnableMinRate(); }
 
   // Connects and sends. Returns OK when the peer's kernel has acknowledged the whole payload.
   Task<absl::Status> Run();

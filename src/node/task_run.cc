@@ -51,7 +51,7 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
       .connections = connections_.outgoing,
       .destination = peer.WithPortOffset(static_cast<int>(task_class)),
       .queue_bytes = sizes_.queue_bytes,
-      .has_min_rate = flow.has_min_rate() || task_class == TaskClass::kRepair,
+      .has_min_rate = task_class == TaskClass::kRepair,
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
       .get_read_drain_time =
           [this, peer](TimePoint now) { return context_.read_backlog.GetDrainTime(peer, now); },
@@ -142,6 +142,7 @@ void TaskRun::Fail(const absl::Status& status) {
 TimePoint TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
   const auto sender = ports_.senders.find(grant.flow_index());
   if (sender == ports_.senders.end()) return TimePoint::min();
+  if (grant.has_min_rate()) sender->second.EnableMinRate();
   if (context_.options.pacing || grant.wire_bytes_per_s() == 0) {
     return sender->second.SetGrant(static_cast<double>(grant.wire_bytes_per_s()),
                                    grant.frame_segments());

@@ -123,7 +123,7 @@ TimePoint FlowPacer::GetYieldDeadline() const {
 
 TimePoint FlowPacer::GetCatchUpEndTime(TimePoint now) {
   Refill(now);
-  if (!can_catch_up() || forward_balance_ >= 0 || rate_ == 0) return now;
+  if (!has_short_frames() || forward_balance_ >= 0 || rate_ == 0) return now;
   return now + FromSeconds(std::min(-forward_balance_ / rate_, ToSeconds(kCatchUpTime)));
 }
 

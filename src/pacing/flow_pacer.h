@@ -56,6 +56,7 @@ class FlowPacer {
 
   void SetRate(double wire_bytes_per_s, TimePoint now);
   double rate() const { return rate_; }
+  void EnableMinRate() { has_min_rate_ = true; }
   void set_cost(const FlowCost& cost) { cost_ = cost; }
 
   // Returns how many bytes the sender should prepare for the next write, given records of
@@ -99,7 +100,8 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool can_catch_up() const { return cost_.frame_segments == 1 && !has_min_rate_; }
+  bool has_short_frames() const { return cost_.frame_segments == 1; }
+  bool can_catch_up() const { return has_short_frames() && !has_min_rate_; }
   bool is_queued() const { return updated_at_ < queued_until_; }
   double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
   // What may be in flight beyond the allowance.

@@ -169,6 +169,19 @@ TEST_P(FlowPacerRateTest, KeepsItsMinimumRateBehindAStandingQueue) {
   EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
 }
 
+TEST_P(FlowPacerRateTest, GainsAMinimumRateWhileItRuns) {
+  PathModel path(GetParam(), 50us);
+  path.set_queue_delay(500ms);
+  path.Run(DrawNoDelay);
+  const double earlier_rate = path.GetMeanRate();
+  EXPECT_LT(earlier_rate, 0.1 * GetParam());
+  path.pacer().EnableMinRate();
+  path.Run(DrawNoDelay);
+  EXPECT_GT((2 * path.GetMeanRate()) - earlier_rate,
+            0.78 * FlowPacer::kMinRateFraction * GetParam());
+  EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
+}
+
 // About three pauses of 80 ms in a second, like 64 KiB reads on a 5 Mbit/s link.
 std::function<Duration()> MakeReadPauses(SeededRandom& random) {
   return [&random] { return random.DrawFraction() < 0.02 ? Duration(80ms) : Duration(); };

@@ -18,6 +18,7 @@ struct GrantedFlow {
   Flow flow;
   double rate = 0;  // Forward wire bytes per second. Zero holds the flow.
   uint32_t frame_segments = 1;
+  bool has_min_rate = false;  // See FlowPacer.
 };
 
 // The flows and disk accesses of one plan. They advance together, at one *speed*: the fraction of

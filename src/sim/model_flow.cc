@@ -21,7 +21,7 @@ std::vector<ModelFlow> ListModelFlows(const Admission& admission) {
   std::vector<Flow> plan_flows;
   plan_flows.reserve(admission.flows.size());
   for (const GrantedFlow& granted : admission.flows) plan_flows.push_back(granted.flow);
-  for (const auto& [flow, rate, frame_segments] : admission.flows) {
+  for (const auto& [flow, rate, frame_segments, has_min_rate] : admission.flows) {
     flows.push_back({.flow = flow,
                      .cost = GetFlowCost(flow.bytes, frame_segments),
                      .rate = rate,
