@@ -100,7 +100,7 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool has_short_frames() const { return cost_.frame_segments == 1; }
+  bool has_short_frames() const { return cost_.frame_segments <= kMaxCatchUpFrameSegments; }
   bool can_catch_up() const { return has_short_frames() && !has_min_rate_; }
   bool is_queued() const { return updated_at_ < queued_until_; }
   double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
