@@ -14,11 +14,11 @@ constexpr Duration kFirstByteTimeout = 60s;
 // A write that fills the switch queue of a slow link delays the read requests and the
 // acknowledgements behind it, so each connection may keep only this much of the link in flight.
 // See journal/write-window.md.
-constexpr Duration kWriteWindowTime = 10ms;
+constexpr Duration kWriteWindowTime = 3ms;
 // A smaller buffer cannot hold four full segments.
 constexpr double kMinReceiveBufferBytes = 6 * kKiB;
-// Linux caps SO_RCVBUF near this by default, which would throttle a faster link.
-constexpr double kMaxReceiveBufferBytes = 200 * kKiB;
+// A faster link keeps the automatic buffer: its switch queue is short in time.
+constexpr double kMaxReceiveBufferBytes = 60 * kKiB;
 
 int GetReceiveBufferBytes(double inbound_bytes_per_s) {
   const double bytes =
