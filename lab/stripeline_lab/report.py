@@ -178,13 +178,15 @@ def _find_reclaim_time(run: Observations, stripes: Sequence[ResolvedStripe]) -> 
     """Returns when the last archived block was first down to one file, else the command's end."""
     file_counts: Counter[tuple[str, str]] = Counter()
     reclaim_times: dict[tuple[str, str], float] = {}
+    # If a spare is on a failed disk, it is the one file left when compaction retires the piece.
+    kept_files = {piece.key for stripe in run.stripes_seen for piece in stripe.pieces}
     for event in run.file_log.events:
         block = run.file_log.files[event.key].block
         if event.kind in (INITIAL, CREATED):
             file_counts[block] += 1
             continue
         file_counts[block] -= 1
-        if file_counts[block] <= 1:
+        if file_counts[block] <= 1 and event.key not in kept_files:
             reclaim_times.setdefault(block, event.time)
     if run.job.failure:
         return run.job.end_time

@@ -286,6 +286,28 @@ def test_acknowledged_append_must_be_on_three_nodes(
     assert packed.run_checks() == expected_checks
 
 
+def test_file_on_a_down_disk_is_unrepaired_until_its_block_is_replaced(
+    packed: ScriptedArchival,
+) -> None:
+    value, deleted_value = packed.put_value(), create_value(1, "cold/deleted", 0, 3000)
+    nodes = ["r4n5", "r5n5", "r6n5"]
+    replicas = packed.write_block(format_frame(value) + format_frame(deleted_value), nodes)
+    values = {item.tag: item for item in [*packed.values, value, deleted_value]}
+    checker = FinalStateChecker(
+        values, values.keys() - {deleted_value.tag}, RACKS, 4, down_disks=nodes[:1]
+    )
+
+    def count_unrepaired_files() -> int:
+        state = checker.check_disks([], InventoryScanner(packed.directories).scan_disks())
+        assert state.violations == []
+        return state.unrepaired_file_count
+
+    assert count_unrepaired_files() == 1
+    packed.write_block(format_frame(value), PARITY_NODES[:3])
+    packed.delete_pieces(replicas[1:])
+    assert count_unrepaired_files() == 0
+
+
 def test_bytes_after_the_committed_length_are_ignored(packed: ScriptedArchival) -> None:
     frame = format_frame(create_value(1, "cold/never-acknowledged", 0, 3000))
     packed.append_bytes(packed.replicas[0][:1], packed.blocks[0], frame + frame[:2000])

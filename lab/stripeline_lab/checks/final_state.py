@@ -213,13 +213,20 @@ class FinalStateChecker:
             if len({file.node for file in holders}) < REPLICA_COUNT:
                 locations = [f"{file.disk}/{file.name}" for file in holders]
                 state.add_violation("missing-replica", f"key={value.key} files={locations}")
-            needed_blocks.update(_choose_needed_blocks(holders))
+            needed_blocks.update(_choose_needed_blocks(self._drop_deleted_blocks(holders)))
         copies = defaultdict(list)
         for file in others:
             copies[file.block].append(file)
         for block, block_files in copies.items():
             expected_count = REPLICA_COUNT if block in needed_blocks else 0
             self._check_copies(block_files, expected_count, block in compacting_blocks, state)
+
+    def _drop_deleted_blocks(self, holders: list[StoredFile]) -> list[StoredFile]:
+        """Omits blocks that are left only on down disks, if another block has all its replicas."""
+        copy_counts = Counter(file.block for file in holders if file.disk not in self.down_disks)
+        if max(copy_counts.values(), default=0) < REPLICA_COUNT:
+            return holders
+        return [file for file in holders if file.block in copy_counts]
 
     def _check_copies(
         self, files: list[StoredFile], expected_count: int, is_compacting: bool, state: FinalState
