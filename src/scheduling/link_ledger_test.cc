@@ -61,6 +61,17 @@ TEST_F(LinkLedgerTest, SmallBlocksMoveBudgetToTheControlReserve) {
   EXPECT_GT(ledger_.GetBudget(uplink_), default_budget / 2);
 }
 
+TEST(ControlReserveTest, ASlowUplinkHasRoomForTheMessagesAboutItsReplicas) {
+  const auto get_slow_reserve = [](double fast_uplink_rate) {
+    const Topology topology = *BuildTopology(
+        {{.count = 1, .nodes_per_rack = 5, .node_rate = 100e6, .uplink_rate = 1e6},
+         {.count = 9, .nodes_per_rack = 5, .node_rate = 100e6, .uplink_rate = fast_uplink_rate}});
+    return LinkLedger(topology, {.mean_block_bytes = 512 * kKiB}).GetControlRate(GetUplinkIn(0));
+  };
+  EXPECT_EQ(get_slow_reserve(2e6), get_slow_reserve(1e6));
+  EXPECT_GT(get_slow_reserve(10e6), 1.5 * get_slow_reserve(1e6));
+}
+
 TEST_F(LinkLedgerTest, ChargesAcknowledgementsToTheReverseDirection) {
   const Grant grant = AcquireGrant(crossing_);
   const FlowGrant& flow = grant.flows.at(0);

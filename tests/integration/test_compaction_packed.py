@@ -81,6 +81,20 @@ def test_requests_race_with_repeated_compaction(create_cluster) -> None:
     verify_cluster(cluster, objects | stable)
 
 
+def test_overlapping_windows_replace_the_due_stripes(create_cluster) -> None:
+    cluster = create_cluster(settings=SETTINGS, pack_objects=False)
+    objects = archival.upload_blocks(cluster, [4 * KIB] * 1400)
+    archival.run_job(cluster)
+    assert len(list_stripes(cluster)) == 140
+    delete_sample(cluster, BUCKET, objects, 0.4)
+    wait_for_compaction(cluster)
+    stripes = list_stripes(cluster)
+    due_stripes = [item for item in stripes if item["deleted_bytes"] >= 0.2 * item["data_bytes"]]
+    assert sum(item["data_bytes"] - item["deleted_bytes"] for item in due_stripes) < 10 * 5 * KIB
+    assert 80 <= len(stripes) < 100
+    verify_cluster(cluster, objects)
+
+
 def test_a_stalled_download_follows_its_blocks(create_cluster) -> None:
     cluster = create_cluster(settings=SETTINGS + 'max_deleted_age = "1ms"')
     s3 = cluster.create_s3_client()

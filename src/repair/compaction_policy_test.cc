@@ -1,0 +1,42 @@
+#include "repair/compaction_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "base/units.h"
+#include "coding/reed_solomon.h"
+
+namespace stripeline {
+namespace {
+
+// The data pieces have 1 MiB each, on the nodes 0 to 9.
+ProtectionGroup MakeStripe(const std::string& stripe_id) {
+  ProtectionGroup group{.stripe = proto::StripeRecord()};
+  for (int index = 0; index < kDataPieceCount; ++index) {
+    proto::BlockRecord& block = group.blocks.emplace_back();
+    block.set_stripe_id(stripe_id);
+    block.set_piece_index(index);
+    block.set_length(kMiB);
+    proto::BlockCopy& copy = *block.add_copies();
+    copy.set_node_id(index);
+    copy.set_state(proto::COPY_LIVE);
+  }
+  return group;
+}
+
+TEST(CompactionPolicyTest, WindowsOverlapOnlyIfEveryNodeHasRoomForAllOfThem) {
+  Topology topology =
+      *BuildTopology({{.count = 8, .nodes_per_rack = 2, .node_rate = 1e8, .uplink_rate = 1e7}});
+  const std::array first = {MakeStripe("first")};
+  const std::array second = {MakeStripe("second")};
+  const std::array<std::span<const ProtectionGroup>, 2> windows = {first, second};
+  topology.SetNodeState(3, {.free_bytes = 4 * kMiB});
+  EXPECT_TRUE(CanRegroupConcurrently(windows, topology));
+  topology.SetNodeState(3, {.free_bytes = 3 * kMiB});
+  EXPECT_FALSE(CanRegroupConcurrently(windows, topology));
+  EXPECT_EQ(RegroupBlocks(first, topology, /*max_pieces_per_rack=*/4).size(), 1);
+}
+
+}  // namespace
+}  // namespace stripeline
