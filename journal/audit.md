@@ -1,5 +1,50 @@
 # Audit of the promises
 
+## Seventh audit
+
+A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
+catch-up for two-segment frames, the slow uplinks' reserve and the 3 ms write window. **No run lost data, gave a wrong answer or exceeded the cap, and
+a review of those changes found no way to. It found two stalls (31 and 32).** The runs shared 32 cores at a load average of up to 60, so their times mean little.
+
+### Findings
+
+| | Finding | State on 78715db |
+|---|---|---|
+| 31 | **The 3 ms write window stalls appends on links that are much faster than declared.** While the lab loaded 400 MiB over unshaped links declared at 20 Mbit/s, the gateway abandoned 0, 18, 27, 41, 49, 52 and 53 blocks; with 10 ms, five times 0, 2 and 5. TCP window probes, counted in four runs each, rose from 0-5 to 34-275. In other runs, appends waited for over 4 s. No PUT failed, and no block was abandoned in the next 28 s on shaped links. | Open |
+| 32 | While the metadata writer's clock is 400 days behind, before the certificates' start, it refuses new TLS connections and stays the writer. `stripe list` failed four times in 60 s, and worked once that voter was stopped. S3 requests continued. | Open |
+| 24 | Three nodes without free inodes stay `up` and keep their copies, and PUTs and archival continue. 83 stripes were still due for compaction after 25 s, and were compacted once inodes were freed. | Verified |
+| 28 | All nodes log the leader's lower `disk_share` without a restart, and so does one that restarts with a higher share in its file | Verified |
+
+### Runs
+
+| Run | Result | Peak of the cap |
+|---|---|---|
+| losses-slow 9502 | No violation and no failed read; 210 of 3,546 PUTs timed out. The job took 209 s. Compaction used about 290 of the 300 s to settle. | 0.908 |
+| drops-pause 9827, audit-photos 7701, audit-recombination 7702, audit-failover 7703 | No violation, failed request or unrepaired file | 0.916, 0.946, 0.927, 0.939 |
+| Nine share changes between 0.02 and 0.55, uplinks of 16 and 40 Mbit/s, reads of 128 to 512 KiB, killed nodes and leader, `--quick`: 7704 with 26 Mbit/s of uploads, 7705 with 1 | No violation and no failed read; 55 of 1,133 PUTs timed out in 7704 | 0.926, 0.959 |
+| `test_audit.py` 7720 with 4 rounds: 3,690 operations | No violation | |
+| Rolling upgrade from 683996b: 9,469 operations | No violation and no failed request | |
+| Simulation, seeds 770001 to 774000 | No violation | |
+| Eight variants of compaction, with 115 to 154 stripes so that windows may overlap: killed nodes; killed archivers and voters; two wiped nodes; corrupt and emptied pieces; two swapped disks; two voters' and both archivers' clocks 400 days ahead and 12 h behind; a full cluster, with and without kills | All 34,028 concurrent reads were exact. At most one stripe stayed due, no file leaked, and every object was read with a rack down. | |
+
+Six more runs gave no result, and were started again:
+
+- Seeds 7704 and 7705 each stopped once after loading, because the lab rejects a partial block, such as finding 31 leaves. 7704 then ran with blocks of up to
+  1 MiB in place of 2 MiB. Its first run, without `--quick`, was stopped before the job.
+- The clock variant first used 400 days behind, and met finding 32.
+- Two variants were wrong: one omitted `disk replace` after a wipe, and one did not count the files on separate mounts.
+
+Not audited: power loss, separate machines, 1,000 nodes, restores, emulated hard disks, the peak footprint of overlapping windows, and the write window at
+round trips above 3 ms. The PUT timeouts were not compared with an earlier commit.
+
+### The changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_s3_faults.py` (fdf1d1b) | Repeats the read until it meets a corrupt slice | As strict: every read is compared, and the counter must rise |
+| The lab's `elapsed_s` (d757269) | Ignores the unlink of a stripe's own piece | As strict: such a block gets a later unlink or the end of the command. No test covers it. |
+| The lab's `unrepaired_files` (d757269) | Omits a block whose files are all on down disks, if another block holds the range in three reachable files | As strict with up to two lost disks: a block that awaits repair has a reachable file, and still counts |
+
 ## Sixth audit
 
 This continues the fifth audit, by a model that wrote none of the product's code. It covered what that one left out, checked the fixes of its open
