@@ -15,14 +15,19 @@ constexpr Duration kFirstByteTimeout = 60s;
 // acknowledgements behind it, so each connection may keep only this much of the link in flight.
 // See journal/write-window.md.
 constexpr Duration kWriteWindowTime = 3ms;
+// A smaller buffer stalls on window probes if the link is much faster than declared, so it is used
+// only where this one would queue for longer than kMaxWriteWindowTime.
+constexpr double kSmallReceiveBufferBytes = 24 * kKiB;
+constexpr Duration kMaxWriteWindowTime = 10ms;
 // A smaller buffer cannot hold four full segments.
 constexpr double kMinReceiveBufferBytes = 6 * kKiB;
 // A faster link keeps the automatic buffer: its switch queue is short in time.
 constexpr double kMaxReceiveBufferBytes = 60 * kKiB;
 
 int GetReceiveBufferBytes(double inbound_bytes_per_s) {
-  const double bytes =
-      std::max(kMinReceiveBufferBytes, inbound_bytes_per_s * ToSeconds(kWriteWindowTime));
+  const double window_s = std::clamp(kSmallReceiveBufferBytes / inbound_bytes_per_s,
+                                     ToSeconds(kWriteWindowTime), ToSeconds(kMaxWriteWindowTime));
+  const double bytes = std::max(kMinReceiveBufferBytes, inbound_bytes_per_s * window_s);
   return bytes <= kMaxReceiveBufferBytes ? static_cast<int>(bytes) : 0;
 }
 
