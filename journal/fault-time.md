@@ -144,3 +144,9 @@ The run deletes or overwrites most of its objects, so nearly every stripe is the
 sends its parities at 100 KB/s, and each window of ten stripes waits for its slowest. That can outlast the 300 s that the lab allows for
 settling, and the files of the running attempts then count as orphans. With `--settle-timeout 800` the second run became quiet after 430 s,
 with no violation and no leaked file. Overlapping the windows would shorten it and raise the peak footprint.
+
+That minimum rate was decided once, when a flow started, from a load estimate that often reads zero on a saturated link. In a further run the slow uplinks
+carried 3 to 27% of their cap, and the job took 400 s. The leader now grants it to running flows too, and the job took 132 s, and 209 s in the audit.
+
+Compaction had used about half of those uplinks' repair share. Up to four windows now overlap, within an eighth of the stripes, and rebalancing skips stripes
+that are due. Both runs then passed unchanged, the audit's with 10 s to spare. The two changes were not measured apart, and the peak footprint is in docs/compaction.md.

@@ -62,3 +62,9 @@ shows only in the final check.
 
 `elapsed_s` ends at the unlink that brings the last archived block down to one file, not when the command
 exits, so neither a slow progress poll nor an early "done" changes it.
+
+## Files on a failed disk
+
+Such a file is never unlinked. Once compaction had replaced its block, the lab took the unlink of the kept replica for that of the last spare, and reported
+124.2 s for a job that ended at 116.1 s. It also counted the file in `unrepaired_files`, although three replicas of a shortened block held its objects.
+d757269 corrects both. Earlier times of lab-real-night may include that error.

@@ -97,8 +97,8 @@ eleven such clusters by under 2.5% in the model and the others by 3 to 11%. It w
 On generated clusters with heavy reads, flows deliver only 70 to 85% of their grants: a read of 128 KiB holds a 15 Mbit/s uplink for 70 ms,
 and only flows with one-segment frames [catch up](scheduling.md#catching-up-on-slow-links). The branch `experiment/catch-up` extends that to
 two segments. It takes the median of the survey below from 1.71 to 1.61, and generated cluster 112 with 2 GB in the lab from 46.9 to 44.1 s
-(one run each on a busy machine; cap peaks 0.92 and 0.96, read p99 147 and 152 ms). It also applies to the fast uplinks of lab-three-rack,
-where it was not timed on a quiet machine, so it is not merged.
+(one run each on a busy machine; cap peaks 0.92 and 0.96, read p99 147 and 152 ms). It was merged after
+[the runs below](#the-last-two-seconds).
 
 ## The survey and the nights
 
@@ -117,6 +117,25 @@ with placed data. The new data's wire bytes and slack alone need 5.92 h. Simulat
 with a load of 60 to 150. Skipping links with slack in the speed solver, caching target speeds and a branch-free search in the piece
 matcher together saved 4% on a short batch, which is within that machine's noise. Twenty rounds in place of 30 would save more, for 0.7% of a
 night's time.
+
+## The last two seconds
+
+lab-three-rack still took 67 to 71 s. Side by side on seed 9101, 683996b took 66.7 s, a98780d 69.3 s, and catch-up for two-segment frames 68.0 s.
+Runs side by side misled, though: one lab's loading or checker delayed another's start or end by up to a second. Alone, seeds 9107 and 9110:
+
+| Variant, all with catch-up and urgent final deletes | Time, s | Lost in the first and last 5 s |
+|---|---|---|
+| Nothing else | 66.7 | 1.1, 1.4 |
+| An admission limit that starts at a tenth | 68.1 | 1.1, 2.6 |
+| That, and a pacing slack of 14 ms | 67.1 | 1.1, 1.8 |
+| That limit at an eighth, and a larger control reserve on slow uplinks | 65.8 | 1.1, 0.6 |
+| **Only that reserve** | **65.6** | 0.9, 0.7 |
+| And a lower threshold for rate changes, with a larger reserve on all links | 65.9 | 1.0, 0.9 |
+| And two transfers a link | 65.9 | 1.1, 0.5 |
+
+The start was the wrong suspect. In the last one or two seconds no payload moved, and one slow downlink carried exactly its control reserve. A slow rack
+holds as many replicas as a fast one, so it gets as many verifications and deletes, but its reserve followed its own cap. Making the final deletes urgent
+did not help by itself. a689e0e has the ramps.
 
 ## Regrouping without a fault
 

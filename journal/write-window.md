@@ -39,3 +39,38 @@ own batch, p99 fell from 304 to 164 ms and the job took 211 s against 201 s.
 
 Links above 160 Mbit/s keep the kernel's automatic buffer, because Linux caps `SO_RCVBUF` at 208 KiB by
 default. Their queues are short in time: the same 256 KiB are 2 ms at 1 Gb/s.
+
+## A shorter window
+
+In lab-real-night the scheduler granted 0.925 of the fast uplinks' caps, and they carried 0.82. While uploads filled a rack's downlink, archival
+fell to 0.49 in both directions. The kernel doubles `SO_RCVBUF`, and two replicas enter one rack, so 10 ms allowed a queue of several times that.
+
+Single `--quick` runs, two at a time, seeds 9104 (lab-real-night) and 9102 (lab-faults). The cells are the job's time and read p99.
+
+| Variant | lab-real-night | lab-faults |
+|---|---|---|
+| 10 ms | 124.0 s, 49 ms | 104.8 s, 47 ms |
+| And catch-up for two-segment frames, as in all later rows | 122.0 s, 48 ms | 110.0 s, 409 ms |
+| Two transfers a link in place of three | 123.2 s, 46 ms | 105.7 s, 48 ms |
+| A catch-up of 250 ms | 121.8 s, 50 ms | |
+| A third of the threshold for rate changes | 120.1 s, 47 ms | |
+| Larger parts of disks with slack (0521f5f) | 126.5 s, 48 ms | |
+| 3 ms | 120.3 s, 34 ms | 102.0 s, 34 ms |
+| 3 ms, and early regrouping of blocks that would outlast the batch | 115.6 s, 35 ms | 99.9 s, 32 ms |
+
+The tails differ by 5 s between runs, so the steady use is the better measure: 3 ms raised it from 0.82 to 0.88, and no other row by more than about 0.01.
+Early regrouping gained nothing on 20 seeds of the model, and was not kept. a689e0e has these variants.
+
+With 3 ms (78715db) three fresh seeds took 119.5, 119.0 and 118.4 s on lab-real-night, and 100.2, 98.8 and 99.8 s on lab-faults.
+
+**3 ms alone was wrong.** The audit found that small buffers stall appends on a link that is much faster than declared. Loading 400 MiB over unshaped links
+declared at 20 Mbit/s, six clusters on eight cores, two seeds:
+
+| Buffer | TCP window probes | Blocks that the gateway abandoned |
+|---|---|---|
+| 7.5 KB, which is 3 ms | 5,200 and 2,291 | 503 and 119 |
+| 16 KiB | 335 and 266 | 16 and 10 |
+| **24 KiB, about the earlier 10 ms** | 78 and 72 | 3 and 0 |
+
+With idle cores none of them probed. A buffer now shrinks from 10 ms towards 3 ms only as far as 24 KiB. That gives back the gain on slow uplinks.
+Links under 20 Mbit/s have smaller buffers, as before, and probably the same stalls; `TCP_WINDOW_CLAMP` with a large buffer was not tried.

@@ -18,8 +18,8 @@ namespace stripeline {
 namespace {
 
 constexpr int kValidityDays = 3650;
-// Certificates start a day early, so that a host whose clock is behind accepts them.
-constexpr int kBackdateDays = 1;
+// Certificates start at the Unix epoch, so that a host whose clock was reset accepts them.
+constexpr time_t kValidFromUnixSeconds = 0;
 
 template <auto FreeFunction>
 struct Deleter {
@@ -65,7 +65,7 @@ absl::StatusOr<KeyPair> CreateKeyPair(const std::string& name, const ExtensionLi
   bool is_ok =
       key && X509_set_version(certificate, X509_VERSION_3) &&
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), RawId::Generate().low) &&
-      X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdateDays, 0, nullptr) &&
+      ASN1_TIME_set(X509_getm_notBefore(certificate), kValidFromUnixSeconds) &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
       X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
                                  reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&

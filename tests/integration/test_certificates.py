@@ -73,6 +73,13 @@ def test_cluster_up_replaces_certificates_without_privileges(create_cluster) -> 
     cluster.create_s3_client().create_bucket(Bucket="upgraded")
 
 
+def test_certificates_are_valid_on_a_host_whose_clock_was_reset(create_cluster) -> None:
+    certificates = create_cluster(start=False, **SMALL_TOPOLOGY).directory / "certs"
+    paths = sorted(certificates.glob("*.crt"))
+    command = ["openssl", "verify", "-attime", "60", "-CAfile", certificates / "ca.crt", *paths]
+    assert subprocess.check_output(command, text=True).count(": OK") == len(paths) > 1
+
+
 def test_init_replaces_the_certificates_of_an_earlier_ca(create_cluster) -> None:
     cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
     certificates = cluster.directory / "certs"
