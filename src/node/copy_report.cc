@@ -18,7 +18,11 @@ ScannedCopy ScannedCopy::Create(IndexedDisk disk, JobPriority priority, const Pi
   STRIPELINE_CHECK(IsBackground(priority.io_class));
   auto scanner = disk.disk->MakeResident<PieceScanner>(priority.io_class, disk.disk->store(), info,
                                                        needs_digests);
-  return {.disk = std::move(disk), .priority = priority, .scanner = std::move(scanner)};
+  auto planned_bytes = disk.disk->AddPlannedBytes(info.length);
+  return {.disk = std::move(disk),
+          .priority = priority,
+          .scanner = std::move(scanner),
+          .planned_bytes = std::move(planned_bytes)};
 }
 
 absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, JobPriority priority,

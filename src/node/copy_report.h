@@ -22,6 +22,7 @@ struct ScannedCopy {
   IndexedDisk disk;
   JobPriority priority;
   std::shared_ptr<PieceScanner> scanner;
+  std::shared_ptr<const void> planned_bytes;
 };
 
 // Reads the part of `copy` that has not been digested yet, and reports what the disk holds.

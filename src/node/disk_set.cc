@@ -72,6 +72,19 @@ absl::StatusOr<DiskIndex> DiskSet::DrawDisk(uint64_t length, SpaceClass space_cl
     if (rate > 0 && rate * kSlowDiskRatio < best_rate) weight *= rate / best_rate;
     if (disk->queue().GetStallTime() > kSuspectStallTime) weight *= kLastResortFactor;
   }
+  // Background work runs at the pace of a node's busiest disk, and only its outputs can even it
+  // out.
+  if (space_class == SpaceClass::kMaintenance) {
+    const auto get_cost = [&](size_t position) {
+      return static_cast<double>(candidates[position].disk->planned_bytes() + length) /
+             weights[position];
+    };
+    size_t best = 0;
+    for (size_t position = 1; position < candidates.size(); ++position) {
+      if (get_cost(position) < get_cost(best)) best = position;
+    }
+    return candidates[best].index;
+  }
   std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
   const IndexedDisk& first = candidates[distribution(generator_)];
   const IndexedDisk& second = candidates[distribution(generator_)];

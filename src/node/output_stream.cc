@@ -31,7 +31,9 @@ OutputFile::OutputFile(IndexedDisk disk, JobPriority priority, const PieceInfo& 
       info_(info),
       trailer_(std::move(trailer)),
       writer_(disk_.disk->MakeResident<Writer>(
-          priority.io_class, absl::UnavailableError("the output file is not open"))) {}
+          priority.io_class, absl::UnavailableError("the output file is not open"))),
+      // The copy is written and then read back.
+      planned_bytes_(disk_.disk->AddPlannedBytes(2 * info.length)) {}
 
 Task<absl::Status> OutputFile::Open() {
   co_return AttributeToDisk(co_await disk().Run(priority_, [&] {

@@ -38,6 +38,7 @@ class OutputFile {
   PieceInfo info_;  // Without the trailer.
   std::string trailer_;
   std::shared_ptr<Writer> writer_;  // Used only in jobs.
+  std::shared_ptr<const void> planned_bytes_;
 };
 
 // Collects the segments of a range into runs of the size that suits the disk, and writes one run

@@ -37,4 +37,9 @@ Disk::RunReservation Disk::ReserveRun(uint64_t remaining_bytes, uint64_t min_byt
           }};
 }
 
+std::shared_ptr<const void> Disk::AddPlannedBytes(uint64_t bytes) {
+  planned_bytes_ += bytes;
+  return {this, [disk = shared_from_this(), bytes](const void*) { disk->planned_bytes_ -= bytes; }};
+}
+
 }  // namespace stripeline

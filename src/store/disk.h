@@ -60,10 +60,16 @@ class Disk : public std::enable_shared_from_this<Disk> {
   // all that remains, it is `min_bytes` times a whole number.
   RunReservation ReserveRun(uint64_t remaining_bytes, uint64_t min_bytes);
 
+  // Adds `bytes` to planned_bytes() for as long as the result lives.
+  std::shared_ptr<const void> AddPlannedBytes(uint64_t bytes);
+  // What the running background tasks transfer on this disk. The queue holds only their next runs.
+  uint64_t planned_bytes() const { return planned_bytes_; }
+
  private:
   const std::unique_ptr<PieceStore> store_;
   PieceAssembler assembler_;
   std::atomic<int64_t> free_buffer_bytes_;
+  std::atomic<uint64_t> planned_bytes_ = 0;
   DiskQueue queue_;  // Last, so that its jobs end first.
 };
 
