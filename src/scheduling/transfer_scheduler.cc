@@ -37,6 +37,8 @@ constexpr Duration kMinRoundInterval = 25ms;
 constexpr Duration kMaxRoundInterval = 1s;
 // From the admission of a transfer until its nodes are ready to send.
 constexpr Duration kDispatchTime = 30ms;
+// A node also reads the first run of each source before it sends: for up to this many access times.
+constexpr double kStartupAccessCount = 32;
 // A transfer that is late by this part of its time is no longer expected to end.
 constexpr double kOverdueFraction = 0.25;
 // A change costs messages, so it must move the transfer's end by this much for each flow that has
@@ -94,6 +96,10 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
     const auto disk_bytes = static_cast<float>(bytes);
     transfer.demand.push_back({.link = link, .wire_bytes = disk_bytes, .paced_bytes = disk_bytes});
     ++transfer.disk_count;
+    const double startup_bytes = std::min<double>(
+        disk_bytes, kStartupAccessCount * topology_->node(GetLinkOwner(link)).disks.access_bytes);
+    transfer.disk_startup_s =
+        std::max(transfer.disk_startup_s, startup_bytes / ledger_.GetBudget(link));
   }
   return transfer;
 }
@@ -134,8 +140,8 @@ void TransferScheduler::BeginRound(TimePoint now) {
 
   std::ranges::fill(remaining_bytes_, 0);
   std::ranges::fill(paced_rates_, 0);
-  const double lead_s = ToSeconds(interval + kDispatchTime);
   for (const auto& [id, entry] : entries_) {
+    const double lead_s = ToSeconds(interval + kDispatchTime) + entry->transfer.disk_startup_s;
     const double fraction = entry->remaining_fraction;
     for (LinkDemand& disk : std::span(entry->transfer.demand).last(entry->transfer.disk_count)) {
       if (fraction < 0) disk.paced_bytes = kLateDiskFraction * disk.wire_bytes;
