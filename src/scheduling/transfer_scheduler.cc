@@ -14,7 +14,7 @@ namespace {
 
 // At its target speed a transfer takes one in this many parts of its busiest link.
 constexpr double kTransfersPerLink = 3;
-// A plan needs the disks of at least 14 nodes at once, which only small parts allow.
+// A plan needs the disks of at least 14 nodes at once, so only small parts can keep all of them busy.
 constexpr double kTransfersPerDisk = 8;
 // A late transfer waits for one of its disks, so it keeps only this part of its rate on each. The
 // disks' own queues enforce the share.
@@ -50,6 +50,21 @@ constexpr double kMaxIgnoredChange = 0.3;
 constexpr double kMinStartFraction = 0.4;
 // The weight of a transfer in the solver, relative to one of the next rank.
 constexpr double kRankWeight = 16;
+
+// Returns into how many parts `transfer` divides a disk. Disks that have slack when the uplinks are
+// full need fewer, and the shorter transfers shorten a batch's start and end.
+double CountDiskParts(const Transfer& transfer, const Topology& topology) {
+  double disk_bytes = 0;
+  double uplink_bytes = 0;
+  for (const LinkDemand& entry : transfer.demand) {
+    if (GetLinkKind(entry.link) == LinkKind::kDisk) disk_bytes += entry.wire_bytes;
+    if (GetLinkKind(entry.link) == LinkKind::kUplinkOut) uplink_bytes += entry.wire_bytes;
+  }
+  if (uplink_bytes == 0) return kTransfersPerDisk;
+  const double disk_utilization = (disk_bytes / topology.total_cap(LinkKind::kDisk)) /
+                                  (uplink_bytes / topology.total_cap(LinkKind::kUplinkOut));
+  return std::clamp(disk_utilization * kTransfersPerDisk, kTransfersPerLink, kTransfersPerDisk);
+}
 
 }  // namespace
 
@@ -101,6 +116,7 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
     transfer.disk_startup_s =
         std::max(transfer.disk_startup_s, startup_bytes / ledger_.GetBudget(link));
   }
+  transfer.disk_part_count = CountDiskParts(transfer, *topology_);
   return transfer;
 }
 
@@ -109,7 +125,7 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
     if (GetLinkKind(entry.link) == LinkKind::kDisk) {
-      speed = std::min(speed, budget / kTransfersPerDisk / entry.wire_bytes);
+      speed = std::min(speed, budget / transfer.disk_part_count / entry.wire_bytes);
       continue;
     }
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
