@@ -156,14 +156,18 @@ void TransferScheduler::BeginRound(TimePoint now) {
 
   std::ranges::fill(remaining_bytes_, 0);
   std::ranges::fill(paced_rates_, 0);
+  const double lead_s = ToSeconds(interval + kDispatchTime);
   for (const auto& [id, entry] : entries_) {
-    const double lead_s = ToSeconds(interval + kDispatchTime) + entry->transfer.disk_startup_s;
     const double fraction = entry->remaining_fraction;
     for (LinkDemand& disk : std::span(entry->transfer.demand).last(entry->transfer.disk_count)) {
       if (fraction < 0) disk.paced_bytes = kLateDiskFraction * disk.wire_bytes;
     }
-    entry->is_ending = fraction < entry->speed() * lead_s && fraction > -kOverdueFraction &&
-                       entry->speed() > 0 && !HasOverloadedLink(*entry);
+    const auto ends_within = [&](double seconds) {
+      return fraction < entry->speed() * seconds && fraction > -kOverdueFraction &&
+             entry->speed() > 0 && !HasOverloadedLink(*entry);
+    };
+    entry->is_ending = ends_within(lead_s);
+    entry->is_reserving = !ends_within(lead_s + entry->transfer.disk_startup_s);
     for (const LinkDemand& demand : entry->transfer.demand) {
       if (fraction > 0) paced_rates_[demand.link] += entry->speed() * demand.paced_bytes;
       remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
@@ -175,7 +179,7 @@ void TransferScheduler::BeginRound(TimePoint now) {
 void TransferScheduler::ComputeReservations(int max_rank) {
   for (const LinkId link : topology_->links()) unreserved_rates_[link] = ledger_.GetBudget(link);
   for (const auto& [id, entry] : entries_) {
-    if (!entry->is_ending && entry->rank <= max_rank) Reserve(*entry);
+    if (entry->is_reserving && entry->rank <= max_rank) Reserve(*entry);
   }
 }
 
@@ -201,6 +205,7 @@ TransferId TransferScheduler::Add(Transfer transfer, int rank) {
   entry.id = id;
   entry.rank = rank;
   entry.target_speed = GetTargetSpeed(transfer);
+  entry.disk_ready_time = now_ + FromSeconds(transfer.disk_startup_s);
   entry.transfer = std::move(transfer);
   entry.progress_time = now_;
   Reserve(entry);
@@ -211,7 +216,8 @@ TransferId TransferScheduler::Add(Transfer transfer, int rank) {
 void TransferScheduler::EndRound() {
   std::vector<Entry*> entries;
   for (const auto& [id, entry] : entries_) {
-    if (!entry->is_ending && !entry->transfer.demand.empty()) entries.push_back(entry.get());
+    if (entry->is_ending || entry->transfer.demand.empty()) continue;
+    if (entry->disk_ready_time <= next_round_time_) entries.push_back(entry.get());
   }
   SolveSpeeds(entries, {});
   // Transfers near their solved speed keep their rates, and the others share what is left.
@@ -229,7 +235,7 @@ void TransferScheduler::EndRound() {
   pending_increases_.clear();
   for (Entry* entry : entries) {
     if (entry->NeedsIncrease()) pending_increases_.push_back({entry->id});
-    if (entry->announced_rates.empty()) RaiseFlowsOnIdleLinks(*entry);
+    if (!std::exchange(entry->is_solved, true)) RaiseFlowsOnIdleLinks(*entry);
   }
 }
 

@@ -92,6 +92,10 @@ class TransferScheduler {
     TimePoint progress_time;
     // Expected to end before the next round. Its links are planned for its successors.
     bool is_ending = false;
+    // False once its successors must be admitted, so that their disks are ready when it ends.
+    bool is_reserving = true;
+    TimePoint disk_ready_time;  // It is held until then.
+    bool is_solved = false;  // It has had a speed solved.
     bool has_stale_demand = false;
     std::vector<double> announced_rates;  // Empty until the first Poll().
     int limiting_flow_count = 0;          // The flows whose announced rate has no surplus.
