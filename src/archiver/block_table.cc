@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "placement/slow_replicas.h"
+
 namespace stripeline {
 
 ReplicaNodes BlockTable::GetUsableHolders(BlockIndex index, const Topology& topology) const {
-  constexpr ReplicaNodes kNoHolders = {kNoNode, kNoNode, kNoNode};
   const Entry& entry = entries_[index];
   ReplicaNodes holders = entry.holders;
-  ReplicaNodes fast_holders = kNoHolders;
+  ReplicaNodes fast_holders = {kNoNode, kNoNode, kNoNode};
   for (size_t replica = 0; replica < holders.size(); ++replica) {
     const DiskIndex disk = entry.disk_indexes[replica];
     if (holders[replica] >= topology.node_count() ||
@@ -19,7 +20,12 @@ ReplicaNodes BlockTable::GetUsableHolders(BlockIndex index, const Topology& topo
       fast_holders[replica] = holders[replica];
     }
   }
-  return fast_holders == kNoHolders ? holders : fast_holders;
+  for (size_t replica = 0; replica < holders.size(); ++replica) {
+    if (holders[replica] != fast_holders[replica] && CanAvoidSlowReplica(topology, holders[replica], fast_holders)) {
+      holders[replica] = kNoNode;
+    }
+  }
+  return holders;
 }
 
 void BlockTable::ExcludeUnusableHolders(const Topology& topology, std::span<Block> blocks) const {

@@ -26,7 +26,7 @@ class BlockTable {
   BlockId GetBlockId(BlockIndex index) const { return entries_[index].block_id; }
 
   // Leaves out the holders whose replica is on an unavailable disk, those that registered after
-  // `topology` was taken and, if another remains, those whose replica is on a slow disk.
+  // `topology` was taken and, if CanAvoidSlowReplica(), those whose replica is on a slow disk.
   ReplicaNodes GetUsableHolders(BlockIndex index, const Topology& topology) const;
   // Applies that to `blocks`, which is indexed like the table.
   void ExcludeUnusableHolders(const Topology& topology, std::span<Block> blocks) const;

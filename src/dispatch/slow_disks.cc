@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "coding/reed_solomon.h"
+#include "placement/slow_replicas.h"
 
 namespace stripeline {
 namespace {
 
-constexpr double kMinSlowdown = 3;
 constexpr size_t kReferenceRankDivisor = 10;
 
 bool HasRate(const proto::DiskLoad& disk) {
@@ -51,7 +51,7 @@ bool AreSlowNodesNeeded(const Topology& topology, const std::vector<SlowDisks>& 
 }  // namespace
 
 std::vector<SlowDisks> FindSlowDisks(const proto::ClusterView& view, const Topology& topology) {
-  const double min_rate = GetReferenceRate(view) / kMinSlowdown;
+  const double min_rate = GetReferenceRate(view) / kMinAvoidedDiskSlowdown;
   std::vector<SlowDisks> slow(topology.node_count());
   for (NodeId node = 0; node < std::min<size_t>(slow.size(), view.statuses_size()); ++node) {
     const auto& disks = view.statuses(static_cast<int>(node)).load().disks();
