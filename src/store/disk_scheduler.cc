@@ -10,6 +10,8 @@ namespace {
 // further access.
 constexpr Duration kRunStartBurstTime = 150ms;
 constexpr Duration kShareBurstTime = 400ms;
+// The share holds for windows of this length, so a longer pause after a hang would protect nothing.
+constexpr Duration kShareWindow = 5s;
 
 // A disk that has had no customer read for this long needs no backoff.
 constexpr Duration kReadIdleTime = 5s;
@@ -113,7 +115,7 @@ void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimeP
   GetState(request.io_class).busy_time += now - std::max(request.start_time, last_finish_time_);
   last_finish_time_ = now;
   const Duration time = std::max(now - request.start_time - request.cpu_wait, Duration::zero());
-  if (request.io_class == IoClass::kArchival) ChargeArchival(request, time);
+  if (request.io_class == IoClass::kArchival) ChargeArchival(request, time, now);
   if (!has_succeeded || request.operation >= DiskOperation::kWrite) return;
   const bool is_uncached = request.operation == DiskOperation::kUncachedRead;
   if (is_uncached && speed().bytes_per_s > 0) {
@@ -126,10 +128,11 @@ void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimeP
 
 // The measured time covers a disk that is slower than declared. The declared time covers one that
 // answers at once and pays later, from a write cache or a provider's burst credit.
-void DiskScheduler::ChargeArchival(const DiskRequest& request, Duration time) {
+void DiskScheduler::ChargeArchival(const DiskRequest& request, Duration time, TimePoint now) {
   const auto charge = [&](TimePoint& paid_time, Duration cost) {
     paid_time =
         std::max(paid_time, request.start_time) + FromSeconds(ToSeconds(cost) / archival_share_);
+    paid_time = std::min(paid_time, now + kShareWindow + kShareBurstTime);
   };
   charge(measured_paid_time_, time);
   if (const std::optional<DiskSpeed>& declared = meter_.declared()) {

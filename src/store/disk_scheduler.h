@@ -102,7 +102,7 @@ class DiskScheduler {
   TimePoint GetOverdueTime(const DiskRequest& request) const;
   bool IsOccupied(IoClass highest_class) const;
   bool MustYield(const DiskRequest& request, TimePoint now) const;
-  void ChargeArchival(const DiskRequest& request, Duration time);
+  void ChargeArchival(const DiskRequest& request, Duration time, TimePoint now);
 
   DiskSpeedMeter meter_;
   DiskBackoff backoff_;

@@ -203,5 +203,17 @@ TEST(DiskSpeedMeterTest, ADeclaredSpeedHoldsUnlessTheDiskIsFarSlower) {
   }
 }
 
+TEST(DiskSchedulerTest, HungRequestDelaysArchivalByOneWindowAtMost) {
+  DiskScheduler scheduler(std::nullopt, /*archival_share=*/0.05);
+  TimePoint now = TimePoint() + 1h;
+  DiskRequest request{.io_class = IoClass::kArchival, .operation = DiskOperation::kUpdate};
+  scheduler.Add(request, now);
+  scheduler.Start(request, now);
+  now += 12s;
+  scheduler.Finish(request, /*has_succeeded=*/true, now);
+  scheduler.Add(request, now);
+  EXPECT_EQ(scheduler.GetStartTime(request, now), now + 5s);
+}
+
 }  // namespace
 }  // namespace stripeline
