@@ -60,7 +60,7 @@ double CountDiskParts(const Transfer& transfer, const Topology& topology) {
     if (GetLinkKind(entry.link) == LinkKind::kDisk) disk_bytes += entry.wire_bytes;
     if (GetLinkKind(entry.link) == LinkKind::kUplinkOut) uplink_bytes += entry.wire_bytes;
   }
-  if (uplink_bytes == 0) return kTransfersPerDisk;
+  if (uplink_bytes == 0 || getenv("EIGHT")) return kTransfersPerDisk;
   const double disk_utilization = (disk_bytes / topology.total_cap(LinkKind::kDisk)) /
                                   (uplink_bytes / topology.total_cap(LinkKind::kUplinkOut));
   return std::clamp(disk_utilization * kTransfersPerDisk, kTransfersPerLink, kTransfersPerDisk);
@@ -168,6 +168,7 @@ void TransferScheduler::BeginRound(TimePoint now) {
     };
     entry->is_ending = ends_within(lead_s);
     entry->is_reserving = !ends_within(lead_s + entry->transfer.disk_startup_s);
+    if (!getenv("HOLD")) entry->is_ending = !entry->is_reserving;
     for (const LinkDemand& demand : entry->transfer.demand) {
       if (fraction > 0) paced_rates_[demand.link] += entry->speed() * demand.paced_bytes;
       remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
@@ -217,7 +218,7 @@ void TransferScheduler::EndRound() {
   std::vector<Entry*> entries;
   for (const auto& [id, entry] : entries_) {
     if (entry->is_ending || entry->transfer.demand.empty()) continue;
-    if (entry->disk_ready_time <= next_round_time_) entries.push_back(entry.get());
+    if (!getenv("HOLD") || entry->disk_ready_time <= next_round_time_) entries.push_back(entry.get());
   }
   SolveSpeeds(entries, {});
   // Transfers near their solved speed keep their rates, and the others share what is left.

@@ -38,7 +38,7 @@ uint64_t DiskSpeed::GetRequestBytes() const {
   if (bytes_per_s == 0) return kUnknownDiskRequestBytes;
   // Flash serves reads beside a long request, and a virtual disk limits the number of requests.
   if (is_flash()) return kMaxDiskRequestBytes;
-  return GetTransferredBytes(bytes_per_s, access_time, kMinRequestBytes, kMaxDiskRequestBytes);
+  return GetTransferredBytes(bytes_per_s, getenv("HALF") ? access_time / 2 : access_time, kMinRequestBytes, kMaxDiskRequestBytes);
 }
 
 uint64_t DiskSpeed::GetRunBytes() const {
