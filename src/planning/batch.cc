@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/knob.h"
 #include "placement/random.h"
 #include "planning/plan_flows.h"
 #include "planning/plan_validator.h"
@@ -162,6 +163,7 @@ absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const dou
     OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed,
                  batch.stripes);
     batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
+    if (KNOB("V",0)) fprintf(stderr,"makespan %.2f\n",batch.solution.makespan_s);
     return batch;
   };
   StripingOptions striping_options = ApplyStrategy(options);
@@ -176,7 +178,7 @@ absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const dou
     const LocalityInput input(topology, link_rates, blocks, striping_options);
     // The search knows neither node links, disks nor recombination, so the solver decides.
     if (auto stripes = RefineStripes(input, best.stripes)) {
-      try_striping({.stripes = *std::move(stripes), .skipped = best.skipped}, 1);
+      try_striping({.stripes = *std::move(stripes), .skipped = best.skipped}, KNOB("REF",1));
     }
   }
   if (blocks.size() <= kMaxRegroupedBlockCount &&

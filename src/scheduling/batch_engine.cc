@@ -6,6 +6,7 @@
 
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
+#include "base/knob.h"
 
 namespace stripeline {
 namespace {
@@ -40,7 +41,16 @@ absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topolo
   if (!blocks.empty()) options.ledger.mean_block_bytes = GetMeanLength(blocks);
   LinkLedger ledger(topology, options.ledger);
   SetCustomerLoads(options.customer_rates, topology, ledger);
-  const std::vector<double> rates = GetPayloadRates(topology, ledger);
+  std::vector<double> rates = GetPayloadRates(topology, ledger);
+  if (KNOB("MARGIN",0)) {
+  double total_rate = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) total_rate += rates[GetUplinkOut(rack)];
+  const double margin = total_rate * KNOB("MARGIN",0) / (0.2 * static_cast<double>(blocks.size() + 1));
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    double& rate = rates[GetUplinkOut(rack)];
+    if (rate * 2 * static_cast<double>(topology.rack_count()) < total_rate) rate = std::max(rate - margin, 0.6 * rate);
+  }}
+  options.batch.striping.recombines = KNOB("REC",1);
   // Stripes that were grouped around a short outage would stay expensive after it.
   NodeTracker nodes(topology);
   for (const NodeId node : options.returning_nodes) nodes.ExpectReturn(node);
@@ -200,11 +210,16 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
   }
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
-  if (!is_paused_ && attempts_.size() < options_.max_attempts_in_flight) {
+  size_t limit = options_.max_attempts_in_flight;
+  static std::optional<TimePoint> t0;
+  if (!is_paused_ && !t0) t0 = now;
+  if (KNOB("RAMP", 0) && t0 && now - *t0 < 2s)
+    limit = std::min<size_t>(limit, 8 + KNOB("RAMP", 0) * queue_.open_count() / std::max(pricer_.reference_backlog_s(), 1.0) * (ToSeconds(now - *t0) + 0.2));
+  if (!is_paused_ && attempts_.size() < limit) {
     pool_.Rebalance(now);
     pool_.AdmitCandidates([&](std::unique_ptr<Candidate> candidate) {
       if (const auto id = StartAttempt(*candidate, now)) admitted_ids.push_back(*id);
-      return attempts_.size() < options_.max_attempts_in_flight;
+      return attempts_.size() < limit;
     });
   }
   transfers_.EndRound();

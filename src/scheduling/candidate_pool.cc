@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "planning/planner.h"
+#include "base/knob.h"
 
 namespace stripeline {
 namespace {
@@ -17,9 +18,9 @@ constexpr size_t kMaxPlansPerPoll = 512;
 // A rack's weight is updated once it is off by this fraction.
 constexpr double kWeightTolerance = 0.02;
 // The candidates of a list that are compared for one admission.
-constexpr size_t kScanCount = 16;
+#define kScanCount (static_cast<size_t>(KNOB("kScanCount", 16)))
 // The whole pool is planned again this often in the batch's remaining time.
-constexpr double kRebalancingPassCount = 13;
+#define kRebalancingPassCount (static_cast<double>(KNOB("kRebalancingPassCount", 13)))
 
 }  // namespace
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/wire_cost.h"
+#include "base/knob.h"
 
 namespace stripeline {
 namespace {
@@ -12,12 +13,12 @@ namespace {
 // journal/scheduler-design.md has the measurements behind these constants.
 
 // A backlog that is 1% longer than the batch's raises a link's price by this many percent.
-constexpr double kBacklogGain = 4;
+#define kBacklogGain (static_cast<double>(KNOB("kBacklogGain", 4)))
 // This part of the solution's price does not depend on the backlog.
-constexpr double kFixedPriceFraction = 0.2;
+#define kFixedPriceFraction (static_cast<double>(KNOB("kFixedPriceFraction", 0.2)))
 // A link is priced as if it had this many more blocks, which keeps new work off a slow link near
 // the end of the batch.
-constexpr double kMarginBlockCount = 4;
+#define kMarginBlockCount (static_cast<double>(KNOB("kMarginBlockCount", 4)))
 // The planner counts payload only, so a price includes that of acknowledgements and handshakes.
 constexpr double kReverseByteFraction = 0.08;
 constexpr double kWindowBusyFraction = 0.9;

@@ -1,11 +1,12 @@
 #include "scheduling/speed_solver.h"
 
 #include <algorithm>
+#include "base/knob.h"
 
 namespace stripeline {
 namespace {
 
-constexpr int kSweepCount = 12;
+#define kSweepCount (static_cast<int>(KNOB("kSweepCount", 12)))
 
 }  // namespace
 

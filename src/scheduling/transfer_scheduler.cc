@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "planning/flow_pace.h"
+#include "base/knob.h"
 
 namespace stripeline {
 namespace {
@@ -13,35 +14,35 @@ namespace {
 // journal/scheduler-design.md has the measurements behind these constants.
 
 // At its target speed a transfer takes one in this many parts of its busiest link.
-constexpr double kTransfersPerLink = 3;
+#define kTransfersPerLink (static_cast<double>(KNOB("kTransfersPerLink", 3)))
 // A plan needs the disks of at least 14 nodes at once, which only small parts allow.
-constexpr double kTransfersPerDisk = 8;
+#define kTransfersPerDisk (static_cast<double>(KNOB("kTransfersPerDisk", 8)))
 // A late transfer waits for one of its disks, so it keeps only this part of its rate on each. The
 // disks' own queues enforce the share.
 constexpr float kLateDiskFraction = 0.25;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
-constexpr double kMaxAllowanceFraction = 0.04;
+#define kMaxAllowanceFraction (static_cast<double>(KNOB("kMaxAllowanceFraction", 0.04)))
 // A shorter transfer would lose too large a part of its grant to its start and end.
-constexpr Duration kMinTargetDuration = 1300ms;
-constexpr double kMaxOversubscription = 0.15;
-constexpr double kMinUnreservedFraction = 0.1;
+#define kMinTargetDuration FromSeconds(1e-3 * KNOB("kMinTargetDuration", 1300))
+#define kMaxOversubscription (static_cast<double>(KNOB("kMaxOversubscription", 0.15)))
+#define kMinUnreservedFraction (static_cast<double>(KNOB("kMinUnreservedFraction", 0.1)))
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
 constexpr double kMaxSpeedFactor = 8;
 // A flow takes at most this part of the unreserved rate of its path beyond what it needs.
 constexpr double kSurplusFraction = 0.1;
 
-constexpr double kRoundsPerTransfer = 30;
-constexpr Duration kMinRoundInterval = 25ms;
+#define kRoundsPerTransfer (static_cast<double>(KNOB("kRoundsPerTransfer", 30)))
+#define kMinRoundInterval FromSeconds(1e-3 * KNOB("kMinRoundInterval", 25))
 constexpr Duration kMaxRoundInterval = 1s;
 // From the admission of a transfer until its nodes are ready to send.
-constexpr Duration kDispatchTime = 30ms;
+#define kDispatchTime FromSeconds(1e-3 * KNOB("kDispatchTime", 30))
 // A transfer that is late by this part of its time is no longer expected to end.
-constexpr double kOverdueFraction = 0.25;
+#define kOverdueFraction (static_cast<double>(KNOB("kOverdueFraction", 0.25)))
 // A change costs messages, so it must move the transfer's end by this much for each flow.
-constexpr Duration kMinSavedTimePerFlow = 10ms;
-constexpr double kMaxIgnoredChange = 0.3;
+#define kMinSavedTimePerFlow FromSeconds(1e-3 * KNOB("kMinSavedTimePerFlow", 10))
+#define kMaxIgnoredChange (static_cast<double>(KNOB("kMaxIgnoredChange", 0.3)))
 // A held transfer starts once this part of its solved speed is free.
-constexpr double kMinStartFraction = 0.4;
+#define kMinStartFraction (static_cast<double>(KNOB("kMinStartFraction", 0.4)))
 // The weight of a transfer in the solver, relative to one of the next rank.
 constexpr double kRankWeight = 16;
 
@@ -186,10 +187,46 @@ void TransferScheduler::EndRound() {
   for (const auto& [id, entry] : entries_) {
     if (!entry->is_ending && !entry->transfer.demand.empty()) entries.push_back(entry.get());
   }
-  SolveSpeeds(entries, {});
+  std::vector<Entry*> fixed;
+  if (KNOB("EV", 0)) {
+    std::vector<double> used(topology_->link_id_limit());
+    std::vector<char> has_ending(topology_->link_id_limit());
+    for (const auto& [id, entry] : entries_) {
+      if (entry->speed() == 0) continue;
+      for (auto& d : entry->transfer.demand) { used[d.link] += entry->target_speed * d.paced_bytes + d.allowance_bytes; has_ending[d.link] |= entry->is_ending; }
+      if (entry->is_ending) fixed.push_back(entry.get());
+    }
+    std::erase_if(entries, [&](Entry* e) {
+      if (e->speed() > 0) return false;
+      for (auto& d : e->transfer.demand) {
+        const double need = e->target_speed * d.paced_bytes;
+        if (has_ending[d.link] && used[d.link] + need > KNOB("EV", 0) * ledger_.GetBudget(d.link) && need > 0.05 * ledger_.GetBudget(d.link)) {
+          e->solved_speed = e->target_speed;
+          if (e->announced_rates.empty()) RaiseFlowsOnIdleLinks(*e);
+          e->solved_speed = 0;
+          return true;
+        }
+      }
+      for (auto& d : e->transfer.demand) used[d.link] += e->target_speed * d.paced_bytes + d.allowance_bytes;
+      return false;
+    });
+  }
+  SolveSpeeds(entries, fixed);
+  static double acc[8];
+  auto measure = [&](int k, auto get) {
+    if (!KNOB("TRACE2", 0) || ToSeconds(now_.time_since_epoch()) > 50) return;
+    double load = 0, budget = 0;
+    for (LinkId l : topology_->links()) if (IsUplink(l)) budget += ledger_.GetBudget(l);
+    for (auto& [id, e] : entries_) for (auto& d : e->transfer.demand) if (IsUplink(d.link)) load += get(*e, d);
+    acc[k] += load / budget;
+    if (k == 0) acc[7]++;
+    if (k == 5 && int(acc[7]) % 100 == 0) { for (int i = 0; i < 6; ++i) fprintf(stderr, "%.4f ", acc[i] / acc[7]); fprintf(stderr, "\n"); }
+  };
+  auto solved = [](Entry& e, LinkDemand& d) { return e.is_ending ? 0 : e.solved_speed * d.paced_bytes; };
+  measure(0, solved);
   // Transfers near their solved speed keep their rates, and the others share what is left.
   std::vector<Entry*> changed_entries;
-  std::vector<Entry*> unchanged_entries;
+  std::vector<Entry*> unchanged_entries = fixed;
   for (Entry* entry : entries) {
     const bool is_unchanged =
         std::abs(entry->solved_speed - entry->speed()) < entry->GetMinSpeedChange() &&
@@ -198,7 +235,12 @@ void TransferScheduler::EndRound() {
     (is_unchanged ? unchanged_entries : changed_entries).push_back(entry);
   }
   SolveSpeeds(changed_entries, unchanged_entries);
+  measure(1, solved);
+  measure(2, [](Entry& e, LinkDemand& d) { return e.speed() * d.paced_bytes; });
   LowerRates(entries);
+  measure(3, [](Entry& e, LinkDemand& d) { return e.speed() * d.paced_bytes; });
+  measure(4, [](Entry& e, LinkDemand& d) { return e.is_ending ? 0 : d.allowance_bytes; });
+  measure(5, [](Entry& e, LinkDemand& d) { return e.is_ending ? 0 : e.target_speed * d.paced_bytes; });
   pending_increases_.clear();
   for (Entry* entry : entries) {
     if (entry->NeedsIncrease()) pending_increases_.push_back({entry->id});
@@ -206,8 +248,14 @@ void TransferScheduler::EndRound() {
   }
 }
 
+static bool released = false;
 std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
   now_ = now;
+  if (KNOB("DEFER", 0) && std::exchange(released, false)) {
+    std::vector<Entry*> entries;
+    for (const auto& [id, entry] : entries_) if (!entry->is_ending && !entry->transfer.demand.empty()) entries.push_back(entry.get());
+    LowerRates(entries);
+  }
   std::erase_if(pending_increases_, [&](PendingIncrease& pending) {
     if (pending.link != kNoLink && ledger_.GetFreeRate(pending.link) < pending.rate) return false;
     Entry* entry = FindEntry(pending.id);
@@ -241,9 +289,12 @@ void TransferScheduler::ReleaseFlow(TransferId id, size_t flow_index) {
   if (entry == nullptr) return;
   ledger_.ReleaseFlow(entry->transfer.grant, flow_index);
   entry->has_stale_demand = true;
+  released = true;
 }
 
 void TransferScheduler::Remove(TransferId id) {
+  released = true;
+  if (KNOB("EV", 0) && entries_.contains(id)) next_round_time_ = now_;
   if (const auto entry = entries_.extract(id)) ledger_.Release(entry.mapped()->transfer.grant);
 }
 
@@ -317,6 +368,12 @@ void TransferScheduler::SolveSpeeds(std::span<Entry* const> entries,
 void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
   excess_rates_.resize(topology_->link_id_limit());
   for (const LinkId link : topology_->links()) excess_rates_[link] = -ledger_.GetFreeRate(link);
+  std::vector<double> ending(topology_->link_id_limit());
+  for (const auto& [id, entry] : entries_) {
+    if (!entry->is_ending) continue;
+    for (const FlowGrant& flow : entry->transfer.grant.flows)
+      ledger_.VisitCharges(flow, [&](LinkId link, double ratio, double) { ending[link] += ratio * flow.charged_rate; });
+  }
   const auto add_excess = [&](const FlowGrant& flow, double old_rate, double new_rate) {
     if (new_rate == old_rate) return;
     const double count_change = (new_rate > 0 ? 1 : 0) - (old_rate > 0 ? 1 : 0);
@@ -325,11 +382,17 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
     });
   };
   for (const auto& [id, entry] : entries_) {
-    const bool is_raised = !entry->is_ending && entry->NeedsIncrease();
+    bool is_raised = !entry->is_ending && entry->NeedsIncrease();
+    if (is_raised && KNOB("DEFER", 0)) {
+      for (const LinkDemand& d : entry->transfer.demand) {
+        const double need = (entry->solved_speed - entry->speed()) * d.paced_bytes;
+        if (ending[d.link] > KNOB("DF", 0.5) * need && ending[d.link] > 0 && ledger_.GetFreeRate(d.link) < 0.5 * need) is_raised = false;
+      }
+    }
     const double speed = is_raised ? entry->solved_speed : 0;
     for (const FlowGrant& flow : entry->transfer.grant.flows) {
       const double rate = std::max(flow.rate, speed * flow.paced_bytes);
-      add_excess(flow, flow.charged_rate, entry->is_ending || flow.is_released ? 0 : rate);
+      add_excess(flow, flow.charged_rate, (entry->is_ending && !KNOB("EV", 0)) || flow.is_released ? 0 : rate);
     }
   }
   std::ranges::sort(entries, {}, [](const Entry* entry) {

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/knob.h"
 #include "base/units.h"
 #include "planning/plan_validator.h"
 
@@ -78,7 +79,18 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
   result_.elapsed = planning_time_;
   Duration last_activity_time{};
   while (!engine_->is_finished()) {
+    const Duration before = now_;
     now_ = std::max(now_ + kEventResolution, GetNextEventTime());
+    if (KNOB("TRACE", 0)) {
+      static double sum[2][2], span;
+      double rate[2] = {}, cap[2] = {1e-9, 1e-9};
+      const double top = topology_.link_cap(GetUplinkOut(0));
+      for (LinkId l : topology_.links()) if (IsUplink(l)) { int k = topology_.link_cap(l) < top; rate[k] += meter_.GetRate(l); cap[k] += engine_->ledger().GetBudget(l); }
+      double dt = ToSeconds(now_ - before);
+      for (int k : {0, 1}) sum[k][0] += dt * rate[k] / cap[k];
+      span += dt;
+      if (span >= KNOB("TRACE", 0)) { fprintf(stderr, "%.1f:%.3f/%.2f/%zu ", ToSeconds(now_), sum[0][0] / span, sum[1][0] / span, attempts_.size()); sum[0][0] = sum[1][0] = span = 0; }
+    }
     // A held attempt has no phase end, so it does not count as activity.
     if (!phase_ends_.empty() || !actions_.empty()) last_activity_time = now_;
     if (now_ > std::max(last_activity_time, archiver_ready_time_) + kStallTimeout) {
