@@ -99,7 +99,9 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool can_catch_up() const { return cost_.frame_segments == 1 && !has_min_rate_; }
+  bool can_catch_up() const {
+    return cost_.frame_segments <= kMaxCatchUpFrameSegments && !has_min_rate_;
+  }
   bool is_queued() const { return updated_at_ < queued_until_; }
   double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
   // What may be in flight beyond the allowance.

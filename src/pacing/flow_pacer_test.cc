@@ -170,26 +170,33 @@ TEST_P(FlowPacerRateTest, KeepsItsMinimumRateBehindAStandingQueue) {
 }
 
 // About three pauses of 80 ms in a second, like 64 KiB reads on a 5 Mbit/s link.
-std::function<Duration()> MakeReadPauses(SeededRandom& random) {
-  return [&random] { return random.DrawFraction() < 0.02 ? Duration(80ms) : Duration(); };
+std::function<Duration()> MakeReadPauses(SeededRandom& random, double probability) {
+  return [&random, probability] {
+    return random.DrawFraction() < probability ? Duration(80ms) : Duration();
+  };
 }
 
-TEST(FlowPacerTest, MakesUpForPausesOnASlowPathWithinEveryWindow) {
-  constexpr double kRate = 6e4;
+// The parameters are the rate and the probability of a pause for each timer and frame.
+class FlowPacerPauseTest : public testing::TestWithParam<std::pair<double, double>> {};
+INSTANTIATE_TEST_SUITE_P(OneAndTwoSegments, FlowPacerPauseTest,
+                         testing::Values(std::pair(6e4, 0.02), std::pair(5e5, 0.008)));
+
+TEST_P(FlowPacerPauseTest, MakesUpForPausesOnASlowPathWithinEveryWindow) {
+  const auto [rate, pause_probability] = GetParam();
   constexpr uint64_t kSeedCount = 200;
   double rate_sum = 0;
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SeededRandom random(seed);
-    PathModel path(kRate, 50us);
-    path.Run(MakeReadPauses(random));
-    const double allowance = GetForwardAllowance(path.cost(), kRate);
-    ASSERT_LE(path.GetPeakWindowBytes(), kRate + allowance) << seed;
-    ASSERT_LE(path.GetPeakFinalExcess(kRate), allowance) << seed;
-    ASSERT_LE(path.GetMeanRate(), kRate) << seed;
+    PathModel path(rate, 50us);
+    path.Run(MakeReadPauses(random, pause_probability));
+    const double allowance = GetForwardAllowance(path.cost(), rate);
+    ASSERT_LE(path.GetPeakWindowBytes(), rate + allowance) << seed;
+    ASSERT_LE(path.GetPeakFinalExcess(rate), allowance) << seed;
+    ASSERT_LE(path.GetMeanRate(), rate) << seed;
     rate_sum += path.GetMeanRate();
   }
-  // Without kCatchUpTime the mean is 0.86 of the rate.
-  EXPECT_GT(rate_sum / kSeedCount, 0.9 * kRate);
+  // Without kCatchUpTime the means are 0.86 and 0.85 of the rate.
+  EXPECT_GT(rate_sum / kSeedCount, 0.9 * rate);
 }
 
 TEST(FlowPacerTest, CatchesUpOnNothingThatAnEarlierRateForfeited) {

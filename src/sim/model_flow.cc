@@ -50,8 +50,9 @@ double GetPacingEfficiency(double link_rate, double cap, double customer_rate, d
   if (customer_rate <= 0 || read_bytes <= 0) return 1;
   const double utilization = std::min(customer_rate / link_rate, kMaxCustomerUtilization);
   const double residual_s = read_bytes / link_rate / 2;
-  const double catch_up_s =
-      ChooseFrameSegments(cap) == 1 ? kCatchUpEfficiency * ToSeconds(kCatchUpTime) : 0;
+  const double catch_up_s = ChooseFrameSegments(cap) <= kMaxCatchUpFrameSegments
+                                ? kCatchUpEfficiency * ToSeconds(kCatchUpTime)
+                                : 0;
   return 1 - (utilization * std::exp(-(ToSeconds(kPacingSlack) + catch_up_s) / residual_s));
 }
 
