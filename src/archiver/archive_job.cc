@@ -152,6 +152,7 @@ Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_coun
                                   PreparedRun& prepared) {
   const auto prepare = [&]() -> Task<absl::StatusOr<std::unique_ptr<BatchRun>>> {
     CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSegment(min_block_count));
+    spdlog::info("POLL loaded");
     record_.set_last_write_sequence(loader.last_write_sequence());
     pass_selected_blocks_ += segment.selected_blocks;
     pass_selected_bytes_ += segment.selected_bytes;
@@ -190,6 +191,7 @@ Task<absl::Status> ArchiveJob::WaitUntilClusterFits() {
 }
 
 Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
+  spdlog::info("POLL prepared");
   const size_t stripe_count = run->segment().table.block_count() / kStripeBlockCount;
   co_await services_.attempts.ResizePool(std::min(
       {stripe_count, 2 * services_.directory.topology().node_count(), kMaxReservedAttempts}));
@@ -215,6 +217,7 @@ Task<void> ArchiveJob::WaitForReclaim() {
     co_await services_.reclaimer.WaitUntilIdle(Clock::now() + kReclaimIdleTimeout);
     co_await RefreshCounters();
     const uint64_t count = counters_.unreclaimed_copy_count();
+    spdlog::info("POLL unreclaimed={}", count);
     if (count == 0 || has_ended()) co_return;
     if (std::exchange(previous_count, count) != count) {
       deadline = Clock::now() + kReclaimStallTimeout;

@@ -81,12 +81,38 @@ Task<void> BatchRun::Run() {
     engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
                        now < services_.directory.links_idle_at());
     Decisions decisions = engine_->Poll(now);
+    static TimePoint first = now;
+    if (Clock::now() - now > 25ms || now - first < 1s) spdlog::info("POLL took={:.3f} admitted={} changes={} limit={} wait={:.2f}", ToSeconds(Clock::now() - now), decisions.admissions.size(), decisions.rate_changes.size(), admission_limit_.limit(), ToSeconds(services_.channel.urgent_wait_time()));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
       executions_.at(change.transfer)->ChangeRates(change, [this, id = change.transfer] {
         engine_->ConfirmRateDecrease(id);
         has_events_.Set();
       });
+    }
+    {
+      static TimePoint last = now, logged = now;
+      static double charge = 0, budget = 0, cur_charge = 0, cur_budget = 0, changes = 0, admitted = 0;
+      charge += cur_charge * ToSeconds(now - last);
+      budget += cur_budget * ToSeconds(now - last);
+      last = now;
+      double cap = 0;
+      cur_charge = cur_budget = 0;
+      for (const LinkId link : engine_->topology().links()) {
+        if (GetLinkKind(link) != LinkKind::kUplinkOut || engine_->ledger().GetCap(link) < 1e6) continue;
+        cap += engine_->ledger().GetCap(link);
+        cur_charge += engine_->ledger().GetCharge(link);
+        cur_budget += engine_->ledger().GetBudget(link);
+      }
+      cur_charge /= cap;
+      cur_budget /= cap;
+      admitted += double(decisions.admissions.size());
+      for (auto& c : decisions.rate_changes) changes += double(c.rates.size());
+      if (const double t = ToSeconds(now - logged); t >= 5) {
+        spdlog::info("DIAG charge={:.3f} budget={:.3f} inflight={} admitted={} changes={} urgent_wait={:.2f}", charge / t, budget / t, executions_.size(), admitted, changes, ToSeconds(services_.channel.urgent_wait_time()));
+        logged = now;
+        charge = budget = changes = admitted = 0;
+      }
     }
     const bool is_idle = executions_.empty() && !is_refreshing_blocks_;
     if (is_idle && (is_stopping_ || engine_->is_finished())) break;
@@ -95,6 +121,7 @@ Task<void> BatchRun::Run() {
     co_await Sleep(poll_delay);
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
+  spdlog::info("POLL run ended");
   services_.links_idle_at = Clock::now() + kCapWindow;
   services_.reclaimer.SetObserver(nullptr);
 }

@@ -83,10 +83,13 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   request.set_cause(GetCauseName(batch.cause));
   request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
   request.mutable_disk_indexes()->Assign(batch.disk_indexes.begin(), batch.disk_indexes.end());
-  ControlChannel& channel =
-      batch.cause == proto::TOMBSTONE_SPARE_REPLICA ? archival_channel_ : repair_channel_;
+  const bool is_spare = batch.cause == proto::TOMBSTONE_SPARE_REPLICA;
+  ControlChannel& channel = is_spare ? archival_channel_ : repair_channel_;
+  // A job flushes after its last transfer, so no other message needs the archival reserve.
+  const ControlPriority priority =
+      is_spare && is_flushing_ ? ControlPriority::kUrgent : ControlPriority::kBackground;
   const auto response = co_await channel.Call<proto::DeleteCopiesResponse>(
-      batch.node, std::move(request), {.timeout = kDeleteTimeout});
+      batch.node, std::move(request), {.priority = priority, .timeout = kDeleteTimeout});
   if (!response.ok()) {
     spdlog::warn("Delete failed and will be repeated: node={} copy_count={} cause={}",
                  directory_.topology().node(batch.node).name, batch.copy_ids.size(),

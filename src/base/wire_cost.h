@@ -23,6 +23,7 @@
 
 #include "base/clock.h"
 
+#include "base/knob.h"
 namespace stripeline {
 
 // Ethernet, IPv4 and TCP with timestamps, at an MTU of 1500. The pacer uses the connection's real
@@ -41,7 +42,7 @@ inline constexpr double kReverseHandshakeBytes = 1100;
 // A frame, the most that the pacer pays for and writes at once, takes about this long at the lowest
 // cap of its path. Longer frames cost less CPU, but more allowance and more delay for reads, both
 // of which matter most on uplinks.
-inline constexpr Duration kFrameTime = 2ms;
+inline const Duration kFrameTime = FromSeconds(GetKnob("kFrameTime", 2) / 1000);
 inline constexpr Duration kFrameTimeWithinRack = 6ms;
 // From this cap on, two segments per frame save more in acknowledgements than they add in
 // allowance.
@@ -49,12 +50,12 @@ inline constexpr double kTwoSegmentCapBytesPerSecond = 500'000;
 inline constexpr uint32_t kMaxFrameSegments = 180;
 
 // A flow reaches its rate as long as its round trip plus any delay of its sender is below this.
-inline constexpr Duration kPacingSlack = 20ms;
+inline const Duration kPacingSlack = FromSeconds(GetKnob("kPacingSlack", 20) / 1000);
 
 // On a slow link one read takes longer than kPacingSlack. A flow with short frames makes up for
 // such pauses by sending up to this much of its rate ahead, as far as every window allows.
-inline constexpr Duration kCatchUpTime = 100ms;
-inline constexpr uint32_t kMaxCatchUpFrameSegments = 2;
+inline const Duration kCatchUpTime = FromSeconds(GetKnob("kCatchUpTime", 100) / 1000);
+inline const double kMaxCatchUpFrameSegments = GetKnob("kMaxCatchUpFrameSegments", 2);
 // The length of the windows in which caps hold.
 inline constexpr Duration kCapWindow = 1s;
 

@@ -10,6 +10,8 @@ namespace stripeline {
 namespace {
 
 constexpr uint64_t kMinRunBytes = 128 * kKiB;
+// No flow waits for a report, so its reads yield to the tasks that start within this time.
+constexpr Duration kReportDelay = 5s;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, JobPriorit
 }
 
 Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
+  copy.priority.task_time += kReportDelay;
   Disk& disk = *copy.disk.disk;
   PieceScanner& scanner = *copy.scanner;
   const auto digest_run = [&] {

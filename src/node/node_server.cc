@@ -14,7 +14,7 @@ constexpr Duration kFirstByteTimeout = 60s;
 // A write that fills the switch queue of a slow link delays the read requests and the
 // acknowledgements behind it, so each connection may keep only this much of the link in flight.
 // See journal/write-window.md.
-constexpr Duration kWriteWindowTime = 10ms;
+const Duration kWriteWindowTime = FromSeconds(GetKnob("WW", 10) / 1000);
 // A smaller buffer cannot hold four full segments.
 constexpr double kMinReceiveBufferBytes = 6 * kKiB;
 // Linux caps SO_RCVBUF near this by default, which would throttle a faster link.

@@ -56,7 +56,7 @@ class AdmissionLimit {
 
  private:
   const size_t initial_limit_;
-  size_t limit_ = initial_limit_;
+  size_t limit_ = std::max<size_t>(kMinLimit, initial_limit_ / GetKnob("START", 1));
   size_t commit_count_ = 0;  // Since the last update.
   Duration min_round_interval_{};
 };

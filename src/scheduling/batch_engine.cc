@@ -15,6 +15,8 @@ namespace {
 // Regrouping blocks the caller for up to a second, so a link must lag behind the others by both.
 constexpr double kMinRegroupingLagSeconds = 2;
 constexpr double kMinRegroupingLagFraction = 0.05;
+// Ungrouped blocks are examined this often in the batch's remaining time.
+constexpr double kRegroupingCheckCount = 30;
 // The part of a link that grouping may use even if the attempts in flight need all of its time.
 constexpr double kMinGroupingRateFraction = 0.1;
 
@@ -208,17 +210,25 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   transfers_.BeginRound(now);
   if (!is_paused_) {
     RegroupIfUnbalanced();
-    if (queue_.NeedsRegrouping(queue_.open_count() - attempts_.size())) {
-      queue_.RegroupBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
+    if (queue_.can_regroup() && (now >= next_regrouping_time_ || pool_.size() == 0)) {
+      next_regrouping_time_ = now + FromSeconds(pricer_.reference_backlog_s() / kRegroupingCheckCount);
+      queue_.RegroupDueBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()),
+                              queue_.open_count() - attempts_.size(), pricer_.reference_backlog_s());
     }
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
   }
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
-  if (!is_paused_ && attempts_.size() < options_.max_attempts_in_flight) {
+  size_t limit = options_.max_attempts_in_flight;
+  static std::optional<TimePoint> t0;
+  static const double ramp = GetKnob("RAMP", 0);
+  if (!is_paused_ && !t0) t0 = now;
+  if (ramp > 0 && t0 && now - *t0 < 2s)
+    limit = std::min<size_t>(limit, 8 + ramp * queue_.open_count() / std::max(pricer_.reference_backlog_s(), 1.0) * (ToSeconds(now - *t0) + 0.2));
+  if (!is_paused_ && attempts_.size() < limit) {
     pool_.Rebalance(now);
     pool_.AdmitCandidates([&](std::unique_ptr<Candidate> candidate) {
       if (const auto id = StartAttempt(*candidate, now)) admitted_ids.push_back(*id);
-      return attempts_.size() < options_.max_attempts_in_flight;
+      return attempts_.size() < limit;
     });
   }
   transfers_.EndRound();
@@ -262,6 +272,15 @@ std::optional<AttemptId> BatchEngine::StartAttempt(Candidate& candidate, TimePoi
   if (!validity.ok()) {
     queue_.RetryLater(candidate.stripe, validity.ToString(), true, now);
     return std::nullopt;
+  }
+  static const bool trace = GetKnob("TRACE", 0);
+  static const size_t initial = queue_.open_count();
+  if (trace && candidate.min_duration_s > 3.2 && queue_.open_count() < 250) {
+    std::string s = absl::StrCat("LONG t=", int(ToSeconds(now.time_since_epoch()))%1000, " open=", queue_.open_count(), " new=", candidate.stripe >= initial, " dur=", int(candidate.min_duration_s), " target=", int(1 / candidate.target_plans_per_s), " left=", int(pricer_.reference_backlog_s()));
+    for (auto& f : candidate.transfer.flows) if (topology_.rack_of(f.source) != topology_.rack_of(f.destination)) absl::StrAppend(&s, " ", topology_.rack_of(f.source), ">", topology_.rack_of(f.destination), ":", f.bytes >> 10);
+    absl::StrAppend(&s, " |");
+    for (auto& b : GatherBlocks(queue_.group(candidate.stripe), queue_.blocks())) { s += " "; for (auto h : b.holders) if (h != kNoNode) s += char('a' + topology_.rack_of(h)); }
+    fprintf(stderr, "%s\n", s.c_str());
   }
   nodes_.ReserveSpace(candidate.plan);
   Attempt attempt{.stripe = candidate.stripe,

@@ -143,6 +143,7 @@ class BatchEngine {
   std::optional<uint64_t> futile_regrouping_failure_count_;
   bool is_paused_ = false;
   bool is_pool_filling_ = true;
+  TimePoint next_regrouping_time_;
   TimePoint next_poll_time_;
 };
 

@@ -1,7 +1,9 @@
 #include "scheduling/control_reserve.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "base/knob.h"
 namespace stripeline {
 namespace {
 
@@ -11,8 +13,11 @@ constexpr double kMaxCapFraction = 0.15;
 constexpr double kBaseRackNodeCount = 5;
 
 // For each block length of payload that fits in the cap.
-constexpr double kBytesPerBlock = 4'700;
+const double kBytesPerBlock = GetKnob("kBytesPerBlock", 4'700);
 constexpr double kMaxBatchRackFactor = 1.5;
+// This part of those bytes verifies and deletes replicas, of which a slow rack holds as many as a
+// fast one.
+constexpr double kReplicaMessageFraction = 0.4;
 
 // Whatever the batch, there is room to repair, scrub and delete.
 constexpr double kSlowCapFraction = 0.009;
@@ -21,6 +26,20 @@ constexpr double kFastCapFraction = 0.001;
 
 constexpr double kMinArchivalReserveRate = 4000;
 constexpr double kMaxArchivalReserveFraction = 0.9;
+
+// Returns the cluster's uplink rate per node over that of `link`, or 1 for a node link. It ignores
+// shares, so that a change of one link's share never enlarges the reserve of another.
+double GetUplinkSlowdown(const Topology& topology, LinkId link) {
+  if (!IsUplink(link)) return 1;
+  double total_rate = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    const double rate = topology.link_rate(GetUplinkOut(rack));
+    if (std::isfinite(rate)) total_rate += rate;
+  }
+  const auto rack_node_count = topology.nodes_in_rack(GetLinkOwner(link)).size();
+  return total_rate / topology.link_rate(link) * static_cast<double>(rack_node_count) /
+         static_cast<double>(topology.node_count());
+}
 
 }  // namespace
 
@@ -31,8 +50,10 @@ double GetControlReserve(const Topology& topology, LinkId link, double cap,
   const double rack_factor = std::max(1.0, static_cast<double>(node_count) / kBaseRackNodeCount);
   const double min_rate = std::min(rack_factor * (kBaseRate + (kSlowCapFraction * cap)),
                                    kFastBaseRate + (kFastCapFraction * cap));
+  const double payload_rate =
+      cap * std::max(1.0, kReplicaMessageFraction * GetUplinkSlowdown(topology, link));
   const double batch_rate = std::min(rack_factor, kMaxBatchRackFactor) *
-                            (kBaseRate + (kBytesPerBlock * cap / mean_block_bytes));
+                            (kBaseRate + (kBytesPerBlock * payload_rate / mean_block_bytes));
   return std::min(kMaxCapFraction * cap, std::max(min_rate, batch_rate));
 }
 

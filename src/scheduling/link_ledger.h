@@ -127,7 +127,7 @@ class LinkLedger {
     // The part of an allowance that is proportional to the rate is charged with the rate. It must
     // be the same fraction for every flow, since a window can begin with some flows and end with
     // others.
-    constexpr double kForwardRatio = 1 + ToSeconds(kPacingSlack);
+    const double kForwardRatio = 1 + ToSeconds(kPacingSlack);
     const double reverse_ratio = kForwardRatio * flow.cost.reverse_ratio;
     const double forward = GetForwardAllowance(flow.cost, 0);
     const double reverse = GetReverseAllowance(flow.cost, 0);

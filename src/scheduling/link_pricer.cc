@@ -23,7 +23,7 @@ constexpr double kReverseByteFraction = 0.08;
 constexpr double kWindowBusyFraction = 0.9;
 
 // Headers, an acknowledgement for every two segments in the other direction, and pacing slack.
-constexpr double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBytes / 2) /
+const double kWireBytesPerPayloadByte = (kSegmentWireBytes + kPacketHeaderBytes / 2) /
                                             kSegmentPayloadBytes * (1 + ToSeconds(kPacingSlack));
 // A link loses up to this many bytes per second, whatever its rate: to allowances, to long reads
 // and to gaps between its few transfers. Stripes that are grouped for a slow link cannot leave it

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/knob.h"
 #include "placement/random.h"
 
 namespace stripeline {
@@ -17,9 +18,12 @@ constexpr int kMaxFailureCount = 12;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 10s;
 
-constexpr size_t kRegroupBlocksPerWaitingStripe = 5;
+const double kRegroupBlocksPerWaitingStripe = GetKnob("RG", 5);
+// Unless their stripe would need an uplink for over this part of the batch's remaining time.
+const double kUrgentTimeFraction = GetKnob("UF", 0.125);
+constexpr double kOneCoreCrossingCount = 3;
 // A smaller difference of two solved times is within the solver's error.
-constexpr double kMaxRegroupedTimeRatio = 0.9;
+const double kMaxRegroupedTimeRatio = GetKnob("RT", 0.9);
 
 }  // namespace
 
@@ -115,14 +119,32 @@ void StripeQueue::RemoveBlock(BlockIndex index) {
   if (stripes_[stripe].state == StripeState::kWaiting) DissolveStripe(stripe);
 }
 
-bool StripeQueue::NeedsRegrouping(size_t waiting_stripe_count) const {
-  const size_t min_count = std::clamp<size_t>(waiting_stripe_count * kRegroupBlocksPerWaitingStripe,
-                                              kStripeBlockCount, kRegroupBlockCount);
-  return has_new_ungrouped_ && ungrouped_.size() >= min_count;
+size_t StripeQueue::SortUrgentBlocksLast(std::span<const double> link_rates, double remaining_s) {
+  const auto get_stripe_seconds = [&](BlockIndex index) {
+    double rate = 0;
+    for (const NodeId holder : blocks_[index].holders) {
+      if (holder == kNoNode) continue;
+      rate = std::max(rate, link_rates[GetUplinkOut(topology_->rack_of(holder))]);
+    }
+    return rate > 0 ? kOneCoreCrossingCount * blocks_[index].length / rate : 0;
+  };
+  const size_t urgent_count = std::ranges::count_if(ungrouped_, [&](BlockIndex index) {
+    return get_stripe_seconds(index) > kUrgentTimeFraction * remaining_s;
+  });
+  const size_t stripe_count =
+      std::min(urgent_count + (kStripeBlockCount / 2), ungrouped_.size()) / kStripeBlockCount;
+  if (stripe_count > 0) std::ranges::sort(ungrouped_, {}, get_stripe_seconds);
+  return stripe_count * kStripeBlockCount;
 }
 
-void StripeQueue::RegroupBlocks(const Topology& topology, std::span<const double> link_rates) {
-  const size_t kept_count = ungrouped_.size() - std::min(ungrouped_.size(), kRegroupBlockCount);
+void StripeQueue::RegroupDueBlocks(const Topology& topology, std::span<const double> link_rates,
+                                   size_t waiting_stripe_count, double remaining_s) {
+  const auto min_count = static_cast<size_t>(waiting_stripe_count * kRegroupBlocksPerWaitingStripe);
+  const size_t due_count = ungrouped_.size() >= std::min(min_count, kRegroupBlockCount)
+                               ? ungrouped_.size()
+                               : SortUrgentBlocksLast(link_rates, remaining_s);
+  if (due_count == 0) return;
+  const size_t kept_count = ungrouped_.size() - std::min(due_count, kRegroupBlockCount);
   std::vector<BlockIndex> indexes(ungrouped_.begin() + static_cast<ptrdiff_t>(kept_count),
                                   ungrouped_.end());
   ungrouped_.resize(kept_count);
@@ -174,7 +196,7 @@ std::vector<StripeIndex> StripeQueue::ListOpenStripes() const {
 }
 
 void StripeQueue::SkipRemainder() {
-  if (open_count_ > 0 || (has_new_ungrouped_ && ungrouped_.size() >= kStripeBlockCount)) return;
+  if (open_count_ > 0 || can_regroup()) return;
   for (const BlockIndex index : std::exchange(ungrouped_, {})) {
     SkipBlock(index, GetSkipReasonName(SkipReason::kRemainder), "fewer than ten blocks were left");
   }

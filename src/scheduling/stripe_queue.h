@@ -42,10 +42,11 @@ class StripeQueue {
   void UpdateBlock(BlockIndex index, const Block& block);
   // The block's stripe is dissolved now, or when the caller returns it.
   void RemoveBlock(BlockIndex index);
-  // Returns whether the ungrouped blocks are many, or a large part of the work that is left.
-  // Waiting gives better stripes, but one that needs a slow link must not come last.
-  bool NeedsRegrouping(size_t waiting_stripe_count) const;
-  void RegroupBlocks(const Topology& topology, std::span<const double> link_rates);
+  bool can_regroup() const { return has_new_ungrouped_ && ungrouped_.size() >= kStripeBlockCount; }
+  // Forms stripes of the blocks of dissolved ones. More blocks give cheaper stripes, so they wait
+  // until few other stripes do, unless they would then outlast the batch's `remaining_s`.
+  void RegroupDueBlocks(const Topology& topology, std::span<const double> link_rates,
+                        size_t waiting_stripe_count, double remaining_s);
   // Returns new stripes for the ungrouped blocks and those of `stripes`, if they would end sooner.
   std::optional<Batch> FindFasterGrouping(std::span<const StripeIndex> stripes,
                                           const Topology& topology,
@@ -84,6 +85,8 @@ class StripeQueue {
   // Returns PrepareBatch() of some blocks, with indexes into `blocks_`.
   absl::StatusOr<Batch> GroupBlocks(std::vector<BlockIndex> indexes, const Topology& topology,
                                     std::span<const double> link_rates);
+  // Returns how many blocks at the end of `ungrouped_` cannot wait, rounded to whole stripes.
+  size_t SortUrgentBlocksLast(std::span<const double> link_rates, double remaining_s);
   void AddBatch(const Batch& batch);
   void AddStripe(const StripeGroup& group);
   void AddSkippedBlock(const SkippedBlock& skipped);

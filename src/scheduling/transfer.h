@@ -27,6 +27,7 @@ struct Transfer {
   Grant grant;                     // One entry for each of `flows`.
   std::vector<LinkDemand> demand;  // The links of the unreleased flows, then the disks.
   size_t disk_count = 0;
+  double disk_part_count = 1;  // At its target speed it takes one such part of its busiest disk.
   double disk_startup_s = 0;  // From its dispatch until the disks have read enough to send.
 
   std::span<const LinkDemand> disks() const { return std::span(demand).last(disk_count); }

@@ -7,23 +7,24 @@
 
 #include "planning/flow_pace.h"
 
+#include "base/knob.h"
 namespace stripeline {
 namespace {
 
 // journal/scheduler-design.md has the measurements behind these constants.
 
 // At its target speed a transfer takes one in this many parts of its busiest link.
-constexpr double kTransfersPerLink = 3;
-// A plan needs the disks of at least 14 nodes at once, which only small parts allow.
-constexpr double kTransfersPerDisk = 8;
+const double kTransfersPerLink = GetKnob("kTransfersPerLink", 3);
+// A plan needs the disks of at least 14 nodes at once, so only small parts can keep all of them busy.
+const double kTransfersPerDisk = GetKnob("kTransfersPerDisk", 8);
 // A late transfer waits for one of its disks, so it keeps only this part of its rate on each. The
 // disks' own queues enforce the share.
 constexpr float kLateDiskFraction = 0.25;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
 constexpr double kMaxAllowanceFraction = 0.04;
 // A shorter transfer would lose too large a part of its grant to its start and end.
-constexpr Duration kMinTargetDuration = 1300ms;
-constexpr double kMaxOversubscription = 0.15;
+const Duration kMinTargetDuration = FromSeconds(GetKnob("kMinTargetDuration", 1300) / 1000);
+const double kMaxOversubscription = GetKnob("kMaxOversubscription", 0.15);
 constexpr double kMinUnreservedFraction = 0.04;
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
 constexpr double kMaxSpeedFactor = 8;
@@ -31,28 +32,44 @@ constexpr double kMaxSpeedFactor = 8;
 constexpr double kSurplusFraction = 0.1;
 
 // A round takes time in proportion to the transfers, so few of them get up to twice as many rounds.
-constexpr double kRoundsPerTransfer = 30;
+const double kRoundsPerTransfer = GetKnob("kRoundsPerTransfer", 30);
 constexpr double kManyTransferCount = 128;
-constexpr Duration kMinRoundInterval = 25ms;
+const Duration kMinRoundInterval = FromSeconds(GetKnob("kMinRoundInterval", 25) / 1000);
 constexpr Duration kMaxRoundInterval = 1s;
 // From the admission of a transfer until its nodes are ready to send.
-constexpr Duration kDispatchTime = 30ms;
+const Duration kDispatchTime = FromSeconds(GetKnob("kDispatchTime", 30) / 1000);
 // A node also reads the first run of each source before it sends: for up to this many access times.
-constexpr double kStartupAccessCount = 32;
+const double kStartupAccessCount = GetKnob("kStartupAccessCount", 32);
 // A transfer that is late by this part of its time is no longer expected to end.
-constexpr double kOverdueFraction = 0.25;
+const double kOverdueFraction = GetKnob("kOverdueFraction", 0.25);
 // A change costs messages, so it must move the transfer's end by this much for each flow that has
 // no surplus.
-constexpr Duration kMinSavedTimePerFlow = 20ms;
+const Duration kMinSavedTimePerFlow = FromSeconds(GetKnob("kMinSavedTimePerFlow", 20) / 1000);
 // And by this part of its target duration: long transfers run on slow links, whose control reserve
 // holds few messages.
-constexpr double kMinSavedFraction = 0.015;
+const double kMinSavedFraction = GetKnob("kMinSavedFraction", 0.015);
 constexpr double kMinSurplusFraction = 0.05;
 constexpr double kMaxIgnoredChange = 0.3;
 // A held transfer starts once this part of its solved speed is free.
 constexpr double kMinStartFraction = 0.4;
 // The weight of a transfer in the solver, relative to one of the next rank.
 constexpr double kRankWeight = 16;
+
+// Returns into how many parts `transfer` divides a disk. Disks that have slack when the uplinks are
+// full need fewer, and the shorter transfers shorten a batch's start and end.
+double CountDiskParts(const Transfer& transfer, const Topology& topology) {
+  double disk_bytes = 0;
+  double uplink_bytes = 0;
+  for (const LinkDemand& entry : transfer.demand) {
+    if (GetLinkKind(entry.link) == LinkKind::kDisk) disk_bytes += entry.wire_bytes;
+    if (GetLinkKind(entry.link) == LinkKind::kUplinkOut) uplink_bytes += entry.wire_bytes;
+  }
+  static const double factor = GetKnob("DISKF", 100);
+  if (uplink_bytes == 0) return kTransfersPerDisk;
+  const double disk_utilization = (disk_bytes / topology.total_cap(LinkKind::kDisk)) /
+                                  (uplink_bytes / topology.total_cap(LinkKind::kUplinkOut));
+  return std::clamp(factor * disk_utilization * kTransfersPerDisk, kTransfersPerLink, kTransfersPerDisk);
+}
 
 }  // namespace
 
@@ -106,6 +123,7 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
     transfer.disk_startup_s =
         std::max(transfer.disk_startup_s, startup_bytes / ledger_.GetBudget(link));
   }
+  transfer.disk_part_count = CountDiskParts(transfer, *topology_);
   return transfer;
 }
 
@@ -114,7 +132,7 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
     if (GetLinkKind(entry.link) == LinkKind::kDisk) {
-      plans_per_s = std::min(plans_per_s, budget / kTransfersPerDisk / entry.wire_bytes);
+      plans_per_s = std::min(plans_per_s, budget / transfer.disk_part_count / entry.wire_bytes);
       continue;
     }
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
