@@ -45,6 +45,43 @@ round trips above 3 ms. The PUT timeouts were not compared with an earlier commi
 | The lab's `elapsed_s` (d757269) | Ignores the unlink of a stripe's own piece | As strict: such a block gets a later unlink or the end of the command. No test covers it. |
 | The lab's `unrepaired_files` (d757269) | Omits a block whose files are all on down disks, if another block holds the range in three reachable files | As strict with up to two lost disks: a block that awaits repair has a reachable file, and still counts |
 
+### Repeat on 9d7c9e0
+
+A model that wrote none of the product's code repeated part of the audit after the fixes of findings 31 and 32. **No run lost data, gave a wrong answer or
+exceeded the cap. Compaction's peak footprint exceeded the documented range (33), and the check of finding 31 was inconclusive.** Every run is listed, and
+none was repeated. They shared 32 cores at a load average of 11 to 61.
+
+| | Finding | State on 9d7c9e0 |
+|---|---|---|
+| 31 | The write window stalls appends | Changed in 63437aa; **not verified**. Eight runs abandoned no block, but five runs of 78715db abandoned only one, so they did not reproduce the stall. Links declared below 20 Mbit/s were not checked for it. |
+| 32 | The writer's clock is 400 days behind | Fixed in 2637c95; verified on a new cluster. `stripe list`, PUTs and GETs worked four times of four. Earlier certificates keep the limit, as `docs/configuration.md` says. |
+| 33 | **Compaction's footprint peaked at 2.555 times the live bytes.** `docs/compaction.md` and `docs/performance.md` give up to 2.16, and all three rounds exceeded that. | Open. One run, under load and without a comparison with an earlier commit, so the cause is unknown. |
+
+| Run | Result | Peak of the cap |
+|---|---|---|
+| losses-slow 9502 | No violation and no failed read; 205 of 3,079 PUTs timed out. The job took 158 s, and the disks settled in 126 s. **35 files were unrepaired**, against 0 on 78715db. This run ended 7 min after the losses, within the longest repair delay of 10 min, and that one after 11 min. The files' loss margins were not checked. | 0.934 |
+| audit-failover 7903 | No violation, failed request or unrepaired file | 0.932 |
+| `test_audit.py` 7920 with 4 rounds: 5,798 operations | No violation | |
+| Rolling upgrade from 683996b: 9,894 operations | No violation and no failed request | |
+
+The runs for finding 31 loaded 400 MiB as before. None had a violation or a failed request, and the highest peak was 0.939 of the cap.
+
+| Commit | Cores | Seeds | Abandoned blocks | TCP window probes |
+|---|---|---|---|---|
+| 9d7c9e0 | 32 | 7810, 7820, 20, 21, 7931 | 0 in each | 0, 0, 2, 0, 0 |
+| 78715db | 32 | 7810, 7820 | 0, 1 | 0, 0 |
+| 9d7c9e0 | 3, shared with the next row's run | 7941 to 7943 | 0 in each | 0, 1, 1 |
+| 78715db | The same 3 | 7941 to 7943 | 0 in each | 1, 3, 0 |
+
+`benchmarks/compaction.py --seed 7901` archived 16,714 objects at a footprint of 1.439 times the live bytes. At the end, `fsck` found no problem, and every
+byte was exact with a rack down.
+
+| Delete of 20% | Footprint afterwards | Peak | Rewritten | Payload between racks, per rewritten byte | All sent bytes, per rewritten byte |
+|---|---|---|---|---|---|
+| First | 1.603 | 2.175 | 341 MiB | 1.166 | 1.353 |
+| Second | 1.537 | 2.527 | 463 MiB | 1.159 | 1.370 |
+| Third | 1.580 | 2.555 | 331 MiB | 1.132 | 1.372 |
+
 ## Sixth audit
 
 This continues the fifth audit, by a model that wrote none of the product's code. It covered what that one left out, checked the fixes of its open
