@@ -22,6 +22,7 @@ DiskSet::~DiskSet() {
 
 void DiskSet::SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies) {
   const std::scoped_lock lock(mutex_);
+  opening_indexes_.erase(index);
   if (disk) {
     entries_[index] = {.disk = std::move(disk), .takes_new_copies = takes_new_copies};
   } else {
@@ -99,6 +100,18 @@ std::vector<IndexedDisk> DiskSet::ListDisks() const {
   disks.reserve(entries_.size());
   for (const auto& [index, entry] : entries_) disks.push_back({index, entry.disk});
   return disks;
+}
+
+void DiskSet::MarkOpening(DiskIndex index) {
+  const std::scoped_lock lock(mutex_);
+  opening_indexes_.insert(index);
+}
+
+std::set<DiskIndex> DiskSet::ListIndexes() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<DiskIndex> indexes = opening_indexes_;
+  for (const auto& [index, entry] : entries_) indexes.insert(index);
+  return indexes;
 }
 
 void DiskSet::DeferDeletes(DiskIndex index, std::span<const CopyId> copy_ids) {

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -44,6 +45,10 @@ class DiskSet {
   absl::StatusOr<IndexedDisk> ChooseDisk(CopyId copy_id, uint64_t length, SpaceClass space_class);
 
   std::vector<IndexedDisk> ListDisks() const;
+  // A disk opens in the background, and may hold any copy meanwhile. SetDisk ends this state.
+  void MarkOpening(DiskIndex index);
+  // Returns the disks that are open or opening.
+  std::set<DiskIndex> ListIndexes() const;
 
   // Remember the copies that a disk could not delete, for when it serves again. Those beyond a
   // limit are left to the reconcile.
@@ -63,6 +68,7 @@ class DiskSet {
 
   mutable std::mutex mutex_;
   std::map<DiskIndex, Entry> entries_;
+  std::set<DiskIndex> opening_indexes_;
   absl::flat_hash_map<CopyId, DiskIndex> recent_choices_;
   std::deque<CopyId> choice_order_;
   std::map<DiskIndex, absl::flat_hash_set<CopyId>> deferred_deletes_;

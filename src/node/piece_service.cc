@@ -165,14 +165,14 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
     IoClass io_class, proto::DeleteCopiesRequest request) {
   CO_RETURN_IF_ERROR(
       CheckLimit("DeleteCopies: copy_count", request.copy_ids_size(), kMaxDeleteCount));
-  const std::vector<IndexedDisk> disks = context_.disks.ListDisks();
+  const std::set<DiskIndex> disk_indexes = context_.disks.ListIndexes();
   std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
   for (int index = 0; index < request.copy_ids_size(); ++index) {
     CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_ids(index)));
     if (index < request.disk_indexes_size() && request.disk_indexes(index) != kAnyDisk) {
       ids_by_disk[request.disk_indexes(index)].push_back(copy_id);
     } else {
-      for (const IndexedDisk& disk : disks) ids_by_disk[disk.index].push_back(copy_id);
+      for (const DiskIndex disk_index : disk_indexes) ids_by_disk[disk_index].push_back(copy_id);
     }
   }
   const std::string cause = absl::CHexEscape(request.cause().substr(0, kMaxLoggedCauseBytes));

@@ -238,6 +238,15 @@ TEST_F(TaskServiceTest, AnOutputThatIsDeletedMeanwhileNeverAppears) {
   ExpectNothingLeft();
 }
 
+TEST_F(TaskServiceTest, ADeleteThatNamesNoDiskIsDeferredForADiskThatIsStillOpening) {
+  DiskSet& disks = cluster_.context(kReceiver).disks;
+  disks.MarkOpening(1);
+  proto::DeleteCopiesRequest request;
+  request.add_copy_ids(bindings_.outputs[0].copy_id.ToBytes());
+  ASSERT_TRUE(cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request)).ok());
+  EXPECT_TRUE(disks.IsDeleteDeferred(1, bindings_.outputs[0].copy_id));
+}
+
 TEST_F(TaskServiceTest, ABacklogIsRefusedAtTheMemoryLimit) {
   for (int count = 0; count < 200; ++count) {
     SetInitialRate(0);
