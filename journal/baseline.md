@@ -156,3 +156,9 @@ failed request or a wrong read. The turns of a4f0b3b lost at most 28 CPU seconds
 - lab-disk-faults took 88.5 s on seed 41981 at a4f0b3b, with a disk_peak_ratio of 1.104.
 - lab-cpu-bound was not repeated on cores of its own after the admission limit changed (fd3e1d8). One run on shared cores had a read p99 of 910 ms.
 - The modelled nights are seed 8302 at 5cbffb5.
+
+## 9d7c9e0 against 683996b
+
+lab-three-rack with `--quick`, alone on 32 cores, alternating, seeds 9201 to 9203: 65.7, 65.4 and 65.6 s for 683996b, and 66.2, 66.1 and 66.4 s for 9d7c9e0.
+Read p99 was 17 ms in all. The published lab-real-night and lab-faults are from the same commit and seeds, on 16 cores each. The other five headline scenarios
+ran on 78715db, three at a time.

@@ -60,6 +60,9 @@ had eight live blocks and 48% of its bytes deleted, so three replicas would have
 
 `max_deleted_age` is off because one deleted photo then rewrites its stripe, and in time every stripe has one.
 
+Overlapping windows ([fault-time.md](fault-time.md)) raise the peak. Side by side on seed 7901, the first two rounds peaked at 1.89 and 2.06 without them, and at
+2.03 and 2.30 with them; they ended at 1.63 and 1.57, against 1.67 and 1.72. Another run with them peaked at 2.56 and ended at 1.54 to 1.60.
+
 ## Restore
 
 A sealed block only loses live bytes, so any shortened file holds every object that was not deleted. It replaces a block

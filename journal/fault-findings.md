@@ -129,3 +129,9 @@ add load when it is short of CPU; a retry budget for each gateway is the next th
 stripes in flight at the peak. It ran at 55-67 MiB/s and had archived 73% when it was stopped at 174 s; the
 bound is 47 s. The cores were full and the profile is flat: kernel 47%, `stripeline` 15%, libc 13%, libcrypto
 12%. In proportion, 1.4 x the bound needs about 45 such cores.
+
+## A delete before the disks are open
+
+`test_archive_crash_nodes.py` once ended with one extra file. Its node reported an unknown file in the reconcile after a restart, 0.2 s after an attempt was aborted.
+A node serves from its registration on, 60 ms before its disk opened in that run. By reading, a delete that names no disk then went to no disk and was acknowledged,
+so the file waited in quarantine. Such a delete is now deferred for each disk that is opening. A unit test covers that; the race itself was not reproduced.

@@ -74,3 +74,6 @@ declared at 20 Mbit/s, six clusters on eight cores, two seeds:
 
 With idle cores none of them probed. A buffer now shrinks from 10 ms towards 3 ms only as far as 24 KiB. That gives back the gain on slow uplinks.
 Links under 20 Mbit/s have smaller buffers, as before, and probably the same stalls; `TCP_WINDOW_CLAMP` with a large buffer was not tried.
+
+With that floor (9d7c9e0, seeds 9201 to 9203) lab-real-night took 118.2, 116.1 and 123.0 s, and lab-faults 115.5, 105.7 and 118.3 s. A short window that
+does not stall is therefore worth about 13 s on lab-faults.
