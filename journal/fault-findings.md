@@ -135,3 +135,7 @@ bound is 47 s. The cores were full and the profile is flat: kernel 47%, `stripel
 `test_archive_crash_nodes.py` once ended with one extra file. Its node reported an unknown file in the reconcile after a restart, 0.2 s after an attempt was aborted.
 A node serves from its registration on, 60 ms before its disk opened in that run. By reading, a delete that names no disk then went to no disk and was acknowledged,
 so the file waited in quarantine. Such a delete is now deferred for each disk that is opening. A unit test covers that; the race itself was not reproduced.
+
+An independent review found that the first fix (183cd85) had no effect, because setting the disk's mode cleared the mark. It also found that a reconcile after a
+restore counted a copy with a deferred delete as present; it now reports that copy as missing, which no test covers. On 183cd85, `test_audit.py` recorded 2,605
+operations without a violation. The two corrections were not audited independently.

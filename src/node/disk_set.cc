@@ -22,8 +22,8 @@ DiskSet::~DiskSet() {
 
 void DiskSet::SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies) {
   const std::scoped_lock lock(mutex_);
-  opening_indexes_.erase(index);
   if (disk) {
+    opening_indexes_.erase(index);
     entries_[index] = {.disk = std::move(disk), .takes_new_copies = takes_new_copies};
   } else {
     entries_.erase(index);

@@ -45,7 +45,7 @@ class DiskSet {
   absl::StatusOr<IndexedDisk> ChooseDisk(CopyId copy_id, uint64_t length, SpaceClass space_class);
 
   std::vector<IndexedDisk> ListDisks() const;
-  // A disk opens in the background, and may hold any copy meanwhile. SetDisk ends this state.
+  // A disk opens in the background, and may hold any copy until SetDisk receives it.
   void MarkOpening(DiskIndex index);
   // Returns the disks that are open or opening.
   std::set<DiskIndex> ListIndexes() const;

@@ -135,6 +135,11 @@ class ReconcilePass {
       const std::optional<DiskIndex> index = FindFile(copy_id, recorded_index);
       if (copy.state() == proto::COPY_PENDING && index) examined_copies[*index].push_back(copy);
       if (copy.state() != proto::COPY_LIVE && copy.state() != proto::COPY_SPARE) continue;
+      if (index && context_.disks.IsDeleteDeferred(*index, copy_id)) {
+        // Restored metadata lists a copy whose delete has been acknowledged.
+        report_.add_missing_copy_ids(copy.copy_id());
+        continue;
+      }
       if (index && index != recorded_index) {
         proto::ReconcileNodeRequest::MovedCopy& moved = *report_.add_moved_copies();
         moved.set_copy_id(copy.copy_id());

@@ -241,6 +241,7 @@ TEST_F(TaskServiceTest, AnOutputThatIsDeletedMeanwhileNeverAppears) {
 TEST_F(TaskServiceTest, ADeleteThatNamesNoDiskIsDeferredForADiskThatIsStillOpening) {
   DiskSet& disks = cluster_.context(kReceiver).disks;
   disks.MarkOpening(1);
+  disks.SetDisk(1, nullptr, false);  // As DiskMonitor does when its mode is set.
   proto::DeleteCopiesRequest request;
   request.add_copy_ids(bindings_.outputs[0].copy_id.ToBytes());
   ASSERT_TRUE(cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request)).ok());
