@@ -134,10 +134,7 @@ void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> 
     grants.set_task_id(task_id_);
     for (const auto& [flow_index, rate] : change.rates) {
       if (flows_[flow_index].flow.source != state.node) continue;
-      proto::FlowGrant& grant = *grants.add_grants();
-      grant.set_flow_index(flow_index);
-      grant.set_wire_bytes_per_s(static_cast<uint64_t>(rate));
-      grant.set_has_min_rate(flows_[flow_index].has_min_rate);
+      *grants.add_grants() = MakeGrant(flow_index);
     }
     if (grants.grants().empty()) continue;
     ++*pending_count;
@@ -244,15 +241,20 @@ void PlanExecution::ReleaseTask(TaskState& state) {
   if (--running_task_count_ == 0) all_tasks_ended_.Set();
 }
 
+proto::FlowGrant PlanExecution::MakeGrant(uint32_t flow_index) const {
+  proto::FlowGrant grant;
+  grant.set_flow_index(flow_index);
+  grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[flow_index].rate));
+  grant.set_has_min_rate(flows_[flow_index].has_min_rate);
+  return grant;
+}
+
 void PlanExecution::UpdateGrants(TaskState& state) const {
   state.request.clear_grants();
   for (uint32_t index = 0; index < flows_.size(); ++index) {
     if (flows_[index].flow.source != state.node) continue;
-    proto::FlowGrant& grant = *state.request.add_grants();
-    grant.set_flow_index(index);
-    grant.set_wire_bytes_per_s(static_cast<uint64_t>(flows_[index].rate));
+    proto::FlowGrant& grant = *state.request.add_grants() = MakeGrant(index);
     grant.set_frame_segments(flows_[index].frame_segments);
-    grant.set_has_min_rate(flows_[index].has_min_rate);
   }
 }
 

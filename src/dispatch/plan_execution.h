@@ -69,6 +69,8 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
 
   // Puts the current rates of the node's flows into its request.
   void UpdateGrants(TaskState& state) const;
+  // Omits `frame_segments`, which only the first grant carries.
+  proto::FlowGrant MakeGrant(uint32_t flow_index) const;
   void ReleaseFlows(TaskState& state);
   void RecordFailure(PlanFailure failure);
   void CancelTask(TaskState& state);

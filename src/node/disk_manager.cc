@@ -148,7 +148,6 @@ void DiskManager::OpenDisk(DiskIndex index, proto::FoundDisk identity, bool is_n
     state_changed_.NotifyAll();
     callbacks_.on_state_change();
   };
-  context_.disks.MarkOpening(index);
   const auto monitor = monitors_[index] =
       std::make_shared<DiskMonitor>(context_.disks, index, std::move(identity), on_change);
   Spawn(context_.executors.customer,

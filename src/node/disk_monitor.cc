@@ -65,7 +65,9 @@ DiskMonitor::DiskMonitor(DiskSet& disks, DiskIndex index, proto::FoundDisk ident
     : disks_(disks),
       index_(index),
       identity_(std::move(identity)),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)) {
+  Publish();
+}
 
 Task<void> DiskMonitor::Run(DiskOptions options, bool is_new) {
   const Executor executor = co_await asio::this_coro::executor;
@@ -157,8 +159,7 @@ void DiskMonitor::ReleaseDisk() {
 
 void DiskMonitor::Close() {
   ReleaseDisk();
-  Publish();
-  is_closed_ = true;
+  if (!std::exchange(is_closed_, true)) disks_.RemoveDisk(index_);
 }
 
 void DiskMonitor::UpdateIdentity(proto::FoundDisk identity) {

@@ -17,22 +17,24 @@ constexpr double kSlowDiskRatio = 2;
 }  // namespace
 
 DiskSet::~DiskSet() {
-  for (auto& [index, entry] : entries_) entry.disk->queue().Stop();
+  for (const auto& [index, disk] : ListDisks()) disk->queue().Stop();
 }
 
 void DiskSet::SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies) {
   const std::scoped_lock lock(mutex_);
-  if (disk) {
-    opening_indexes_.erase(index);
-    entries_[index] = {.disk = std::move(disk), .takes_new_copies = takes_new_copies};
-  } else {
-    entries_.erase(index);
-  }
+  STRIPELINE_CHECK(disk || !takes_new_copies);
+  entries_[index] = {.disk = std::move(disk), .takes_new_copies = takes_new_copies};
+}
+
+void DiskSet::RemoveDisk(DiskIndex index) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(index);
 }
 
 absl::StatusOr<std::shared_ptr<Disk>> DiskSet::FindDisk(DiskIndex index) const {
   const std::scoped_lock lock(mutex_);
-  if (const auto entry = entries_.find(index); entry != entries_.end()) return entry->second.disk;
+  const auto entry = entries_.find(index);
+  if (entry != entries_.end() && entry->second.disk) return entry->second.disk;
   return absl::UnavailableError(absl::StrCat("the disk is out of service: disk_index=", index));
 }
 
@@ -98,18 +100,15 @@ std::vector<IndexedDisk> DiskSet::ListDisks() const {
   const std::scoped_lock lock(mutex_);
   std::vector<IndexedDisk> disks;
   disks.reserve(entries_.size());
-  for (const auto& [index, entry] : entries_) disks.push_back({index, entry.disk});
+  for (const auto& [index, entry] : entries_) {
+    if (entry.disk) disks.push_back({index, entry.disk});
+  }
   return disks;
-}
-
-void DiskSet::MarkOpening(DiskIndex index) {
-  const std::scoped_lock lock(mutex_);
-  opening_indexes_.insert(index);
 }
 
 std::set<DiskIndex> DiskSet::ListIndexes() const {
   const std::scoped_lock lock(mutex_);
-  std::set<DiskIndex> indexes = opening_indexes_;
+  std::set<DiskIndex> indexes;
   for (const auto& [index, entry] : entries_) indexes.insert(index);
   return indexes;
 }

@@ -25,7 +25,7 @@ struct IndexedDisk {
   std::shared_ptr<Disk> disk;
 };
 
-// The open disks of a node, as its data path sees them. DiskManager decides which they are.
+// The disks of a node, as its data path sees them. DiskManager decides which they are.
 // Thread-safe; no call waits for a disk.
 class DiskSet {
  public:
@@ -34,8 +34,9 @@ class DiskSet {
   // Ends the disks' jobs, which refer to the frames of the event loops' tasks.
   ~DiskSet();
 
-  // A null `disk` removes the index.
+  // A null `disk` is one that is not open, and may hold any copy.
   void SetDisk(DiskIndex index, std::shared_ptr<Disk> disk, bool takes_new_copies);
+  void RemoveDisk(DiskIndex index);
 
   // Returns Unavailable if the disk is not open.
   absl::StatusOr<std::shared_ptr<Disk>> FindDisk(DiskIndex index) const;
@@ -44,10 +45,9 @@ class DiskSet {
   // same answer.
   absl::StatusOr<IndexedDisk> ChooseDisk(CopyId copy_id, uint64_t length, SpaceClass space_class);
 
+  // Returns the open disks.
   std::vector<IndexedDisk> ListDisks() const;
-  // A disk opens in the background, and may hold any copy until SetDisk receives it.
-  void MarkOpening(DiskIndex index);
-  // Returns the disks that are open or opening.
+  // Includes the disks that are not open.
   std::set<DiskIndex> ListIndexes() const;
 
   // Remember the copies that a disk could not delete, for when it serves again. Those beyond a
@@ -68,7 +68,6 @@ class DiskSet {
 
   mutable std::mutex mutex_;
   std::map<DiskIndex, Entry> entries_;
-  std::set<DiskIndex> opening_indexes_;
   absl::flat_hash_map<CopyId, DiskIndex> recent_choices_;
   std::deque<CopyId> choice_order_;
   std::map<DiskIndex, absl::flat_hash_set<CopyId>> deferred_deletes_;

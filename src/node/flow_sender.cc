@@ -28,7 +28,7 @@ FlowSender::FlowSender(Options options)
     : options_(std::move(options)),
       record_bytes_(ChooseRecordBytes(options_.header.payload_bytes.value())),
       unencrypted_bytes_(options_.header.payload_bytes.value()),
-      pacer_(GetFlowCost(unencrypted_bytes_, 1), Clock::now(), options_.has_min_rate) {
+      pacer_(GetFlowCost(unencrypted_bytes_, 1), Clock::now()) {
   // With twice the limit, the queue moves each byte at most once to make room.
   plaintext_.reserve(std::min(unencrypted_bytes_, 2 * options_.queue_bytes + kMaxTlsRecordBytes));
 }

@@ -27,7 +27,6 @@ class FlowSender {
     FlowHeader header{};
     // The producer waits while this many bytes are queued. At least kMaxTlsRecordBytes.
     uint64_t queue_bytes = 0;
-    bool has_min_rate = false;  // See FlowPacer.
     // Asked before every write, because a paused process resumes before its timers fire.
     std::function<bool(TimePoint)> holds_lease;
     // Returns until when read responses occupy the outgoing links of the flow.

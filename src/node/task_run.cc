@@ -40,6 +40,9 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
       if (output.has_flow()) AddSender(output.flow(), task_class);
     }
   }
+  if (task_class == TaskClass::kRepair) {
+    for (auto& [index, sender] : ports_.senders) sender.EnableMinRate();
+  }
   for (const proto::FlowGrant& grant : request_.grants()) ApplyGrant(grant);
 }
 
@@ -51,7 +54,6 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
       .connections = connections_.outgoing,
       .destination = peer.WithPortOffset(static_cast<int>(task_class)),
       .queue_bytes = sizes_.queue_bytes,
-      .has_min_rate = task_class == TaskClass::kRepair,
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
       .get_read_drain_time =
           [this, peer](TimePoint now) { return context_.read_backlog.GetDrainTime(peer, now); },

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "node/disk_monitor.h"
 #include "node/node_cluster_test_support.h"
 
 namespace stripeline {
@@ -240,12 +241,13 @@ TEST_F(TaskServiceTest, AnOutputThatIsDeletedMeanwhileNeverAppears) {
 
 TEST_F(TaskServiceTest, ADeleteThatNamesNoDiskIsDeferredForADiskThatIsStillOpening) {
   DiskSet& disks = cluster_.context(kReceiver).disks;
-  disks.MarkOpening(1);
-  disks.SetDisk(1, nullptr, false);  // As DiskMonitor does when its mode is set.
+  DiskMonitor monitor(disks, 1, proto::FoundDisk(), [] {});
   proto::DeleteCopiesRequest request;
   request.add_copy_ids(bindings_.outputs[0].copy_id.ToBytes());
   ASSERT_TRUE(cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request)).ok());
   EXPECT_TRUE(disks.IsDeleteDeferred(1, bindings_.outputs[0].copy_id));
+  monitor.Close();
+  EXPECT_EQ(disks.ListIndexes(), std::set<DiskIndex>{0});
 }
 
 TEST_F(TaskServiceTest, ABacklogIsRefusedAtTheMemoryLimit) {

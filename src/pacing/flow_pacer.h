@@ -44,12 +44,8 @@ class FlowPacer {
   };
 
   // Starts with a rate of zero.
-  FlowPacer(const FlowCost& cost, TimePoint now, bool has_min_rate = false)
-      : cost_(cost),
-        has_min_rate_(has_min_rate),
-        updated_at_(now),
-        period_start_(now),
-        window_floors_{{.time = now}} {}
+  FlowPacer(const FlowCost& cost, TimePoint now)
+      : cost_(cost), updated_at_(now), period_start_(now), window_floors_{{.time = now}} {}
 
   // The minimum rate, as a fraction of the granted one. At most 0.5.
   static constexpr double kMinRateFraction = 0.5;
@@ -115,7 +111,7 @@ class FlowPacer {
   uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
 
   FlowCost cost_;
-  bool has_min_rate_;
+  bool has_min_rate_ = false;
   double rate_ = 0;
   TimePoint updated_at_;
   TimePoint queued_until_;

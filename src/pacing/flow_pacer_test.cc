@@ -21,8 +21,8 @@ constexpr Duration kRunTime = 5s;
 class PathModel {
  public:
   PathModel(double rate, Duration min_round_trip, bool has_min_rate = false)
-      : cost_(GetFlowCost(uint64_t{1} << 30, ChooseFrameSegments(rate))),
-        pacer_(cost_, now_, has_min_rate) {
+      : cost_(GetFlowCost(uint64_t{1} << 30, ChooseFrameSegments(rate))), pacer_(cost_, now_) {
+    if (has_min_rate) pacer_.EnableMinRate();
     sample_ = {.peer_window_bytes = uint64_t{1} << 30,
                .segment_bytes = kSegmentBytes,
                .header_bytes = kHeaderBytes,

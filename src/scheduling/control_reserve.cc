@@ -1,7 +1,6 @@
 #include "scheduling/control_reserve.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace stripeline {
 namespace {
@@ -30,11 +29,7 @@ constexpr double kMaxArchivalReserveFraction = 0.9;
 // shares, so that a change of one link's share never enlarges the reserve of another.
 double GetUplinkSlowdown(const Topology& topology, LinkId link) {
   if (!IsUplink(link)) return 1;
-  double total_rate = 0;
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    const double rate = topology.link_rate(GetUplinkOut(rack));
-    if (std::isfinite(rate)) total_rate += rate;
-  }
+  const double total_rate = topology.total_rate(LinkKind::kUplinkOut);
   const auto rack_node_count = topology.nodes_in_rack(GetLinkOwner(link)).size();
   return total_rate / topology.link_rate(link) * static_cast<double>(rack_node_count) /
          static_cast<double>(topology.node_count());

@@ -29,6 +29,8 @@ std::optional<uint32_t> FindId(const std::unordered_map<std::string, uint32_t>& 
   return entry->second;
 }
 
+double GetFiniteRate(double rate) { return rate == kUnlimitedRate ? 0 : rate; }
+
 }  // namespace
 
 LinkId GetReverseLink(LinkId link) {
@@ -102,20 +104,22 @@ void Topology::AddLink(LinkId link, double rate, double share) {
     link_caps_.resize(limit);
   }
   links_.push_back(link);
-  link_rates_[link] = rate;
-  ApplyShare(link, share);
+  link_shares_[link] = share;
+  SetLinkRate(link, rate);
 }
 
 void Topology::ApplyShare(LinkId link, double share) {
   link_shares_[link] = share;
   const double cap = link_rates_[link] * share;
   const double old_cap = std::exchange(link_caps_[link], cap);
-  const auto get_finite = [](double value) { return value == kUnlimitedRate ? 0 : value; };
-  total_caps_[static_cast<size_t>(GetLinkKind(link))] += get_finite(cap) - get_finite(old_cap);
+  total_caps_[static_cast<size_t>(GetLinkKind(link))] +=
+      GetFiniteRate(cap) - GetFiniteRate(old_cap);
 }
 
 void Topology::SetLinkRate(LinkId link, double rate) {
-  link_rates_[link] = rate;
+  const double old_rate = std::exchange(link_rates_[link], rate);
+  total_rates_[static_cast<size_t>(GetLinkKind(link))] +=
+      GetFiniteRate(rate) - GetFiniteRate(old_rate);
   ApplyShare(link, link_shares_[link]);
 }
 

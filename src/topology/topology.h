@@ -170,6 +170,7 @@ class Topology {
   double link_cap(LinkId link) const { return link_caps_[link]; }
   // The sum of link_cap() over the links of `kind`, without the undeclared disks.
   double total_cap(LinkKind kind) const { return total_caps_[static_cast<size_t>(kind)]; }
+  double total_rate(LinkKind kind) const { return total_rates_[static_cast<size_t>(kind)]; }
 
   // Returns link_cap() of every link, indexed by LinkId.
   std::vector<double> GetLinkCaps() const { return link_caps_; }
@@ -211,6 +212,7 @@ class Topology {
   std::vector<double> link_shares_;
   std::vector<double> link_caps_;
   std::array<double, kLinkKindCount> total_caps_{};
+  std::array<double, kLinkKindCount> total_rates_{};
   double disk_share_ = kDefaultDiskShare;
 };
 
