@@ -13,6 +13,7 @@
 
 #include "base/version.h"
 #include "config/failure_domains.h"
+#include "config/files.h"
 #include "net/async.h"
 #include "net/http_server.h"
 #include "net/machine_lock.h"
@@ -52,10 +53,18 @@ Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request
   co_return PageResponse{.status_code = 404, .body = "expected /metrics or /health\n"};
 }
 
+// A process that finds the CA expired makes no new connection, but its old ones would keep it the
+// writer or the leader. No certificate expires before the CA.
+Task<absl::Status> WaitUntilExpired(std::string ca_certificate) {
+  while (!IsCertificateExpired(ca_certificate)) co_await Sleep(1s);
+  co_return absl::FailedPreconditionError(
+      "the cluster CA has expired by this machine's clock: correct the clock, or replace the CA");
+}
+
 // Exits inside the event loop, while the role's other tasks are still intact.
-Task<void> RunUntilFailure(RoleContext& context, RoleFunction function) {
-  const absl::Status status = co_await function(context);
-  std::cerr << "stripeline: " << context.process.name << ": " << status.message() << '\n';
+Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
+  const absl::Status status = co_await std::move(task);
+  std::cerr << "stripeline: " << process_name << ": " << status.message() << '\n';
   std::_Exit(EXIT_FAILURE);
 }
 
@@ -73,6 +82,8 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   RETURN_IF_ERROR(RaiseOpenFileLimit());
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(TlsContext tls, LoadMutualTls(config, name));
+  ASSIGN_OR_RETURN(std::string ca_certificate,
+                   ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
   RETURN_IF_ERROR(CheckFailureDomains(config));
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
   ASSIGN_OR_RETURN(const FileDescriptor machine_lock, LockMachine(config, process));
@@ -96,7 +107,8 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
     spdlog::info("stopping on signal {}", number);
     std::_Exit(EXIT_SUCCESS);
   });
-  loop.Run(RunUntilFailure(context, function));
+  Spawn(loop.executor(), RunUntilFailure(name, WaitUntilExpired(std::move(ca_certificate))));
+  loop.Run(RunUntilFailure(name, function(context)));
   return absl::InternalError("the event loop stopped");
 }
 

@@ -22,6 +22,14 @@ absl::StatusOr<TlsContext> CreateContext(const KeyPair& identity) {
   return context;
 }
 
+// The cluster CA issues no certificate in advance, so only a clock that is behind finds one not yet
+// valid.
+int AcceptBeforeStartTime(int is_valid, X509_STORE_CTX* verification) {
+  if (X509_STORE_CTX_get_error(verification) != X509_V_ERR_CERT_NOT_YET_VALID) return is_valid;
+  X509_STORE_CTX_set_error(verification, X509_V_OK);
+  return 1;
+}
+
 }  // namespace
 
 absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
@@ -31,8 +39,9 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
   if (context->add_certificate_authority(boost::asio::buffer(ca_certificate), error)) {
     return absl::InvalidArgumentError("invalid CA certificate: " + error.message());
   }
-  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX* handle = context->native_handle();
+  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     AcceptBeforeStartTime);
   SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(handle, "X25519");

@@ -52,16 +52,51 @@ def check_writes(cluster: Cluster) -> None:
     s3.delete_object(Bucket=BUCKET, Key="probe")
 
 
-def test_writer_with_a_wrong_clock(cluster: Cluster, tmp_path: Path) -> None:
-    objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
-    clocks = {f"meta{index}": FakeClock(cluster, tmp_path / f"meta{index}") for index in range(5)}
+def fake_writer_clock(cluster: Cluster, directory: Path) -> tuple[str, FakeClock]:
+    """Restarts every voter with a fake clock, and returns the writer's name and clock."""
+    clocks = {f"meta{index}": FakeClock(cluster, directory / f"meta{index}") for index in range(5)}
     for name, clock in clocks.items():
         clock.restart(name)
     writer = next(meta["name"] for meta in cluster.run_json("status")["metas"] if meta["leader"])
+    return writer, clocks[writer]
+
+
+def test_writer_with_a_clock_outside_the_validity_of_the_certificates(
+    create_cluster, tmp_path: Path
+) -> None:
+    cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
+    # Those of version 0.1.0 do not start at the Unix epoch either.
+    for path in (cluster.directory / "certs").glob("*.crt"):
+        signer = ["-key", "ca.key"] if path.stem == "ca" else ["-CA", "ca.crt", "-CAkey", "ca.key"]
+        command = ["openssl", "x509", "-in", path.name, *signer, "-days", "3650"]
+        path.write_bytes(subprocess.check_output(command, cwd=path.parent))
+    cluster.start()
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
+    writer, clock = fake_writer_clock(cluster, tmp_path)
+
+    clock.set_offset(-400 * DAY_S)
+    cluster.stop("gateway0")
+    cluster.start()
+    check_writes(cluster)
+    cluster.run("stripe", "list")
+
+    clock.set_offset(4000 * DAY_S)
+    wait_until(lambda: "expired by this machine's clock" in cluster.read_log(writer), "the exit")
+    check_writes(cluster)
+    cluster.run("stripe", "list")
+
+    clock.set_offset(0)
+    clock.restart(writer)
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_writer_with_a_wrong_clock(cluster: Cluster, tmp_path: Path) -> None:
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
+    writer, clock = fake_writer_clock(cluster, tmp_path)
 
     # The second step is the ten minutes after which stored results are forgotten.
     for offset in (DAY_S, DAY_S + 1200, 0, -DAY_S // 2, 0):
-        clocks[writer].set_offset(offset)
+        clock.set_offset(offset)
         deadline = time.monotonic() + 2.5
         while time.monotonic() < deadline:
             check_writes(cluster)
