@@ -24,7 +24,7 @@ from support.archival import (
 from support.cluster import Cluster, wait_until
 from support.mounts import mount_tmpfs
 from support.objects import upload_objects, verify_objects
-from support.restore import restore_metadata
+from support.restore import restore_metadata, restore_voters
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
 from support.storage import Record, list_blocks, list_piece_files, run_fsck, wait_until_settled
 
@@ -393,4 +393,30 @@ def test_restore_after_one_disk_was_replaced_and_one_removed(
     cluster.run("disk", "remove", NODE, removed_path)
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     wait_until(lambda: run_fsck(cluster)["ok"], "repair and the deletion of the orphans")
+    verify_objects(setup.s3, BUCKET, setup.objects)
+
+
+def test_restored_copies_with_deferred_deletes_count_as_missing(
+    create_cluster, paths, tmp_path: Path
+) -> None:
+    path = paths[-1]
+    setup = DiskCluster(create_cluster, paths)
+    cluster = setup.cluster
+    lost_files = setup.list_files(path)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    # Repair replaces the absent disk's copies, and the node acknowledges their deletes.
+    pulled_path = path.rename(path.with_suffix(".pulled"))
+    wait_until(lambda: not setup.list_files(path), "the disk's copies are rebuilt")
+    wait_until_settled(cluster)
+
+    cluster.stop("archiver0", "archiver1")
+    restore_voters(cluster, tmp_path / "backup")
+    assert setup.list_files(path) == lost_files
+    pulled_path.rename(path)
+    setup.wait_for_state(path, "up")
+    wait_until(lambda: not lost_files & list_stored_files(path), "the deferred deletes")
+    assert not setup.list_files(path)
+
+    cluster.start()
+    wait_until(lambda: run_fsck(cluster)["ok"], "adoption and repair")
     verify_objects(setup.s3, BUCKET, setup.objects)

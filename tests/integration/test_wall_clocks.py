@@ -52,6 +52,18 @@ def check_writes(cluster: Cluster) -> None:
     s3.delete_object(Bucket=BUCKET, Key="probe")
 
 
+def reissue_from_now(path: Path) -> None:
+    """Gives a certificate a start time near its issue, as version 0.1.0 did."""
+    command = ["openssl", "x509", "-copy_extensions", "copy", "-days", "3650"]
+    request = subprocess.check_output(
+        [*command, "-x509toreq", "-in", path, "-key", path.with_suffix(".key")]
+    )
+    signer = ["-key", "ca.key"] if path.stem == "ca" else ["-CA", "ca.crt", "-CAkey", "ca.key"]
+    path.write_bytes(
+        subprocess.check_output([*command, "-req", *signer], input=request, cwd=path.parent)
+    )
+
+
 def fake_writer_clock(cluster: Cluster, directory: Path) -> tuple[str, FakeClock]:
     """Restarts every voter with a fake clock, and returns the writer's name and clock."""
     clocks = {f"meta{index}": FakeClock(cluster, directory / f"meta{index}") for index in range(5)}
@@ -65,11 +77,8 @@ def test_writer_with_a_clock_outside_the_validity_of_the_certificates(
     create_cluster, tmp_path: Path
 ) -> None:
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
-    # Those of version 0.1.0 do not start at the Unix epoch either.
     for path in (cluster.directory / "certs").glob("*.crt"):
-        signer = ["-key", "ca.key"] if path.stem == "ca" else ["-CA", "ca.crt", "-CAkey", "ca.key"]
-        command = ["openssl", "x509", "-in", path.name, *signer, "-days", "3650"]
-        path.write_bytes(subprocess.check_output(command, cwd=path.parent))
+        reissue_from_now(path)
     cluster.start()
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
     writer, clock = fake_writer_clock(cluster, tmp_path)

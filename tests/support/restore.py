@@ -15,6 +15,12 @@ def wait_for_reachable_voters(cluster: Cluster, voter_count: int) -> None:
 def restore_metadata(cluster: Cluster, backup: Path) -> None:
     """Stops the cluster, and starts only the voters, from `backup`."""
     cluster.stop()
+    restore_voters(cluster, backup)
+
+
+def restore_voters(cluster: Cluster, backup: Path) -> None:
+    """Restarts the voters from `backup`, and leaves the other processes running."""
+    cluster.stop(*VOTERS)
     for name in VOTERS:
         shutil.rmtree(cluster.directory / name)
     cluster.run("metadata", "restore", "--name", VOTERS[0], "--from", backup)
