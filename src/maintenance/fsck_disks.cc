@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kConcurrentNodeCount = 64;
 constexpr uint64_t kBatchBytes = 16 * kMiB;
 constexpr Duration kListTimeout = 30s;
+constexpr Duration kManifestTimeout = 30s;
 // The node may read each file of a batch in full.
 constexpr int kAdoptionBatchSize = 16;
 constexpr Duration kAdoptionTimeout = 20min;
@@ -182,7 +183,21 @@ class NodeCheck {
       CO_RETURN_IF_ERROR(co_await ReportBadCopy(context_.meta, node_, copy.source.copy_id(),
                                                 "fsck: " + copy.cause));
     }
+    CO_ASSIGN_OR_RETURN(const auto manifests,
+                        co_await LookupMissingManifests(context_.meta, copies, response));
+    for (const proto::AddManifestRequest& manifest : manifests) co_await AddManifest(manifest);
     co_return absl::OkStatus();
+  }
+
+  Task<void> AddManifest(const proto::AddManifestRequest& request) {
+    std::string detail = absl::StrCat(name_, " copy_id=", EncodeHex(request.copy().copy_id()));
+    if (context_.options.report_to_meta) {
+      const auto added = co_await context_.rpc.Call<proto::AddManifestResponse>(
+          address_, request, {.timeout = kManifestTimeout});
+      if (added.ok()) co_return;
+      absl::StrAppend(&detail, ": ", added.status().message());
+    }
+    context_.report.AddProblem("missing_manifest", std::move(detail));
   }
 
   Task<absl::Status> ReportOrphans() {

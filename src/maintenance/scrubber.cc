@@ -119,6 +119,14 @@ Task<absl::Status> Scrubber::ScrubBatch(NodeId node, std::span<const ExpectedCop
     CO_RETURN_IF_ERROR(co_await ReportBadCopy(services_.meta, node, copy.source.copy_id(),
                                               "scrub: " + copy.cause));
   }
+  CO_ASSIGN_OR_RETURN(const auto requests,
+                      co_await LookupMissingManifests(services_.meta, copies, response));
+  for (const proto::AddManifestRequest& request : requests) {
+    const auto added =
+        co_await services_.runner.channel().Call<proto::AddManifestResponse>(node, request);
+    // A full disk must not stop the scrub.
+    if (!added.ok()) spdlog::warn("AddManifest on node_id={}: {}", node, added.status().ToString());
+  }
   co_return absl::OkStatus();
 }
 

@@ -75,6 +75,28 @@ absl::StatusOr<std::vector<BadCopy>> FindBadCopies(std::span<const ExpectedCopy>
   return bad_copies;
 }
 
+Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManifests(
+    MetaClient& meta, std::span<const ExpectedCopy> copies,
+    const proto::VerifyCopiesResponse& response) {
+  absl::flat_hash_map<std::string, const proto::SourceCopy*> parities;  // By block ID.
+  std::vector<std::string> block_ids;
+  for (int index = 0; index < response.results_size(); ++index) {
+    if (!copies[index].is_parity || !response.results(index).lacks_manifest()) continue;
+    parities[block_ids.emplace_back(copies[index].source.block_id())] = &copies[index].source;
+  }
+  CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(meta, std::move(block_ids)));
+  std::vector<proto::AddManifestRequest> requests;
+  for (const ProtectionGroup& group : groups) {
+    for (const proto::BlockRecord& block : group.blocks) {
+      if (!group.stripe || !parities.contains(block.block_id())) continue;
+      proto::AddManifestRequest& request = requests.emplace_back();
+      *request.mutable_copy() = *parities.at(block.block_id());
+      *request.mutable_manifest() = MakeParityManifest(group, block);
+    }
+  }
+  co_return requests;
+}
+
 Task<absl::Status> RemoveDeletedCopies(MetaClient& meta, NodeId node,
                                        std::vector<BadCopy>& copies) {
   if (copies.empty()) co_return absl::OkStatus();

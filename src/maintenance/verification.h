@@ -33,6 +33,12 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(ControlChannel& c
 absl::StatusOr<std::vector<BadCopy>> FindBadCopies(std::span<const ExpectedCopy> copies,
                                                    const proto::VerifyCopiesResponse& response);
 
+// Returns a request for each parity that `response` reports to lack its manifest. FindBadCopies
+// must have accepted `response`.
+Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManifests(
+    MetaClient& meta, std::span<const ExpectedCopy> copies,
+    const proto::VerifyCopiesResponse& response);
+
 // Removes the copies that `meta` has tombstoned since they were listed: their files may be gone.
 Task<absl::Status> RemoveDeletedCopies(MetaClient& meta, NodeId node, std::vector<BadCopy>& copies);
 

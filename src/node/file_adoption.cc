@@ -93,6 +93,10 @@ class Adoption {
                      ReadTrailer<proto::BlockOrigin>(reader, TrailerKind::kOrigin));
     ASSIGN_OR_RETURN(described.manifest,
                      ReadTrailer<proto::ParityManifest>(reader, TrailerKind::kParity));
+    ASSIGN_OR_RETURN(const auto manifest, disk_.store().ReadManifestFile(copy_id));
+    if (manifest && !described.manifest.emplace().ParseFromString(*manifest)) {
+      described.manifest.reset();
+    }
     return described;
   }
 

@@ -46,6 +46,15 @@ absl::StatusOr<PieceReader> OpenForRead(const PieceStore& store,
   return store.OpenPiece(info, CachePolicy::kUse);
 }
 
+Task<absl::StatusOr<bool>> LacksManifest(const DiskSet& disks, const proto::SourceCopy& copy) {
+  CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(copy.copy_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, disks.FindDisk(copy.disk_index()));
+  co_return co_await RunOnStore(
+      disk, IoClass::kScrub, [copy_id](const PieceStore& store) -> absl::StatusOr<bool> {
+        return store.IsVersion1(copy_id) && !store.ReadManifestFile(copy_id).value_or(std::nullopt);
+      });
+}
+
 }  // namespace
 
 void PieceService::RegisterCustomerMethods(RpcServer& server) {
@@ -57,6 +66,7 @@ void PieceService::RegisterCustomerMethods(RpcServer& server) {
 
 void PieceService::RegisterMaintenanceMethods(RpcServer& server, IoClass delete_class) {
   server.Register<proto::VerifyCopiesRequest>(std::bind_front(&PieceService::VerifyCopies, this));
+  server.Register<proto::AddManifestRequest>(std::bind_front(&PieceService::AddManifest, this));
   server.Register<proto::ShortenCopyRequest>(std::bind_front(&ShortenCopy, std::ref(context_)));
   server.Register<proto::DeleteCopiesRequest>(
       std::bind_front(&PieceService::DeleteCopies, this, delete_class));
@@ -153,12 +163,27 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
     if (report.ok()) {
       *result.mutable_report() = *std::move(report);
+      result.set_lacks_manifest((co_await LacksManifest(context_.disks, copy)).value_or(true));
     } else {
       *result.mutable_failure() = ToTaskFailure(report.status());
       if (absl::IsDataLoss(report.status())) context_.metrics.bad_copies.Increment();
     }
   }
   co_return response;
+}
+
+Task<absl::StatusOr<proto::AddManifestResponse>> PieceService::AddManifest(
+    proto::AddManifestRequest request) {
+  std::string manifest = request.manifest().SerializeAsString();
+  CO_RETURN_IF_ERROR(CheckLimit("AddManifest: size", manifest.size(), kMaxPieceTrailerBytes));
+  CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy().copy_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk,
+                      context_.disks.FindDisk(request.copy().disk_index()));
+  auto write = [copy_id, manifest = std::move(manifest)](PieceStore& store) {
+    return store.WriteManifestFile(copy_id, manifest);
+  };
+  CO_RETURN_IF_ERROR(co_await RunOnStore(disk, IoClass::kScrub, std::move(write)));
+  co_return proto::AddManifestResponse();
 }
 
 Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(

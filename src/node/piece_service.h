@@ -29,6 +29,7 @@ class PieceService {
                                                            ServerCall& call);
   Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(
       proto::VerifyCopiesRequest request);
+  Task<absl::StatusOr<proto::AddManifestResponse>> AddManifest(proto::AddManifestRequest request);
   Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
       IoClass io_class, proto::DeleteCopiesRequest request);
   Task<absl::Status> DeleteFromDisk(DiskIndex disk_index, IoClass io_class,

@@ -84,7 +84,22 @@ ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string
   for (const proto::BlockCopy& copy : block.copies()) {
     if (copy.copy_id() == copy_id) source.set_disk_index(copy.disk_index());
   }
-  return {.source = source, .fingerprint = block.fingerprint()};
+  return {.source = source,
+          .fingerprint = block.fingerprint(),
+          .is_parity = block.piece_index() >= kDataPieceCount};
+}
+
+proto::ParityManifest MakeParityManifest(const ProtectionGroup& group,
+                                         const proto::BlockRecord& parity) {
+  proto::ParityManifest manifest;
+  manifest.set_row(parity.piece_index() - kDataPieceCount);
+  for (const proto::BlockRecord& record : std::span(group.blocks).first(kDataPieceCount)) {
+    proto::ParityManifest::Block& block = *manifest.add_blocks();
+    block.set_block_id(record.block_id());
+    block.set_length(record.length());
+    block.set_crc32c(record.crc32c());
+  }
+  return manifest;
 }
 
 }  // namespace stripeline

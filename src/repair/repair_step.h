@@ -35,6 +35,7 @@ struct RepairContext {
 struct ExpectedCopy {
   proto::SourceCopy source;
   std::string fingerprint;
+  bool is_parity = false;
 };
 
 struct RepairStep {
@@ -74,5 +75,8 @@ proto::SetCompactingRequest MakeCompactingRequest(uint64_t epoch, const std::str
 proto::RetireStripeRequest MakeRetireRequest(uint64_t epoch, const std::string& stripe_id);
 
 ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string& copy_id);
+
+proto::ParityManifest MakeParityManifest(const ProtectionGroup& group,
+                                         const proto::BlockRecord& parity);
 
 }  // namespace stripeline

@@ -32,15 +32,7 @@ InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& hold
 // Returns the trailer for a new copy of `piece`, which is empty unless it is a parity.
 std::string MakeTrailer(const ProtectionGroup& group, const proto::BlockRecord& piece) {
   if (piece.piece_index() < kDataPieceCount) return "";
-  proto::ParityManifest manifest;
-  manifest.set_row(piece.piece_index() - kDataPieceCount);
-  for (const proto::BlockRecord& record : std::span(group.blocks).first(kDataPieceCount)) {
-    proto::ParityManifest::Block& block = *manifest.add_blocks();
-    block.set_block_id(record.block_id());
-    block.set_length(record.length());
-    block.set_crc32c(record.crc32c());
-  }
-  return EncodeTrailer(TrailerKind::kParity, piece.block_id(), manifest);
+  return EncodeTrailer(TrailerKind::kParity, piece.block_id(), MakeParityManifest(group, piece));
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ absl::StatusOr<std::unique_ptr<PieceStore>> PieceStore::Open(
 PieceStore::PieceStore(const fs::path& directory, std::optional<uint64_t> capacity_bytes)
     : pieces_(directory / "pieces"),
       incoming_(directory / "incoming"),
+      manifests_(directory / "manifests"),
       space_{.capacity_bytes = capacity_bytes},
       deleted_(kRememberedDeleteCount) {}
 
@@ -261,6 +262,7 @@ absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
     deleted_.Insert(copy_id);
   }
   const std::optional<StoredFile> file = FindFile(copy_id);
+  if (!file || file->path != GetPiecePath(copy_id)) LogError(RemoveManifestFile(copy_id));
   if (!file) return absl::OkStatus();
   // Logged first, so that no crash leaves a deletion without a record.
   spdlog::info("deleting copy: copy_id={} bytes={} cause={}", copy_id.ToHex(),

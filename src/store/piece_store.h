@@ -11,6 +11,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -55,6 +56,13 @@ class PieceStore {
   // opened again.
   absl::Status SyncPieceEntry(CopyId copy_id) const;
 
+  // A parity file of version 1 has no manifest, and cannot grow. Its manifest is a file of its own,
+  // which is deleted with it. Writing one for any other copy stores nothing.
+  bool IsVersion1(CopyId copy_id) const;
+  absl::Status WriteManifestFile(CopyId copy_id, std::string_view manifest);
+  // Returns nullopt if the file is absent or damaged.
+  absl::StatusOr<std::optional<std::string>> ReadManifestFile(CopyId copy_id) const;
+
   absl::StatusOr<bool> ContainsPiece(CopyId copy_id) const;
   // Returns the first `limit` finished copies after `start_after`, sorted.
   absl::StatusOr<std::vector<CopyId>> ListPieces(
@@ -89,6 +97,7 @@ class PieceStore {
   absl::StatusOr<PieceReader> OpenReader(CopyId copy_id, const PieceInfo* expected,
                                          CachePolicy cache_policy) const;
   absl::Status DeletePiece(CopyId copy_id, std::string_view cause);
+  absl::Status RemoveManifestFile(CopyId copy_id) const;
   absl::Status SyncDirectoryOrStop(const std::filesystem::path& directory) const;
   // Requires `mutex_`.
   absl::Status CheckWritable(CopyId copy_id, uint64_t bytes, SpaceClass space_class) const;
@@ -100,6 +109,7 @@ class PieceStore {
 
   const std::filesystem::path pieces_;
   const std::filesystem::path incoming_;
+  const std::filesystem::path manifests_;
   // Whether each subdirectory exists and its entry is synced.
   std::array<std::atomic<bool>, kSubdirectoryCount> has_subdirectory_{};
 

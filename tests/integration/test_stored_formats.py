@@ -4,7 +4,8 @@ To add a fixture after a format change, from the repository's root:
 
     PYTHONPATH=tests /usr/bin/python3 tests/integration/test_stored_formats.py NAME
 
-STRIPELINE_BINARY_DIRECTORY selects the version that writes it. Commit 683996b wrote format-1.
+STRIPELINE_BINARY_DIRECTORY selects the version that writes it. Commit 683996b wrote format-1 and
+format-1-backup. Only the latter has a metadata backup.
 """
 
 import sys
@@ -18,6 +19,7 @@ from support import archival
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
 from support.objects import verify_objects
+from support.restore import restore_metadata
 from support.s3 import delete_objects
 from support.storage import (
     flip_byte,
@@ -80,6 +82,7 @@ def write_fixture(name: str) -> None:
             write_compacted_objects(cluster)
             for key, body in (ARCHIVED | REPLICATED).items():
                 s3.put_object(Bucket="fixture", Key=key, Body=body, Metadata=METADATA)
+            cluster.run("metadata", "backup", "--output", cluster.directory / "backup")
             cluster.run("archive", "run", "--older-than=0s", "--bucket=fixture", "--prefix=cold/")
             s3.delete_object(Bucket="fixture", Key=DELETED_KEY)
             upload = {"Bucket": "fixture", "Key": "unfinished"}
@@ -89,6 +92,7 @@ def write_fixture(name: str) -> None:
             cluster.stop()
         FIXTURE_DIRECTORY.mkdir(exist_ok=True)
         with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz", "w:xz") as archive:
+            archive.add(cluster.directory / "backup", "backup")
             for process in cluster.list_processes():
                 archive.add(
                     process["data_directory"],
@@ -97,13 +101,18 @@ def write_fixture(name: str) -> None:
                 )
 
 
-@pytest.fixture(params=FIXTURE_NAMES)
-def cluster(create_cluster, request: pytest.FixtureRequest) -> Cluster:
-    cluster: Cluster = create_cluster(start=False, **TOPOLOGY)
-    with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
+def start_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
+    settings = f"{TOPOLOGY['settings']}\n{maintenance_settings}"
+    cluster: Cluster = create_cluster(start=False, **TOPOLOGY | {"settings": settings})
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
         archive.extractall(cluster.directory)
     cluster.start()
     return cluster
+
+
+@pytest.fixture(params=FIXTURE_NAMES)
+def cluster(create_cluster, request: pytest.FixtureRequest) -> Cluster:
+    return start_fixture(create_cluster, request.param)
 
 
 def test_released_cluster_opens_whole(cluster: Cluster, s3) -> None:
@@ -144,6 +153,47 @@ def test_released_data_is_repaired_archived_and_compacted(cluster: Cluster, s3) 
     cluster.run("fsck")
     cluster.stop("r1n0", "r1n1", "r1n2", "r1n3")
     verify_objects(s3, "fixture", objects)
+
+
+def read_manifest_files(cluster: Cluster) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in cluster.directory.glob("*/manifests/*")}
+
+
+def test_backup_from_before_stripes_of_format_1_survives_two_lost_nodes(create_cluster) -> None:
+    cluster = start_fixture(create_cluster, "format-1-backup", 'repair_delay = "2s"')
+    stripes = list_stripes(cluster)
+    cluster.run("fsck")
+    assert len(read_manifest_files(cluster)) == 4 * len(stripes)
+    wait_until_settled(cluster)
+    # These hold the only files of two blocks that the backup has as replicated.
+    stripe = max(stripes, key=lambda stripe: stripe["pieces"][-1]["length"])
+    dead_nodes = [piece["node"] for piece in stripe["pieces"][:2]]
+
+    restore_metadata(cluster, cluster.directory / "backup")
+    names = [process["name"] for process in cluster.list_processes()]
+    cluster.start(*(name for name in names if name not in dead_nodes))
+    assert run_fsck(cluster)["rebuilt_block_count"] >= 2
+    for name in dead_nodes:
+        cluster.run("drain", name, "--no-wait")
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
+    verify_objects(cluster.create_s3_client(), "fixture", EXPECTED)
+
+
+def test_scrub_writes_and_repairs_manifest_files_and_deletes_remove_them(create_cluster) -> None:
+    cluster = start_fixture(create_cluster, "format-1", 'scrub_interval = "1s"')
+    parity_count = 4 * len(list_stripes(cluster))
+    wait_until(
+        lambda: sum(map(bool, read_manifest_files(cluster).values())) == parity_count, "the scrub"
+    )
+    expected = read_manifest_files(cluster)
+    flipped, emptied, swapped, *_, last = expected
+    flip_byte(flipped, 100)
+    emptied.write_bytes(b"")
+    swapped.write_bytes(expected[last])
+    wait_until(lambda: read_manifest_files(cluster) == expected, "the files to be written again")
+
+    delete_objects(cluster.create_s3_client(), "fixture", EXPECTED)
+    wait_until(lambda: not any(cluster.directory.glob("*/manifests/*")), "their deletion")
 
 
 if __name__ == "__main__":
