@@ -30,3 +30,17 @@ only for a disagreement above 250 ms plus half the round trip, so with correct c
 
 Certificates are still checked against the local clock. A machine whose clock is outside their validity
 cannot connect until it is corrected, and leaves nothing behind.
+
+## Certificates
+
+TLS still used each machine's clock. A writer 400 days behind refused new connections, and its old ones kept it the writer (audit finding 32).
+
+| Option | Finding |
+|---|---|
+| Certificates that start at the Unix epoch | Kept, because etcd and S3 clients check the start too. It did nothing for existing certificates, or for a clock past their end. |
+| Verify against cluster time | A process learns that time over TLS. |
+| Ignore both ends | A leaked key would never expire. |
+| **Ignore the start, and exit after the CA's end** | Chosen. The exit is an ordinary failover, and systemd restarts the process until its clock is right. |
+
+By reading, the etcd of a voter whose clock is before a certificate of version 0.1.0 still refuses new connections, so that voter may be down until its
+clock is corrected. The tests cannot shift etcd's clock.

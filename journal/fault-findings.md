@@ -137,5 +137,6 @@ A node serves from its registration on, 60 ms before its disk opened in that run
 so the file waited in quarantine. Such a delete is now deferred for each disk that is opening. A unit test covers that; the race itself was not reproduced.
 
 An independent review found that the first fix (183cd85) had no effect, because setting the disk's mode cleared the mark. It also found that a reconcile after a
-restore counted a copy with a deferred delete as present; it now reports that copy as missing, which no test covers. On 183cd85, `test_audit.py` recorded 2,605
-operations without a violation. The two corrections were not audited independently.
+restore counted a copy with a deferred delete as present; it now reports that copy as missing. On 183cd85, `test_audit.py` recorded 2,605
+operations without a violation. `test_multiple_disks.py` now reproduces the second case, and fails without the correction. The mark is gone:
+the disk set keeps an entry for every disk that is not open.

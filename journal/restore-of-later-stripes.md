@@ -30,4 +30,20 @@ blocks of later stripes take three replicas until they are archived again.
   So `--force-unfreeze` waits for repair.
 - The first version rebuilt nothing. A new writer presumes every node alive for some seconds, so the replicas on the dead
   nodes counted as readable. `fsck` now waits for that to end.
-- Parities that version 0.1.0 wrote have no manifest, so a backup must be newer than the last job of that version.
+
+## Parities of version 0.1.0
+
+They have no manifest, and the manual at first only asked for a new backup. A backup from before that version's last job still lost objects
+with two nodes. Only the last option was built.
+
+| Option | Finding |
+|---|---|
+| Solve for the ten blocks from the parity's bytes | Needs no migration, but is a linear system with one unknown per block of the cluster. |
+| Have repair move each old parity, which writes a manifest | No new format, but 40% of the archived bytes cross the network. |
+| Append to the file | Version 1 ends with its footer, so a power loss during the append corrupts the parity. |
+| An extended attribute | Atomic and deleted with the file, but `cp` and `rsync` drop it by default. |
+| **A file in `manifests/`** | Chosen. One small synced file per parity. |
+
+A node reports the lack when it verifies a copy, so the scrub and `fsck` migrate without a stored position, and rewrite a damaged manifest file.
+Metadata that is lost before either has run takes the stripes with it, as in 0.1.0; the upgrade's first step, a backup, covers that time.
+With the reading of these files disabled, the test on a fixture of 683996b rebuilds no block.
