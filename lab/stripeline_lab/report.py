@@ -174,20 +174,26 @@ def _list_data_blocks(run: Observations, stripe: ResolvedStripe) -> list[tuple[s
     return [run.file_log.files[keys[0]].block for keys in stripe.pieces[:DATA_COUNT] if keys]
 
 
-def _find_reclaim_time(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:
-    """Returns when the last archived block was first down to one file, else the command's end."""
+def find_reclaim_times(log: FileLog, stripes: Collection[Stripe]) -> dict[tuple[str, str], float]:
+    """Returns when the unlink of a spare first left each block with at most one file."""
     file_counts: Counter[tuple[str, str]] = Counter()
     reclaim_times: dict[tuple[str, str], float] = {}
     # If a spare is on a failed disk, it is the one file left when compaction retires the piece.
-    kept_files = {piece.key for stripe in run.stripes_seen for piece in stripe.pieces}
-    for event in run.file_log.events:
-        block = run.file_log.files[event.key].block
+    kept_files = {piece.key for stripe in stripes for piece in stripe.pieces}
+    for event in log.events:
+        block = log.files[event.key].block
         if event.kind in (INITIAL, CREATED):
             file_counts[block] += 1
             continue
         file_counts[block] -= 1
         if file_counts[block] <= 1 and event.key not in kept_files:
             reclaim_times.setdefault(block, event.time)
+    return reclaim_times
+
+
+def _find_reclaim_time(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:
+    """Returns when the last archived block was first down to one file, else the command's end."""
+    reclaim_times = find_reclaim_times(run.file_log, run.stripes_seen)
     if run.job.failure:
         return run.job.end_time
     blocks = {block for stripe in stripes for block in _list_data_blocks(run, stripe)}

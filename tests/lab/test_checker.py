@@ -24,6 +24,7 @@ from stripeline_lab.dataset import Value, create_value, generate_content
 from stripeline_lab.file_events import FileEventRecorder
 from stripeline_lab.history import ABSENT, Operation
 from stripeline_lab.inventory import InventoryScanner, corrupt_piece_file
+from stripeline_lab.report import find_reclaim_times
 from stripeline_lab.topology import Link
 from stripeline_lab.traffic import ARCHIVAL, CUSTOMER, Traffic
 
@@ -180,6 +181,21 @@ def test_correct_archival_passes(archival: ScriptedArchival) -> None:
     archival.commit_stripe()
     archival.delete_spares()
     assert archival.run_checks() == set()
+
+
+def test_retiring_a_piece_does_not_reclaim_a_block_whose_spare_remains(
+    archival: ScriptedArchival,
+) -> None:
+    archival.commit_stripe()
+    remaining_spare = archival.replicas[0].pop()
+    archival.delete_spares()
+    archival.recorder.drain_events()
+    log = archival.recorder.log
+    expected = find_reclaim_times(log, archival.stripes)
+    assert len(expected) == 9 and log.files[remaining_spare.key].block not in expected
+    archival.retire_stripe()
+    archival.recorder.drain_events()
+    assert find_reclaim_times(log, archival.retired_stripes) == expected
 
 
 def test_early_delete_is_caught_although_the_final_state_is_correct(
