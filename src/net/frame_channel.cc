@@ -58,8 +58,10 @@ absl::Status CheckFrameSize(uint64_t message_size, uint64_t payload_size) {
       kMaxRpcMessageBytes, payload_size, kMaxRpcPayloadBytes));
 }
 
-FrameChannel::FrameChannel(Executor executor, TlsContext tls)
-    : executor_(std::move(executor)), tls_(std::move(tls)) {}
+FrameChannel::FrameChannel(Executor executor, TlsContext tls, int receive_window_bytes)
+    : executor_(std::move(executor)),
+      tls_(std::move(tls)),
+      receive_window_bytes_(receive_window_bytes) {}
 
 Task<absl::Status> FrameChannel::Open(Socket socket, TlsSocket::Side side, Address peer) {
   if (is_closed_) co_return absl::UnavailableError("the connection was closed");
@@ -168,6 +170,7 @@ Task<absl::Status> FrameChannel::ReadBytes(std::span<char> destination) {
 }
 
 Task<absl::Status> FrameChannel::WaitForSocket(Socket::wait_type type) {
+  if (type == Socket::wait_read) RestoreReceiveWindow(socket_->socket(), receive_window_bytes_);
   bytes_since_yield_ = 0;
   boost::system::error_code error;
   co_await socket_->socket().async_wait(type, asio::redirect_error(asio::use_awaitable, error));

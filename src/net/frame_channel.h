@@ -54,7 +54,8 @@ absl::Status CheckFrameSize(uint64_t message_size, uint64_t payload_size);
 // moves several TLS records per system call (journal/s3-performance.md).
 class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
  public:
-  FrameChannel(Executor executor, TlsContext tls);
+  // `receive_window_bytes` is the value in the socket's SocketOptions.
+  FrameChannel(Executor executor, TlsContext tls, int receive_window_bytes = 0);
 
   // Runs the TLS handshake on `socket` and checks the name of `peer`, then starts writing the
   // frames queued so far.
@@ -88,6 +89,7 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
 
   Executor executor_;
   TlsContext tls_;
+  int receive_window_bytes_;
   std::optional<TlsSocket> socket_;  // Set by Open.
   uint64_t bytes_since_yield_ = 0;
   bool is_closed_ = false;

@@ -127,8 +127,8 @@ class RpcServer {
   }
 
   // Starts serving on `address` and returns the bound port. May be called for several addresses.
-  // `receive_buffer_bytes` is as in SocketOptions.
-  absl::StatusOr<uint16_t> Listen(const Address& address, int receive_buffer_bytes = 0);
+  // `receive_window_bytes` is as in SocketOptions.
+  absl::StatusOr<uint16_t> Listen(const Address& address, int receive_window_bytes = 0);
 
   // Serves a connection that the caller accepted, until it closes.
   Task<void> ServeConnection(Socket socket);

@@ -89,9 +89,10 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
     }
   }
 
-  static Task<void> Serve(std::shared_ptr<State> state, Socket socket) {
+  static Task<void> Serve(std::shared_ptr<State> state, int receive_window_bytes, Socket socket) {
     if (state->is_closed) co_return;
-    const auto channel = std::make_shared<FrameChannel>(state->executor, state->tls);
+    const auto channel =
+        std::make_shared<FrameChannel>(state->executor, state->tls, receive_window_bytes);
     state->channels.insert(channel);
     const absl::Status status = co_await state->ReceiveRequests(channel, std::move(socket));
     if (absl::IsInvalidArgument(status)) {
@@ -139,16 +140,17 @@ void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& request_ty
 }
 
 Task<void> RpcServer::ServeConnection(Socket socket) {
-  return State::Serve(state_, std::move(socket));
+  return State::Serve(state_, /*receive_window_bytes=*/0, std::move(socket));
 }
 
-absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_buffer_bytes) {
+absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_window_bytes) {
   SocketOptions options = state_->socket_options;
-  options.receive_buffer_bytes = receive_buffer_bytes;
+  options.receive_window_bytes = receive_window_bytes;
   ASSIGN_OR_RETURN(Acceptor bound, stripeline::Listen(state_->executor, address, options));
   const auto acceptor = std::make_shared<Acceptor>(std::move(bound));
   state_->acceptors.push_back(acceptor);
-  Spawn(state_->executor, AcceptConnections(acceptor, std::bind_front(State::Serve, state_)));
+  Spawn(state_->executor,
+        AcceptConnections(acceptor, std::bind_front(State::Serve, state_, receive_window_bytes)));
   return acceptor->local_endpoint().port();
 }
 

@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "base/units.h"
 #include "net/async.h"
 
 namespace stripeline {
@@ -22,6 +23,22 @@ constexpr int kKeepAliveIdleSeconds = 30;
 constexpr int kKeepAliveIntervalSeconds = 5;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
+bool SetSocketOption(int descriptor, int level, int name, int value) {
+  return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
+}
+
+bool LimitReceiveWindow(int descriptor, int window_bytes) {
+  // A fixed buffer disables autotuning, which raises the clamp. It is much larger than the window,
+  // because a small one stalls the sender. See journal/write-window.md.
+  constexpr int kReceiveBufferBytes = 200 * kKiB;
+  // With a large MTU, a segment that exceeds the window would wait for the sender's probe timer.
+  constexpr int kMinSegmentsPerWindow = 4;
+  return SetSocketOption(descriptor, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes) &&
+         SetSocketOption(descriptor, IPPROTO_TCP, TCP_MAXSEG,
+                         window_bytes / kMinSegmentsPerWindow) &&
+         SetSocketOption(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, window_bytes);
+}
+
 }  // namespace
 
 absl::Status ToStatus(const error_code& error, std::string_view operation) {
@@ -30,9 +47,7 @@ absl::Status ToStatus(const error_code& error, std::string_view operation) {
 }
 
 absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
-  const auto set_option = [&](int level, int name, int value) {
-    return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
-  };
+  const auto set_option = std::bind_front(SetSocketOption, descriptor);
   // Low-priority traffic is paced by its sender, to which BBR would add pacing of its own. Reno is
   // the only algorithm that every process may select. Other sockets keep the system's default: BBR
   // has no slow start after an idle period, which protects reads. See journal/pacing.md.
@@ -48,14 +63,20 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options) {
       set_option(IPPROTO_IP, IP_TOS, traffic_class) &&
       getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &domain_size) == 0 &&
       (domain != AF_INET6 || set_option(IPPROTO_IPV6, IPV6_TCLASS, traffic_class)) &&
-      (options.receive_buffer_bytes == 0 ||
-       set_option(SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes)) &&
+      (options.receive_window_bytes == 0 ||
+       LimitReceiveWindow(descriptor, options.receive_window_bytes)) &&
       (!options.is_low_priority ||
        setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
                   kCongestionControl.size()) == 0)) {
     return absl::OkStatus();
   }
   return MakeErrnoStatus("setsockopt");
+}
+
+void RestoreReceiveWindow(Socket& socket, int receive_window_bytes) {
+  if (receive_window_bytes == 0) return;
+  // This fails only on a closed socket, which the next read reports.
+  SetSocketOption(socket.native_handle(), IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_window_bytes);
 }
 
 absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,

@@ -19,9 +19,9 @@ struct SocketOptions {
   Duration user_timeout = 5s;
   // Marks packets with the lower-effort DSCP (CS1), for archival and repair.
   bool is_low_priority = false;
-  // SO_RCVBUF, which bounds the peer's bytes in flight to between one and two times this. With 0
-  // the kernel grows the buffer as the sender speeds up.
-  int receive_buffer_bytes = 0;
+  // Bounds the peer's bytes in flight, if the reader calls RestoreReceiveWindow before each wait.
+  // With 0 the kernel grows the window as the sender speeds up.
+  int receive_window_bytes = 0;
 };
 
 // Returns Unavailable with `operation` and the error's text, or OK if `error` is clear.
@@ -29,6 +29,10 @@ absl::Status ToStatus(const boost::system::error_code& error, std::string_view o
 
 // Sets `options`, TCP_NODELAY, keep-alive and the congestion control on an open socket.
 absl::Status ConfigureSocket(int descriptor, const SocketOptions& options);
+
+// Sets TCP_WINDOW_CLAMP again, because Linux resets it to the buffer's size when the size of the
+// received segments changes. Does nothing if `receive_window_bytes` is 0.
+void RestoreReceiveWindow(Socket& socket, int receive_window_bytes);
 
 // Binds to `address`; port 0 picks a free port. Accepted sockets inherit `options`.
 absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,

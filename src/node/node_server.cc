@@ -15,20 +15,15 @@ constexpr Duration kFirstByteTimeout = 60s;
 // acknowledgements behind it, so each connection may keep only this much of the link in flight.
 // See journal/write-window.md.
 constexpr Duration kWriteWindowTime = 3ms;
-// A smaller buffer stalls on window probes if the link is much faster than declared, so it is used
-// only where this one would queue for longer than kMaxWriteWindowTime.
-constexpr double kSmallReceiveBufferBytes = 24 * kKiB;
-constexpr Duration kMaxWriteWindowTime = 10ms;
-// A smaller buffer cannot hold four full segments.
-constexpr double kMinReceiveBufferBytes = 6 * kKiB;
-// A faster link keeps the automatic buffer: its switch queue is short in time.
-constexpr double kMaxReceiveBufferBytes = 60 * kKiB;
+// A smaller window cannot hold four full Ethernet segments.
+constexpr double kMinReceiveWindowBytes = 6 * kKiB;
+// A faster link keeps the automatic window: its switch queue is short in time.
+constexpr double kMaxReceiveWindowBytes = 60 * kKiB;
 
-int GetReceiveBufferBytes(double inbound_bytes_per_s) {
-  const double window_s = std::clamp(kSmallReceiveBufferBytes / inbound_bytes_per_s,
-                                     ToSeconds(kWriteWindowTime), ToSeconds(kMaxWriteWindowTime));
-  const double bytes = std::max(kMinReceiveBufferBytes, inbound_bytes_per_s * window_s);
-  return bytes <= kMaxReceiveBufferBytes ? static_cast<int>(bytes) : 0;
+int GetReceiveWindowBytes(double inbound_bytes_per_s) {
+  const double bytes =
+      std::max(kMinReceiveWindowBytes, inbound_bytes_per_s * ToSeconds(kWriteWindowTime));
+  return bytes <= kMaxReceiveWindowBytes ? static_cast<int>(bytes) : 0;
 }
 
 }  // namespace
@@ -44,8 +39,8 @@ NodeServer::NodeServer(NodeContext& context)
 absl::Status NodeServer::Start(const Address& address) {
   pieces_.RegisterCustomerMethods(customer_server_);
   pieces_.RegisterMaintenanceMethods(customer_server_, IoClass::kRepair);
-  const int receive_buffer_bytes = GetReceiveBufferBytes(context_.options.inbound_bytes_per_s);
-  RETURN_IF_ERROR(customer_server_.Listen(address, receive_buffer_bytes).status());
+  const int receive_window_bytes = GetReceiveWindowBytes(context_.options.inbound_bytes_per_s);
+  RETURN_IF_ERROR(customer_server_.Listen(address, receive_window_bytes).status());
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kArchival, archival_server_));
   RETURN_IF_ERROR(ListenForTasks(address, TaskClass::kRepair, repair_server_));
   Spawn(context_.executors.customer, pieces_.DropAbandonedWrites());

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/node_client.h"
+#include "net/frame_channel.h"
 #include "node/node_cluster_test_support.h"
 #include "node/tcp_sample.h"
 
@@ -20,6 +21,23 @@ uint64_t GetCustomerWindowBytes(const NodeOptions& options) {
 TEST(NodeServerTest, OnlyASlowLinkLimitsTheWindowOfCustomerConnections) {
   EXPECT_LE(GetCustomerWindowBytes({.inbound_bytes_per_s = kSlowLinkRate}), 20'000);
   EXPECT_GT(GetCustomerWindowBytes({.inbound_bytes_per_s = 1e9}), 20'000);
+}
+
+TEST(NodeServerTest, TheWindowStaysLimitedAfterLargeRequests) {
+  NodeCluster cluster(1, {.inbound_bytes_per_s = kSlowLinkRate});
+  Socket socket = cluster.Run(Connect(cluster.GetAddress(0), 60s)).value();
+  const int descriptor = socket.native_handle();
+  const auto channel =
+      std::make_shared<FrameChannel>(cluster.context(0).executors.customer, cluster.context(0).tls);
+  ASSERT_EQ(cluster.Run(channel->Open(std::move(socket), TlsSocket::Side::kClient)),
+            absl::OkStatus());
+  const auto payload = std::make_shared<const std::string>(128 * kKiB, 'x');
+  for (uint32_t call_id = 1; call_id <= 8; ++call_id) {
+    channel->Send({.call_id = call_id, .payload = payload});
+    EXPECT_TRUE(cluster.Run(channel->Receive()).ok());
+  }
+  EXPECT_LE(SampleTransport(descriptor, 0, /*is_ipv6=*/false)->peer_window_bytes, 6 * kKiB);
+  channel->Close();
 }
 
 TEST(NodeServerTest, AWriteMuchLargerThanTheWindowIsStored) {

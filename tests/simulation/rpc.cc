@@ -202,7 +202,7 @@ void RpcServer::RegisterMethod(const google::protobuf::Descriptor& request_type,
 
 void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& /*request_type*/) {}
 
-absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int /*receive_buffer_bytes*/) {
+absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int /*receive_window_bytes*/) {
   GetNetwork().listeners[address.port] = state_.get();
   state_->process->AddCrashCallback([port = address.port] { GetNetwork().listeners.erase(port); });
   return address.port;
