@@ -1,6 +1,7 @@
 # Customer writes on slow links
 
-Figures are single runs of `lab-faults --seed 20 --scale 0.4 --set data.cold_size=4GiB` on eight cores.
+The current design is in [the last section](#a-clamped-window-in-a-large-buffer). Figures in the first three are single runs of
+`lab-faults --seed 20 --scale 0.4 --set data.cold_size=4GiB` on eight cores.
 
 ## Problem
 
@@ -77,3 +78,65 @@ Links under 20 Mbit/s have smaller buffers, as before, and probably the same sta
 
 With that floor (9d7c9e0, seeds 9201 to 9203) lab-real-night took 118.2, 116.1 and 123.0 s, and lab-faults 115.5, 105.7 and 118.3 s. A short window that
 does not stall is therefore worth about 13 s on lab-faults.
+
+## A clamped window in a large buffer
+
+### The stall
+
+The reproduction is the one above: the lab loads 400 MiB into `audit-failover` over unshaped links, with six clusters on eight cores. Each pair of rows
+ran together, on three seeds, on Linux 7.3.
+
+| Declared Mbit/s | Limit | Abandoned blocks | Zero windows advertised | Window probes |
+|---|---|---|---|---|
+| 20 | `SO_RCVBUF` of 3 ms | 334, 489, 223 | 5,880-7,104 | 2,995-4,500 |
+| 20 | Clamp | 0, 0, 0 | 107-176 | 45-117 |
+| 4 | `SO_RCVBUF` with the floor (c9ed078) | 604, 700, 550 | 12,145-13,826 | 5,635-7,318 |
+| 4 | Clamp | 0, 0, 0 | 117-161 | 65-86 |
+| 10 | `SO_RCVBUF` with the floor | 0, 7, 1 | 1,855-2,122 | 127-154 |
+| 10 | Clamp | 0, 0, 0 | 117-188 | 34-59 |
+| 20 | `SO_RCVBUF` with the floor | 0, 1, 0 | 466-628 | 24-43 |
+| 20 | Clamp | 0, 0, 0 | 144-219 | 47-82 |
+| 50 | `SO_RCVBUF` with the floor | 0, 2, 0 | 476-639 | 8-32 |
+| 50 | Clamp | 0, 0, 0 | 107-124 | 8-17 |
+| 200 | None | 0, 0, 0 | 209-251 | 9-28 |
+| 150 | Clamp | 0, 0, 0 | 99-191 | 9-60 |
+
+Links under 20 Mbit/s did stall. The guess that the kernel drops segments was wrong: `TCPRcvQDrop`, `TCPZeroWindowDrop`, `TCPBacklogDrop`, `PruneCalled`
+and `TCPTimeouts` were 0 in every run. A small buffer advertises a zero window often, and the sender then often waits for its probe timer. Why the window
+update does not release it earlier was not traced. Some probes remain with the clamp, and without any limit.
+
+### Options
+
+One loopback connection (MTU 65,536) for one second, with a limit of 7,500 bytes. The windows are those that the sender saw.
+
+| Option | MB/s | Median and largest window | Verdict |
+|---|---|---|---|
+| Small `SO_RCVBUF` | 137 | 7,500, 7,500 | Stalls under CPU shortage |
+| `TCP_WINDOW_CLAMP` on the listener | 999 | 65,535, 65,535 | The kernel raised the clamp to 2.4 MB |
+| The same, with `TCP_MAXSEG` and a fixed buffer of 200 KB | 963 | 65,535, 65,535 | Raised to 309 KB, even without autotuning |
+| The clamp, set again after each read | 0.2 | 7,500, 65,535 | Stalls unless the segment size is limited |
+| The same, with `TCP_MAXSEG` | 179 | 7,240, 57,920 | The window sometimes opens between two reads |
+| **The same, with a fixed buffer of 200 KB** | 188 | 7,240, 7,240 | Chosen |
+
+The likely cause of the third row is that Linux derives the clamp from the buffer again when the segments' ratio of payload to memory changes. The node
+sets the clamp before each wait for input, which is one system call, on slow links only. The floor of 24 KiB and the 10 ms bound are gone.
+A limit at the sender was not built, for the reasons in the first table.
+
+### Result
+
+`--quick` runs on ten cores each, both versions at the same time, on a machine that other work shared. Each cell is c9ed078, then the clamp. Seeds 9611 to
+9613 were first used after the code was final. No run had a violation or a failed request.
+
+| Scenario and seed | Job, s | Read p99, ms | PUT median, ms | PUT p99, s |
+|---|---|---|---|---|
+| lab-faults 9201 | 122.8, 103.4 | 50, 47 | 283, 322 | 4.1, 8.4 |
+| lab-faults 9611 | 114.7, 99.6 | 62, 51 | 302, 330 | 4.5, 5.3 |
+| lab-faults 9612 | 116.6, 110.6 | 403, 52 | 304, 327 | 3.8, 4.4 |
+| lab-faults 9613 | 112.5, 101.5 | 76, 57 | 302, 332 | 3.7, 4.4 |
+| lab-real-night 9203 | 123.4, 119.9 | 69, 62 | 56, 53 | 1.8, 1.6 |
+| lab-real-night 9611 | 122.3, 117.0 | 64, 63 | 51, 49 | 2.0, 1.4 |
+| lab-real-night 9612 | 121.2, 118.2 | 60, 61 | 51, 51 | 1.7, 1.4 |
+| lab-real-night 9613 | 131.5, 119.1 | 60, 55 | 50, 50 | 2.2, 2.3 |
+
+The cost is in the large PUTs of lab-faults: during the job their median rose by 8-14%, and their p99 by 16-19% on three seeds and twofold on one.
+The read p99 of 34 ms that the 3 ms buffer once gave was not reached; that version was not run again under this load.

@@ -30,8 +30,8 @@ absl::Status ToStatus(const boost::system::error_code& error, std::string_view o
 // Sets `options`, TCP_NODELAY, keep-alive and the congestion control on an open socket.
 absl::Status ConfigureSocket(int descriptor, const SocketOptions& options);
 
-// Sets TCP_WINDOW_CLAMP again, because Linux resets it to the buffer's size when the size of the
-// received segments changes. Does nothing if `receive_window_bytes` is 0.
+// Sets TCP_WINDOW_CLAMP again, because Linux raises it as data arrives, even if SO_RCVBUF is set.
+// Does nothing if `receive_window_bytes` is 0.
 void RestoreReceiveWindow(Socket& socket, int receive_window_bytes);
 
 // Binds to `address`; port 0 picks a free port. Accepted sockets inherit `options`.
