@@ -1,5 +1,57 @@
 # Audit of the promises
 
+## Eighth audit
+
+A model that wrote none of the product's code reviewed the changes from 9d7c9e0 to eba8adc, and ran variants of their fixes: manifest files, the
+certificates' clock checks and deferred deletes. **No read was wrong and no process crashed. Two kinds of restore left objects of the backup unreadable
+(34 and 35). It also found two stalls (36 and 37) and a temporary leak (38).** The runs shared 12 cores at a load average of up to 98.
+
+### Findings
+
+| | Finding | State on eba8adc |
+|---|---|---|
+| 34 | **A parity that an archiver of 683996b writes on an upgraded node never gets a manifest.** Its file has version 2, and only files of version 1 are checked, so `fsck` passes. The rolling upgrade restarts the archivers last. After a job in that interval, a restore of the upgrade's own backup with two nodes lost left 44 of 400 objects unreadable, and `--force-unfreeze` did not refuse. After a drain of six nodes in that interval, with a backup from before the archival, it was 3 of 400. By reading, repair does the same. | Open |
+| 35 | **A restore forgets a disk that `disk add` added since the backup, and nothing names that disk.** With four nodes drained onto such disks, `fsck` reported 100 of 100 objects as unreadable and no unchecked disk, and `--force-unfreeze` did not refuse. Repeating `disk add` recovered all. The manual lacks that step, and suggests deleting an unreadable object. | Open |
+| 36 | A voter whose etcd finds the certificates not yet valid stays up, and proposes a generation every 4 to 16 s. Five PUTs took 1.9 to 7.8 s, and 669 finished in 45 s. With a valid CA file, 1,480 finished, each within 0.5 s. None failed. A CA file with a future start stood in for a clock that is behind certificates of 683996b. | Open |
+| 37 | After a restore with running nodes, a disk that was replaced since the backup is `absent`, and blocks the unfreeze until its node restarts. The message advises `disk remove`. | Open |
+| 38 | Disk directories that are swapped under a running node go unnoticed for up to 10 s. By reading, deletes then go to the wrong disk and are acknowledged. 136 files were left, of which the reconcile reported 133 as unknown. | Open |
+
+### Runs
+
+Each manifest variant used 24 nodes and about 60 stripes. After the backup, 683996b archived, drained a node, and had 6 s to compact after half of the
+backup's objects were deleted. Each ended with a restore and two lost nodes.
+
+| Kind | Variants | Result |
+|---|---|---|
+| Manifests | `fsck`; scrub only; compaction, repair, drain and `disk add` afterwards; all nodes killed three times during `fsck`; three full disks; three read-only `manifests/` directories; a rolling upgrade | Every undeleted object was exact, and no manifest file leaked. `--read-only` reports missing manifests and writes none. `--quick` does not report them, nor does `fsck` for nodes that still run 683996b. |
+| Archivers of 683996b, upgraded nodes | A job; a drain | Finding 34 |
+| Clocks, with certificates of 683996b | The writer, another voter, the leader, a gateway and a node, each 400 days behind and 4,000 ahead; the CLI from 20,000 days behind to 4,000 ahead | Each role works while behind and exits while ahead. The CLI fails only past the expiry. Every object was exact. |
+| Certificates | Expired and foreign ones of clients and servers, and a server's with another node's name; each also while not yet valid | All were refused. Valid ones and those that were only not yet valid were accepted. |
+| etcd before the CA's start | Idle; under PUTs | Finding 36 |
+| Deletes during a job | 14 restarts of two nodes, with 74 failed attempts; five disks that leave and return; swapped directories | Every object was exact and no live file was absent. Only the last left files (38). |
+| Restores with running nodes | Two disks with deferred deletes return, with a backup of archived blocks; the same with replicated blocks and two lost nodes; a replaced disk, without and with a restart | Every object was exact. The run without a restart timed out (37). |
+| Restores after `disk add` and a drain | On 6 of 18 nodes, running and stopped; on 4 of 4 | The first two read every object, and the stopped one decoded 43 blocks. Finding 35. |
+
+The first scrub run timed out, because it also expected manifest files for stripes that compaction had written since. It was corrected and run again.
+
+Not audited: the cap, the lab's scenarios, `test_audit.py`, the simulation, power loss, separate machines, a wholly read-only disk, failing or hanging
+disks, and a real shift of etcd's clock. Reads were compared after the faults, not during them.
+
+### The changed tests and the manual
+
+No changed test is less strict. The four new integration tests pass on eba8adc. On 9d7c9e0 two fail, and two were still waiting when they were stopped
+after 100 s. The new unit test was only read. `test_wall_clocks.py` does not shift etcd's clock, so it misses finding 36.
+
+No "Limits" entry or warning loses data or breaks the cap by default. These statements are untrue:
+
+| File | Statement | Finding |
+|---|---|---|
+| `docs/metadata.md` | Every undeleted object of the backup becomes readable again, even if two nodes are lost | 34, 35 |
+| `CHANGELOG.md` | `fsck` stores a manifest for each existing parity | 34 |
+| `docs/on-disk-format.md` | A parity is followed by a manifest, unless its file has version 1 | 34 |
+| `docs/metadata.md` | A disk that was replaced since the backup needs no action | 37 |
+| `docs/disks.md` | Swapped mounts do no harm | 38 |
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
