@@ -12,7 +12,6 @@ import json
 import math
 import random
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,7 +21,7 @@ from support.compaction import delete_sample, get_metric, wait_for_compaction
 from support.objects import verify_objects
 from support.s3 import KIB, MIB
 from support.status_page import get_leader
-from support.storage import list_piece_files, run_fsck, wait_until_settled
+from support.storage import get_space, list_piece_files, run_fsck, wait_until_settled
 
 # Thumbnails, photos and clips: log-uniform size ranges, and their fractions of the objects.
 SIZE_WEIGHTS = {(KIB, 32 * KIB): 0.8, (32 * KIB, 512 * KIB): 0.196, (MIB, 16 * MIB): 0.004}
@@ -41,12 +40,16 @@ def draw_sizes(seed: int, total_bytes: int) -> list[int]:
     return sizes
 
 
-def measure_footprint(cluster: Cluster, objects: dict[str, bytes]) -> float:
+def measure_allocated_bytes(cluster: Cluster) -> int:
     allocated_bytes = 0
     for path in list_piece_files(cluster):
         with contextlib.suppress(FileNotFoundError):
             allocated_bytes += 512 * path.stat().st_blocks
-    return round(allocated_bytes / sum(map(len, objects.values())), 3)
+    return allocated_bytes
+
+
+def get_footprint(byte_count: int, objects: dict[str, bytes]) -> float:
+    return round(byte_count / sum(map(len, objects.values())), 3)
 
 
 def read_counters(cluster: Cluster) -> list[float]:
@@ -61,19 +64,23 @@ def read_counters(cluster: Cluster) -> list[float]:
 
 def run_round(cluster: Cluster, objects: dict[str, bytes]) -> dict[str, float]:
     before = read_counters(cluster)
+    initial_bytes = measure_allocated_bytes(cluster)
     delete_sample(cluster, archival.BUCKET, objects, DELETED_FRACTION)
-    peak_footprint = 0.0
+    peak_bytes = peak_tombstoned_bytes = 0
     with ThreadPoolExecutor(1) as pool:
         compaction = pool.submit(wait_for_compaction, cluster, TIMEOUT_S)
         while not compaction.done():
-            peak_footprint = max(peak_footprint, measure_footprint(cluster, objects))
-            time.sleep(0.2)
+            peak_bytes = max(peak_bytes, measure_allocated_bytes(cluster))
+            tombstoned_bytes = get_space(cluster)["tombstoned_copy_bytes"]
+            peak_tombstoned_bytes = max(peak_tombstoned_bytes, tombstoned_bytes)
         compaction.result()
     rewritten, cross_rack, sent = (new - old for new, old in zip(read_counters(cluster), before))
     verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
     return {
-        "peak_footprint": peak_footprint,
-        "footprint": measure_footprint(cluster, objects),
+        "footprint_without_compaction": get_footprint(initial_bytes, objects),
+        "peak_footprint": get_footprint(peak_bytes, objects),
+        "peak_tombstoned_footprint": get_footprint(peak_tombstoned_bytes, objects),
+        "footprint": get_footprint(measure_allocated_bytes(cluster), objects),
         "rewritten_mib": round(rewritten / MIB),
         "cross_rack_payload_per_byte": round(cross_rack / max(rewritten, 1), 3),
         # Counted by the nodes. It includes transfers within a rack.
@@ -106,7 +113,7 @@ def main() -> None:
             objects = archival.upload_blocks(cluster, sizes, prefix=f"{arguments.seed}/photo-")
             archival.run_job(cluster)
             wait_until_settled(cluster)
-            footprint = measure_footprint(cluster, objects)
+            footprint = get_footprint(measure_allocated_bytes(cluster), objects)
             print(json.dumps({"object_count": len(objects), "footprint": footprint}), flush=True)
             for _ in range(arguments.rounds):
                 print(json.dumps(run_round(cluster, objects)), flush=True)

@@ -63,6 +63,41 @@ had eight live blocks and 48% of its bytes deleted, so three replicas would have
 Overlapping windows ([fault-time.md](fault-time.md)) raise the peak. Side by side on seed 7901, the first two rounds peaked at 1.89 and 2.06 without them, and at
 2.03 and 2.30 with them; they ended at 1.63 and 1.57, against 1.67 and 1.72. Another run with them peaked at 2.56 and ended at 1.54 to 1.60.
 
+## The peak of 2.56
+
+Overlapping windows were blamed, for holding more old and new stripes at once. That was a small part. Sampling the space counters beside the
+files (c9ed078, seed 7901) gave this at each round's peak, in multiples of the live bytes. The counters are read just after the files, so the rows do not add up exactly.
+
+| Round | Files after the delete | Files at the peak | Live copies, with parities and holes | Tombstoned copies | Spare replicas |
+|---|---|---|---|---|---|
+| First | 1.81 | 2.18 | 1.58 | 0.59 | 0 |
+| Second | 1.90 | 2.31 | 1.74 | 0.52 | 0 |
+| Third | 2.01 | 2.43 | 1.81 | 0.58 | 0 |
+
+The excess was retired stripes that were not yet unlinked. The compactor ignored the tombstones that its commit returned, so they waited for the reclaimer's
+poll, once a second, and each node got one batch of deletes a second. A round's compaction takes about 2.5 s, so a third or more of its old stripes waited together.
+That excess is the rate of compaction times a fixed delay, and so it matters less with more data.
+
+| Design | Data, seed | Peaks of three rounds | The delete alone | Most tombstoned |
+|---|---|---|---|---|
+| c9ed078 | 1 GiB, 7901 | 2.03, 2.20, 2.38 | 1.81, 1.94, 2.00 | 0.77 |
+| c9ed078 | 1 GiB, 7902 | 2.10, 2.50, 2.24 | | |
+| c9ed078 | 4 GiB, 7901 | 1.85, 2.05, 1.96 | 1.75, 1.99, 1.83 | 0.28 |
+| The commit's tombstones go to the reclaimer; no gain alone | 1 GiB, 7901 | 2.23, 2.19, 2.38 | 1.81, 1.90, 2.01 | 0.68 |
+| That, and retired stripes skip the batch interval; **chosen** | 1 GiB, 7901 | 1.90, 1.92, 2.07 | 1.82, 1.91, 2.05 | 0.15 |
+| The same | 1 GiB, 7902 | 1.96, 2.09, 2.00 | | |
+| The same | 1 GiB, 7901 | 1.88, 1.92, 2.04 | 1.81, 1.91, 2.03 | 0.21 |
+
+The first two rows of each of c9ed078 and the chosen design ran side by side, on ten cores of a busy machine. Seed 7902 ran the previous benchmark, which sampled
+half as often. Only the first pair read every object back; the others read one in 50. Skipping the interval was not measured alone, since the poll would keep the delay.
+
+Holding a window's slot until its files are unlinked was rejected by reasoning: it would idle saturated links. The chosen design delays nothing, and costs at
+most 14 delete requests per retired stripe. One side-by-side pair of losses-slow 9502 passed without a violation, and settled in 112 s before and 123 s after;
+the audit's run took 126 s. While compaction runs, the lab now sometimes logs `missing-piece` under "not quiet yet", because a stripe is deleted between its
+listing of the stripes and that of the files. The nodes had logged all four named files as `stripe_retired`. `fsck` and the scrub look a block up again before they report it.
+
+**The goal of 1.9 is still missed at the peak**, because the delete alone gives up to 2.05.
+
 ## Restore
 
 A sealed block only loses live bytes, so any shortened file holds every object that was not deleted. It replaces a block

@@ -26,7 +26,9 @@ std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
       continue;
     }
     const bool is_full = queue.copies.size() >= kMaxBatchSize;
-    if (!is_flushing && !is_full && now < queue.next_batch_at) continue;
+    // Compaction keeps writing while retired stripes wait, so a delay raises its peak footprint.
+    const bool is_due = cause == proto::TOMBSTONE_STRIPE_RETIRED || now >= queue.next_batch_at;
+    if (!is_flushing && !is_full && !is_due) continue;
 
     const auto first = is_full ? queue.copies.end() - kMaxBatchSize : queue.copies.begin();
     DeleteBatch& batch = batches.emplace_back(DeleteBatch{.node = node, .cause = cause});

@@ -44,7 +44,8 @@ class ReclaimQueue {
   void AddTombstone(const proto::CopyRecord& record);
 
   // Returns the batches that are due, at most one in flight per node and cause. With `is_flushing`,
-  // does not wait for kBatchInterval. Drops the copies on nodes for which `is_reachable` is false.
+  // and for retired stripes, does not wait for kBatchInterval. Drops the copies on nodes for which
+  // `is_reachable` is false.
   std::vector<DeleteBatch> TakeBatches(TimePoint now, bool is_flushing,
                                        const std::function<bool(NodeId)>& is_reachable);
 

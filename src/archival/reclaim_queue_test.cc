@@ -50,6 +50,19 @@ TEST(ReclaimQueueTest, CollectsDeletesBetweenBatchesUnlessFlushing) {
   EXPECT_THAT(TakeBatches(queue, kStart, true).at(0).copy_ids, ElementsAre("b", "c"));
 }
 
+TEST(ReclaimQueueTest, DeletesRetiredStripesWithoutTheBatchInterval) {
+  ReclaimQueue queue;
+  for (const std::string copy_id : {"a", "b"}) {
+    proto::CopyRecord record = MakeRecord(copy_id);
+    record.set_tombstone_cause(proto::TOMBSTONE_STRIPE_RETIRED);
+    queue.AddTombstone(record);
+    const auto batches = TakeBatches(queue, kStart);
+    ASSERT_THAT(batches, SizeIs(1));
+    EXPECT_THAT(batches[0].copy_ids, ElementsAre(copy_id));
+    queue.FinishBatch(batches[0]);
+  }
+}
+
 TEST(ReclaimQueueTest, BoundsABatchAndForgetsUnreachableNodes) {
   ReclaimQueue queue;
   for (size_t index = 0; index <= ReclaimQueue::kMaxBatchSize; ++index) {

@@ -110,16 +110,18 @@ Task<absl::Status> Leader::Start() {
   reclaimer_.Start();
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
                       ParseMaintenanceOptions(context_.config));
+  const auto is_job_running = [this] {
+    return jobs_.latest_job() != nullptr && !jobs_.latest_job()->has_ended();
+  };
+  const auto add_tombstones = std::bind_front(&Reclaimer::AddTombstones, &reclaimer_);
   Spawn(context_.executor, RunMaintenance({.options = maintenance,
                                            .executor = context_.executor,
                                            .meta = meta_,
                                            .cluster = watcher_,
                                            .runner = repair_runner_,
                                            .metrics = context_.metrics,
-                                           .is_job_running = [this] {
-                                             return jobs_.latest_job() != nullptr &&
-                                                    !jobs_.latest_job()->has_ended();
-                                           }}));
+                                           .is_job_running = is_job_running,
+                                           .add_tombstones = add_tombstones}));
   CO_RETURN_IF_ERROR(co_await jobs_.Recover());
   is_started_ = true;
   co_return absl::OkStatus();

@@ -55,6 +55,7 @@ Task<void> Compactor::RunForever() {
 
 Task<absl::Status> Compactor::RunPass() {
   if (services_.cluster.view().cluster().deletes_frozen()) co_return absl::OkStatus();
+  attempt_slots_ = Semaphore(GetConcurrency());
   due_stripe_ids_.clear();
   window_status_ = absl::OkStatus();
   new_stripe_count_ = 0;
@@ -121,6 +122,8 @@ Task<absl::Status> Compactor::StartWindow(size_t max_leftover_count) {
                                          services_.meta, std::exchange(due_stripe_ids_, {})));
   co_await WaitForWindows([&] { return CanStartWindow(window); });
   const auto entry = running_windows_.insert(running_windows_.end(), std::move(window));
+  spdlog::info("compaction window started: stripe_count={} running_window_count={}", entry->size(),
+               running_windows_.size());
   Spawn(services_.executor, [this, entry, max_leftover_count]() -> Task<void> {
     window_status_.Update(co_await CompactWindow(*entry, max_leftover_count));
     running_windows_.erase(entry);
@@ -129,13 +132,13 @@ Task<absl::Status> Compactor::StartWindow(size_t max_leftover_count) {
   co_return window_status_;
 }
 
-bool Compactor::CanStartWindow(const Window& window) const {
+bool Compactor::CanStartWindow(const Window& window) {
   if (running_windows_.empty()) return true;
   const int64_t max_window_count =
       std::min(kMaxWindowCount, stripe_count() / kStripesPerRunningStripe / GetWindowSize());
   std::vector<std::span<const ProtectionGroup>> windows = {window};
   windows.insert(windows.end(), running_windows_.begin(), running_windows_.end());
-  return std::ssize(windows) <= max_window_count && running_attempt_count_ < GetConcurrency() &&
+  return std::ssize(windows) <= max_window_count && attempt_slots_.TryAcquire().has_value() &&
          CanRegroupConcurrently(windows, topology());
 }
 
@@ -181,10 +184,9 @@ Task<size_t> Compactor::CompactGroups(Groups groups) {
       const std::vector<std::string>& block_ids = groups[next_index++];
       // A job would skip a selected block whose ID has changed.
       if (block_ids.size() == 1 && services_.is_job_running()) continue;
-      while (running_attempt_count_ >= GetConcurrency()) co_await has_progressed_.Wait();
-      ++running_attempt_count_;
+      Semaphore::Permit slot = co_await attempt_slots_.Acquire();
       const absl::Status status = co_await CompactGroup(block_ids);
-      --running_attempt_count_;
+      slot.Release();
       has_progressed_.NotifyAll();
       committed_count += status.ok() ? 1 : 0;
       metrics_.steps.Add({{"step", "shorten"}, {"result", status.ok() ? "done" : "failed"}})
@@ -226,6 +228,7 @@ Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
   }
   CO_ASSIGN_OR_RETURN(const auto commit,
                       co_await services_.meta.Call(attempt.MakeCommit(epoch(), std::move(result))));
+  services_.add_tombstones(commit.tombstones());
   if (commit.state() != proto::OPERATION_COMMITTED) co_return absl::AbortedError(commit.cause());
   metrics_.compacted_bytes.Increment(static_cast<double>(attempt.rewritten_bytes()));
   co_return absl::OkStatus();

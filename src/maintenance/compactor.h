@@ -39,7 +39,7 @@ class Compactor {
   Task<absl::Status> AddDueStripes(const proto::ListStripesResponse& page);
   // Compacts `due_stripe_ids_` in the background, once the running windows leave room for it.
   Task<absl::Status> StartWindow(size_t max_leftover_count);
-  bool CanStartWindow(const Window& window) const;
+  bool CanStartWindow(const Window& window);
   // Returns up to `max_leftover_count` stripes that it could not empty to `due_stripe_ids_`.
   Task<absl::Status> CompactWindow(Window& window, size_t max_leftover_count);
   Task<void> WaitForWindows(std::function<bool()> is_ready);
@@ -56,9 +56,9 @@ class Compactor {
   MaintenanceMetrics& metrics_;
   Repairer& repairer_;
   std::list<Window> running_windows_;
-  size_t running_attempt_count_ = 0;
   Condition has_progressed_;  // An attempt or a window has ended.
   // Of the current pass.
+  Semaphore attempt_slots_{1};
   std::vector<std::string> due_stripe_ids_;
   absl::Status window_status_;
   int64_t window_stripe_count_ = 0;

@@ -20,6 +20,8 @@ struct MaintenanceServices {
   PlanRunner& runner;  // On the repair port and share.
   prometheus::Registry& metrics;
   std::function<bool()> is_job_running;
+  // Queues the tombstones of a transaction for deletion, ahead of the reclaimer's next poll.
+  std::function<void(const google::protobuf::RepeatedPtrField<proto::CopyRecord>&)> add_tombstones;
 };
 
 // Repairs, drains, compacts and scrubs for as long as the process leads. Never returns. It keeps

@@ -1,6 +1,7 @@
 """Compaction of packed blocks, with concurrent requests and with crashes."""
 
 import random
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -88,6 +89,8 @@ def test_overlapping_windows_replace_the_due_stripes(create_cluster) -> None:
     assert len(list_stripes(cluster)) == 140
     delete_sample(cluster, BUCKET, objects, 0.4)
     wait_for_compaction(cluster)
+    window_counts = re.findall(r"running_window_count=(\d+)", cluster.read_log(get_leader(cluster)))
+    assert 2 <= max(map(int, window_counts)) <= 4
     stripes = list_stripes(cluster)
     due_stripes = [item for item in stripes if item["deleted_bytes"] >= 0.2 * item["data_bytes"]]
     assert sum(item["data_bytes"] - item["deleted_bytes"] for item in due_stripes) < 10 * 5 * KIB
