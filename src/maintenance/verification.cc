@@ -81,7 +81,7 @@ Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManife
   absl::flat_hash_map<std::string, const proto::SourceCopy*> parities;  // By block ID.
   std::vector<std::string> block_ids;
   for (int index = 0; index < response.results_size(); ++index) {
-    if (!copies[index].is_parity || !response.results(index).lacks_manifest()) continue;
+    if (!response.results(index).lacks_manifest()) continue;
     parities[block_ids.emplace_back(copies[index].source.block_id())] = &copies[index].source;
   }
   CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(meta, std::move(block_ids)));

@@ -7,30 +7,10 @@
 
 #include "node/copy_report.h"
 #include "node/disk_calls.h"
-#include "packing/trailer.h"
+#include "node/trailer_reader.h"
 
 namespace stripeline {
 namespace {
-
-// Returns nullopt unless the file ends with an intact trailer of that `kind`. The file of an open
-// block may end with a torn append. Blocks.
-template <typename Message>
-absl::StatusOr<std::optional<Message>> ReadTrailer(const PieceReader& reader, TrailerKind kind) {
-  if (reader.info().length < kTrailerFooterBytes) return std::nullopt;
-  const uint64_t footer_offset = reader.info().length - kTrailerFooterBytes;
-  ChunkBuffer buffer;
-  auto bytes = reader.ReadVerified(footer_offset, kTrailerFooterBytes, buffer);
-  if (bytes.ok()) {
-    const auto size = DecodeTrailerFooter(kind, reader.info().block_id.ToBytes(), *bytes);
-    if (!size || *size > footer_offset) return std::nullopt;
-    bytes = reader.ReadVerified(footer_offset - *size, *size, buffer);
-  }
-  if (absl::IsDataLoss(bytes.status())) return std::nullopt;
-  RETURN_IF_ERROR(bytes.status());
-  Message message;
-  if (!message.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) return std::nullopt;
-  return message;
-}
 
 class Adoption {
  public:
@@ -89,14 +69,8 @@ class Adoption {
     file.set_block_id(reader.info().block_id.ToBytes());
     file.set_length(reader.info().length);
     DescribedFile described{.copy = std::move(file)};
-    ASSIGN_OR_RETURN(described.origin,
-                     ReadTrailer<proto::BlockOrigin>(reader, TrailerKind::kOrigin));
-    ASSIGN_OR_RETURN(described.manifest,
-                     ReadTrailer<proto::ParityManifest>(reader, TrailerKind::kParity));
-    ASSIGN_OR_RETURN(const auto manifest, disk_.store().ReadManifestFile(copy_id));
-    if (manifest && !described.manifest.emplace().ParseFromString(*manifest)) {
-      described.manifest.reset();
-    }
+    ASSIGN_OR_RETURN(described.origin, ReadBlockOrigin(reader));
+    ASSIGN_OR_RETURN(described.manifest, ReadParityManifest(disk_.store(), reader));
     return described;
   }
 

@@ -16,6 +16,7 @@
 #include "node/copy_shortener.h"
 #include "node/disk_calls.h"
 #include "node/task_failure.h"
+#include "node/trailer_reader.h"
 
 namespace stripeline {
 namespace {
@@ -51,7 +52,9 @@ Task<absl::StatusOr<bool>> LacksManifest(const DiskSet& disks, const proto::Sour
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, disks.FindDisk(copy.disk_index()));
   co_return co_await RunOnStore(
       disk, IoClass::kScrub, [copy_id](const PieceStore& store) -> absl::StatusOr<bool> {
-        return store.IsVersion1(copy_id) && !store.ReadManifestFile(copy_id).value_or(std::nullopt);
+        ASSIGN_OR_RETURN(const PieceReader reader, store.OpenPiece(copy_id));
+        ASSIGN_OR_RETURN(const auto manifest, ReadParityManifest(store, reader));
+        return !manifest;
       });
 }
 
@@ -161,9 +164,13 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
     absl::StatusOr<proto::CopyReport> report =
         co_await VerifySource(context_.disks, IoClass::kScrub, copy);
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
+    if (report.ok() && copy.is_parity()) {
+      const absl::StatusOr<bool> lacks_manifest = co_await LacksManifest(context_.disks, copy);
+      result.set_lacks_manifest(lacks_manifest.value_or(false));
+      if (!lacks_manifest.ok()) report = AttributeToSource(lacks_manifest.status(), copy.copy_id());
+    }
     if (report.ok()) {
       *result.mutable_report() = *std::move(report);
-      result.set_lacks_manifest((co_await LacksManifest(context_.disks, copy)).value_or(true));
     } else {
       *result.mutable_failure() = ToTaskFailure(report.status());
       if (absl::IsDataLoss(report.status())) context_.metrics.bad_copies.Increment();

@@ -81,12 +81,11 @@ ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string
   source.set_block_id(block.block_id());
   source.set_length(block.length());
   source.set_crc32c(block.crc32c());
+  source.set_is_parity(block.piece_index() >= kDataPieceCount);
   for (const proto::BlockCopy& copy : block.copies()) {
     if (copy.copy_id() == copy_id) source.set_disk_index(copy.disk_index());
   }
-  return {.source = source,
-          .fingerprint = block.fingerprint(),
-          .is_parity = block.piece_index() >= kDataPieceCount};
+  return {.source = source, .fingerprint = block.fingerprint()};
 }
 
 proto::ParityManifest MakeParityManifest(const ProtectionGroup& group,

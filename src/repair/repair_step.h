@@ -35,7 +35,6 @@ struct RepairContext {
 struct ExpectedCopy {
   proto::SourceCopy source;
   std::string fingerprint;
-  bool is_parity = false;
 };
 
 struct RepairStep {

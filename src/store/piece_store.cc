@@ -93,6 +93,7 @@ absl::Status PieceStore::Load() {
     space_.piece_count += copy_ids.size();
     return absl::OkStatus();
   };
+  may_have_manifest_files_ = !absl::IsNotFound(GetFileSize(manifests_).status());
   RETURN_IF_ERROR(count_files(pieces_));
   for (size_t index = 0; index < kSubdirectoryCount; ++index) {
     const absl::Status status = count_files(GetSubdirectory(index));
@@ -262,7 +263,7 @@ absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
     deleted_.Insert(copy_id);
   }
   const std::optional<StoredFile> file = FindFile(copy_id);
-  if (!file || file->path != GetPiecePath(copy_id)) LogError(RemoveManifestFile(copy_id));
+  if (may_have_manifest_files_) LogError(RemoveManifestFile(copy_id));
   if (!file) return absl::OkStatus();
   // Logged first, so that no crash leaves a deletion without a record.
   spdlog::info("deleting copy: copy_id={} bytes={} cause={}", copy_id.ToHex(),

@@ -56,9 +56,8 @@ class PieceStore {
   // opened again.
   absl::Status SyncPieceEntry(CopyId copy_id) const;
 
-  // A parity file of version 1 has no manifest, and cannot grow. Its manifest is a file of its own,
-  // which is deleted with it. Writing one for any other copy stores nothing.
-  bool IsVersion1(CopyId copy_id) const;
+  // A parity whose file has no intact manifest gets a second file, which is deleted with it. Stores
+  // nothing if the copy is absent.
   absl::Status WriteManifestFile(CopyId copy_id, std::string_view manifest);
   // Returns nullopt if the file is absent or damaged.
   absl::StatusOr<std::optional<std::string>> ReadManifestFile(CopyId copy_id) const;
@@ -112,6 +111,7 @@ class PieceStore {
   const std::filesystem::path manifests_;
   // Whether each subdirectory exists and its entry is synced.
   std::array<std::atomic<bool>, kSubdirectoryCount> has_subdirectory_{};
+  std::atomic<bool> may_have_manifest_files_ = false;
 
   mutable std::mutex mutex_;
   mutable absl::Status directory_sync_status_;

@@ -19,11 +19,8 @@ std::string EncodeManifestFile(CopyId copy_id, std::string_view manifest) {
 
 }  // namespace
 
-bool PieceStore::IsVersion1(CopyId copy_id) const {
-  return GetFileSize(pieces_ / copy_id.ToHex()).ok();
-}
-
 absl::Status PieceStore::WriteManifestFile(CopyId copy_id, std::string_view manifest) {
+  may_have_manifest_files_ = true;
   RETURN_IF_ERROR(MakeDirectory(manifests_));
   ASSIGN_OR_RETURN(const File file,
                    File::Open(manifests_ / copy_id.ToHex(), O_WRONLY | O_CREAT | O_TRUNC));
@@ -31,7 +28,7 @@ absl::Status PieceStore::WriteManifestFile(CopyId copy_id, std::string_view mani
   std::unique_lock lock(mutex_);
   const bool is_deleted = deleted_.Contains(copy_id);
   lock.unlock();
-  if (is_deleted || !IsVersion1(copy_id)) return RemoveManifestFile(copy_id);
+  if (is_deleted || !FindFile(copy_id)) return RemoveManifestFile(copy_id);
   RETURN_IF_ERROR(file.WriteAt(0, EncodeManifestFile(copy_id, manifest)));
   RETURN_IF_ERROR(file.Sync());
   RETURN_IF_ERROR(SyncDirectoryOrStop(manifests_));

@@ -1,5 +1,6 @@
 """A restore loses no object of the backup, wherever its bytes have moved since."""
 
+import os
 import random
 import re
 import shutil
@@ -125,17 +126,18 @@ def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
         verify_objects(cluster.create_s3_client(), name, expected)
 
 
-@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "large"])
+@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "large", "damaged"])
 def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, history: str) -> None:
     cluster = create_cluster(pack_objects=history == "compacted", settings=SETTINGS)
     sizes = {"compacted": [3000] * 1500, "large": [5_000_001, 4_194_304, 70_000] * 10}
+    sizes["damaged"] = [4096 * 3] * 200  # The manifest then has a chunk of its own.
     objects = archival.upload_blocks(cluster, sizes.get(history, range(1, 40_000, 200)))
     if history == "compacted":
         archival.run_job(cluster)
         objects |= archival.upload_blocks(cluster, [3000] * 305, prefix="replicated-")
     cluster.run("metadata", "backup", "--output", tmp_path / "backup")
     # The later stripes also hold blocks that the backup does not know.
-    archival.upload_blocks(cluster, [3000] * 100, prefix="later-")
+    archival.upload_blocks(cluster, [4096] * 100, prefix="later-")
     archival.run_job(cluster)
     deleted_keys: set[str] = set()
     for _ in range(2 if history == "compacted" else 0):
@@ -148,6 +150,14 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
             for stripe in list_stripes(cluster):
                 Path(stripe["pieces"][index]["file"]).unlink()
             run_fsck(cluster)
+    if history == "damaged":
+        # An archiver of version 0.1.0 also leaves such files on upgraded nodes.
+        parities = [piece for stripe in list_stripes(cluster) for piece in stripe["pieces"][10:]]
+        for parity in parities:
+            os.truncate(parity["file"], os.path.getsize(parity["file"]) - 100)
+        problem_counts = run_fsck(cluster, "--read-only")["problem_counts"]
+        assert problem_counts == {"missing_manifest": len(parities)}
+        cluster.run("fsck")
     wait_until_settled(cluster)
     data_piece_counts = Counter(
         piece["node"] for stripe in list_stripes(cluster) for piece in stripe["pieces"][:10]
