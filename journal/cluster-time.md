@@ -42,5 +42,5 @@ TLS still used each machine's clock. A writer 400 days behind refused new connec
 | Ignore both ends | A leaked key would never expire. |
 | **Ignore the start, and exit after the CA's end** | Chosen. The exit is an ordinary failover, and systemd restarts the process until its clock is right. |
 
-By reading, the etcd of a voter whose clock is before a certificate of version 0.1.0 still refuses new connections, so that voter may be down until its
-clock is corrected. The tests cannot shift etcd's clock.
+That was not enough for voters. etcd still checks the start, so a voter behind the CA of version 0.1.0 stayed up and kept proposing generations, and some PUTs took
+up to 7.8 s (audit finding 36). Such a voter now exits too, before its first proposal.

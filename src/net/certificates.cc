@@ -140,6 +140,11 @@ bool IsCertificateExpired(const std::string& certificate) {
   return parsed && X509_cmp_current_time(X509_get0_notAfter(parsed.get())) < 0;
 }
 
+bool IsCertificateNotYetValid(const std::string& certificate) {
+  const Certificate parsed = ParseCertificate(certificate);
+  return parsed && X509_cmp_current_time(X509_get0_notBefore(parsed.get())) > 0;
+}
+
 std::string ReadCommonName(const std::string& certificate) {
   const Certificate parsed = ParseCertificate(certificate);
   return parsed ? ReadCommonName(*parsed) : "";

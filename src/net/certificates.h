@@ -40,6 +40,9 @@ bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca
 // Returns whether the validity period of the PEM `certificate` has ended.
 bool IsCertificateExpired(const std::string& certificate);
 
+// Returns whether the validity period of the PEM `certificate` has not started.
+bool IsCertificateNotYetValid(const std::string& certificate);
+
 // Return the common name of `certificate`, or an empty string.
 std::string ReadCommonName(const std::string& certificate);
 std::string ReadCommonName(const x509_st& certificate);

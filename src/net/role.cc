@@ -54,9 +54,15 @@ Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request
 }
 
 // A process that finds the CA expired makes no new connection, but its old ones would keep it the
-// writer or the leader. No certificate expires before the CA.
-Task<absl::Status> WaitUntilExpired(std::string ca_certificate) {
-  while (!IsCertificateExpired(ca_certificate)) co_await Sleep(1s);
+// writer or the leader. No certificate expires before the CA. Only etcd also checks the start.
+Task<absl::Status> WaitUntilCaIsInvalid(std::string ca_certificate, bool runs_etcd) {
+  while (!IsCertificateExpired(ca_certificate)) {
+    if (runs_etcd && IsCertificateNotYetValid(ca_certificate)) {
+      co_return absl::FailedPreconditionError(
+          "the cluster CA is not yet valid by this machine's clock: correct the clock");
+    }
+    co_await Sleep(1s);
+  }
   co_return absl::FailedPreconditionError(
       "the cluster CA has expired by this machine's clock: correct the clock, or replace the CA");
 }
@@ -107,7 +113,9 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
     spdlog::info("stopping on signal {}", number);
     std::_Exit(EXIT_SUCCESS);
   });
-  Spawn(loop.executor(), RunUntilFailure(name, WaitUntilExpired(std::move(ca_certificate))));
+  const bool runs_etcd = role == Role::kMeta && context.process.is_voter;
+  Spawn(loop.executor(),
+        RunUntilFailure(name, WaitUntilCaIsInvalid(std::move(ca_certificate), runs_etcd)));
   loop.Run(RunUntilFailure(name, function(context)));
   return absl::InternalError("the event loop stopped");
 }

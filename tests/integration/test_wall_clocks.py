@@ -73,29 +73,28 @@ def fake_writer_clock(cluster: Cluster, directory: Path) -> tuple[str, FakeClock
     return writer, clocks[writer]
 
 
+@pytest.mark.parametrize(("offset_days", "cause"), [(-400, "not yet valid"), (4000, "expired")])
 def test_writer_with_a_clock_outside_the_validity_of_the_certificates(
-    create_cluster, tmp_path: Path
+    create_cluster, tmp_path: Path, offset_days: int, cause: str
 ) -> None:
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
     for path in (cluster.directory / "certs").glob("*.crt"):
         reissue_from_now(path)
     cluster.start()
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 10)
-    writer, clock = fake_writer_clock(cluster, tmp_path)
+    writer, writer_clock = fake_writer_clock(cluster, tmp_path)
+    # These run no etcd, so a clock that is behind does not affect them.
+    other_clock = FakeClock(cluster, tmp_path / "others")
+    other_clock.set_offset(-400 * DAY_S)
+    other_clock.restart("gateway0", "r0n0")
 
-    clock.set_offset(-400 * DAY_S)
-    cluster.stop("gateway0")
-    cluster.start()
+    writer_clock.set_offset(offset_days * DAY_S)
+    wait_until(lambda: f"{cause} by this machine's clock" in cluster.read_log(writer), "the exit")
     check_writes(cluster)
     cluster.run("stripe", "list")
 
-    clock.set_offset(4000 * DAY_S)
-    wait_until(lambda: "expired by this machine's clock" in cluster.read_log(writer), "the exit")
-    check_writes(cluster)
-    cluster.run("stripe", "list")
-
-    clock.set_offset(0)
-    clock.restart(writer)
+    writer_clock.set_offset(0)
+    writer_clock.restart(writer)
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
