@@ -39,6 +39,23 @@ bool DiskManager::IsRetryDue(DiskIndex index) const {
   return monitors_.at(index)->CanReopen() && Clock::now() >= retry.last_time + retry.delay;
 }
 
+bool DiskManager::IsRecorded(const std::string& disk_id) const {
+  return std::ranges::count(record_.disks(), disk_id, &proto::DiskRecord::disk_id) > 0;
+}
+
+void DiskManager::SaveDiskLists() {
+  DiskPaths paths;
+  for (const auto& [disk_id, path] : finder_.listed_disks()) {
+    if (!IsRecorded(disk_id)) paths[disk_id] = path;
+  }
+  for (const proto::DiskRecord& disk : record_.disks()) {
+    const bool is_configured =
+        std::ranges::count(process_.disks, std::filesystem::path(disk.path())) > 0;
+    if (disk.mode() != proto::DISK_RETIRED && !is_configured) paths[disk.disk_id()] = disk.path();
+  }
+  for (const auto& [index, monitor] : monitors_) monitor->UpdateDiskList(paths);
+}
+
 Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
   std::vector<proto::FoundDisk> disks;
   std::set<std::string> failed_paths;
@@ -74,6 +91,14 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
     return std::ranges::count(process_.disks, path) > 0;
   });
   co_await search(std::move(paths), /*may_create=*/false);
+  // Restored metadata may have forgotten such a disk. Nothing else at its path may be offered.
+  for (const auto& [disk_id, path] : std::set(finder_.listed_disks())) {
+    if (IsRecorded(disk_id) || std::ranges::count(disks, disk_id, &proto::FoundDisk::disk_id) > 0)
+      continue;
+    const size_t found_count = disks.size();
+    co_await search({path}, /*may_create=*/false);
+    if (disks.size() > found_count && disks.back().disk_id() != disk_id) disks.pop_back();
+  }
   if (context_.incarnation == 0) {
     meta_.ResumeFromMark(finder_.latest_mark(), callbacks_.request_reconcile);
   }
@@ -145,6 +170,7 @@ void DiskManager::OpenDisk(DiskIndex index, proto::FoundDisk identity, bool is_n
   retry->second.last_time = now;
   const auto on_change = [this, index] {
     if (IsOpening(index)) callbacks_.request_reconcile();
+    SaveDiskLists();
     state_changed_.NotifyAll();
     callbacks_.on_state_change();
   };
@@ -169,6 +195,7 @@ void DiskManager::ApplyRecord(const proto::NodeRecord& record) {
     if (mode == proto::DISK_RETIRED) monitor->Close();
     return mode == proto::DISK_RETIRED;
   });
+  SaveDiskLists();
   callbacks_.on_state_change();
 }
 
@@ -197,7 +224,8 @@ Task<absl::Status> DiskManager::Synchronize() {
     if (record.SerializeAsString() != record_.SerializeAsString()) ApplyRecord(record);
   }
   const std::vector<proto::FoundDisk> offered = co_await FindDisks(kProbeTimeout);
-  const auto is_open = [&](const proto::FoundDisk& disk) {
+  const auto is_attached = [&](const proto::FoundDisk& disk) {
+    if (!IsRecorded(disk.disk_id())) return false;
     return std::ranges::any_of(monitors_, [&](const auto& entry) {
       return entry.second->identity().path() == disk.path() && !IsRetryDue(entry.first);
     });
@@ -207,11 +235,15 @@ Task<absl::Status> DiskManager::Synchronize() {
   request.set_incarnation(incarnation);
   request.mutable_disks()->Assign(offered.begin(), offered.end());
   std::string offer = request.SerializeAsString() + record_.SerializeAsString();
-  if (std::ranges::all_of(offered, is_open) || offer == refused_offer_) co_return absl::OkStatus();
+  if (std::ranges::all_of(offered, is_attached) || offer == refused_offer_)
+    co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(request)));
   if (incarnation != context_.incarnation) co_return absl::OkStatus();
   const auto previous_monitors = monitors_;
+  // An open disk that restored metadata had forgotten may hold files to adopt.
+  const bool has_new_disks = response.node().disks_size() > record_.disks_size();
   ApplyDecisions(offered, response);
+  if (has_new_disks) callbacks_.request_reconcile();
   refused_offer_ = monitors_ == previous_monitors ? std::move(offer) : "";
   co_return absl::OkStatus();
 }

@@ -70,6 +70,9 @@ class DiskManager {
   bool IsRetryDue(DiskIndex index) const;
   // Returns the open disks that are not due for a retry, followed by those found at other paths.
   Task<std::vector<proto::FoundDisk>> FindDisks(Duration timeout);
+  // Returns whether the record has the disk, even as a retired one.
+  bool IsRecorded(const std::string& disk_id) const;
+  void SaveDiskLists();
   Task<absl::Status> Synchronize();
 
   const ProcessConfig& process_;

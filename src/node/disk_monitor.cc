@@ -172,6 +172,16 @@ void DiskMonitor::UpdateIdentity(proto::FoundDisk identity) {
   });
 }
 
+void DiskMonitor::UpdateDiskList(const DiskPaths& paths) {
+  if (state_ != proto::DISK_SERVING || !disk_ || std::exchange(disk_list_, paths) == paths) return;
+  disk_->queue().Post(IoClass::kCustomerWrite, [identity = identity_, paths] {
+    if (LoadDiskList(identity.path()) == paths) return;
+    absl::Status status = CheckDiskIdentity(identity);
+    if (status.ok()) status = SaveDiskList(identity.path(), paths);
+    if (!status.ok()) spdlog::warn("{}", ToStd(status.message()));
+  });
+}
+
 void DiskMonitor::SetMode(proto::DiskMode mode) {
   mode_ = mode;
   Publish();

@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "node/disk_list_file.h"
 #include "node/disk_set.h"
 #include "proto/meta.pb.h"
 
@@ -24,6 +26,8 @@ class DiskMonitor : public std::enable_shared_from_this<DiskMonitor> {
 
   // Stores a new node ID or incarnation in the background.
   void UpdateIdentity(proto::FoundDisk identity);
+  // Stores `paths` on the disk if it serves, unless they are stored already.
+  void UpdateDiskList(const DiskPaths& paths);
   void SetMode(proto::DiskMode mode);
   // Makes an opening disk serve if it is `disk`.
   void MarkReconciled(const Disk& disk);
@@ -47,6 +51,7 @@ class DiskMonitor : public std::enable_shared_from_this<DiskMonitor> {
   DiskSet& disks_;
   const DiskIndex index_;
   proto::FoundDisk identity_;
+  std::optional<DiskPaths> disk_list_;
   const std::function<void()> on_change_;
   std::shared_ptr<Disk> disk_;
   proto::DiskMode mode_ = proto::DISK_ACTIVE;

@@ -420,3 +420,40 @@ def test_restored_copies_with_deferred_deletes_count_as_missing(
     cluster.start()
     wait_until(lambda: run_fsck(cluster)["ok"], "adoption and repair")
     verify_objects(setup.s3, BUCKET, setup.objects)
+
+
+@pytest.mark.parametrize("restore", [restore_metadata, restore_voters])
+def test_restore_finds_the_disks_added_since_the_backup(
+    create_cluster, tmp_path: Path, restore
+) -> None:
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1)
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 20, BUCKET)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    for node in ("r0n0", "r1n0", "r2n0", "r3n0"):
+        (tmp_path / node).mkdir()
+        cluster.run("disk", "add", node, tmp_path / node)
+        cluster.run("drain", node, "--disk", cluster.directory / node)
+    wait_until(lambda: not any(cluster.directory.glob("*/pieces/*/*")), "the old disks are empty")
+
+    restore(cluster, tmp_path / "backup")
+    cluster.start()
+    wait_until(lambda: run_fsck(cluster)["ok"], "the files to be adopted")
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_restore_under_a_running_node_whose_disk_was_replaced(
+    create_cluster, paths, tmp_path: Path
+) -> None:
+    setup = DiskCluster(create_cluster, paths)
+    cluster = setup.cluster
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    paths[-1].rename(tmp_path / "pulled")
+    paths[-1].mkdir()
+    setup.wait_for_state(paths[-1], "absent")
+    cluster.run("disk", "replace", NODE, paths[-1])
+    setup.wait_for_state(paths[-1], "up")
+
+    restore_voters(cluster, tmp_path / "backup")
+    setup.wait_for_state(paths[-1], "up")
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
+    verify_objects(setup.s3, BUCKET, setup.objects)
