@@ -2,20 +2,22 @@
 
 namespace stripeline {
 
-Task<absl::Status> DeleteOrDefer(DiskSet& disks, DiskIndex index, IoClass io_class,
-                                 std::vector<CopyId> copy_ids, std::string cause) {
+Task<absl::StatusOr<std::vector<CopyId>>> DeleteOrDefer(DiskSet& disks, DiskIndex index,
+                                                        IoClass io_class,
+                                                        std::vector<CopyId> copy_ids,
+                                                        std::string cause) {
   if (const absl::StatusOr<std::shared_ptr<Disk>> disk = disks.FindDisk(index); disk.ok()) {
-    const absl::Status status = co_await RunOnStore(
+    auto absent_ids = co_await RunOnStore(
         *disk, io_class, [&assembler = (*disk)->assembler(), copy_ids, cause](PieceStore& store) {
-          const absl::Status deletion = store.DeletePieces(copy_ids, cause);
+          auto deletion = store.DeletePieces(copy_ids, cause);
           assembler.Drop(copy_ids);
           return deletion;
         });
-    if (status.ok()) disks.ForgetDeferredDeletes(index, copy_ids);
-    if (status.ok() || IsWorking(**disk)) co_return status;
+    if (absent_ids.ok()) disks.ForgetDeferredDeletes(index, copy_ids);
+    if (absent_ids.ok() || IsWorking(**disk)) co_return absent_ids;
   }
   disks.DeferDeletes(index, copy_ids);
-  co_return absl::OkStatus();
+  co_return std::vector<CopyId>();
 }
 
 }  // namespace stripeline

@@ -54,8 +54,10 @@ Task<Result> RunOnNewThread(Function function) {
 }
 
 // Deletes tombstoned copies. If the disk cannot, they are deleted once it serves again, so that one
-// disk does not hold up the deletes of its node.
-Task<absl::Status> DeleteOrDefer(DiskSet& disks, DiskIndex index, IoClass io_class,
-                                 std::vector<CopyId> copy_ids, std::string cause);
+// disk does not hold up the deletes of its node. Returns the copies that it found absent.
+Task<absl::StatusOr<std::vector<CopyId>>> DeleteOrDefer(DiskSet& disks, DiskIndex index,
+                                                        IoClass io_class,
+                                                        std::vector<CopyId> copy_ids,
+                                                        std::string cause);
 
 }  // namespace stripeline

@@ -197,34 +197,44 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
     IoClass io_class, proto::DeleteCopiesRequest request) {
   CO_RETURN_IF_ERROR(
       CheckLimit("DeleteCopies: copy_count", request.copy_ids_size(), kMaxDeleteCount));
-  const std::set<DiskIndex> disk_indexes = context_.disks.ListIndexes();
   std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
+  std::vector<CopyId> searched_ids;
   for (int index = 0; index < request.copy_ids_size(); ++index) {
     CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_ids(index)));
     if (index < request.disk_indexes_size() && request.disk_indexes(index) != kAnyDisk) {
       ids_by_disk[request.disk_indexes(index)].push_back(copy_id);
     } else {
-      for (const DiskIndex disk_index : disk_indexes) ids_by_disk[disk_index].push_back(copy_id);
+      searched_ids.push_back(copy_id);
     }
   }
   const std::string cause = absl::CHexEscape(request.cause().substr(0, kMaxLoggedCauseBytes));
-  std::vector<Task<absl::Status>> deletions;
-  deletions.reserve(ids_by_disk.size());
-  for (auto& [disk_index, copy_ids] : ids_by_disk) {
-    deletions.push_back(DeleteFromDisk(disk_index, io_class, std::move(copy_ids), cause));
+  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> absent_ids,
+                      co_await DeleteFromDisks(std::exchange(ids_by_disk, {}), io_class, cause));
+  // Until the node notices swapped mounts, a copy may be on a disk other than the recorded one.
+  searched_ids.insert(searched_ids.end(), absent_ids.begin(), absent_ids.end());
+  for (const DiskIndex disk_index : context_.disks.ListIndexes()) {
+    if (!searched_ids.empty()) ids_by_disk[disk_index] = searched_ids;
   }
-  for (const absl::Status& status : co_await WhenAll(std::move(deletions))) {
-    CO_RETURN_IF_ERROR(status);
-  }
+  CO_RETURN_IF_ERROR((co_await DeleteFromDisks(std::move(ids_by_disk), io_class, cause)).status());
   context_.metrics.deleted_copies.Increment(request.copy_ids_size());
   co_return proto::DeleteCopiesResponse();
 }
 
-Task<absl::Status> PieceService::DeleteFromDisk(DiskIndex disk_index, IoClass io_class,
-                                                std::vector<CopyId> copy_ids, std::string cause) {
-  // An open file would keep its space.
-  asio::post(context_.executors.customer, [this, copy_ids] { appends_.CloseCopies(copy_ids); });
-  return DeleteOrDefer(context_.disks, disk_index, io_class, std::move(copy_ids), std::move(cause));
+Task<absl::StatusOr<std::vector<CopyId>>> PieceService::DeleteFromDisks(
+    std::map<DiskIndex, std::vector<CopyId>> ids_by_disk, IoClass io_class, std::string cause) {
+  std::vector<Task<absl::StatusOr<std::vector<CopyId>>>> deletions;
+  for (auto& [disk_index, copy_ids] : ids_by_disk) {
+    // An open file would keep its space.
+    asio::post(context_.executors.customer, [this, copy_ids] { appends_.CloseCopies(copy_ids); });
+    deletions.push_back(
+        DeleteOrDefer(context_.disks, disk_index, io_class, std::move(copy_ids), cause));
+  }
+  std::vector<CopyId> absent_ids;
+  for (const auto& result : co_await WhenAll(std::move(deletions))) {
+    CO_RETURN_IF_ERROR(result.status());
+    absent_ids.insert(absent_ids.end(), result->begin(), result->end());
+  }
+  co_return absent_ids;
 }
 
 Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(

@@ -32,8 +32,9 @@ class PieceService {
   Task<absl::StatusOr<proto::AddManifestResponse>> AddManifest(proto::AddManifestRequest request);
   Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
       IoClass io_class, proto::DeleteCopiesRequest request);
-  Task<absl::Status> DeleteFromDisk(DiskIndex disk_index, IoClass io_class,
-                                    std::vector<CopyId> copy_ids, std::string cause);
+  // Returns the copies that a disk found absent.
+  Task<absl::StatusOr<std::vector<CopyId>>> DeleteFromDisks(
+      std::map<DiskIndex, std::vector<CopyId>> ids_by_disk, IoClass io_class, std::string cause);
   Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
 
   NodeContext& context_;

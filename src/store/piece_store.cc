@@ -225,7 +225,7 @@ absl::Status PieceStore::PublishIncoming(CopyId copy_id) {
     // A delete that starts after this check finds the file.
     if (!deleted_.Contains(copy_id)) return absl::OkStatus();
   }
-  RETURN_IF_ERROR(DeletePiece(copy_id, "deleted-while-written"));
+  RETURN_IF_ERROR(DeletePiece(copy_id, "deleted-while-written").status());
   return MakeDeletedCopyError(copy_id);
 }
 
@@ -250,21 +250,28 @@ void PieceStore::ReleaseIncoming(CopyId copy_id, bool has_file) {
   space_.incoming_bytes -= reservations_.extract(copy_id).mapped();
 }
 
-absl::Status PieceStore::DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause) {
+absl::StatusOr<std::vector<CopyId>> PieceStore::DeletePieces(std::span<const CopyId> copy_ids,
+                                                             std::string_view cause) {
   absl::Status status;
-  for (const CopyId copy_id : copy_ids) status.Update(DeletePiece(copy_id, cause));
+  std::vector<CopyId> absent_ids;
+  for (const CopyId copy_id : copy_ids) {
+    const absl::StatusOr<bool> existed = DeletePiece(copy_id, cause);
+    status.Update(existed.status());
+    if (!existed.value_or(true)) absent_ids.push_back(copy_id);
+  }
   status.Update(RefreshUsage());
-  return status;
+  RETURN_IF_ERROR(status);
+  return absent_ids;
 }
 
-absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
+absl::StatusOr<bool> PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
   {
     const std::scoped_lock lock(mutex_);
     deleted_.Insert(copy_id);
   }
   const std::optional<StoredFile> file = FindFile(copy_id);
   if (may_have_manifest_files_) LogError(RemoveManifestFile(copy_id));
-  if (!file) return absl::OkStatus();
+  if (!file) return false;
   // Logged first, so that no crash leaves a deletion without a record.
   spdlog::info("deleting copy: copy_id={} bytes={} cause={}", copy_id.ToHex(),
                file->allocated_bytes, cause);
@@ -274,7 +281,7 @@ absl::Status PieceStore::DeletePiece(CopyId copy_id, std::string_view cause) {
     space_.used_bytes = SubtractSaturating(space_.used_bytes, file->allocated_bytes);
     space_.piece_count = SubtractSaturating(space_.piece_count, 1);
   }
-  return absl::OkStatus();
+  return true;
 }
 
 bool IsDeletedCopy(const absl::Status& status) {

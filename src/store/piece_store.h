@@ -47,10 +47,11 @@ class PieceStore {
   absl::StatusOr<std::unique_ptr<PieceWriter>> CreatePiece(CopyId copy_id, BlockId block_id,
                                                            uint64_t length, SpaceClass space_class);
 
-  // Removes tombstoned copies and logs each with `cause`. Absent copies are no error. A writer of
-  // one of them can no longer commit or append. The removals are not synced: a file that a power
+  // Removes tombstoned copies and logs each with `cause`. Returns those that were absent. A writer
+  // of one of them can no longer commit or append. The removals are not synced: a file that a power
   // loss brings back is unknown to `meta`, and the reconcile at the next start finds it.
-  absl::Status DeletePieces(std::span<const CopyId> copy_ids, std::string_view cause);
+  absl::StatusOr<std::vector<CopyId>> DeletePieces(std::span<const CopyId> copy_ids,
+                                                   std::string_view cause);
 
   // Makes a visible copy durable. After one failure, this and every commit fail until the store is
   // opened again.
@@ -95,7 +96,8 @@ class PieceStore {
   std::optional<StoredFile> FindFile(CopyId copy_id) const;
   absl::StatusOr<PieceReader> OpenReader(CopyId copy_id, const PieceInfo* expected,
                                          CachePolicy cache_policy) const;
-  absl::Status DeletePiece(CopyId copy_id, std::string_view cause);
+  // Returns whether the copy existed.
+  absl::StatusOr<bool> DeletePiece(CopyId copy_id, std::string_view cause);
   absl::Status RemoveManifestFile(CopyId copy_id) const;
   absl::Status SyncDirectoryOrStop(const std::filesystem::path& directory) const;
   // Requires `mutex_`.

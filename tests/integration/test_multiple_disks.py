@@ -25,6 +25,7 @@ from support.cluster import Cluster, wait_until
 from support.mounts import mount_tmpfs
 from support.objects import upload_objects, verify_objects
 from support.restore import restore_metadata, restore_voters
+from support.s3 import delete_objects
 from support.status_page import fetch_metrics, fetch_page, fetch_text, get_leader, get_port
 from support.storage import Record, list_blocks, list_piece_files, run_fsck, wait_until_settled
 
@@ -457,3 +458,15 @@ def test_restore_under_a_running_node_whose_disk_was_replaced(
     setup.wait_for_state(paths[-1], "up")
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     verify_objects(setup.s3, BUCKET, setup.objects)
+
+
+def test_deletes_find_files_that_moved_to_another_disk_of_a_running_node(
+    create_cluster, paths
+) -> None:
+    setup = DiskCluster(create_cluster, paths, quarantine="3d")
+    for file in list_stored_files(paths[0]):
+        target = paths[1] / file.relative_to(paths[0])
+        target.parent.mkdir(exist_ok=True)
+        file.rename(target)
+    delete_objects(setup.s3, BUCKET, setup.objects)
+    wait_until(lambda: not any(map(list_stored_files, paths)), "the files are deleted")
