@@ -140,3 +140,9 @@ An independent review found that the first fix (183cd85) had no effect, because 
 restore counted a copy with a deferred delete as present; it now reports that copy as missing. On 183cd85, `test_audit.py` recorded 2,605
 operations without a violation. `test_multiple_disks.py` now reproduces the second case, and fails without the correction. The mark is gone:
 the disk set keeps an entry for every disk that is not open.
+
+## Deletes after swapped mounts
+
+A node notices swapped directories after up to 10 s. Deletes meanwhile found nothing and were acknowledged, which left 136 files for the quarantine (audit
+finding 38). A delete now also searches the other disks unless the named one removed the file. Searching only for absent files, and not for deferred
+deletes, left 5. Access through directory descriptors would remove the cause, but would keep an operator from unmounting a disk; it was not built.

@@ -47,3 +47,19 @@ with two nodes. Only the last option was built.
 A node reports the lack when it verifies a copy, so the scrub and `fsck` migrate without a stored position, and rewrite a damaged manifest file.
 Metadata that is lost before either has run takes the stripes with it, as in 0.1.0; the upgrade's first step, a backup, covers that time.
 With the reading of these files disabled, the test on a fixture of 683996b rebuilds no block.
+
+**A wrong guess:** that only files of version 1 lack a manifest. During a rolling upgrade the old archiver writes files of version 2 without one, and the
+audit then lost 44 of 400 objects (finding 34). A node now reads the manifest of every parity that it verifies, which also covers a damaged one. That run
+then read all 400.
+
+## Disks added since the backup
+
+Only the metadata knew the path of a disk from `disk add`, so a restore forgot it (audit finding 35), and a running node did not offer an open disk again (37).
+
+| Option | Finding |
+|---|---|
+| Require the path in the configuration | The node reads that file only at its start. |
+| Document `disk add` as a step of the restore | Nothing would name the forgotten paths. |
+| **Each disk lists its node's unconfigured disks** | Chosen. The list has IDs, so an empty mount point at a listed path is not offered. |
+
+A disk that the backup has as removed is still refused, since a replaced machine's disks look the same. Its files are not deleted, and `disk add` accepts it.

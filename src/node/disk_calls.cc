@@ -17,7 +17,7 @@ Task<absl::StatusOr<std::vector<CopyId>>> DeleteOrDefer(DiskSet& disks, DiskInde
     if (absent_ids.ok() || IsWorking(**disk)) co_return absent_ids;
   }
   disks.DeferDeletes(index, copy_ids);
-  co_return std::vector<CopyId>();
+  co_return copy_ids;
 }
 
 }  // namespace stripeline

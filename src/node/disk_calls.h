@@ -54,7 +54,7 @@ Task<Result> RunOnNewThread(Function function) {
 }
 
 // Deletes tombstoned copies. If the disk cannot, they are deleted once it serves again, so that one
-// disk does not hold up the deletes of its node. Returns the copies that it found absent.
+// disk does not hold up the deletes of its node. Returns the copies that it did not remove.
 Task<absl::StatusOr<std::vector<CopyId>>> DeleteOrDefer(DiskSet& disks, DiskIndex index,
                                                         IoClass io_class,
                                                         std::vector<CopyId> copy_ids,

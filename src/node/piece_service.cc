@@ -208,10 +208,10 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
     }
   }
   const std::string cause = absl::CHexEscape(request.cause().substr(0, kMaxLoggedCauseBytes));
-  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> absent_ids,
+  CO_ASSIGN_OR_RETURN(const std::vector<CopyId> remaining_ids,
                       co_await DeleteFromDisks(std::exchange(ids_by_disk, {}), io_class, cause));
   // Until the node notices swapped mounts, a copy may be on a disk other than the recorded one.
-  searched_ids.insert(searched_ids.end(), absent_ids.begin(), absent_ids.end());
+  searched_ids.insert(searched_ids.end(), remaining_ids.begin(), remaining_ids.end());
   for (const DiskIndex disk_index : context_.disks.ListIndexes()) {
     if (!searched_ids.empty()) ids_by_disk[disk_index] = searched_ids;
   }
@@ -229,12 +229,12 @@ Task<absl::StatusOr<std::vector<CopyId>>> PieceService::DeleteFromDisks(
     deletions.push_back(
         DeleteOrDefer(context_.disks, disk_index, io_class, std::move(copy_ids), cause));
   }
-  std::vector<CopyId> absent_ids;
+  std::vector<CopyId> remaining_ids;
   for (const auto& result : co_await WhenAll(std::move(deletions))) {
     CO_RETURN_IF_ERROR(result.status());
-    absent_ids.insert(absent_ids.end(), result->begin(), result->end());
+    remaining_ids.insert(remaining_ids.end(), result->begin(), result->end());
   }
-  co_return absent_ids;
+  co_return remaining_ids;
 }
 
 Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(

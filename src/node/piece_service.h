@@ -32,7 +32,7 @@ class PieceService {
   Task<absl::StatusOr<proto::AddManifestResponse>> AddManifest(proto::AddManifestRequest request);
   Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
       IoClass io_class, proto::DeleteCopiesRequest request);
-  // Returns the copies that a disk found absent.
+  // Returns the copies that a disk did not remove.
   Task<absl::StatusOr<std::vector<CopyId>>> DeleteFromDisks(
       std::map<DiskIndex, std::vector<CopyId>> ids_by_disk, IoClass io_class, std::string cause);
   Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
