@@ -40,8 +40,7 @@ class FakeClock:
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("LD_PRELOAD", str(self._library_path))
             patch.setenv("FAKE_CLOCK_FILE", str(self._path))
-            self._cluster.start(*names, wait=False)
-        self._cluster.start()
+            self._cluster.start(*names)
 
 
 def check_writes(cluster: Cluster) -> None:
