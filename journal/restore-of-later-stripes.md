@@ -60,6 +60,7 @@ Only the metadata knew the path of a disk from `disk add`, so a restore forgot i
 |---|---|
 | Require the path in the configuration | The node reads that file only at its start. |
 | Document `disk add` as a step of the restore | Nothing would name the forgotten paths. |
-| **Each disk lists its node's unconfigured disks** | Chosen. The list has IDs, so an empty mount point at a listed path is not offered. |
+| Each disk lists its node's unconfigured disks, and the node searches for them | Built first. A disk that was unmounted during the restore went unreported, and the freeze could end without it (finding 39). |
+| **Each disk lists all disks of its node, and `meta` records the unknown ones** | Chosen. The rules for an absent disk then apply unchanged. |
 
 A disk that the backup has as removed is still refused, since a replaced machine's disks look the same. Its files are not deleted, and `disk add` accepts it.

@@ -39,11 +39,29 @@ class DiskMatcher {
           decisions[position].set_refusal(absl::StrCat(disk.path(), " ", index.status().message()));
         }
       }
+      if (!is_empty_pass) RecordListedDisks(decisions);
     }
     return decisions;
   }
 
  private:
+  // Adds the disks that an accepted one lists and that restored metadata has forgotten. They then
+  // count as absent until the node finds them.
+  void RecordListedDisks(std::span<const proto::DiskDecision> decisions) {
+    for (size_t position = 0; position < found_.size(); ++position) {
+      if (found_[position].cluster_id().empty() || !decisions[position].refusal().empty()) continue;
+      for (const proto::DiskRecord& listed : found_[position].listed_disks()) {
+        if (std::ranges::count(node_.disks(), listed.disk_id(), &proto::DiskRecord::disk_id) > 0) {
+          continue;
+        }
+        proto::FoundDisk disk;
+        disk.set_disk_id(listed.disk_id());
+        disk.set_path(listed.path());
+        if (const auto index = AddRecord(disk); index.ok()) accepted_indexes_.erase(*index);
+      }
+    }
+  }
+
   std::optional<DiskIndex> FindIndex(const proto::FoundDisk& disk) const {
     const auto& disks = previous_.disks();
     const auto record = std::ranges::find(disks, disk.disk_id(), &proto::DiskRecord::disk_id);
@@ -139,8 +157,8 @@ class DiskMatcher {
 
   absl::Status CheckNoDiskIsMissing(const proto::FoundDisk& disk) const {
     absl::Status status;
-    for (int index = 0; index < previous_.disks_size(); ++index) {
-      const proto::DiskRecord& record = previous_.disks(index);
+    for (int index = 0; index < node_.disks_size(); ++index) {
+      const proto::DiskRecord& record = node_.disks(index);
       const bool is_missing = IsInUse(record.mode()) && !accepted_indexes_.contains(index);
       if (record.path() == disk.path() && is_missing) {
         return absl::FailedPreconditionError(

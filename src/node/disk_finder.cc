@@ -8,6 +8,7 @@
 #include "config/files.h"
 #include "node/disk_calls.h"
 #include "node/disk_identity.h"
+#include "node/disk_list_file.h"
 #include "node/disk_monitor.h"
 #include "node/history_file.h"
 
@@ -39,18 +40,17 @@ Task<std::vector<proto::FoundDisk>> DiskFinder::FindDisks(
 Task<void> DiskFinder::ProbePath(std::string path, Candidate candidate,
                                  std::shared_ptr<std::map<std::string, proto::FoundDisk>> found) {
   proto::HistoryMark mark;
-  DiskPaths listed_disks;
   absl::StatusOr<proto::FoundDisk> disk =
       co_await RunOnNewThread([&]() -> absl::StatusOr<proto::FoundDisk> {
         if (candidate.may_create) RETURN_IF_ERROR(CreateDirectories(path));
         if (candidate.must_be_writable) RETURN_IF_ERROR(CheckDiskIsWritable(path));
         mark = LoadHistoryMark(path);
-        listed_disks = LoadDiskList(path);
-        return IdentifyDisk(path);
+        ASSIGN_OR_RETURN(proto::FoundDisk identity, IdentifyDisk(path));
+        *identity.mutable_listed_disks() = ToDiskRecords(LoadDiskList(path));
+        return identity;
       });
   if (disk.ok()) {
     if (mark.index() > latest_mark_.index()) latest_mark_ = mark;
-    listed_disks_.insert(listed_disks.begin(), listed_disks.end());
     (*found)[path] = *std::move(disk);
   } else {
     SetError(path, std::string(disk.status().message()));

@@ -4,12 +4,10 @@
 #include <memory>
 #include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/status.h"
 #include "net/async.h"
-#include "node/disk_list_file.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
@@ -35,10 +33,6 @@ class DiskFinder {
   bool is_probing() const { return !probed_paths_.empty(); }
   // The latest among the history marks of the disks found so far.
   const proto::HistoryMark& latest_mark() const { return latest_mark_; }
-  // The union of the disk lists of the disks found so far, as pairs of ID and path.
-  const std::set<std::pair<std::string, std::string>>& listed_disks() const {
-    return listed_disks_;
-  }
 
  private:
   Task<void> ProbePath(std::string path, Candidate candidate,
@@ -48,7 +42,6 @@ class DiskFinder {
   Condition probe_finished_;
   std::map<std::string, std::string> errors_;
   proto::HistoryMark latest_mark_;
-  std::set<std::pair<std::string, std::string>> listed_disks_;
 };
 
 }  // namespace stripeline

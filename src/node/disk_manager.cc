@@ -44,14 +44,16 @@ bool DiskManager::IsRecorded(const std::string& disk_id) const {
 }
 
 void DiskManager::SaveDiskLists() {
+  if (record_.disks_size() <= 1) return;
   DiskPaths paths;
-  for (const auto& [disk_id, path] : finder_.listed_disks()) {
-    if (!IsRecorded(disk_id)) paths[disk_id] = path;
+  // A disk that restored metadata has forgotten stays listed until it is recorded again.
+  for (const auto& [index, monitor] : monitors_) {
+    for (const proto::DiskRecord& disk : monitor->identity().listed_disks())
+      paths[disk.disk_id()] = disk.path();
   }
   for (const proto::DiskRecord& disk : record_.disks()) {
-    const bool is_configured =
-        std::ranges::count(process_.disks, std::filesystem::path(disk.path())) > 0;
-    if (disk.mode() != proto::DISK_RETIRED && !is_configured) paths[disk.disk_id()] = disk.path();
+    paths[disk.disk_id()] = disk.path();
+    if (disk.mode() == proto::DISK_RETIRED) paths.erase(disk.disk_id());
   }
   for (const auto& [index, monitor] : monitors_) monitor->UpdateDiskList(paths);
 }
@@ -91,14 +93,6 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
     return std::ranges::count(process_.disks, path) > 0;
   });
   co_await search(std::move(paths), /*may_create=*/false);
-  // Restored metadata may have forgotten such a disk. Nothing else at its path may be offered.
-  for (const auto& [disk_id, path] : std::set(finder_.listed_disks())) {
-    if (IsRecorded(disk_id) || std::ranges::count(disks, disk_id, &proto::FoundDisk::disk_id) > 0)
-      continue;
-    const size_t found_count = disks.size();
-    co_await search({path}, /*may_create=*/false);
-    if (disks.size() > found_count && disks.back().disk_id() != disk_id) disks.pop_back();
-  }
   if (context_.incarnation == 0) {
     meta_.ResumeFromMark(finder_.latest_mark(), callbacks_.request_reconcile);
   }
@@ -225,7 +219,10 @@ Task<absl::Status> DiskManager::Synchronize() {
   }
   const std::vector<proto::FoundDisk> offered = co_await FindDisks(kProbeTimeout);
   const auto is_attached = [&](const proto::FoundDisk& disk) {
-    if (!IsRecorded(disk.disk_id())) return false;
+    const auto is_recorded = std::bind_front(&DiskManager::IsRecorded, this);
+    if (!std::ranges::all_of(disk.listed_disks(), is_recorded, &proto::DiskRecord::disk_id)) {
+      return false;
+    }
     return std::ranges::any_of(monitors_, [&](const auto& entry) {
       return entry.second->identity().path() == disk.path() && !IsRetryDue(entry.first);
     });

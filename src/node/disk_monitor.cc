@@ -173,6 +173,7 @@ void DiskMonitor::UpdateIdentity(proto::FoundDisk identity) {
 }
 
 void DiskMonitor::UpdateDiskList(const DiskPaths& paths) {
+  *identity_.mutable_listed_disks() = ToDiskRecords(paths);
   if (state_ != proto::DISK_SERVING || !disk_ || std::exchange(disk_list_, paths) == paths) return;
   disk_->queue().Post(IoClass::kCustomerWrite, [identity = identity_, paths] {
     if (LoadDiskList(identity.path()) == paths) return;

@@ -26,7 +26,7 @@ class DiskMonitor : public std::enable_shared_from_this<DiskMonitor> {
 
   // Stores a new node ID or incarnation in the background.
   void UpdateIdentity(proto::FoundDisk identity);
-  // Stores `paths` on the disk if it serves, unless they are stored already.
+  // Lists `paths` in identity(), and stores them on the disk if it serves.
   void UpdateDiskList(const DiskPaths& paths);
   void SetMode(proto::DiskMode mode);
   // Makes an opening disk serve if it is `disk`.

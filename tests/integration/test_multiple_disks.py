@@ -436,8 +436,19 @@ def test_restore_finds_the_disks_added_since_the_backup(
         cluster.run("drain", node, "--disk", cluster.directory / node)
     wait_until(lambda: not any(cluster.directory.glob("*/pieces/*/*")), "the old disks are empty")
 
+    late_path = tmp_path / NODE
+    pulled_path = late_path.rename(tmp_path / "pulled")
+    late_path.mkdir()
+    wait_until(lambda: "absent" in cluster.run("disk", "list").stdout, "the disk to be absent")
+
     restore(cluster, tmp_path / "backup")
     cluster.start()
+    wait_until(lambda: f"{late_path} " in cluster.run("disk", "list").stdout, "its record")
+    report = run_fsck(cluster, "--force-unfreeze")
+    problems = {entry["kind"]: entry["detail"] for entry in report["problems"]}
+    assert report["deletes_frozen"] and f"{NODE} {late_path}" in problems["unfreeze_refused"]
+    late_path.rename(tmp_path / "mount-point")
+    pulled_path.rename(late_path)
     wait_until(lambda: run_fsck(cluster)["ok"], "the files to be adopted")
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
