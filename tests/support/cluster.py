@@ -1,9 +1,11 @@
 """A real multi-process cluster on a loopback address of its own."""
 
+import errno
 import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -20,6 +22,7 @@ BINARY_DIRECTORY = Path(
 STRIPELINE = BINARY_DIRECTORY / "stripeline"
 # Timeouts only end a test that hangs; they are generous enough for two cores and sanitizers.
 DEFAULT_TIMEOUT_S = 240.0
+RESERVATION_PORT = 6999  # Below the ports of a cluster.
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "check failed:", "terminate called")
 
 Result = TypeVar("Result")
@@ -99,13 +102,25 @@ def create_topology(
     return "\n".join(tables) + "\n"
 
 
+def reserve_host() -> socket.socket:
+    """Returns a socket on a loopback address that no other cluster gets while it is open."""
+    generator = random.SystemRandom()
+    while True:
+        host = f"127.{generator.randint(1, 254)}.{generator.randint(0, 255)}.1"
+        try:
+            return socket.create_server((host, RESERVATION_PORT))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
 class Cluster:
     """Processes are named gateway0, archiver0-1, meta0-4 and r0n0, r0n1, ..."""
 
     def __init__(self, directory: Path, **topology: Any) -> None:
         """Runs `stripeline init`; `topology` holds the arguments of create_topology."""
-        generator = random.SystemRandom()
-        self.host = f"127.{generator.randint(1, 254)}.{generator.randint(0, 255)}.1"
+        self._host_reservation = reserve_host()
+        self.host: str = self._host_reservation.getsockname()[0]
         self.directory = directory
         self.config_path = directory / "stripeline.toml"
         directory.mkdir(parents=True, exist_ok=True)
