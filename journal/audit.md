@@ -52,6 +52,44 @@ No "Limits" entry or warning loses data or breaks the cap by default. These stat
 | `docs/metadata.md` | A disk that was replaced since the backup needs no action | 37 |
 | `docs/disks.md` | Swapped mounts do no harm | 38 |
 
+### Repeat on 42e9eb4
+
+A model that wrote none of the product's code reviewed the changes since eba8adc and repeated the runs. **No read was wrong, no process crashed and no run
+exceeded the cap. Findings 34 and 35 each left a narrower case (39 and 40), and losses-slow failed.** The runs shared 16 cores with other work, at a load
+average of up to 436, so their times mean little. Later commits are not covered.
+
+| | Finding | State on 42e9eb4 |
+|---|---|---|
+| 39 | **Nothing names an added disk that is unmounted during a restore.** `fsck` reported 100 of 100 objects as unreadable and no unchecked disk, and `--force-unfreeze` did not refuse. The same happens if the node's configured disk was drained and pulled since the backup. Mounting the disks, or `disk add`, recovered all, also after the unfreeze. | Open |
+| 40 | **Finding 34 remains until `fsck` or the scrub has run.** After a job of the old archiver on upgraded nodes, a restore of the upgrade's own backup with two nodes lost left 49 of 400 objects unreadable. The changelog says that only an older backup needs the manifests. | Open |
+| 31 | The write window | Partly verified. Loads at a declared 4 Mbit/s had 12 and 21 window probes, against 141 and 171 on eba8adc. They abandoned no block, but eba8adc abandoned only one. |
+| 33 | Retired stripes are deleted at once | All 21,771 reads were exact, without retries, while 206 stripes were retired, 48 with two nodes down. The footprint was not measured. |
+| 34 | Parities without a manifest | Verified after a job, a drain and repair by 683996b, with the scrub in place of `fsck`, and with damaged manifest files. The seven manifest variants passed again. |
+| 35 | Added disks | Verified, also with a replaced added disk, and with two successive ones under stopped and running nodes |
+| 36, 37 | A voter before the CA's start; a replaced disk | Verified: no proposal, and 991 PUTs each within 0.5 s; the unfreeze needs no restart |
+| 38 | Swapped directories | 2 files were left in place of 136; the scrub had reported both as missing during the swap. A swap on all four nodes at once left none, and every object was exact. |
+
+| Run | Result | Peak of the cap |
+|---|---|---|
+| losses-slow 9502 | **Failed** with three `orphan` entries after the 300 s to settle. Transfers were still running: of their nine files, four appeared in the last 5 s and five had no creation event. 1,077 of 269,713 reads got a 503, all within 90 s in which metadata commits timed out at a load average near 260; CPU shortage is the likely cause, and is unconfirmed. 1,289 writes failed. | 0.915 |
+| The same with `--quick`, to end within the repair delay | No violation, failed read or unrepaired file; 123 writes failed | 0.901 |
+| drops-pause 9827, audit-photos 8901, audit-recombination 8902, audit-failover 8903 | No violation, failed request or unrepaired file | 0.837, 0.943, 0.925, 0.940 |
+| `test_audit.py` 8920 with 4 rounds: 2,534 operations | No violation | |
+| Rolling upgrade from 683996b: 6,156 operations | No violation and no failed request | |
+| Simulation, seeds 890001 to 893000; `test_wall_clocks.py` | Passed | |
+
+The lab ran with one more listing after each scan that lacked a piece. All 87 such pieces had been retired (85) or replaced (2) by then, so the transient
+`missing-piece` is a listing race. **The cause of the earlier `unrepaired_files` of 9502 is still unconfirmed**, because both runs ended with none.
+
+Six more loads for finding 31, three for each commit, shared three cores and were stopped after 270 s. By then 42e9eb4 had abandoned 2, 1 and 1 blocks, and
+eba8adc 0, 0 and 3. Five runs of the variants of finding 35 stopped on errors in the script, which was corrected.
+
+No changed test is less strict. `test_wall_clocks.py` now expects a writer before the CA's start to exit, and checks the tolerance on a gateway and a node.
+Of the five untrue statements, three are now true. That every object of a backup becomes readable has the exceptions 39 and 40, and swapped mounts can still
+leave a few files for the quarantine.
+
+Not audited: power loss, separate machines, 1,000 nodes, failing or hanging disks, a real shift of etcd's clock, and the write window on other kernels.
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
