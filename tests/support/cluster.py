@@ -22,7 +22,7 @@ BINARY_DIRECTORY = Path(
 STRIPELINE = BINARY_DIRECTORY / "stripeline"
 # Timeouts only end a test that hangs; they are generous enough for two cores and sanitizers.
 DEFAULT_TIMEOUT_S = 240.0
-RESERVATION_PORT = 6999  # Below the ports of a cluster.
+RESERVATION_PORT = 5000  # Below the ports of a cluster.
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "check failed:", "terminate called")
 
 Result = TypeVar("Result")
