@@ -19,7 +19,8 @@ def test_forecast_ignores_reads_that_ended_before_the_request(create_cluster) ->
     while time.monotonic() < deadline:
         verify_objects(s3, BUCKET, objects)
 
-    arguments = ("archive", "plan", "--older-than", "0s")
+    # The plans of `auto` change with the slightest load, and its idle forecasts differ by a fifth.
+    arguments = ("archive", "plan", "--older-than", "0s", "--strategy", "chain-naive")
     after_reads_s = cluster.run_json(*arguments)["elapsed_s"]
     time.sleep(READ_DURATION_S)
     idle_s = cluster.run_json(*arguments)["elapsed_s"]
