@@ -88,7 +88,7 @@ machine was down three times.
 `scenarios/machines-power-loss.toml`: 32 nodes of two disks on eight machines, three of them slow racks; five voters on five; a gateway and an
 archiver on each of two. The lab's clients read, write, overwrite and delete photos, and the six clients of `test_audit.py` use a
 bucket that is not archived. `repair_share` was 0.6 and the quarantine 5 s. Power is cut on one rack, the slow racks, the fast racks,
-all racks, all voters, both gateways, and everything at once; one partition cuts off a rack and two voters. The cap is
+all racks, all voters, both gateways, and everything at once; one partition cuts off a rack and two voters. In the first three runs the cap is
 recorded until the first rack loses power.
 
 | Commit | Seed | Power losses | Lab requests | Failed reads / writes | Audit operations | Stripes, recombined | Cap | Result |
@@ -96,12 +96,73 @@ recorded until the first rack loses power.
 | d4f6d73 | 6101 | 14 | 144,840 | 1,528 / 1,641 | 29,518 | 399, 23 | 0.951 | No violation, no orphan, a clean `fsck` |
 | a4f0b3b | 6102 | 15 | 126,584 | 1,396 / 1,292 | 25,722 | 401, 0 | 0.947 | The same, but for one [wrong alarm](audit.md#wrong-alarms) of the audit's client |
 | 74e5423 | 6103 | 6, none of a gateway | 77,541 | 0 / 26 | 20,274 | 407, 3 | 0.948 | No violation, no orphan, a clean `fsck` |
+| 42e9eb4 | 6104 | 11 | 145,853 | 2,196 / 1,871 | 46,032 | 405, 1 | 0.948; 0.966 after a power loss | No violation, no orphan, a clean `fsck` |
 
 - Customers' writes and compaction keep the slow uplinks busy for many minutes. All declared uplinks were therefore raised to
-  200 Mbit/s near the end of each run: in the first two before the last power losses, in the third after them.
-- Only the first run had recombined stripes between its power losses: eight before that change. Why the later ones had so few was not examined; the lab's
+  200 Mbit/s near the end of each run: in the third after the last power losses, in the others before them.
+- The first run had eight recombined stripes between its power losses before that change, the fourth had one, and the others none. Why the later ones had so few was not examined; the lab's
   audit-recombination had 21 of 299 on a4f0b3b.
 - In the first run, compaction rewrote over 1 GB. A listing of the disks 9.7 minutes after the gateways had lost power showed ten orphans,
   as in the earlier round; one minute later there were none.
-- Loading the 2.1 GiB took 88 s, 199 s and 150 s. The first run had other machines, with 2 ms of round trip against 3 ms. Whether a change to
+- Loading the 2.1 GiB took 88 s, 199 s, 150 s and 80 s. The first and fourth runs had other machines, with 2 ms of round trip against 3 ms. Whether a change to
   the write path, such as 4b7b34a, adds to the difference was not measured.
+
+## The final audit: power loss, a restore and real clocks
+
+A model that wrote none of the code ran these four parts in turn on 42e9eb4, on one cluster of 16 machines and 42 cores.
+**None lost data, gave a wrong answer or broke the cap.** Each ran once.
+
+### Power loss
+
+This is the run with seed 6104 above, with `reconcile_interval` at 60 s. Power was cut once on one rack and once on both gateways, and twice each on the slow
+racks, all racks, all voters and everything. Compaction rewrote at least 1.2 GB.
+
+- `cap` was restarted before the nodes after each power loss, until the uplinks were raised after the job. That gave 8 recordings
+  from before a machine's first power loss and 31 from after one.
+- Under the full customer load, archival often had only 19% of the slow uplinks' cap. After 5.5 minutes the load was reduced in steps to none, and the job ended at 580 s.
+  The full load then resumed for the last three power losses, during compaction.
+
+### A restore with two lost nodes
+
+The backup was taken after loading and before the archival, with eight blocks open. Of its 36,396 objects, 19,116 were neither deleted nor overwritten in
+the run above. After that run's checks, all servers lost power, two nodes in different racks lost all their disks, and every voter's directory was moved away.
+
+| Step | Result |
+|---|---|
+| `restore`, `force-recover`, then `fsck`; all servers lose power 4 s into it | `fsck` fails with 32 `unchecked_node`, and deletes stay frozen |
+| `fsck` again, while the first still runs | It decodes 255 blocks. **All 19,116 objects are exact.** Of the other 17,280, 1,538 have the backup's bytes and 15,742 fail; none is wrong. |
+| Drain the two nodes, delete the 17,280 again, `fsck --force-unfreeze`; all servers lose power at once | The 6,494 orphans are deleted, `fsck` is clean, and all 19,116 are exact |
+
+The machine that ran `fsck` kept its power, and no power loss fell into the decoding of the 255 blocks.
+
+### The writer's clock
+
+The system clock of the writer's machine, which etcd shares, was wrong for 40 s. Meanwhile another voter was restarted, and then the one with the wrong clock.
+One client wrote and read a key in a loop, without retries.
+
+| Clock | That voter | Failed probes | Longest probe | Largest error of `LastModified` |
+|---|---|---|---|---|
+| 400 days behind | Warns, serves and rejoins | 0 of 266 | 3.3 s | 1.1 s |
+| 12 years ahead | Exits because the CA has expired; rejoins when started after the correction | 0 of 313 | 3.2 s | 1.1 s |
+
+Afterwards all five voters had the same position, all objects were exact and `fsck` was clean.
+
+### Recombination
+
+Because the first job recombined only one stripe, the restored data was archived again, with uplinks of 80 and 8 Mbit/s and no customers.
+All racks lost power, and later all servers. Of 357 stripes, 12 were recombined: 8 before the first power loss, 3 between the two and 1 after them.
+The cap peaked at 0.947 and `fsck` was clean. All 19,116 objects were exact, also with a slow rack switched off.
+The lab's independent check of the disks ran only in the first part.
+
+### Observations that break no promise
+
+These were not fixed in 42e9eb4.
+
+- **`fsck` looks hung when many objects are broken.** It confirms each with one lookup at a time and prints no progress: 211 s for 28,800 such
+  problems and 123 s for 15,940, against 3 s for a clean cluster.
+- **A job's count of skipped blocks restarts at each takeover.** It fell from 70 to 4, and ended at 239. Two stripes before the end, `archive status` showed 121 MB left,
+  nearly all of it deleted blocks.
+- **`status` once listed 28 running nodes and a running voter as down.** The command overlapped a change of generation, so the new writer probably had no heartbeats yet.
+  The next one was right.
+- **A voter's rejoining paused writes for 2.9 to 3.3 s,** all four times, on lightly loaded two-core machines. One of the four had no wrong clock.
+  `docs/metadata.md` said about a second.
