@@ -90,6 +90,44 @@ leave a few files for the quarantine.
 
 Not audited: power loss, separate machines, 1,000 nodes, failing or hanging disks, a real shift of etcd's clock, and the write window on other kernels.
 
+### Repeat on de30680
+
+A model that wrote none of the product's code reviewed the changes since 42e9eb4 and repeated part of the runs. **No read was wrong, no process crashed and
+no run exceeded the cap. The new disk lists can give a node another node's disk (41).** The runs shared 32 cores with CI. During losses-slow the load average
+was 11 to 142, with a median of 65.
+
+| | Finding | State on de30680 |
+|---|---|---|
+| 41 | **A stale `disk-list` is trusted, without any restore.** A removed disk lost its `identity` and `pieces/` but kept that file, and was added to another node. That node got records of the first node's disks. Sharing its host, it also accepted its live disk, rewrote the identity and, with the owner running, deleted its files after the 5 s quarantine. Every object stayed exact. | Open |
+| 39 | An added disk that is unmounted during a restore | Verified: it is an `unchecked_disk`, and `--force-unfreeze` refuses. If the node has no earlier disk left, nothing names it and the unfreeze is not refused; the documented `disk add` recovered all 100 objects. |
+| 40 | No manifests until `fsck` | By reading, the changelog covers it, because only a job of 683996b creates stripes. The ban on jobs is in step 5, but must hold from step 3 on, for nightly jobs too. |
+| 38 | Files left by swapped directories | Two runs left none, so the two original files were not tested. Two planted ones were deleted after a 5 s quarantine, but only after a restart: a running node does not list a subdirectory of `pieces/` that something else created. |
+
+| Run | Result | Peak of the cap |
+|---|---|---|
+| losses-slow 9502, once | No violation or failed read; 233 writes failed; 55 `unrepaired_files` | 0.933 |
+| audit-photos 10101 | No violation, failed request or unrepaired file | 0.953 |
+| `test_audit.py` 10120 and the rolling upgrade | **Both failed to start**: the address reservation of 2ca19e4 took a port of the second gateway. c72b8ec moved it. | |
+| The same on c72b8ec: 4 rounds with 3,989 operations; 8,640 operations | No violation; no request failed in the upgrade | |
+| Restore after `disk replace`, with running nodes | Every object was exact, also with two nodes down | |
+| One restore with a variant on each node | An unmounted configured disk was `absent`, and one that was added and removed left no record. A foreign disk and a clone were refused and kept their files. A damaged list was ignored, so its disk needed `disk add`. A replacement that was mounted late did not retire its predecessor, contrary to the manual; the advised `disk remove` did. Every object was exact. The first run stopped on an error in the script. | |
+| A stale list, with the first node running and stopped | Finding 41 in both | |
+
+**The 55 unrepaired files fit their 10 min repair delay.** The last scan ended 596 s after the kill, and stripes that survive two or three more losses were
+decoded from 602 s on. The last repair of a block with less margin was at 201 s. The lab counts these files without naming them, so they were not matched
+one by one.
+
+**The failure of losses-slow on 42e9eb4 stays on record. Its logs point to CPU starvation, and show no product fault:**
+
+- The metadata writer changed before any fault, and the median read already took 1.2 s. It took 10 to 15 s in the two minutes of the 503s, and 8 ms two
+  minutes later, with the job still running and the same nodes lost.
+- The orphans were copies in transit, by all signs the rebalancer's, which logs no moves. After the last repair step, about 130 files appeared, nearly all
+  in the slow racks, and as many were deleted elsewhere as `replaced`. The lab counts such a copy as an orphan, so any run that outlasts `rebalance_delay`
+  can fail this way.
+
+No changed test is less strict. Not audited: the other lab scenarios, the simulation, a run of the upgrade steps for finding 40, lists in the format of
+42e9eb4, power loss and separate machines.
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
