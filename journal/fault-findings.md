@@ -146,3 +146,10 @@ the disk set keeps an entry for every disk that is not open.
 A node notices swapped directories after up to 10 s. Deletes meanwhile found nothing and were acknowledged, which left 136 files for the quarantine (audit
 finding 38). A delete now also searches the other disks unless the named one removed the file. Searching only for absent files, and not for deferred
 deletes, left 5. Access through directory descriptors would remove the cause, but would keep an operator from unmounting a disk; it was not built.
+
+## Two intermittent test failures
+
+- Two test clusters drew the same loopback address, twice in one run. Each now reserves its address with a socket.
+- `test_forecast_load.py` compared two forecasts of `auto`, which differ by up to 18% on an idle cluster with 40 blocks, and 15% with 600. It now uses
+  `chain-naive`. In an independent check, a planted bug failed both versions four times of four, the old by a factor of 2.9 to 6.1 and the new by 6.6 to 7.2.
+  The variation of `auto` was not examined.
