@@ -46,7 +46,11 @@ Task<void> DiskFinder::ProbePath(std::string path, Candidate candidate,
         if (candidate.must_be_writable) RETURN_IF_ERROR(CheckDiskIsWritable(path));
         mark = LoadHistoryMark(path);
         ASSIGN_OR_RETURN(proto::FoundDisk identity, IdentifyDisk(path));
-        *identity.mutable_listed_disks() = ToDiskRecords(LoadDiskList(path));
+        // A list that omits this disk is left over from an earlier identity, perhaps on another
+        // node.
+        if (const DiskPaths paths = LoadDiskList(path); paths.contains(identity.disk_id())) {
+          *identity.mutable_listed_disks() = ToDiskRecords(paths);
+        }
         return identity;
       });
   if (disk.ok()) {

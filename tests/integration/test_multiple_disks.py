@@ -481,3 +481,20 @@ def test_deletes_find_files_that_moved_to_another_disk_of_a_running_node(
         file.rename(target)
     delete_objects(setup.s3, BUCKET, setup.objects)
     wait_until(lambda: not any(map(list_stored_files, paths)), "the files are deleted")
+
+
+def test_a_reused_disk_does_not_bring_the_disks_of_its_previous_node(
+    create_cluster, paths, tmp_path: Path
+) -> None:
+    setup = DiskCluster(create_cluster, paths)
+    cluster = setup.cluster
+    reused_path = tmp_path / "reused"
+    reused_path.mkdir()
+    wait_until((paths[0] / "disk-list").exists, "the disk list")
+    shutil.copy(paths[0] / "disk-list", reused_path)
+    cluster.run("disk", "add", "r2n0", reused_path)
+    setup.fill_disks([reused_path])
+    cluster.stop("r2n0")
+    cluster.start()
+    disks = cluster.run_json("disk", "list", "r2n0")["disks"]
+    assert {Path(disk["path"]) for disk in disks} == {cluster.directory / "r2n0", reused_path}
