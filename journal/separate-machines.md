@@ -166,3 +166,26 @@ These were not fixed in 42e9eb4.
   The next one was right.
 - **A voter's rejoining paused writes for 2.9 to 3.3 s,** all four times, on lightly loaded two-core machines. One of the four had no wrong clock.
   `docs/metadata.md` said about a second.
+
+## The short repeat on 9abf054: a restore that forgets added disks
+
+de30680 changed `disk-list` after the final audit. A model that wrote none of the code therefore ran the same scenario once more, with
+seed 7319, on 16 machines and 42 cores. **It lost no data, gave no wrong answer, kept the cap and showed no phantom disk.**
+No gateway lost power, and the parts with lost nodes and wrong clocks were not repeated.
+
+**Archival.** Under both sets of clients, power was cut on one rack, all racks and all voters. The clients stopped after 3.5 minutes, and the job ended
+at 436 s with 413 stripes. The cap peaked at 0.955 in 17 recordings. The uplinks were then raised to 1,000 Mbit/s, and all racks and voters lost power.
+`check` found no violation in 86,183 requests and the inventory, and `fsck` was clean. No lab read failed and 52 writes did; the audit's clients
+had no violation in 12,490 operations, with 2 failed requests.
+
+**Restore.** The backup preceded the archival. Of its 36,458 objects, 26,882 were neither deleted nor overwritten.
+
+| Step | Result |
+|---|---|
+| On six nodes in three racks, `disk add`, then a drain of both earlier disks; all racks lose power | The added disks hold 543 copies, and `fsck` is clean |
+| The voters and two of those racks lose power; an empty directory replaces one added disk; `restore` and `force-recover` | All six disks are recorded again: five up and that one absent |
+| `fsck --force-unfreeze` | It decodes 28 blocks, reports the `unchecked_disk` and refuses to unfreeze |
+| That disk returns; `fsck` | It is up within 2 s. **All 26,882 objects are exact.** Of the other 9,576, 3,617 have the backup's bytes and 5,959 fail; none is wrong. |
+| Delete the 9,576 again, `fsck --force-unfreeze`; racks and voters lose power, and the empty directory replaces the disk for another 25 s | `fsck` is clean, all 26,882 are exact, and the 70 disks are up with the indexes and paths they had before the restore |
+
+The node writes an `identity` with only a new `disk_id` into the empty mount point. That directory was still refused after the restart.
