@@ -128,6 +128,30 @@ one by one.
 No changed test is less strict. Not audited: the other lab scenarios, the simulation, a run of the upgrade steps for finding 40, lists in the format of
 42e9eb4, power loss and separate machines.
 
+### Repeat on a509fa5
+
+A model that wrote none of the product's code reviewed a509fa5 and repeated a few runs. **No read was wrong, and finding 41 is fixed as reported, but a
+variant remains (42). The rolling upgrade failed (43).** The runs shared 32 cores at load averages of up to 141.
+
+| | Finding | State on a509fa5 |
+|---|---|---|
+| 42 | **While deletes are frozen after a restore, a node without blocks accepts another node's disk, and trusts its list.** A removed disk kept its `identity` and was added to such a node. Sharing the first node's host, it also took that node's live disk, rewrote the identity and adopted the copies. `fsck` then reported an `unchecked_node` and refused to unfreeze, so no file was deleted. `CheckOwner` makes this exception; `docs/disks.md` says that such a disk is refused. | Open |
+| 43 | **Two PUTs got 503 in the rolling upgrade**: `CommitAppends: every block was sealed or refused`, which an upgraded gateway returns once a write is 30 s old. The cause is unknown, and the tool deletes its logs. By reading, a509fa5 does not touch that path. | Open |
+| 41 | A stale list on a disk with a new identity | Verified with the first node running and stopped: it keeps its disk, identity and files |
+| 39 | An added disk that is unmounted during a restore | Verified: it is an `unchecked_disk`, and `--force-unfreeze` refuses |
+
+| Run | Result |
+|---|---|
+| `test_audit.py` 11120 with 4 rounds: 2,823 operations | No violation; 798 requests failed during the faults |
+| Rolling upgrade: 4,591 operations | **Failed** with finding 43. No violation, and `fsck` passed. |
+| The same with its logs retained, for diagnosis | No result. The auditor's 3 min timeout ended it, about 70 s into the step that restarts the second gateway while jobs run. |
+| Finding 41, twice; finding 39; the restore with a variant on each node | All 100 objects were exact in each. The restore behaved as on de30680. |
+| A removed disk with its `identity`, added to another node without a restore | Refused; every object was exact |
+| The same after a restore, to a node without blocks, with and without `--force-unfreeze` | Finding 42 in both; every object was exact |
+
+Not audited: the lab scenarios and so the cap, the simulation, recovery from finding 42, disks of format 1 with lists, power loss and separate machines.
+The new test was read, but not run.
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
