@@ -64,6 +64,7 @@ Only the metadata knew the path of a disk from `disk add`, so a restore forgot i
 | **Each disk lists all disks of its node, and `meta` records the unknown ones** | Chosen. The rules for an absent disk then apply unchanged. |
 
 That design at first trusted any list. A disk that was reused on another node with its old list gave that node the first one's disks, and on a shared host it
-deleted their files (finding 41). A list now counts only if it has the ID of the disk that holds it.
+deleted their files (finding 41). A list now counts only if it has the ID of the disk that holds it. During a freeze, a node without blocks accepted any disk of the
+cluster, because nodes added since the backup get new IDs. That now excludes a disk that its owner's record has (finding 42).
 
 A disk that the backup has as removed is still refused, since a replaced machine's disks look the same. Its files are not deleted, and `disk add` accepts it.

@@ -85,6 +85,13 @@ class DiskMatcher {
                            disk.path());
   }
 
+  // Returns whether the node that the identity of `disk` names has a record of it.
+  bool IsRecordedForOwner(const proto::FoundDisk& disk) const {
+    const absl::StatusOr<proto::NodeRecord> owner = state_.GetNode(disk.node_id());
+    return !disk.disk_id().empty() && owner.ok() &&
+           std::ranges::count(owner->disks(), disk.disk_id(), &proto::DiskRecord::disk_id) > 0;
+  }
+
   // Every file of a foreign disk would be deleted as unknown.
   absl::Status CheckOwner(const proto::FoundDisk& disk) const {
     if (disk.cluster_id().empty()) return absl::OkStatus();
@@ -97,7 +104,7 @@ class DiskMatcher {
     // frozen after a restore, so fsck reports its files before any is deleted.
     const NodeId node_id = node_.node_id();
     if (disk.node_id() == node_id || (!disk.disk_id().empty() && FindIndex(disk)) ||
-        (state_.AreDeletesFrozen() && !HoldsBlocks(state_, node_id)) ||
+        (state_.AreDeletesFrozen() && !HoldsBlocks(state_, node_id) && !IsRecordedForOwner(disk)) ||
         (node_id == cluster_.node_count() && disk.node_id() >= cluster_.node_count())) {
       return absl::OkStatus();
     }

@@ -498,3 +498,17 @@ def test_a_reused_disk_does_not_bring_the_disks_of_its_previous_node(
     cluster.start()
     disks = cluster.run_json("disk", "list", "r2n0")["disks"]
     assert {Path(disk["path"]) for disk in disks} == {cluster.directory / "r2n0", reused_path}
+
+
+def test_a_node_without_blocks_refuses_another_nodes_disk_after_a_restore(
+    create_cluster, paths, tmp_path: Path
+) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1, node_disks={NODE: paths})
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    restore_metadata(cluster, tmp_path / "backup")
+    moved_path = paths[-1].rename(tmp_path / "moved")
+    cluster.start()
+    cluster.run("disk", "add", "r2n0", moved_path)
+    wait_until(lambda: f"{moved_path} belongs to node_id=" in cluster.read_log("r2n0"), "refusal")
+    disks = cluster.run_json("disk", "list", "r2n0")["disks"]
+    assert [disk["index"] for disk in disks] == [0, None]
