@@ -152,6 +152,33 @@ variant remains (42). The rolling upgrade failed (43).** The runs shared 32 core
 Not audited: the lab scenarios and so the cap, the simulation, recovery from finding 42, disks of format 1 with lists, power loss and separate machines.
 The new test was read, but not run.
 
+### Repeat on 2e38cd1
+
+A model that wrote none of the product's code reviewed 2e38cd1 and repeated a few runs. **No read was wrong, and finding 42 is fixed. Finding 43 is a
+livelock in the gateway that needs no upgrade and no fault; it is open, as is finding 44.** The runs shared 32 cores at load averages of up to 154.
+
+| | Finding | State on 2e38cd1 |
+|---|---|---|
+| 42 | Another node's disk is accepted during a freeze | Verified. By reading, the exception remains for a disk that no owner's record has, such as one of format 1. |
+| 43 | **A PUT of nearly a packed block's size retries for up to 30 s and gets 503, if the open block was deleted.** To reproduce it on a new cluster, PUT 4,097 bytes, delete them and PUT 65,430 bytes. By reading: the write spans two blocks, and `CommitAppends` refuses the first. It creates the second and releases it as unused, but omits it from `refused_block_ids`. The gateway starts the retry in that deleted block, and so on until the write fits in one block. No acknowledged data is affected. | Open; reproduced |
+| 44 | **During an upgrade, an archiver of 0.1.0 reports healthy copies as damaged** (`payload checksum mismatch`). By reading, it does not seal an open block, and refreshes its checksum but not its length. Both runs with logs show it: 12 copies of one block on a509fa5, and 27 of three here, where a job took 75 s. In both, a loss margin fell to 0 before repair restored it. | Open |
+
+By reading, finding 44 loses no data. A commit checks each copy's length, checksum and fingerprint against the current record. Gateways still read a damaged
+copy, repair can adopt it again, and it is dropped only for a verified replacement or from a fully protected block. It does not explain finding 43, although
+the seal that it causes can be the first refusal.
+
+| Run | Result |
+|---|---|
+| Finding 42, with and without `--force-unfreeze` | Refused in both. The owner kept its identity and files, a plain `fsck` ended the freeze, and all 100 objects were exact. |
+| `test_audit.py` 12120 with 3 rounds: 3,342 operations | No violation; 17 requests failed during the faults |
+| Rolling upgrade from 683996b with its logs retained: 6,736 operations | No violation or failed request, but three requests took 4.6, 12.5 and 16.9 s. This run was for diagnosis; **the failure on a509fa5 stands.** |
+| Finding 43 on three nodes, with one client: a PUT of 65,535 bytes without the delete, and PUTs of 30,000, 65,535 and 65,430 bytes after it | 0.06 s; 0.05 s; 8.6 s and 1,518 deleted copies; **503 after 30 s**, with the same message, and 2,841 deleted copies |
+
+The failed upgrade left no logs, so its cause is inferred: its clients overwrite and delete objects, and write 65,535 bytes into blocks of 64 KiB.
+
+Not audited: the lab scenarios and so the cap, the simulation, nodes and disks added since the backup, disks of format 1, finding 43 with larger blocks,
+finding 44 with a node failure, power loss and separate machines. The new test was read, but not run.
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
