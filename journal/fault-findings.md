@@ -153,3 +153,12 @@ deletes, left 5. Access through directory descriptors would remove the cause, bu
 - `test_forecast_load.py` compared two forecasts of `auto`, which differ by up to 18% on an idle cluster with 40 blocks, and 15% with 600. It now uses
   `chain-naive`. In an independent check, a planted bug failed both versions four times of four, the old by a factor of 2.9 to 6.1 and the new by 6.6 to 7.2.
   The variation of `auto` was not examined.
+
+Three more tests failed once at a load average of 130, and were not changed. By their logs, the product recovered before the test looked: a node recreated
+`incoming/` during the job (`test_archive_bad_disks.py`), and repair replaced a copy before its node restarted (`test_node_disk.py`). In
+`test_rack_spread.py`, repair probably copied to the first nodes that returned.
+
+## A PUT that never found a live block
+
+Audit finding 43 looked like overload, but needs no fault: PUT 4,097 bytes, delete them, PUT 65,430 bytes. That write spanned the deleted block and a new one.
+`meta` refused the first and deleted the unused second, which the gateway kept for the retry, and so on for 30 s. A retry now abandons all blocks of its write.

@@ -242,3 +242,11 @@ def test_crash_during_appends_keeps_acknowledged_objects(create_cluster, role: s
     assert run_fsck(cluster)["ok"]
     stop_four_data_nodes(cluster)
     verify_objects(s3, BUCKET, objects)
+
+
+def test_put_that_spans_two_blocks_after_the_open_one_was_deleted(create_cluster) -> None:
+    s3 = start_cluster(create_cluster, rack_count=3, nodes_per_rack=1).create_s3_client()
+    s3.put_object(Bucket=BUCKET, Key="deleted", Body=bytes(4097))
+    s3.delete_object(Bucket=BUCKET, Key="deleted")
+    # With its frame headers, it leaves the second block as full as the first was.
+    verify_objects(s3, BUCKET, upload_objects(s3, BUCKET, [65_430]))

@@ -54,6 +54,10 @@ struct Packer::Batch {
     std::shared_ptr<OpenPackedBlock> block;
     uint64_t previous_length = 0;
     absl::Status status;
+
+    bool HoldsFrameOf(const PendingWrite& write) const {
+      return std::ranges::count(write.commit.frames(), block->id(), &proto::Extent::block_id) > 0;
+    }
   };
 
   std::vector<PendingWrite*> writes;
@@ -70,12 +74,8 @@ struct Packer::Batch {
 
   // Returns the error of an append that holds a frame of `write`, if any.
   absl::Status GetAppendStatus(const PendingWrite& write) const {
-    const auto& frames = write.commit.frames();
     for (const Append& append : appends) {
-      if (!append.status.ok() &&
-          std::ranges::count(frames, append.block->id(), &proto::Extent::block_id) > 0) {
-        return append.status;
-      }
+      if (!append.status.ok() && append.HoldsFrameOf(write)) return append.status;
     }
     return absl::OkStatus();
   }
@@ -238,6 +238,10 @@ void Packer::FinishBatch(const Batch& batch,
       write->Finish(
           absl::Status(static_cast<absl::StatusCode>(result.error_code()), result.error_message()));
     } else if (Clock::now() - write->start_time < kSealRetryTimeout) {
+      // `meta` has deleted the new blocks that only this write used, so the retry must avoid them.
+      for (const Batch::Append& append : batch.appends) {
+        append.block->is_abandoned |= append.HoldsFrameOf(*write);
+      }
       Enqueue(*write);
     } else {
       write->Finish(absl::UnavailableError("CommitAppends: every block was sealed or refused"));
