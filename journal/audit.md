@@ -179,6 +179,29 @@ The failed upgrade left no logs, so its cause is inferred: its clients overwrite
 Not audited: the lab scenarios and so the cap, the simulation, nodes and disks added since the backup, disks of format 1, finding 43 with larger blocks,
 finding 44 with a node failure, power loss and separate machines. The new test was read, but not run.
 
+### Repeat on ac65e45
+
+A model that wrote none of the product's code reviewed ac65e45 and repeated a few runs. **No read was wrong, and finding 43 is fixed. Finding 44 remains,
+but the changelog's upgrade procedure avoids it.** The review found no defect: abandoning a block only seals it at the next write, and `meta` still checks every
+append. The cost is that a retry can seal a partly filled block that other writes share. The runs shared 32 cores at load averages of about 70 to 105.
+
+| | Finding | State on ac65e45 |
+|---|---|---|
+| 43 | A PUT retries for 30 s after the open block was deleted | Verified |
+| 44 | An archiver of 0.1.0 reports healthy copies as damaged | Covered by step 3 of the upgrade in `CHANGELOG.md`, which forbids jobs until the upgrade ends. By reading, 0.1.0's scrub takes the length and checksum from one record, so it is not affected. **Nothing enforces that step**, and `tools/check_rolling_upgrade.py` itself runs jobs while the gateways restart. |
+
+| Run | Result |
+|---|---|
+| `test_audit.py` 13130 with 3 rounds: 4,100 operations | No violation; 19 requests failed during the faults |
+| Rolling upgrade from 683996b: 7,264 operations | No violation or failed request. **Finding 44 recurred:** 12 copies of one block were reported over 65 s, and a loss margin fell to 0. The final `fsck` found no problem. |
+| The same without jobs during the upgrade, with `scrub_interval = "3s"` and 15 s of load after each gateway's restart: 11,908 operations | No violation or failed request, and no checksum mismatch in any log |
+| The four PUTs of finding 43, as on 2e38cd1 | Exact, in 0.06, 0.08, 0.16 and 0.16 s, with at most 6 deleted copies each |
+| Six sizes from 61,500 to 131,000 bytes: after a delete, after a job sealed the open block, and as a multipart part that replaces an emptied one. Also 14 PUTs of 65,535 bytes after a nearly full block, which were meant to span three blocks but spanned two. | All 32 exact, within 0.21 s each; `fsck` found no problem |
+| 65,535 bytes under a key of 1,000 bytes, three times each after the open block was kept, deleted and sealed by a job. With the block kept, the object spans three blocks. | All 9 exact, within 0.14 s each; `fsck` found no problem |
+
+Not audited: the lab scenarios and so the cap, the simulation, finding 43 with larger blocks, the change's effect on how full blocks are, finding 44 with a node
+failure or a job paused before the upgrade, power loss and separate machines. The last two runs were not compared with 2e38cd1. The new test was read, but not run.
+
 ## Seventh audit
 
 A model that wrote none of the product's code repeated the audit on 78715db, after overlapping compaction windows, minimum rates for running flows,
