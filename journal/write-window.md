@@ -140,3 +140,7 @@ A limit at the sender was not built, for the reasons in the first table.
 
 The cost is in the large PUTs of lab-faults: during the job their median rose by 8-14%, and their p99 by 16-19% on three seeds and twofold on one.
 The read p99 of 34 ms that the 3 ms buffer once gave was not reached; that version was not run again under this load.
+
+`make figures` on ac65e45, two runs at a time on an otherwise idle machine: lab-real-night 115.6, 117.6, 114.3 s; lab-faults 100.0, 104.1, 109.1 s.
+An earlier start on 2e38cd1, seed 64763, shared the machine with an audit and took 149.9 and 210.9 s, the latter with a read p99 of 188 ms before the job
+and 2.3 s during it. That sweep was stopped. The other headline scenarios were not measured again.
