@@ -54,7 +54,8 @@ def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) ->
             ignore=shutil.ignore_patterns("etcd"),
         )
         record = metas.get_directory(target) / "MEMBER"  # The names have one length.
-        record.write_bytes(record.read_bytes().replace(source.encode(), target.encode()))
+        fields = record.read_bytes()[7:]  # Without the optional header that has their checksum.
+        record.write_bytes(fields.replace(source.encode(), target.encode()))
 
 
 def format_counts(arguments: argparse.Namespace) -> list[str]:

@@ -41,7 +41,8 @@ Learners, leases, watches and member changes are not used: every restart forms a
 `track_and_verify_wals_in_manifest` is the option meant for missing logs. In 7.8 it can refuse to open an intact
 database after `SyncWAL` (fixed in 7.10), which every synced write calls under `unordered_write`. `atomic_flush`
 was chosen instead: it leaves a second log only while a flush runs. A crash in that moment, followed by the loss
-of exactly the older file, is still not detected.
+of exactly the older file, is detected by the checks of
+[manifest-tail-gap.md](manifest-tail-gap.md).
 
 ## ISA-L
 

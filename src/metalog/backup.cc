@@ -23,20 +23,32 @@ namespace fs = std::filesystem;
 constexpr const char* kBackupRecordName = "BACKUP";
 constexpr int kDownloadThreadCount = 4;
 
+pb::BackupRecord DescribeDatabase(Database& database) {
+  pb::BackupRecord record;
+  *record.mutable_position() = database.GetSnapshot().position;
+  record.set_cluster_id(ReadClusterId(database));
+  return record;
+}
+
 // Checks every table of the database in `directory` and returns its position and cluster.
 absl::StatusOr<pb::BackupRecord> VerifyDatabase(const fs::path& directory,
                                                 Database::OpenMode mode) {
   ASSIGN_OR_RETURN(const auto database, Database::Open(directory, MetalogOptions(), mode));
   RETURN_IF_ERROR(database->VerifyChecksums());
-  pb::BackupRecord record;
-  *record.mutable_position() = database->GetSnapshot().position;
-  record.set_cluster_id(ReadClusterId(*database));
-  return record;
+  return DescribeDatabase(*database);
 }
 
-absl::StatusOr<pb::BackupRecord> FinishBackup(const fs::path& directory) {
-  ASSIGN_OR_RETURN(pb::BackupRecord record,
-                   VerifyDatabase(directory, Database::OpenMode::kExisting));
+absl::StatusOr<pb::BackupRecord> FinishBackup(std::shared_ptr<Database> database,
+                                              const BackupSource& source) {
+  pb::BackupRecord record = DescribeDatabase(*database);
+  const fs::path directory = database->directory();
+  database.reset();  // Its files change until it is closed.
+  if (IsBefore(record.position(), source.required_position)) {
+    return absl::DataLossError(absl::StrFormat(
+        "backup: the checkpoint of %s lacks entries: position=%s required_position=%s", source.name,
+        FormatPosition(record.position()), FormatPosition(source.required_position)));
+  }
+  RETURN_IF_ERROR(CheckClusterId("the checkpoint", record.cluster_id(), source.cluster_id));
   record.set_format_version(kFormatVersion);
   ASSIGN_OR_RETURN(*record.mutable_files(), ListFiles(directory));
   RETURN_IF_ERROR(WriteFileAtomically(directory / kBackupRecordName, record.SerializeAsString()));
@@ -63,24 +75,34 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
 
 }  // namespace
 
+absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters) {
+  // A replaced writer claims the role until its next append fails.
+  const auto writer = std::ranges::max_element(
+      voters, {}, [](const pb::MemberStatus& voter) { return GetTenure(voter.local_writer()); });
+  const auto member_count = std::ranges::count_if(voters, [&](const pb::MemberStatus& voter) {
+    return writer->has_local_writer() &&
+           voter.member_generation() == writer->local_writer().generation();
+  });
+  if (member_count < kCommitQuorum) {
+    return absl::UnavailableError(
+        absl::StrCat("backup: no metadata writer with a quorum: reachable_voters=", voters.size()));
+  }
+  // One of any three members has synced each acknowledged entry.
+  const auto latest = std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
+  return BackupSource{.name = writer->name(),
+                      .cluster_id = writer->cluster_id(),
+                      .required_position = latest->position()};
+}
+
 Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
                                                     fs::path output_directory) {
   if (fs::exists(output_directory)) {
     co_return absl::AlreadyExistsError("backup directory exists: " + output_directory.string());
   }
   const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
-  const auto writer = std::ranges::find_if(voters, &pb::MemberStatus::has_local_writer);
-  const auto member_count = std::ranges::count_if(voters, [&](const pb::MemberStatus& voter) {
-    return writer != voters.end() && voter.member_generation() == writer->member_generation();
-  });
-  if (member_count < kCommitQuorum) {
-    co_return absl::UnavailableError(
-        absl::StrCat("backup: no metadata writer with a quorum: reachable_voters=", voters.size()));
-  }
-  const Address address = config.FindProcess(writer->name())->address;
-  // One of any three members has synced each acknowledged entry.
-  const pb::Position required =
-      std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position)->position();
+  CO_ASSIGN_OR_RETURN(const BackupSource source, ChooseBackupSource(voters));
+  const Address address = config.FindProcess(source.name)->address;
+  const pb::Position& required = source.required_position;
   pb::SyncedIndexRequest request;
   *request.mutable_minimum() = MakeLogIndex(required.generation(), required.index());
   CO_RETURN_IF_ERROR((co_await client.Call<pb::LogIndex>(address, request)).status());
@@ -90,8 +112,10 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
     co_return MakeErrnoStatus("cannot chmod " + output_directory.string());
   }
   BlockingPool pool(kDownloadThreadCount);
-  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, output_directory, pool));
-  co_return co_await pool.Run([&] { return FinishBackup(output_directory); });
+  CO_ASSIGN_OR_RETURN(
+      std::shared_ptr<Database> database,
+      co_await FetchVerifiedCheckpoint(client, address, output_directory, MetalogOptions(), pool));
+  co_return co_await pool.Run([&] { return FinishBackup(std::move(database), source); });
 }
 
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
@@ -101,6 +125,9 @@ absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
   RETURN_IF_ERROR(AddContext(ReadRecordFile(backup_directory / kBackupRecordName, backup),
                              "not a complete backup"));
   RETURN_IF_ERROR(CheckFormatVersion(backup.format_version()));
+  if (backup.position().index() == 0) {
+    return absl::DataLossError("restore refused: no log entry in " + backup_directory.string());
+  }
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
   const DataDirectory directory(process.data_directory, process.name);
   const fs::path marker_path = GetMarkerPath(config, process.name);

@@ -1,12 +1,23 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "config/cluster_config.h"
 #include "metalog/log_entry.h"
 #include "net/rpc.h"
 
 namespace stripeline::metalog {
+
+struct BackupSource {
+  std::string name;
+  std::string cluster_id;
+  pb::Position required_position;  // Covers every acknowledged entry.
+};
+
+// Returns the latest writer among `voters`, or Unavailable unless three are in its generation.
+absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters);
 
 // Copies the writer's database into the new directory `output_directory` and verifies it. The copy
 // contains every transaction acknowledged before the call. It is complete once it has a file

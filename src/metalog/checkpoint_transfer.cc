@@ -1,6 +1,7 @@
 #include "metalog/checkpoint_transfer.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -40,8 +41,10 @@ absl::Status WriteChunk(const fs::path& path, uint64_t offset, std::string_view 
   return file.WriteAt(offset, bytes);
 }
 
-absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const fs::path& directory) {
+absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const pb::Position& position,
+                                             const fs::path& directory) {
   RETURN_IF_ERROR(database.CreateCheckpoint(directory));
+  RETURN_IF_ERROR(Database::CheckCheckpoint(directory, position));
   pb::Checkpoint checkpoint;
   checkpoint.set_id(directory.filename());
   checkpoint.set_format_version(kFormatVersion);
@@ -90,6 +93,29 @@ struct Download {
   absl::Status status;
 };
 
+Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address, fs::path directory,
+                                      BlockingPool& pool) {
+  CO_RETURN_IF_ERROR(CreateDirectories(directory));
+  Download download{.client = client, .pool = pool, .address = address, .directory = directory};
+  CO_ASSIGN_OR_RETURN(download.checkpoint,
+                      co_await client.Call<pb::Checkpoint>(address, pb::CreateCheckpointRequest(),
+                                                           {.timeout = kCreateTimeout}));
+  download.status = CheckFormatVersion(download.checkpoint.format_version());
+  std::vector<Task<void>> workers;
+  workers.reserve(kConcurrentFileCount);
+  for (int index = 0; index < kConcurrentFileCount; ++index) {
+    workers.push_back(download.CopyRemainingFiles());
+  }
+  co_await WhenAll(std::move(workers));
+
+  pb::ReleaseCheckpointRequest release;
+  release.set_id(download.checkpoint.id());
+  // An unreleased checkpoint expires.
+  (co_await client.Call<pb::ReleaseCheckpointResponse>(address, release)).IgnoreError();
+  CO_RETURN_IF_ERROR(download.status);
+  co_return co_await pool.Run([&] { return SyncDirectory(directory); });
+}
+
 }  // namespace
 
 absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles(
@@ -104,9 +130,12 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles
   return files;
 }
 
-CheckpointServer::CheckpointServer(Replica& replica, BlockingPool& pool, RpcServer& server,
+CheckpointServer::CheckpointServer(Environment& environment, RpcServer& server,
                                    std::function<void()> note_activity)
-    : replica_(replica), pool_(pool), note_activity_(std::move(note_activity)) {
+    : environment_(environment),
+      replica_(environment.replica),
+      pool_(environment.pool),
+      note_activity_(std::move(note_activity)) {
   server.Register<pb::CreateCheckpointRequest>(
       [this](const pb::CreateCheckpointRequest& /*request*/) { return Create(); });
   server.Register<pb::ReadCheckpointRequest>(
@@ -115,6 +144,12 @@ CheckpointServer::CheckpointServer(Replica& replica, BlockingPool& pool, RpcServ
       });
   server.Register<pb::ReleaseCheckpointRequest>(
       [this](const pb::ReleaseCheckpointRequest& request) { return Release(request.id()); });
+  server.Register<pb::VerifyDatabaseRequest>(
+      [this](pb::VerifyDatabaseRequest /*request*/)
+          -> Task<absl::StatusOr<pb::VerifyDatabaseResponse>> {
+        Spawn(environment_.executor, VerifyDatabase());
+        co_return pb::VerifyDatabaseResponse();
+      });
 }
 
 Task<absl::StatusOr<pb::Checkpoint>> CheckpointServer::Create() {
@@ -127,7 +162,20 @@ Task<absl::StatusOr<pb::Checkpoint>> CheckpointServer::Create() {
   expiry_times_[id] = Clock::now() + kCreateTimeout + kIdleTimeout;
   const fs::path directory = replica_.directory().GetCheckpointsPath() / id;
   const std::shared_ptr<Database> database = replica_.database();
-  co_return co_await pool_.Run([&] { return CreateAndList(*database, directory); });
+  const pb::Position position = replica_.position();
+  auto checkpoint =
+      co_await pool_.Run([&] { return CreateAndList(*database, position, directory); });
+  co_await environment_.FailIfDamaged(database, checkpoint.status());
+  co_return checkpoint;
+}
+
+Task<void> CheckpointServer::VerifyDatabase() {
+  if (std::exchange(is_verifying_, true)) co_return;
+  const std::shared_ptr<Database> database = replica_.database();
+  const absl::Status status = co_await pool_.Run([&] { return database->VerifyChecksums(); });
+  spdlog::warn("verified the tables after a rejected checkpoint: result={}", status.ToString());
+  co_await environment_.FailIfDamaged(database, status);
+  is_verifying_ = false;
 }
 
 Task<absl::StatusOr<pb::ReadCheckpointResponse>> CheckpointServer::Read(
@@ -162,27 +210,24 @@ Task<void> CheckpointServer::RemoveExpired() {
   if (expired != expiry_times_.end()) (co_await Release(expired->first)).IgnoreError();
 }
 
-Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address, fs::path directory,
-                                      BlockingPool& pool) {
-  CO_RETURN_IF_ERROR(CreateDirectories(directory));
-  Download download{.client = client, .pool = pool, .address = address, .directory = directory};
-  CO_ASSIGN_OR_RETURN(download.checkpoint,
-                      co_await client.Call<pb::Checkpoint>(address, pb::CreateCheckpointRequest(),
-                                                           {.timeout = kCreateTimeout}));
-  download.status = CheckFormatVersion(download.checkpoint.format_version());
-  std::vector<Task<void>> workers;
-  workers.reserve(kConcurrentFileCount);
-  for (int index = 0; index < kConcurrentFileCount; ++index) {
-    workers.push_back(download.CopyRemainingFiles());
+Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(RpcClient& client,
+                                                                        Address address,
+                                                                        fs::path directory,
+                                                                        MetalogOptions options,
+                                                                        BlockingPool& pool) {
+  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, directory, pool));
+  auto database = co_await pool.Run([&]() -> absl::StatusOr<std::shared_ptr<Database>> {
+    ASSIGN_OR_RETURN(auto opened,
+                     Database::Open(directory, options, Database::OpenMode::kExisting));
+    RETURN_IF_ERROR(opened->VerifyChecksums());
+    return opened;
+  });
+  if (absl::IsDataLoss(database.status())) {
+    // Releases up to 0.2.0 lack the method.
+    (co_await client.Call<pb::VerifyDatabaseResponse>(address, pb::VerifyDatabaseRequest()))
+        .IgnoreError();
   }
-  co_await WhenAll(std::move(workers));
-
-  pb::ReleaseCheckpointRequest release;
-  release.set_id(download.checkpoint.id());
-  // An unreleased checkpoint expires.
-  (co_await client.Call<pb::ReleaseCheckpointResponse>(address, release)).IgnoreError();
-  CO_RETURN_IF_ERROR(download.status);
-  co_return co_await pool.Run([&] { return SyncDirectory(directory); });
+  co_return database;
 }
 
 }  // namespace stripeline::metalog

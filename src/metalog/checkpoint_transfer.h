@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "metalog/replica.h"
+#include "metalog/environment.h"
 #include "net/rpc.h"
 
 namespace stripeline::metalog {
@@ -14,12 +14,13 @@ namespace stripeline::metalog {
 absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles(
     const std::filesystem::path& directory);
 
-// Serves checkpoints of `replica` to lagging replicas and to backups. A checkpoint consists of hard
-// links and is deleted when released or no longer read.
+// Serves checkpoints of the replica to lagging replicas and to backups. A checkpoint consists of
+// hard links and is deleted when released or no longer read. Damage that a checkpoint reveals stops
+// the replica.
 class CheckpointServer {
  public:
   // `note_activity` runs for each request.
-  CheckpointServer(Replica& replica, BlockingPool& pool, RpcServer& server,
+  CheckpointServer(Environment& environment, RpcServer& server,
                    std::function<void()> note_activity);
 
   // Deletes the checkpoints whose client has gone.
@@ -30,16 +31,21 @@ class CheckpointServer {
   Task<absl::StatusOr<pb::ReadCheckpointResponse>> Read(pb::ReadCheckpointRequest request,
                                                         ServerCall& call);
   Task<absl::StatusOr<pb::ReleaseCheckpointResponse>> Release(std::string id);
+  Task<void> VerifyDatabase();
 
+  Environment& environment_;
   Replica& replica_;
   BlockingPool& pool_;
   std::function<void()> note_activity_;
   std::map<std::string, TimePoint> expiry_times_;
+  bool is_verifying_ = false;
 };
 
 // Copies a new checkpoint of the replica at `address` into `directory`, which it creates. Returns
-// OK only after the files are synced. Holds at most 16 MiB in memory.
-Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address,
-                                      std::filesystem::path directory, BlockingPool& pool);
+// it once its files are synced and verified. If they are unusable, asks that replica to verify its
+// own. The transfer holds at most 16 MiB in memory.
+Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(
+    RpcClient& client, Address address, std::filesystem::path directory, MetalogOptions options,
+    BlockingPool& pool);
 
 }  // namespace stripeline::metalog

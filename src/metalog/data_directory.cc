@@ -1,9 +1,11 @@
 #include "metalog/data_directory.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "coding/checksum.h"
 #include "config/files.h"
 #include "metalog/identity.h"
 
@@ -20,6 +22,29 @@ absl::Status ToStatus(const std::error_code& error, std::string_view operation,
   if (!error) return absl::OkStatus();
   return absl::InternalError(
       absl::StrFormat("%s %s: %s", operation, path.string(), error.message()));
+}
+
+// The checksum precedes the fields, so that a truncated file cannot pass for one without it.
+std::string EncodeRecord(const pb::MemberRecord& record) {
+  const std::string fields = record.SerializeAsString();
+  pb::MemberRecord header;
+  header.set_format_version(record.format_version());
+  header.set_crc32c(ComputeCrc32c(fields));
+  return header.SerializeAsString() + fields;
+}
+
+absl::StatusOr<pb::MemberRecord> DecodeRecord(const std::string& bytes) {
+  pb::MemberRecord record;
+  if (!record.ParseFromString(bytes)) return absl::DataLossError("malformed record");
+  RETURN_IF_ERROR(CheckFormatVersion(record.format_version()));
+  // What an earlier release writes. It keeps an outdated checksum as an unknown, last field.
+  pb::MemberRecord known_fields = record;
+  known_fields.DiscardUnknownFields();
+  record.clear_crc32c();
+  if (bytes != known_fields.SerializeAsString() && bytes != EncodeRecord(record)) {
+    return absl::DataLossError("checksum mismatch");
+  }
+  return record;
 }
 
 }  // namespace
@@ -59,6 +84,12 @@ absl::StatusOr<pb::MemberRecord> DataDirectory::Recover(const std::string& clust
                         root_.string(), record.member_name(), member_name_));
   }
   const fs::path current = GetDatabasePath(record);
+  if (!databases.empty() && std::ranges::count(databases, current) == 0) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s names a missing database beside %s; empty the directory to copy the data from other "
+        "replicas",
+        GetRecordPath().string(), databases.front().filename().string()));
+  }
   if (record.has_joined() && !fs::exists(current / "CURRENT")) {
     record.set_has_joined(false);
     RETURN_IF_ERROR(SaveRecord(record));
@@ -74,9 +105,10 @@ absl::StatusOr<pb::MemberRecord> DataDirectory::Recover(const std::string& clust
 absl::StatusOr<pb::MemberRecord> DataDirectory::LoadOrCreateRecord(bool has_database) const {
   pb::MemberRecord record;
   if (fs::exists(GetRecordPath())) {
-    RETURN_IF_ERROR(ReadRecordFile(GetRecordPath(), record));
-    RETURN_IF_ERROR(
-        AddContext(CheckFormatVersion(record.format_version()), GetRecordPath().string()));
+    ASSIGN_OR_RETURN(const std::string bytes, ReadWholeFile(GetRecordPath(), kMaxRecordBytes));
+    const absl::StatusOr<pb::MemberRecord> decoded = DecodeRecord(bytes);
+    RETURN_IF_ERROR(AddContext(decoded.status(), GetRecordPath().string()));
+    record = *decoded;
     if (!record.database_directory().starts_with(kDatabasePrefix)) {
       return absl::DataLossError(GetRecordPath().string() + " names no database");
     }
@@ -95,7 +127,7 @@ absl::StatusOr<pb::MemberRecord> DataDirectory::LoadOrCreateRecord(bool has_data
 }
 
 absl::Status DataDirectory::SaveRecord(const pb::MemberRecord& record) const {
-  return WriteFileAtomically(GetRecordPath(), record.SerializeAsString());
+  return WriteFileAtomically(GetRecordPath(), EncodeRecord(record));
 }
 
 fs::path DataDirectory::MakeDatabasePath() const {

@@ -17,12 +17,14 @@
 #include <span>
 #include <utility>
 
+#include "config/files.h"
+#include "metalog/database_layout.h"
+#include "metalog/recovery_check.h"
+
 namespace stripeline::metalog {
 namespace {
 
-constexpr const char* kLogFamilyName = "log";
-constexpr const char* kPositionKey = "position";
-constexpr const char* kEntryKeyPrefix = "entry/";
+constexpr const char* kDamageFileName = "DAMAGED";
 constexpr double kBloomBitsPerKey = 10;
 constexpr double kMemtableBloomRatio = 0.03;
 constexpr size_t kDeletionWindowKeys = 100000;
@@ -41,11 +43,6 @@ constexpr size_t kMinMutationsPerThread = 500;
 constexpr size_t kMaxApplyThreadCount = 4;
 
 using Mutations = std::span<const pb::Mutation* const>;
-
-absl::Status ToStatus(const rocksdb::Status& status, std::string_view operation) {
-  if (status.ok()) return absl::OkStatus();
-  return absl::InternalError(absl::StrFormat("RocksDB %s: %s", operation, status.ToString()));
-}
 
 // A failed read must not look like an absent key, so the replica stops.
 void ExitOnReadError(const rocksdb::Status& status) {
@@ -81,8 +78,6 @@ class ProcessLogger final : public rocksdb::Logger {
     spdlog::debug("RocksDB: {}", text.data());
   }
 };
-
-std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }
 
 rocksdb::WriteBatch MakeWriteBatch(rocksdb::ColumnFamilyHandle& family, Mutations mutations) {
   rocksdb::WriteBatch batch;
@@ -175,8 +170,7 @@ rocksdb::DBOptions MakeDatabaseOptions(Database::OpenMode mode) {
   options.max_manifest_file_size = kMaxManifestBytes;
   // Recovers a prefix of the log. The guard treats a shortened log like any other old disk.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
-  // Recovery does not notice a missing write-ahead log if a later one exists. Flushing both column
-  // families together leaves only one (journal/dependency-assumptions.md).
+  // CheckRecovery relies on the tables of both column families ending at the same write.
   options.atomic_flush = true;
   options.listeners.push_back(std::make_shared<ErrorListener>());
   return options;
@@ -237,14 +231,25 @@ Database::Database(std::filesystem::path directory, const MetalogOptions& option
 absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::path& directory,
                                                          const MetalogOptions& options,
                                                          OpenMode mode) {
+  if (const std::filesystem::path path = directory / kDamageFileName;
+      std::filesystem::exists(path)) {
+    ASSIGN_OR_RETURN(const std::string cause, ReadWholeFile(path, kMiB));
+    return absl::DataLossError(
+        absl::StrFormat("%s: %s; empty the data directory to copy the data from other replicas",
+                        path.string(), cause));
+  }
   std::error_code ignored;  // Earlier releases wrote this file.
   std::filesystem::remove(directory / "LOG", ignored);
+  rocksdb::DBOptions database_options = MakeDatabaseOptions(mode);
+  std::shared_ptr<Database> database(new Database(directory, options));
+  ASSIGN_OR_RETURN(RecoveryPlan plan, CheckRecovery(directory, database_options.info_log));
+  database->replay_filter_ = std::move(plan.replay_filter);
+  database_options.wal_filter = database->replay_filter_.get();
   rocksdb::DB* opened = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
-  RETURN_IF_ERROR(ToStatus(rocksdb::DB::Open(MakeDatabaseOptions(mode), directory,
-                                             MakeFamilies(options), &families, &opened),
-                           "open " + directory.string()));
-  std::shared_ptr<Database> database(new Database(directory, options));
+  RETURN_IF_ERROR(ToStatus(
+      rocksdb::DB::Open(database_options, directory, MakeFamilies(options), &families, &opened),
+      "open " + directory.string()));
   database->rocksdb_.reset(opened);
   database->state_family_.reset(families[0]);
   database->log_family_.reset(families[1]);
@@ -254,6 +259,16 @@ absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::
   }
   // Completes an entry that a crash or a checkpoint has caught in the middle of WriteEntry.
   RETURN_IF_ERROR(database->Apply(database->ReadLog(database->position_.index() + 1, 0)).status());
+  bool has_only_state = false;
+  if (database->position_.index() == 0) {
+    database->Scan("", "", [&](std::string_view /*key*/, std::string_view /*value*/) {
+      has_only_state = true;
+      return false;
+    });
+  }
+  if (has_only_state) {
+    return absl::DataLossError("the state has no log position: directory=" + directory.string());
+  }
   return database;
 }
 
@@ -376,10 +391,28 @@ absl::Status Database::TrimLog(uint64_t commit_index) {
 }
 
 absl::Status Database::CreateCheckpoint(const std::filesystem::path& directory) const {
+  // A checkpoint's own flush selects the column families before it stops writes, and can miss one.
+  RETURN_IF_ERROR(ToStatus(rocksdb_->Flush({}, {state_family_.get(), log_family_.get()}), "flush"));
   rocksdb::Checkpoint* created = nullptr;
   RETURN_IF_ERROR(ToStatus(rocksdb::Checkpoint::Create(rocksdb_.get(), &created), "checkpoint"));
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
-  return ToStatus(checkpoint->CreateCheckpoint(directory), "checkpoint " + directory.string());
+  return ToStatus(checkpoint->CreateCheckpoint(directory, /*log_size_for_flush=*/UINT64_MAX),
+                  "checkpoint " + directory.string());
+}
+
+absl::Status Database::CheckCheckpoint(const std::filesystem::path& directory,
+                                       const pb::Position& required) {
+  ASSIGN_OR_RETURN(const RecoveryPlan plan,
+                   CheckRecovery(directory, std::make_shared<ProcessLogger>()));
+  // A checkpoint starts with a flush.
+  if (!IsBefore(plan.flushed_position, required)) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "the MANIFEST is damaged, as %s lacks flushed entries: position=%s required_position=%s",
+      directory.string(), FormatPosition(plan.flushed_position), FormatPosition(required)));
+}
+
+absl::Status Database::MarkDamaged(const absl::Status& cause) const {
+  return WriteFileAtomically(directory_ / kDamageFileName, ToStd(cause.message()));
 }
 
 absl::Status Database::VerifyChecksums() const {

@@ -16,6 +16,7 @@
 namespace rocksdb {
 class ColumnFamilyHandle;
 class DB;
+class WalFilter;
 }  // namespace rocksdb
 
 namespace stripeline::metalog {
@@ -36,6 +37,7 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
  public:
   enum class OpenMode : uint8_t { kCreateIfMissing, kExisting };
 
+  // Fails unless the state is the result of the whole log up to its position; see CheckRecovery.
   static absl::StatusOr<std::shared_ptr<Database>> Open(const std::filesystem::path& directory,
                                                         const MetalogOptions& options,
                                                         OpenMode mode);
@@ -69,8 +71,16 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   // Creates a consistent copy in `directory`, which must not exist, from hard links.
   absl::Status CreateCheckpoint(const std::filesystem::path& directory) const;
 
+  // Applies the checks of Open to the new checkpoint in `directory`, without changing it. Returns
+  // DataLoss if it lacks `required`, an entry that was applied before its creation.
+  static absl::Status CheckCheckpoint(const std::filesystem::path& directory,
+                                      const pb::Position& required);
+
   // Reads every table and checks its block checksums.
   absl::Status VerifyChecksums() const;
+
+  // Stores `cause`, for damage that Open would not find. Open then fails with it.
+  absl::Status MarkDamaged(const absl::Status& cause) const;
 
   // Makes the destructor delete the directory.
   void MarkObsolete() { is_obsolete_ = true; }
@@ -87,6 +97,7 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
 
   std::filesystem::path directory_;
   MetalogOptions options_;
+  std::unique_ptr<rocksdb::WalFilter> replay_filter_;  // Outlives rocksdb_.
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> state_family_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> log_family_;

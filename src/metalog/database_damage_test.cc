@@ -85,6 +85,18 @@ TEST_F(DatabaseDamageTest, ACompactionFailsAtACorruptFirstBlock) {
   EXPECT_TRUE(Compact().IsCorruption());
 }
 
+TEST_F(DatabaseDamageTest, ADatabaseWithAKnownCorruptTableDoesNotOpenAgain) {
+  FlipBit(tables_[1], 5000);
+  {
+    const std::shared_ptr<Database> database = OpenDatabase();
+    const absl::Status cause = database->VerifyChecksums();
+    ASSERT_TRUE(absl::IsDataLoss(cause));
+    ASSERT_TRUE(database->MarkDamaged(cause).ok());
+  }
+  const absl::Status status = Database::Open(path_, {}, Database::OpenMode::kExisting).status();
+  EXPECT_NE(status.message().find(tables_[1]), std::string::npos);
+}
+
 TEST_F(DatabaseDamageTest, RocksDbKeepsNoLogFile) {
   ASSERT_TRUE(fs::exists(path_ / "LOG"));  // From the default options in Compact.
   const std::shared_ptr<Database> database = OpenDatabase();

@@ -1,13 +1,11 @@
 #include "metalog/environment.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace stripeline::metalog {
 namespace {
-
-std::pair<uint64_t, uint64_t> GetTenure(const pb::WriterId& writer) {
-  return {writer.generation(), writer.first_index()};
-}
 
 bool IsSameWriter(const pb::WriterId& left, const pb::WriterId& right) {
   return GetTenure(left) == GetTenure(right) && left.name() == right.name();
@@ -33,6 +31,13 @@ const ProcessConfig* WriterTracker::FindLiveWriter() const {
 void Environment::Fail(const absl::Status& status) {
   failure.Update(status);
   failed.Set();
+}
+
+Task<void> Environment::FailIfDamaged(std::shared_ptr<Database> database, absl::Status status) {
+  if (!absl::IsDataLoss(status) || database != replica.database()) co_return;
+  const absl::Status marked = co_await pool.Run([&] { return database->MarkDamaged(status); });
+  if (!marked.ok()) spdlog::error("cannot mark the database as damaged: {}", marked.ToString());
+  Fail(status);
 }
 
 absl::Status Environment::CheckReplicaStatus(const absl::Status& status) {

@@ -45,6 +45,10 @@ struct Environment {
   // Makes ReplicatedStore::Run return `status`.
   void Fail(const absl::Status& status);
 
+  // If `status`, the result of a check of `database`, is DataLoss and the replica still uses that
+  // database, calls Fail and keeps a restarted process from using it.
+  Task<void> FailIfDamaged(std::shared_ptr<Database> database, absl::Status status);
+
   // Calls Fail if `status`, from a Replica method, means a failed or corrupt disk. Returns
   // `status`.
   absl::Status CheckReplicaStatus(const absl::Status& status);

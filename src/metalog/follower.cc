@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "metalog/checkpoint_transfer.h"
+#include "metalog/voter_calls.h"
 
 namespace stripeline::metalog {
 namespace {
@@ -69,27 +70,49 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
   co_return absl::OkStatus();
 }
 
+// Returns the voter with the fewest failed transfers, preferably the writer. Every log that ends in
+// `generation` is a prefix of the writer's.
+Task<const ProcessConfig*> Follower::ChooseCheckpointSource(const ProcessConfig& writer,
+                                                            uint64_t generation) {
+  const ProcessConfig* source = &writer;
+  if (failure_counts_[writer.name] == 0) co_return source;
+  const std::vector<pb::MemberStatus> voters =
+      co_await ProbeVoters(environment_.config, checkpoint_client_);
+  for (const pb::MemberStatus& voter : voters) {
+    if (voter.position().generation() == generation &&
+        IsBefore(environment_.replica.position(), voter.position()) &&
+        failure_counts_[voter.name()] < failure_counts_[source->name]) {
+      source = environment_.config.FindProcess(voter.name());
+    }
+  }
+  co_return source;
+}
+
 Task<absl::Status> Follower::CopyCheckpoint(const ProcessConfig& writer, uint64_t generation,
                                             bool is_diverged) {
   Replica& replica = environment_.replica;
-  spdlog::info("copying a checkpoint from {}: local_position={} is_diverged={}", writer.name,
+  is_downloading_ = true;
+  const ProcessConfig& source = *co_await ChooseCheckpointSource(writer, generation);
+  spdlog::info("copying a checkpoint from {}: local_position={} is_diverged={}", source.name,
                FormatPosition(replica.position()), is_diverged);
   const std::filesystem::path path = replica.directory().MakeDatabasePath();
-  is_downloading_ = true;
-  absl::Status status =
-      co_await DownloadCheckpoint(checkpoint_client_, writer.address, path, environment_.pool);
+  auto database = co_await FetchVerifiedCheckpoint(checkpoint_client_, source.address, path,
+                                                   replica.options(), environment_.pool);
+  absl::Status status = database.status();
   if (status.ok()) {
     status = environment_.CheckReplicaStatus(
-        co_await replica.InstallCheckpoint(generation, path, is_diverged));
+        co_await replica.InstallCheckpoint(generation, *std::move(database), is_diverged));
   } else {
+    ++failure_counts_[source.name];
     co_await environment_.pool.Run([&] { RemoveRecursively(path).IgnoreError(); });
   }
   is_downloading_ = false;
   if (status.ok()) {
+    failure_counts_.clear();
     environment_.metrics.checkpoints_installed.Increment();
     spdlog::info("installed a checkpoint at {}", FormatPosition(replica.position()));
   } else {
-    spdlog::warn("checkpoint from {} failed: {}", writer.name, status.ToString());
+    spdlog::warn("checkpoint from {} failed: {}", source.name, status.ToString());
     co_await Sleep(kCheckpointRetryDelay);
   }
   co_return status;

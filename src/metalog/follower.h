@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "metalog/environment.h"
 
 namespace stripeline::metalog {
@@ -22,6 +25,8 @@ class Follower {
 
  private:
   Task<absl::Status> Fetch(const ProcessConfig& writer);
+  Task<const ProcessConfig*> ChooseCheckpointSource(const ProcessConfig& writer,
+                                                    uint64_t generation);
   Task<absl::Status> CopyCheckpoint(const ProcessConfig& writer, uint64_t generation,
                                     bool is_diverged);
 
@@ -30,6 +35,7 @@ class Follower {
   RpcClient checkpoint_client_;
   TimePoint caught_up_until_;
   bool is_downloading_ = false;
+  std::map<std::string, int> failure_counts_;  // By source, since the last installed checkpoint.
 };
 
 }  // namespace stripeline::metalog

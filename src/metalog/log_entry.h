@@ -28,6 +28,11 @@ std::pair<uint64_t, uint64_t> GetOrder(const Message& message) {
   return {message.generation(), message.index()};
 }
 
+// Returns the sort key of a writer. A later writer has a higher one.
+inline std::pair<uint64_t, uint64_t> GetTenure(const pb::WriterId& writer) {
+  return {writer.generation(), writer.first_index()};
+}
+
 bool IsBefore(const pb::Position& left, const pb::Position& right);
 
 std::string FormatPosition(const pb::Position& position);

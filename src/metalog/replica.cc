@@ -54,6 +54,10 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
   RETURN_IF_ERROR(replica->WriteMarkerIfDataExists());
   replica->has_marker_ = std::filesystem::exists(replica->marker_path_);
   PositionedSnapshot latest = replica->database_->GetSnapshot();
+  if (replica->has_joined() && latest.position.index() == 0) {  // Damage has left no entry.
+    replica->record_.set_has_joined(false);
+    RETURN_IF_ERROR(replica->directory_.SaveRecord(replica->record_));
+  }
   replica->position_ = latest.position;
   replica->committed_.snapshot = latest.snapshot;
   replica->uncommitted_.push_back(std::move(latest));
@@ -72,13 +76,10 @@ Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> 
   co_return co_await TrimLogIfDue();
 }
 
-Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation, std::filesystem::path path,
+Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation,
+                                              std::shared_ptr<Database> database,
                                               bool is_diverged) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<Database> database, co_await pool_.Run([&] {
-    return Database::Open(path, options_, Database::OpenMode::kExisting);
-  }));
   const absl::Status verified = co_await pool_.Run([&, cluster_id = cluster_id_] {
-    RETURN_IF_ERROR(database->VerifyChecksums());
     return CheckClusterId("the checkpoint", ReadClusterId(*database), cluster_id);
   });
   const Semaphore::Permit lock = co_await mutex_.Acquire();
@@ -99,7 +100,7 @@ Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation, std::filesyst
     }));
   }
   pb::MemberRecord record = record_;
-  record.set_database_directory(path.filename());
+  record.set_database_directory(database->directory().filename());
   CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
   std::exchange(database_, database)->MarkObsolete();
   log_bytes_at_trim_ = 0;

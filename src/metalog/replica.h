@@ -30,9 +30,9 @@ class Replica {
   // Syncs `entries`, which came from the writer of `generation`.
   Task<absl::Status> Apply(uint64_t generation, std::vector<std::string> entries);
 
-  // Replaces the database with the checkpoint in `path`, which came from the writer of
+  // Replaces the database with the verified checkpoint `database`, which came from the writer of
   // `generation`. `is_diverged` keeps a copy of the old database.
-  Task<absl::Status> InstallCheckpoint(uint64_t generation, std::filesystem::path path,
+  Task<absl::Status> InstallCheckpoint(uint64_t generation, std::shared_ptr<Database> database,
                                        bool is_diverged);
 
   // Durably promises `generation`, ends the membership, and keeps position() constant until Join or

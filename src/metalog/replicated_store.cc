@@ -40,7 +40,7 @@ class EtcdStore final : public ReplicatedStore {
         follower_(environment_, writer_client_, context.tls),
         guard_(environment_, follower_, context.tls, server),
         read_barrier_(environment_, context.tls, server),
-        checkpoint_server_(*replica_, *pool_, server, [this] {
+        checkpoint_server_(environment_, server, [this] {
           if (const auto writer = guard_.GetLocalWriter()) writer->NoteFollowerProgress();
         }) {
     server.Register<pb::FetchLogRequest>(
