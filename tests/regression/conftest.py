@@ -1,0 +1,48 @@
+"""Fixtures of the regression tests, each of which reproduces one bug."""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from support.archival import BUCKET
+from support.cluster import Cluster
+from support.mounts import mount_tmpfs
+from support.raw_s3 import RawS3Client
+
+SMALL_TOPOLOGY = {"rack_count": 3, "nodes_per_rack": 1}
+
+
+def start_with_bucket(create_cluster: Callable[..., Cluster], **topology: Any) -> Cluster:
+    cluster = create_cluster(**(SMALL_TOPOLOGY | topology))
+    RawS3Client(cluster).send_checked("PUT", f"/{BUCKET}/")
+    return cluster
+
+
+@pytest.fixture
+def start_cluster(create_cluster: Callable[..., Cluster]) -> Callable[..., Cluster]:
+    """As create_cluster, but the cluster has BUCKET, and SMALL_TOPOLOGY gives the defaults."""
+    return functools.partial(start_with_bucket, create_cluster)
+
+
+@pytest.fixture(scope="module")
+def module_cluster(create_module_cluster: Callable[..., Cluster]) -> Cluster:
+    """Returns a cluster of three nodes with BUCKET, which the tests of one file share."""
+    return start_with_bucket(create_module_cluster)
+
+
+@pytest.fixture
+def cleanup() -> Iterator[contextlib.ExitStack]:
+    """Request it before `start_cluster` for resources that must outlive the cluster."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def memory_disks(tmp_path: Path) -> Iterator[dict[str, list[Path]]]:
+    """Returns `node_disks` on a tmpfs, to write many blocks. Request it before `start_cluster`."""
+    with mount_tmpfs(tmp_path / "memory", "size=3g") as directory:
+        yield {f"r{rack}n0": [directory / f"r{rack}n0"] for rack in range(3)}

@@ -1,0 +1,56 @@
+"""A PUT during which a disk fails and is replaced fails, or its blocks get three replicas."""
+
+import random
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.archival import BUCKET
+from support.cluster import Cluster, wait_until
+from support.disks import (
+    count_degraded_blocks,
+    list_disk_files,
+    unplug_disk,
+    wait_for_disk_state,
+    wait_for_reconcile,
+    wait_until_idle,
+)
+from support.polling import poll_until
+from support.raw_s3 import RawS3Client
+from support.readability import list_unreadable_keys
+from support.s3 import MIB
+from support.storage import run_fsck
+from support.streaming_put import StreamingPut
+
+NODE = "r0n0"
+SETTINGS = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "2s"'
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a PUT commits replicas of a replaced disk, which nothing repairs"
+)
+def test_put_during_disk_replacement_survives_two_node_losses(
+    tmp_path: Path, start_cluster: Callable[..., Cluster]
+) -> None:
+    path = tmp_path / "disk"
+    cluster = start_cluster(node_disks={NODE: [path]}, settings=SETTINGS)
+    body = random.Random(1).randbytes(24 * MIB)
+    put = StreamingPut(RawS3Client(cluster), f"/{BUCKET}/video", body)
+    put.send_bytes(10 * MIB)
+    wait_until(lambda: len(list_disk_files(path)) >= 5, "the PUT reaches the disk")
+    wait_until_idle(path)
+    with put.send_in_background():
+        unplug_disk(cluster, NODE, path)
+        path.mkdir()
+        with wait_for_reconcile(cluster, NODE):
+            cluster.run("disk", "replace", NODE, path)
+        wait_for_disk_state(cluster, NODE, path, "up")
+    if put.finish_request().status_code != 200:
+        assert RawS3Client(cluster).send_request("HEAD", f"/{BUCKET}/video").status_code == 404
+        return
+
+    poll_until(lambda: run_fsck(cluster)["ok"] and count_degraded_blocks(cluster) == 0, 30)
+    assert count_degraded_blocks(cluster) == 0
+    cluster.stop("r1n0", "r2n0")
+    assert list_unreadable_keys(cluster, {"video": body}) == []

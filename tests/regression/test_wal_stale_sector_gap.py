@@ -1,0 +1,66 @@
+"""No acknowledged object is missing after one sector of a voter's write-ahead log is rolled back.
+
+The log is appended to, so the sector's earlier version has zeros from a record boundary on.
+"""
+
+import struct
+from collections.abc import Callable
+
+import pytest
+
+from support.archival import BUCKET
+from support.cluster import Cluster, wait_until
+from support.metalog_cluster import VOTERS
+from support.monitoring import wait_for_writer
+from support.processes import restart_processes, try_start
+from support.raw_s3 import RawS3Client
+from support.voter_database import LOG_RECORD_HEADER_BYTES, get_database_directory
+
+SECTOR_BYTES = 512
+LOG_BLOCK_BYTES = 32768
+FULL_RECORD_TYPE = 1
+
+
+def find_record(log: bytes) -> int | None:
+    """Returns the offset of the first whole record in a block that ends with a whole record."""
+    for block_offset in range(LOG_BLOCK_BYTES, len(log) - 2 * LOG_BLOCK_BYTES, LOG_BLOCK_BYTES):
+        offset, block_end, candidates = block_offset, block_offset + LOG_BLOCK_BYTES, []
+        while block_end - offset >= LOG_RECORD_HEADER_BYTES:
+            length, record_type = struct.unpack_from("<HB", log, offset + 4)
+            is_in_one_sector = offset % SECTOR_BYTES <= SECTOR_BYTES - LOG_RECORD_HEADER_BYTES
+            if record_type == FULL_RECORD_TYPE and is_in_one_sector:
+                candidates.append(offset)
+            offset += LOG_RECORD_HEADER_BYTES + length
+        if candidates and record_type == FULL_RECORD_TYPE:
+            if b"object-" in log[candidates[0] : block_end]:
+                return candidates[0]
+    return None
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a voter skips a zeroed part of its write-ahead log and answers 404"
+)
+def test_acknowledged_objects_are_found(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster()
+    client = RawS3Client(cluster)
+    voter = min(set(VOTERS) - {wait_for_writer(cluster)})
+    log_path = max(get_database_directory(cluster, voter).glob("*.log"))
+    keys: list[str] = []
+
+    def write_objects() -> int | None:
+        for _ in range(100):
+            keys.append(f"object-{len(keys)}-" + "x" * (len(keys) % 7))
+            client.send_checked("PUT", f"/{BUCKET}/{keys[-1]}")
+        return find_record(log_path.read_bytes())
+
+    offset = wait_until(write_objects, "a log block that ends with a whole record")
+    cluster.stop(voter)
+    with open(log_path, "r+b") as log:
+        nearby_bytes = log.read()[offset - LOG_BLOCK_BYTES : offset + LOG_BLOCK_BYTES]
+        log.seek(offset)
+        log.write(bytes(SECTOR_BYTES - offset % SECTOR_BYTES))
+    try_start(cluster, voter)
+    restart_processes(cluster, "gateway0")  # It would avoid the voter that was down.
+
+    for key in 10 * [key for key in keys if key.encode() in nearby_bytes]:
+        assert client.send_request("GET", f"/{BUCKET}/{key}").status_code != 404

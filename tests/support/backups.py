@@ -1,0 +1,33 @@
+"""The steps around a restore: the backup before it, and `fsck` after it."""
+
+import json
+from pathlib import Path
+
+from support.cluster import Cluster, wait_until
+from support.restore import restore_voters
+from support.storage import Record
+
+
+def create_backup(cluster: Cluster, name: str = "backup") -> Path:
+    path = cluster.directory / name
+    cluster.run("metadata", "backup", "--output", path)
+    return path
+
+
+def restore_backup(cluster: Cluster, backup: Path) -> None:
+    """Follows "Restore" in docs/metadata.md up to `fsck`. Only the voters restart."""
+    restore_voters(cluster, backup)
+    wait_until(lambda: cluster.run("metadata", "status", check=False).returncode == 0, "a writer")
+
+
+def wait_for_fsck_report(cluster: Cluster, *arguments: str) -> Record:
+    """Repeats a run of `fsck` that ends without a report, as one does during an election."""
+    output = wait_until(
+        lambda: cluster.run("fsck", "--json", *arguments, check=False).stdout, "a report of fsck"
+    )
+    report: Record = json.loads(output)
+    return report
+
+
+def wait_until_unfrozen(cluster: Cluster) -> None:
+    wait_until(lambda: not wait_for_fsck_report(cluster)["deletes_frozen"], "fsck ends the freeze")
