@@ -1,0 +1,49 @@
+"""Measures for how long a cluster serves no PUT or no GET."""
+
+import contextlib
+import functools
+import itertools
+import time
+from typing import Self
+
+from support.archival import BUCKET
+from support.background import repeat_in_background
+from support.cluster import Cluster
+from support.raw_s3 import RawS3Client
+
+
+class AvailabilityProbe:
+    """Repeats a PUT and a GET on a thread each, from the entry of a `with` block to its exit."""
+
+    def __init__(self, cluster: Cluster, timeout_s: float = 4) -> None:
+        self._client = RawS3Client(cluster)
+        self._timeout_s = timeout_s
+        self._threads = contextlib.ExitStack()
+        self._success_times: dict[str, list[float]] = {}
+
+    def __enter__(self) -> Self:
+        self._client.send_checked("PUT", f"/{BUCKET}/probe-GET", b"probe")
+        for method, body in (("PUT", bytes(1000)), ("GET", b"")):
+            self._success_times[method] = [time.monotonic()]
+            operation = functools.partial(self._send_request, method, body)
+            self._threads.enter_context(repeat_in_background(operation, interval_s=0.05))
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._threads.close()
+
+    def get_longest_outage_s(self, *methods: str) -> float:
+        """Returns the longest interval so far in which one of `methods` did not succeed."""
+        return max(
+            later - earlier
+            for method in methods
+            for earlier, later in itertools.pairwise(
+                [*self._success_times[method], time.monotonic()]
+            )
+        )
+
+    def _send_request(self, method: str, body: bytes) -> None:
+        target = f"/{BUCKET}/probe-{method}"
+        response = self._client.send_request(method, target, body, timeout_s=self._timeout_s)
+        if response.status_code == 200:
+            self._success_times[method].append(time.monotonic())
