@@ -76,7 +76,8 @@ Task<void> ArchiveJob::Run() {
 Task<absl::Status> ArchiveJob::Persist() {
   const Semaphore::Permit lock = co_await persist_lock_.Acquire();
   proto::JobRecord record = GetCurrentRecord();
-  *record.mutable_selection() = selection_;
+  // Only the next leader of an unfinished job needs the stripe list.
+  if (!has_ended()) *record.mutable_selection() = selection_;
   proto::PutJobRequest request;
   request.set_epoch(services_.directory.epoch());
   request.set_job_id(id_.ToBytes());

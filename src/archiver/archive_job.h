@@ -42,6 +42,7 @@ class ArchiveJob {
   proto::JobStatus GetStatus() const;
 
   JobId id() const { return id_; }
+  bool has_stripe_list() const { return !selection_.stripes().empty(); }
   bool has_ended() const { return HasEnded(record_.state()); }
   // Null unless stripes are being archived.
   const BatchRun* current_run() const { return run_.get(); }

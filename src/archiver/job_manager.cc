@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "archiver/meta_retry.h"
+#include "client/meta_listings.h"
 
 namespace stripeline {
 namespace {
@@ -23,11 +24,16 @@ JobManager::JobManager(LeaderServices& services, std::optional<NightlySchedule> 
 }
 
 Task<absl::Status> JobManager::Recover() {
-  CO_ASSIGN_OR_RETURN(const auto stored,
-                      co_await CallUntilAnswered(services_.meta, proto::ListJobsRequest()));
+  absl::StatusOr<proto::ListJobsResponse> stored;
+  do {
+    stored = co_await FetchJobs(services_.meta);
+  } while (IsRetryable(stored.status()));
+  CO_RETURN_IF_ERROR(stored.status());
   // A job is created only after the previous one has ended, so at most one is unfinished.
-  for (const proto::StoredJob& entry : stored.jobs()) {
+  for (const proto::StoredJob& entry : stored->jobs()) {
     CO_ASSIGN_OR_RETURN(std::shared_ptr<ArchiveJob> job, RestoreJob(entry));
+    // Version 0.2.0 kept the stripe lists of ended jobs.
+    if (job->has_ended() && job->has_stripe_list()) CO_RETURN_IF_ERROR(co_await job->Persist());
     if (!latest_job_ || latest_job_->has_ended() || !job->has_ended()) latest_job_ = std::move(job);
   }
   if (latest_job_ && !latest_job_->has_ended()) {
@@ -119,7 +125,7 @@ void JobManager::LaunchJob(std::shared_ptr<ArchiveJob> job) {
 }
 
 Task<void> JobManager::DeleteOldJobs() {
-  const auto stored = co_await services_.meta.Call(proto::ListJobsRequest());
+  const auto stored = co_await FetchJobs(services_.meta);
   absl::Status status = stored.status();
   for (int index = 0; status.ok() && index < stored->jobs_size() - kRetainedJobCount; ++index) {
     proto::DeleteJobRequest request;

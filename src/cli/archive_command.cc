@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "client/archiver_client.h"
 #include "client/meta_client.h"
+#include "client/meta_listings.h"
 #include "monitoring/job_summary.h"
 
 namespace stripeline {
@@ -134,7 +135,7 @@ Task<absl::Status> ShowStatus(ClientContext& context, const StatusFlags& flags) 
 // Reads the metadata, so it needs no archiver.
 Task<absl::Status> ListJobs(ClientContext& context) {
   MetaClient meta(context.executor, context.tls, context.config);
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.Call(proto::ListJobsRequest()));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchJobs(meta));
   CO_ASSIGN_OR_RETURN(const auto jobs, ParseJobHistory(stored, GetUnixMilliseconds()));
   if (context.is_json) {
     nlohmann::json entries = nlohmann::json::array();

@@ -7,6 +7,7 @@
 
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
+#include "client/meta_listings.h"
 #include "metadata/block_copies.h"
 
 namespace stripeline {
@@ -35,7 +36,7 @@ json DescribeObject(const std::string& bucket, const proto::ObjectRecord& object
 }
 
 Task<absl::Status> DumpObjects(MetaClient& meta) {
-  CO_ASSIGN_OR_RETURN(const auto buckets, co_await meta.Call(proto::ListBucketsRequest()));
+  CO_ASSIGN_OR_RETURN(const auto buckets, co_await FetchBuckets(meta));
   for (const proto::BucketRecord& bucket : buckets.buckets()) {
     proto::DumpObjectsRequest request;
     request.set_bucket(bucket.name());

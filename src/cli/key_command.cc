@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,9 +38,10 @@ Task<absl::Status> PutKey(MetaClient& meta, proto::AccessKeyRecord key) {
   co_return (co_await meta.Call(std::move(request))).status();
 }
 
-Task<absl::StatusOr<AccessKeys>> FetchKeys(ClientContext& context, MetaClient& meta) {
+Task<absl::StatusOr<AccessKeys>> FetchKeys(ClientContext& context, MetaClient& meta,
+                                           std::set<std::string> access_keys = {}) {
   CO_ASSIGN_OR_RETURN(const Credentials initial, LoadCredentials(context.config));
-  co_return co_await FetchAccessKeys(meta, initial);
+  co_return co_await FetchAccessKeys(meta, initial, std::move(access_keys));
 }
 
 Task<absl::Status> CreateKey(ClientContext& context, const KeyFlags& flags) {
@@ -88,7 +90,7 @@ Task<absl::Status> ListKeys(ClientContext& context) {
 
 Task<absl::Status> RevokeKey(ClientContext& context, const KeyFlags& flags) {
   MetaClient meta(context.executor, context.tls, context.config);
-  CO_ASSIGN_OR_RETURN(AccessKeys keys, co_await FetchKeys(context, meta));
+  CO_ASSIGN_OR_RETURN(AccessKeys keys, co_await FetchKeys(context, meta, {flags.access_key}));
   const auto entry = keys.find(flags.access_key);
   if (entry == keys.end())
     co_return absl::NotFoundError("no such key: access_key=" + flags.access_key);

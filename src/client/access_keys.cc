@@ -2,14 +2,20 @@
 
 namespace stripeline {
 
-Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial) {
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.Call(proto::ListAccessKeysRequest()));
+Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
+                                                 std::set<std::string> access_keys) {
+  proto::ListAccessKeysRequest request;
+  request.mutable_access_keys()->Add(access_keys.begin(), access_keys.end());
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.JoinPages(std::move(request)));
   AccessKeys keys;
   proto::AccessKeyRecord& initial_key = keys[initial.access_key];
   initial_key.set_access_key(initial.access_key);
   initial_key.set_secret_key(initial.secret_key);
   initial_key.set_description("credentials.toml");
   for (const proto::AccessKeyRecord& key : stored.keys()) keys[key.access_key()] = key;
+  if (!access_keys.empty()) {
+    std::erase_if(keys, [&](const auto& entry) { return !access_keys.contains(entry.first); });
+  }
   co_return keys;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "client/meta_client.h"
@@ -10,6 +11,8 @@ namespace stripeline {
 using AccessKeys = std::map<std::string, proto::AccessKeyRecord, std::less<>>;
 
 // Returns the keys that `meta` stores, and the key of `initial` unless one of them revokes it.
-Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial);
+// If `access_keys` has entries, at most kMaxAccessKeyLookups, returns only those that it names.
+Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
+                                                 std::set<std::string> access_keys = {});
 
 }  // namespace stripeline

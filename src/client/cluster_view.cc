@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/meta_listings.h"
 #include "metadata/disk_state.h"
 
 namespace stripeline {
@@ -107,8 +108,9 @@ Task<absl::Status> ClusterViewWatcher::Refresh(Duration timeout) {
   proto::GetClusterViewRequest request;
   request.set_known_topology_version(view_.cluster().topology_version());
   request.set_omit_serving_disks(request_time < next_disk_loads_time_);
-  CO_ASSIGN_OR_RETURN(proto::ClusterView update,
-                      co_await meta_.Call(request, call_time + timeout - request_time));
+  CO_ASSIGN_OR_RETURN(
+      proto::ClusterView update,
+      co_await FetchClusterView(meta_, request, call_time + timeout - request_time));
   CO_RETURN_IF_ERROR(Apply(std::move(update)));
   last_request_time_ = request_time;
   if (!request.omit_serving_disks()) {

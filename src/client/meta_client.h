@@ -48,9 +48,10 @@ class MetaClient {
   // Calls a paged method and passes each page to `visit`, which returns void or a
   // Task<absl::Status>.
   template <typename Request, typename Visitor>
-  Task<absl::Status> VisitPages(Request request, Visitor visit) {
+  Task<absl::Status> VisitPages(Request request, Visitor visit,
+                                Duration timeout = kDefaultMetaTimeout) {
     do {
-      CO_ASSIGN_OR_RETURN(auto page, co_await Call(request));
+      CO_ASSIGN_OR_RETURN(auto page, co_await Call(request, timeout));
       request.set_page_token(page.next_page_token());
       if constexpr (std::is_void_v<decltype(visit(page))>) {
         visit(page);
@@ -59,6 +60,18 @@ class MetaClient {
       }
     } while (!request.page_token().empty());
     co_return absl::OkStatus();
+  }
+
+  // Calls a method that has `is_paged`, and returns its pages as one response.
+  template <typename Request>
+  Task<absl::StatusOr<MetaResponseOf<Request>>> JoinPages(Request request,
+                                                          Duration timeout = kDefaultMetaTimeout) {
+    request.set_is_paged(true);
+    MetaResponseOf<Request> response;
+    const auto add_page = [&](const auto& page) { response.MergeFrom(page); };
+    CO_RETURN_IF_ERROR(co_await VisitPages(std::move(request), add_page, timeout));
+    response.clear_next_page_token();
+    co_return response;
   }
 
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that

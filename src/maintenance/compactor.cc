@@ -8,6 +8,7 @@
 #include <ranges>
 #include <utility>
 
+#include "client/meta_listings.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
 #include "planning/plan_flows.h"
@@ -204,7 +205,8 @@ Task<size_t> Compactor::CompactGroups(Groups groups) {
 Task<absl::Status> Compactor::CompactGroup(const std::vector<std::string>& block_ids) {
   proto::LookupLiveRangesRequest request;
   request.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
-  CO_ASSIGN_OR_RETURN(const auto blocks, co_await services_.meta.Call(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto blocks,
+                      co_await FetchLiveRanges(services_.meta, std::move(request)));
   CO_ASSIGN_OR_RETURN(
       CompactionAttempt attempt,
       CompactionAttempt::Create(blocks, repairer_.GetPlanningContext(), RawId::Generate));

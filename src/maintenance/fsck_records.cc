@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/meta_listings.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
 #include "maintenance/fsck.h"
@@ -159,7 +160,7 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
     for (size_t count = 0; count < kMaxLiveRangeLookups && next != extents.end(); ++count, ++next) {
       request.add_block_ids(next->first);
     }
-    CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(request));
+    CO_ASSIGN_OR_RETURN(const auto found, co_await FetchLiveRanges(context.meta, request));
     for (int index = 0; index < found.blocks_size(); ++index) {
       CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, found.blocks(index),
                                                extents.at(request.block_ids(index)), reported));
@@ -180,7 +181,7 @@ Task<absl::Status> CheckRecords(FsckContext& context) {
       CheckStripe(context, ProtectionGroup::FromStripe(detail));
     }
   }));
-  CO_ASSIGN_OR_RETURN(const auto buckets, co_await context.meta.Call(proto::ListBucketsRequest()));
+  CO_ASSIGN_OR_RETURN(const auto buckets, co_await FetchBuckets(context.meta));
   for (const proto::BucketRecord& bucket : buckets.buckets()) {
     proto::DumpObjectsRequest objects;
     objects.set_bucket(bucket.name());

@@ -8,6 +8,7 @@
 
 #include "meta/clock_poller.h"
 #include "meta/meta_service.h"
+#include "meta/response_budget.h"
 #include "metadata/state_machine.h"
 #include "metalog/options.h"
 #include "metalog/replicated_store.h"
@@ -65,11 +66,17 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
   MetaService service(*store, options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
-  server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
-    request_counters.Increment(request.method());
+  const auto handle = [&service](proto::MetaRequest request, const ServerCall& call) {
     return call.peer->has_control_privilege
                ? service.Handle(std::move(request))
                : service.HandleFromNode(call.peer->name, std::move(request));
+  };
+  server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
+    request_counters.Increment(request.method());
+    const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
+    if (!kind || !IsReadOnly(*kind)) return handle(std::move(request), call);
+    return RunWithinResponseBudget(
+        call, [&handle, &call, request = std::move(request)] { return handle(request, call); });
   });
   server.AllowStorageNodes<proto::MetaRequest>();
   StartClockPoller(context, server);

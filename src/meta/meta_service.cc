@@ -8,6 +8,8 @@
 
 #include "base/saturating.h"
 #include "meta/node_authorization.h"
+#include "meta/response_budget.h"
+#include "metadata/cluster_view_pages.h"
 #include "metadata/state_machine.h"
 
 namespace stripeline {
@@ -16,6 +18,7 @@ namespace {
 using metadata::IsMethod;
 
 constexpr int kScanThreadCount = 4;
+constexpr int kViewThreadCount = 2;
 constexpr int kQueryThreadCount = 8;
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
 // it.
@@ -46,7 +49,10 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
                          Duration write_timeout)
-    : store_(store), scan_pool_(kScanThreadCount), query_pool_(kQueryThreadCount) {
+    : store_(store),
+      scan_pool_(kScanThreadCount),
+      view_pool_(kViewThreadCount),
+      query_pool_(kQueryThreadCount) {
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
@@ -115,7 +121,10 @@ Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& reques
   ++query_count_;
   const absl::Cleanup finish = [this] { --query_count_; };
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-  const auto query = [&] { return metadata::RunQuery(*snapshot, request); };
+  const auto query = [&, arrival_time = Clock::now()]() -> Result {
+    RETURN_IF_ERROR(CheckQueryDelay(arrival_time));
+    return metadata::RunQuery(*snapshot, request);
+  };
   if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
   if (query_count_ <= kMaxInlineQueryCount) co_return query();
   Result result;
@@ -166,7 +175,7 @@ Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& 
   CO_ASSIGN_OR_RETURN(const auto request,
                       metadata::ParseRequestBody<proto::GetClusterViewRequest>(envelope));
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-  proto::ClusterView view = co_await scan_pool_.Run(
+  proto::ClusterView view = co_await view_pool_.Run(
       [&] { return metadata::ReadClusterView(*snapshot, request.known_topology_version()); });
   if (!UpdateWriterState()) co_return absl::UnavailableError("no longer the metadata writer");
   const int64_t now_unix_ms = environment_.now_unix_ms;
@@ -178,6 +187,7 @@ Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& 
     }
   }
   view.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
+  if (request.is_paged()) TrimToPage(view, request.first_node_id());
   co_return view.SerializeAsString();
 }
 

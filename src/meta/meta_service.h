@@ -45,6 +45,7 @@ class MetaService {
   NodeHealthTable health_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
+  BlockingPool view_pool_;   // Apart, so that no client's queries delay the failure detection.
   BlockingPool query_pool_;  // Apart, so that a lookup does not queue behind scans.
   BatchingExecutor short_queries_{query_pool_};
   int query_count_ = 0;  // In progress.

@@ -5,8 +5,6 @@
 namespace stripeline::metadata {
 namespace {
 
-// Gateways fetch the whole table.
-constexpr size_t kMaxAccessKeyCount = 10'000;
 constexpr size_t kMaxAccessKeyBytes = 8192;
 
 }  // namespace
@@ -20,22 +18,25 @@ absl::StatusOr<proto::MetaAck> PutAccessKey(Transaction& state,
   }
   RETURN_IF_ERROR(CheckCount("key_bytes", record.ByteSizeLong(), kMaxAccessKeyBytes));
   const std::string key = MakeKey(Table::kAccessKey, record.access_key());
-  if (!record.revoked()) {
-    const auto keys = state.List<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey));
-    RETURN_IF_ERROR(CheckCount("access_keys", keys.size() + 1, kMaxAccessKeyCount));
-    if (!state.GetOrDefault<proto::AccessKeyRecord>(key).access_key().empty()) {
-      return absl::AlreadyExistsError("the access key exists: access_key=" + record.access_key());
-    }
+  if (!record.revoked() && state.Contains(key)) {
+    return absl::AlreadyExistsError("the access key exists: access_key=" + record.access_key());
   }
   state.Put(key, record);
   return proto::MetaAck();
 }
 
 absl::StatusOr<proto::ListAccessKeysResponse> ListAccessKeys(
-    const Reader& state, const proto::ListAccessKeysRequest& /*request*/) {
+    const Reader& state, const proto::ListAccessKeysRequest& request) {
+  RETURN_IF_ERROR(CheckCount("access_keys", request.access_keys_size(), kMaxAccessKeyLookups));
   proto::ListAccessKeysResponse response;
-  for (auto& record : state.List<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey))) {
-    *response.add_keys() = std::move(record);
+  if (request.access_keys().empty()) {
+    response.set_next_page_token(
+        state.ListPage(MakeKey(Table::kAccessKey), request, *response.mutable_keys()));
+  }
+  for (const std::string& access_key : request.access_keys()) {
+    if (auto key = state.Find<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey, access_key))) {
+      *response.add_keys() = *std::move(key);
+    }
   }
   return response;
 }

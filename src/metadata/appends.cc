@@ -143,7 +143,9 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   }
   Extents released;
   for (const proto::CommitWriteRequest& write : request.writes()) {
-    *response.add_results() = RunWrite(state, write, ranges, released);
+    auto& result = *response.add_results();
+    // An empty result makes the gateway repeat the write in a later group.
+    if (!state.IsOverObjectBudget()) result = RunWrite(state, write, ranges, released);
   }
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);

@@ -1,9 +1,8 @@
 // The archiver's lease, jobs and share overrides.
 
-#include <algorithm>
-
 #include "base/units.h"
 #include "metadata/handlers.h"
+#include "metadata/job_order.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -86,15 +85,11 @@ absl::StatusOr<proto::MetaAck> DeleteJob(Transaction& state,
 absl::StatusOr<proto::ListJobsResponse> ListJobs(const Reader& state,
                                                  const proto::ListJobsRequest& request) {
   if (!request.job_id().empty()) RETURN_IF_ERROR(CheckId("job_id", request.job_id()));
-  auto jobs = state.List<proto::StoredJob>(MakeKey(Table::kJob, request.job_id()));
-  std::ranges::sort(jobs, {}, [](const proto::StoredJob& job) {
-    return std::pair<int64_t, std::string_view>(job.created_at_unix_ms(), job.job_id());
-  });
   proto::ListJobsResponse response;
-  for (proto::StoredJob& job : jobs) {
-    AttachCounters(state, job);
-    *response.add_jobs() = std::move(job);
-  }
+  response.set_next_page_token(
+      state.ListPage(MakeKey(Table::kJob, request.job_id()), request, *response.mutable_jobs()));
+  for (proto::StoredJob& job : *response.mutable_jobs()) AttachCounters(state, job);
+  SortJobsByAge(response);
   return response;
 }
 

@@ -184,11 +184,14 @@ absl::StatusOr<proto::LookupLiveRangesResponse> LookupLiveRanges(
     const Reader& state, const proto::LookupLiveRangesRequest& request) {
   RETURN_IF_ERROR(CheckCount("block_ids", request.block_ids_size(), kMaxLiveRangeLookups));
   proto::LookupLiveRangesResponse response;
+  size_t response_bytes = 0;
   for (const std::string& block_id : request.block_ids()) {
+    if (request.allows_partial() && response_bytes >= kMaxPageValueBytes) break;
     proto::LiveBlock& entry = *response.add_blocks();
     if (std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id)) {
       *entry.mutable_live_runs() = EncodeRanges(ListLiveRanges(state, *block));
       *entry.mutable_block() = *std::move(block);
+      response_bytes += entry.ByteSizeLong();
     }
   }
   return response;

@@ -14,5 +14,6 @@ inline constexpr int kMaxGroupCommitCount = 1000;  // Of appends, of writes and 
 inline constexpr uint32_t kMaxListEntryCount = 1000;
 inline constexpr uint32_t kMaxDeleteKeyCount = 1000;
 inline constexpr size_t kMaxLiveRangeLookups = 100;
+inline constexpr size_t kMaxAccessKeyLookups = 500;
 
 }  // namespace stripeline

@@ -14,6 +14,8 @@ namespace stripeline::metadata {
 namespace {
 
 constexpr int kMaxLookupBlocks = 1024;
+// A page of large objects ends early, which bounds the time spent decoding their records.
+constexpr size_t kMaxListedValueBytes = 32 * kMiB;
 
 bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
   if (object.extents().empty()) return false;
@@ -93,17 +95,19 @@ ListingPage ScanListing(
   if (remaining_count == 0) return page;
   const std::string end = GetPrefixEnd(listing.table_prefix + listing.prefix);
   std::string next_begin = std::max(listing.begin, listing.table_prefix + listing.prefix);
+  size_t value_bytes = 0;
 
   const auto visit = [&](std::string_view store_key, std::string_view value) {
     std::string_view key = store_key.substr(listing.table_prefix.size());
     key.remove_suffix(listing.suffix_length);
     const std::string common_prefix(FindCommonPrefix(listing, key));
     if (common_prefix.empty() || common_prefix > listing.after_key) {
-      page.is_truncated = remaining_count == 0;
+      page.is_truncated = remaining_count == 0 || value_bytes >= kMaxListedValueBytes;
       if (page.is_truncated) return false;
       --remaining_count;
       page.last_name = common_prefix.empty() ? key : common_prefix;
       if (common_prefix.empty()) {
+        value_bytes += value.size();
         add_entry(store_key, value);
         return true;
       }
@@ -136,9 +140,7 @@ absl::StatusOr<proto::ListBucketsResponse> ListBuckets(const Reader& state,
   proto::ListBucketsResponse response;
   const std::string key = MakeKey(Table::kBucket, request.bucket());
   if (request.bucket().empty()) {
-    for (auto& bucket : state.List<proto::BucketRecord>(key)) {
-      *response.add_buckets() = std::move(bucket);
-    }
+    response.set_next_page_token(state.ListPage(key, request, *response.mutable_buckets()));
   } else if (auto bucket = state.Find<proto::BucketRecord>(key)) {
     *response.add_buckets() = *std::move(bucket);
   }
@@ -211,7 +213,10 @@ absl::StatusOr<proto::ListUploadsResponse> ListUploads(const Reader& state,
   };
   proto::ListUploadsResponse response;
   ListingPage page = ScanListing(state, listing, [&](std::string_view, std::string_view value) {
-    *response.add_uploads() = ParseRecord<proto::UploadRecord>(value);
+    auto upload = ParseRecord<proto::UploadRecord>(value);
+    upload.mutable_attributes()->clear_headers();
+    upload.mutable_attributes()->clear_user_metadata();
+    *response.add_uploads() = upload;  // A move would retain the memory of the cleared fields.
   });
   SetListingPage(page, response);
   if (page.is_truncated) {

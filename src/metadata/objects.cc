@@ -47,6 +47,7 @@ std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_v
   const std::string store_key = MakeObjectKey(bucket, key);
   const std::optional<std::string> value = state.store().Get(store_key);
   if (!value) return std::nullopt;
+  state.AddDecodedObjectBytes(value->size());
   return DecodeObject(store_key, *value);
 }
 
@@ -133,8 +134,15 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   }
   std::map<std::string, proto::ObjectRecord> objects;
-  for (const std::string& key : request.keys()) {
+  proto::ObjectChangeResponse response = MakeChangeResponse(state, proto::OBJECT_OK);
+  for (int index = 0; index < request.keys_size(); ++index) {
+    const std::string& key = request.keys(index);
+    if (objects.contains(key)) continue;
     std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), key);
+    if (request.allows_partial() && !objects.empty() && state.IsOverObjectBudget()) {
+      response.set_remaining_key_count(request.keys_size() - index);
+      break;
+    }
     if (!object) continue;
     const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
     if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
@@ -147,7 +155,7 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     state.Delete(MakeObjectKey(request.bucket(), key));
   }
   ReleaseExtents(state, released);
-  return MakeChangeResponse(state, proto::OBJECT_OK);
+  return response;
 }
 
 }  // namespace stripeline::metadata

@@ -2,14 +2,7 @@
 
 #include <utility>
 
-#include "base/units.h"
-
 namespace stripeline::metadata {
-namespace {
-
-constexpr size_t kMaxPageValueBytes = 4 * kMiB;
-
-}  // namespace
 
 std::vector<std::string> Reader::ListKeys(std::string_view begin, std::string_view end,
                                           size_t max_count) const {

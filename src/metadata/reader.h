@@ -10,13 +10,16 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "base/units.h"
 #include "metadata/key_value.h"
 #include "metadata/keys.h"
+#include "metadata/limits.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline::metadata {
 
 inline constexpr int kMaxPageEntries = 10'000;
+inline constexpr size_t kMaxPageValueBytes = 4 * kMiB;
 
 // Aborts on a malformed value: the store checksums what it holds, so that is a bug.
 template <typename Record>
@@ -76,6 +79,26 @@ class Reader {
       const std::string& prefix, const std::string& page_token, uint32_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const;
 
+  // Adds the records under `prefix` to `records`: one page if request.is_paged(), and otherwise
+  // all. Returns the next page's token.
+  template <typename Request, typename Record>
+  std::string ListPage(const std::string& prefix, const Request& request,
+                       google::protobuf::RepeatedPtrField<Record>& records) const {
+    std::string page_token = request.page_token();
+    do {
+      page_token = ScanPage(prefix, page_token, kMaxListEntryCount,
+                            [&](std::string_view, std::string_view value) {
+                              records.Add(ParseRecord<Record>(value));
+                            });
+    } while (!request.is_paged() && !page_token.empty());
+    return page_token;
+  }
+
+  // An object's record can have megabytes, which take long to decode and, once released, fill a
+  // transaction. A request that names many objects stops when they exceed a budget.
+  void AddDecodedObjectBytes(size_t byte_count) const { decoded_object_bytes_ += byte_count; }
+  bool IsOverObjectBudget() const { return decoded_object_bytes_ > 512 * kKiB; }
+
   std::optional<proto::BlockRecord> FindBlock(std::string_view block_id) const {
     return Find<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
   }
@@ -105,6 +128,7 @@ class Reader {
 
  private:
   const KeyValueReader& store_;
+  mutable size_t decoded_object_bytes_ = 0;
 };
 
 // Adds the record of its one disk to a node that version 0.1.0 stored.

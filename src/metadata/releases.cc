@@ -9,28 +9,37 @@
 namespace stripeline::metadata {
 namespace {
 
-// Bounds the size of a transaction: releasing one extent may erase a whole stripe.
+// These bound the size of a transaction: releasing one extent may erase a whole stripe, or rewrite
+// a long list of holes.
 constexpr int kMaxReleasedExtents = 256;
-
-void Release(Transaction& state, const proto::ReleaseRecord& record) {
-  // A block may be absent: an object that fsck reports as broken can still be deleted.
-  for (const std::string& block_id : record.block_ids()) {
-    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id)) {
-      ReleaseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
-    }
-  }
-  for (const proto::Extent& frame : record.frames()) {
-    if (const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(frame.block_id())) {
-      ReleaseRange(state, *block, frame.offset() - frame.header_length(),
-                   frame.header_length() + frame.length());
-    }
-  }
-}
+constexpr size_t kMaxWrittenBytes = kMiB;
 
 std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
   return record.block_ids().empty()
              ? MakeKey(Table::kRelease, record.frames(0).block_id(), record.frames(0).offset())
              : MakeKey(Table::kRelease, record.block_ids(0));
+}
+
+// Queues what the transaction has no room for.
+void Release(Transaction& state, const proto::ReleaseRecord& record) {
+  proto::ReleaseRecord remainder;
+  // A block may be absent: an object that fsck reports as broken can still be deleted.
+  for (const std::string& block_id : record.block_ids()) {
+    if (state.written_bytes() > kMaxWrittenBytes) {
+      remainder.add_block_ids(block_id);
+    } else if (const auto block = state.FindCurrentBlock(block_id)) {
+      ReleaseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
+    }
+  }
+  for (const proto::Extent& frame : record.frames()) {
+    if (state.written_bytes() > kMaxWrittenBytes) {
+      *remainder.add_frames() = frame;
+    } else if (const auto block = state.FindCurrentBlock(frame.block_id())) {
+      ReleaseRange(state, *block, frame.offset() - frame.header_length(),
+                   frame.header_length() + frame.length());
+    }
+  }
+  if (remainder.ByteSizeLong() > 0) state.Put(MakeReleaseKey(remainder), remainder);
 }
 
 }  // namespace

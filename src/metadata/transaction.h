@@ -50,12 +50,18 @@ class Transaction : public Reader {
   const std::string& request_id() const { return request_id_; }
 
   void Put(std::string_view key, const google::protobuf::Message& record) {
-    store_.Put(std::string(key), record.SerializeAsString());
+    PutBytes(std::string(key), record.SerializeAsString());
   }
   void PutBytes(std::string key, std::string value = {}) {
+    written_bytes_ += key.size() + value.size();
     store_.Put(std::move(key), std::move(value));
   }
-  void Delete(std::string key) { store_.Delete(std::move(key)); }
+  void Delete(std::string key) {
+    written_bytes_ += key.size();
+    store_.Delete(std::move(key));
+  }
+  // Counts a key each time that it is written.
+  size_t written_bytes() const { return written_bytes_; }
 
   proto::CursorRecord& GetCursors();
 
@@ -96,6 +102,7 @@ class Transaction : public Reader {
   KeyValueTransaction& store_;
   const Environment& environment_;
   std::string request_id_;
+  size_t written_bytes_ = 0;
   std::optional<proto::CursorRecord> cursors_;
   absl::flat_hash_map<int, int64_t> space_deltas_;
   uint8_t space_shard_index_ = 0;

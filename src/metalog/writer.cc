@@ -13,6 +13,9 @@
 namespace stripeline::metalog {
 namespace {
 
+// Transactions that read much and write little would otherwise hold the event loop until another
+// voter takes over.
+constexpr Duration kMaxBatchRunTime = 50ms;
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kLongPollTimeout = 200ms;
 constexpr Duration kAppendTimeout = 2s;
@@ -142,7 +145,8 @@ bool Writer::CanAcceptTransaction(bool is_bulk) const {
   // During the encoding it would hold the event loop, and so delay the append that it can overlap.
   if (is_bulk && (is_encoding_ || sealed_batches_.size() > kMaxSealedBatchesForBulk)) return false;
   const uint64_t max_batch_bytes = is_bulk ? kBulkBatchBytes : kFullBatchBytes;
-  return is_serving() && (open_batch_ == nullptr || open_batch_->size_bytes < max_batch_bytes);
+  return is_serving() && (open_batch_ == nullptr || (open_batch_->size_bytes < max_batch_bytes &&
+                                                     open_batch_->run_time < kMaxBatchRunTime));
 }
 
 Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunction dry_run) {
@@ -185,7 +189,10 @@ absl::Status Writer::RunTransaction(const TransactionFunction& function) {
   // Not in the first entry: a new cluster must store no data before three voters have joined.
   if (environment_.replica.cluster_id().empty()) EnsureClusterId(open_writes_);
   BufferedTransaction transaction(open_writes_);
-  RETURN_IF_ERROR(function(transaction));
+  const TimePoint start_time = Clock::now();
+  const absl::Status status = function(transaction);
+  open_batch_->run_time += Clock::now() - start_time;
+  RETURN_IF_ERROR(status);
   const uint64_t size_bytes = GetSizeBytes(transaction.writes());
   if (size_bytes > kMaxTransactionBytes) {
     return absl::InvalidArgumentError(

@@ -3,6 +3,7 @@
 #include <boost/asio/this_coro.hpp>
 #include <utility>
 
+#include "client/meta_listings.h"
 #include "monitoring/job_summary.h"
 
 namespace stripeline {
@@ -13,8 +14,7 @@ constexpr Duration kMetaTimeout = 2s;
 Task<absl::Status> ReadMetadata(MetaClient& meta, ClusterViewWatcher& cluster,
                                 ClusterReport& report) {
   CO_RETURN_IF_ERROR(co_await cluster.Refresh(kMetaTimeout));
-  CO_ASSIGN_OR_RETURN(const auto stored,
-                      co_await meta.Call(proto::ListJobsRequest(), kMetaTimeout));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchJobs(meta, kMetaTimeout));
   CO_ASSIGN_OR_RETURN(report.history, ParseJobHistory(stored, GetUnixMilliseconds()));
   co_return absl::OkStatus();
 }

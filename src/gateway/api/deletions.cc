@@ -1,8 +1,10 @@
 #include <utility>
+#include <vector>
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/request_body.h"
+#include "gateway/api/xml_response.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/xml_parser.h"
 
@@ -17,12 +19,23 @@ absl::Status ValidateObject(const ObjectToDelete& object) {
 }
 
 Task<absl::Status> DeleteKeys(Call& call, proto::DeleteObjectsRequest request) {
-  const absl::Status status = (co_await call.CallMeta(request)).status();
-  // A delete that timed out may still have taken effect.
-  if (status.ok() || absl::IsDeadlineExceeded(status)) {
-    for (const std::string& key : request.keys()) call.LogDeletion(key);
-  }
-  co_return status;
+  request.set_allows_partial(true);
+  do {
+    const auto response = co_await call.CallMeta(request);
+    // A delete that timed out may still have taken effect.
+    if (!response.ok() && !absl::IsDeadlineExceeded(response.status())) co_return response.status();
+    const int key_count =
+        request.keys_size() - static_cast<int>(response.ok() ? response->remaining_key_count() : 0);
+    for (int index = 0; index < key_count; ++index) call.LogDeletion(request.keys(index));
+    CO_RETURN_IF_ERROR(response.status());
+    request.mutable_keys()->DeleteSubrange(0, key_count);
+  } while (!request.keys().empty());
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<DeleteDocument>> ReadDeleteDocument(Call& call) {
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
+  co_return ParseDeleteDocument(body);
 }
 
 Task<absl::Status> DeleteKey(Call& call, const std::string& key, const FieldMap& conditions) {
@@ -52,22 +65,26 @@ Task<absl::Status> DeleteObject(Call& call) {
 }
 
 Task<absl::Status> DeleteObjects(Call& call) {
-  CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
-  CO_ASSIGN_OR_RETURN(const DeleteDocument document, ParseDeleteDocument(body));
-  // Keys without a condition share one transaction.
+  CO_ASSIGN_OR_RETURN(const DeleteDocument document, co_await ReadDeleteDocument(call));
+  // Keys without a condition share transactions.
   auto batch = call.MakeRequest<proto::DeleteObjectsRequest>();
-  XmlWriter xml("DeleteResult");
+  std::vector<absl::Status> statuses;
   for (const ObjectToDelete& object : document.objects) {
-    absl::Status status = ValidateObject(object);
+    absl::Status& status = statuses.emplace_back(ValidateObject(object));
     if (status.ok() && !object.etag) {
       batch.add_keys(object.key);
     } else if (status.ok()) {
       status = co_await DeleteKey(call, object.key, {{"if-match", *object.etag}});
     }
-    if (!status.ok() || !document.is_quiet) AddResult(object, status, xml);
   }
   CO_RETURN_IF_ERROR(co_await DeleteKeys(call, std::move(batch)));
-  co_return co_await call.Send(xml.Finish());
+  XmlWriter xml("DeleteResult");
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].ok() && document.is_quiet) continue;
+    AddResult(document.objects[index], statuses[index], xml);
+    CO_RETURN_IF_ERROR(co_await FlushXmlIfLarge(call, xml));
+  }
+  co_return co_await FinishXmlResponse(call, xml);
 }
 
 }  // namespace stripeline::gateway

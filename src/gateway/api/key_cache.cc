@@ -1,37 +1,87 @@
 #include "gateway/api/key_cache.h"
 
+#include <vector>
+
+#include "metadata/limits.h"
+
 namespace stripeline::gateway {
 namespace {
 
+// A revoked key is refused after at most this time.
+constexpr Duration kMaxKeyAge = 3s;
 constexpr Duration kPollInterval = 1s;
 // Bounds the queries that requests with unknown keys can cause.
-constexpr Duration kMinPollInterval = 50ms;
+constexpr Duration kMinPollInterval = 20ms;
+constexpr Duration kIdleKeyTimeout = 1min;
+// Few enough that the query does not count as a scan, which would queue behind listings.
+constexpr size_t kKeysPerQuery = 64;
+static_assert(kKeysPerQuery <= kMaxAccessKeyLookups);
+constexpr size_t kMaxCreatedAccessKeyBytes = 128;
 
 }  // namespace
 
 Task<void> KeyCache::PollForever() {
   while (true) {
     is_requested_.Reset();
-    const TimePoint request_time = Clock::now();
-    if (auto keys = co_await FetchAccessKeys(meta_, initial_); keys.ok()) {
-      keys_ = std::make_shared<const AccessKeys>(*std::move(keys));
-      request_time_ = request_time;
-      keys_changed_.NotifyAll();
+    const TimePoint start_time = Clock::now();
+    std::erase_if(entries_, [&](const auto& item) {
+      const Entry& entry = *item.second;
+      if (entry.key != nullptr) return start_time - entry.last_use_time > kIdleKeyTimeout;
+      return item.second.use_count() == 1;  // No request waits for it.
+    });
+    std::vector<Task<void>> refreshes;
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      std::set<std::string> access_keys;
+      for (; next != entries_.end() && access_keys.size() < kKeysPerQuery; ++next) {
+        access_keys.insert(next->first);
+      }
+      refreshes.push_back(RefreshKeys(std::move(access_keys)));
     }
+    co_await WhenAll(std::move(refreshes));
     co_await Sleep(kMinPollInterval);
-    co_await is_requested_.WaitUntil(request_time + kPollInterval);
+    co_await is_requested_.WaitUntil(start_time + kPollInterval);
   }
 }
 
-Task<absl::StatusOr<std::shared_ptr<const AccessKeys>>> KeyCache::GetKeys(Duration max_age) {
+Task<void> KeyCache::RefreshKeys(std::set<std::string> access_keys) {
+  const TimePoint request_time = Clock::now();
+  auto keys = co_await FetchAccessKeys(meta_, initial_, access_keys);
+  if (!keys.ok()) co_return;
+  for (const std::string& access_key : access_keys) {
+    Entry& entry = *entries_.at(access_key);
+    const auto found = keys->find(access_key);
+    entry.key = found == keys->end()
+                    ? nullptr
+                    : std::make_shared<const proto::AccessKeyRecord>(std::move(found->second));
+    entry.request_time = request_time;
+  }
+  keys_changed_.NotifyAll();
+}
+
+KeyCache::Key KeyCache::FindKey(std::string_view access_key) {
+  const auto item = entries_.find(access_key);
+  if (item == entries_.end()) return nullptr;
+  Entry& entry = *item->second;
+  entry.last_use_time = Clock::now();
+  return entry.request_time >= entry.last_use_time - kMaxKeyAge ? entry.key : nullptr;
+}
+
+Task<absl::StatusOr<KeyCache::Key>> KeyCache::FetchKey(std::string access_key) {
+  if (access_key.size() > kMaxCreatedAccessKeyBytes && access_key != initial_.access_key) {
+    co_return nullptr;
+  }
   const TimePoint call_time = Clock::now();
-  while (request_time_ < call_time - max_age) {
+  const std::shared_ptr<Entry> entry =
+      entries_.try_emplace(std::move(access_key), std::make_shared<Entry>()).first->second;
+  entry->last_use_time = call_time;
+  // An unknown key may have been created since the last poll.
+  while (entry->request_time < (entry->key == nullptr ? call_time : call_time - kMaxKeyAge)) {
     is_requested_.Set();
     if (!co_await keys_changed_.WaitUntil(call_time + kDefaultMetaTimeout)) {
       co_return absl::UnavailableError("ListAccessKeys: no answer from the metadata service");
     }
   }
-  co_return keys_;
+  co_return entry->key;
 }
 
 }  // namespace stripeline::gateway

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
 #include <utility>
 
 #include "client/access_keys.h"
@@ -8,21 +13,33 @@
 
 namespace stripeline::gateway {
 
-// One event loop's copy of the access keys. It must outlive that loop.
+// One event loop's copy of the access keys that its requests use. It must outlive that loop.
 class KeyCache {
  public:
+  using Key = std::shared_ptr<const proto::AccessKeyRecord>;  // Null for an unknown key.
+
   KeyCache(MetaClient& meta, Credentials initial) : meta_(meta), initial_(std::move(initial)) {}
 
   Task<void> PollForever();
 
-  // Waits, if it must, for a copy that was requested at most `max_age` before this call.
-  Task<absl::StatusOr<std::shared_ptr<const AccessKeys>>> GetKeys(Duration max_age);
+  // Returns the key if the copy is recent enough to show a revocation in time, and otherwise null.
+  Key FindKey(std::string_view access_key);
+
+  // As FindKey, but waits for the metadata. Null means that the key did not exist at this call.
+  Task<absl::StatusOr<Key>> FetchKey(std::string access_key);
 
  private:
+  struct Entry {
+    Key key;
+    TimePoint request_time = TimePoint::min();  // Of `key`.
+    TimePoint last_use_time;
+  };
+
+  Task<void> RefreshKeys(std::set<std::string> access_keys);
+
   MetaClient& meta_;
   const Credentials initial_;
-  std::shared_ptr<const AccessKeys> keys_;
-  TimePoint request_time_ = TimePoint::min();  // Of `keys_`.
+  std::map<std::string, std::shared_ptr<Entry>, std::less<>> entries_;
   Condition keys_changed_;
   Event is_requested_;
 };

@@ -7,6 +7,7 @@
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/xml_response.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
 
@@ -42,12 +43,15 @@ class ListingWriter : public XmlWriter {
     Add(name, is_url_encoded_ ? EncodeUriPath(key) : key);
   }
 
-  void AddCommonPrefixes(const google::protobuf::RepeatedPtrField<std::string>& prefixes) {
+  Task<absl::Status> AddCommonPrefixes(
+      Call& call, const google::protobuf::RepeatedPtrField<std::string>& prefixes) {
     for (const std::string& prefix : prefixes) {
       Open("CommonPrefixes");
       AddKey("Prefix", prefix);
       Close();
+      CO_RETURN_IF_ERROR(co_await FlushXmlIfLarge(call, *this));
     }
+    co_return absl::OkStatus();
   }
 
  private:
@@ -92,8 +96,11 @@ Task<absl::StatusOr<proto::ListObjectsResponse>> AddObjectPage(Call& call, std::
   xml.Add("Name", call.target.bucket);
   xml.Add("MaxKeys", max_keys);
   xml.AddBool("IsTruncated", page.truncated());
-  for (const proto::ListedObject& object : page.objects()) AddObject(object, format, xml);
-  xml.AddCommonPrefixes(page.common_prefixes());
+  for (const proto::ListedObject& object : page.objects()) {
+    AddObject(object, format, xml);
+    CO_RETURN_IF_ERROR(co_await FlushXmlIfLarge(call, xml));
+  }
+  CO_RETURN_IF_ERROR(co_await xml.AddCommonPrefixes(call, page.common_prefixes()));
   co_return page;
 }
 
@@ -119,7 +126,7 @@ Task<absl::Status> ListObjects(Call& call) {
   xml.AddKey("Marker", marker);
   CO_ASSIGN_OR_RETURN(const auto page, co_await AddObjectPage(call, marker, {}, xml));
   if (page.truncated()) xml.AddKey("NextMarker", page.next_start_after());
-  co_return co_await call.Send(xml.Finish());
+  co_return co_await FinishXmlResponse(call, xml);
 }
 
 Task<absl::Status> ListObjectsV2(Call& call) {
@@ -140,7 +147,7 @@ Task<absl::Status> ListObjectsV2(Call& call) {
   if (page.truncated()) {
     xml.Add("NextContinuationToken", absl::WebSafeBase64Escape(page.next_start_after()));
   }
-  co_return co_await call.Send(xml.Finish());
+  co_return co_await FinishXmlResponse(call, xml);
 }
 
 // Without versioning, each object has the one version "null".
@@ -155,7 +162,7 @@ Task<absl::Status> ListObjectVersions(Call& call) {
     xml.AddKey("NextKeyMarker", page.next_start_after());
     xml.Add("NextVersionIdMarker", "null");
   }
-  co_return co_await call.Send(xml.Finish());
+  co_return co_await FinishXmlResponse(call, xml);
 }
 
 Task<absl::Status> ListMultipartUploads(Call& call) {
@@ -184,9 +191,12 @@ Task<absl::Status> ListMultipartUploads(Call& call) {
     xml.AddKey("NextKeyMarker", page.next_after_key());
     xml.Add("NextUploadIdMarker", EncodeHex(page.next_after_upload_id()));
   }
-  for (const proto::UploadRecord& upload : page.uploads()) AddUpload(upload, xml);
-  xml.AddCommonPrefixes(page.common_prefixes());
-  co_return co_await call.Send(xml.Finish());
+  for (const proto::UploadRecord& upload : page.uploads()) {
+    AddUpload(upload, xml);
+    CO_RETURN_IF_ERROR(co_await FlushXmlIfLarge(call, xml));
+  }
+  CO_RETURN_IF_ERROR(co_await xml.AddCommonPrefixes(call, page.common_prefixes()));
+  co_return co_await FinishXmlResponse(call, xml);
 }
 
 }  // namespace stripeline::gateway

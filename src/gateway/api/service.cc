@@ -11,9 +11,6 @@
 namespace stripeline::gateway {
 namespace {
 
-// A revoked key is refused after at most this time.
-constexpr Duration kMaxKeyAge = 3s;
-
 bool IsServerFailure(const S3Error& error) {
   return error.status_code >= kInternalError.status_code && error.code != kNotImplemented.code;
 }
@@ -48,12 +45,7 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   MoveQueryToHeaders(call.target, call.headers);
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;
-  absl::Status status = co_await Authenticate(call, signed_target, kMaxKeyAge);
-  // The key may have been created since the last poll.
-  if (!status.ok() && ToS3Error(status).code == kInvalidAccessKeyId.code) {
-    status = co_await Authenticate(call, signed_target, Duration::zero());
-  }
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await Authenticate(call, signed_target));
   if (call.key->read_only() && !route->IsRead()) {
     co_return MakeS3Error(kAccessDenied, "the access key is read-only");
   }
@@ -64,20 +56,26 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   co_return co_await route->handler(call);
 }
 
-Task<absl::Status> S3Service::Authenticate(Call& call, const Target& signed_target,
-                                           Duration max_key_age) {
-  CO_ASSIGN_OR_RETURN(const auto keys, co_await keys_.GetKeys(max_key_age));
+Task<absl::Status> S3Service::Authenticate(Call& call, const Target& signed_target) {
+  std::string uncached_access_key;
   const auto find_secret = [&](absl::string_view access_key) -> absl::StatusOr<std::string> {
-    const auto entry = keys->find(ToStd(access_key));
-    if (entry == keys->end() || entry->second.revoked()) {
+    if (call.key == nullptr) call.key = keys_.FindKey(ToStd(access_key));
+    if (call.key == nullptr) uncached_access_key = ToStd(access_key);
+    if (call.key == nullptr || call.key->revoked()) {
       return MakeS3Error(kInvalidAccessKeyId, "the access key is unknown or revoked");
     }
-    call.key = {keys, &entry->second};
-    return entry->second.secret_key();
+    return call.key->secret_key();
   };
-  CO_ASSIGN_OR_RETURN(call.signatures, authenticator_.Authenticate(
-                                           call.exchange.request(), signed_target, find_secret,
-                                           absl::FromUnixMillis(GetUnixMilliseconds())));
+  const auto authenticate = [&] {
+    return authenticator_.Authenticate(call.exchange.request(), signed_target, find_secret,
+                                       absl::FromUnixMillis(GetUnixMilliseconds()));
+  };
+  auto signatures = authenticate();
+  if (!uncached_access_key.empty()) {
+    CO_ASSIGN_OR_RETURN(call.key, co_await keys_.FetchKey(uncached_access_key));
+    signatures = authenticate();
+  }
+  CO_ASSIGN_OR_RETURN(call.signatures, std::move(signatures));
   co_return absl::OkStatus();
 }
 

@@ -22,8 +22,8 @@ class S3Service {
  private:
   // Sets `operation` once it is known.
   Task<absl::Status> Dispatch(Call& call, std::string& operation);
-  // Sets the key and the signatures of `call`, with keys that are at most `max_key_age` old.
-  Task<absl::Status> Authenticate(Call& call, const Target& signed_target, Duration max_key_age);
+  // Sets the key and the signatures of `call`.
+  Task<absl::Status> Authenticate(Call& call, const Target& signed_target);
 
   Backend& backend_;
   KeyCache keys_;

@@ -17,6 +17,9 @@
 namespace stripeline::gateway {
 namespace {
 
+// The result of DeleteObjects repeats each invalid key. A longer one fails the whole request.
+constexpr size_t kMaxEchoedBytes = 16 * kKiB;
+
 // pugixml ends a value at NUL, so the key "a&#0;b" would be read as "a".
 bool ContainsNul(absl::string_view text) {
   for (size_t index = text.find("&#"); index != absl::string_view::npos;
@@ -98,6 +101,12 @@ absl::StatusOr<DeleteDocument> ParseDeleteDocument(absl::string_view text) {
     result.objects.push_back(
         {.key = GetChildText(element, "Key"), .version_id = GetChildText(element, "VersionId")});
     if (element.child("ETag")) result.objects.back().etag = GetChildText(element, "ETag");
+    const ObjectToDelete& object = result.objects.back();
+    if (object.key.size() + object.version_id.size() > kMaxEchoedBytes) {
+      return MakeS3Error(kKeyTooLong,
+                         absl::StrCat("a <Key> with its <VersionId> exceeds ", kMaxEchoedBytes,
+                                      " bytes; a key has at most ", kMaxKeyBytes));
+    }
   }
   if (result.objects.empty() || result.objects.size() > kMaxDeleteKeyCount) {
     return MakeS3Error(kMalformedXml, absl::StrCat("object_count=", result.objects.size(),

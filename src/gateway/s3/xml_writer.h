@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/http/message.h"
@@ -21,6 +22,10 @@ class XmlWriter {
   // Adds an element with the escaped `text`.
   void Add(absl::string_view name, const absl::AlphaNum& text);
   void AddBool(absl::string_view name, bool value) { Add(name, value ? "true" : "false"); }
+
+  size_t size_bytes() const { return text_.size(); }
+  // Removes and returns what has been written so far.
+  std::string TakeText() { return std::exchange(text_, {}); }
 
   // Closes all open elements.
   HttpResponse Finish(int status_code = 200);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/meta_listings.h"
 #include "gateway/s3/limits.h"
 #include "net/async.h"
 
@@ -56,7 +57,7 @@ Task<absl::Status> ExpireUploadsOfBucket(MetaClient& meta, const std::string& bu
 }
 
 Task<absl::Status> ExpireUploads(MetaClient& meta, int64_t cutoff_unix_ms) {
-  CO_ASSIGN_OR_RETURN(const auto listed, co_await meta.Call(proto::ListBucketsRequest()));
+  CO_ASSIGN_OR_RETURN(const auto listed, co_await FetchBuckets(meta));
   for (const proto::BucketRecord& bucket : listed.buckets()) {
     CO_RETURN_IF_ERROR(co_await ExpireUploadsOfBucket(meta, bucket.name(), cutoff_unix_ms));
   }
