@@ -96,8 +96,9 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
 
 Task<absl::Status> Leader::Start() {
   // The watcher's view may predate the previous leader's last change.
-  CO_ASSIGN_OR_RETURN(const proto::ClusterView view,
-                      co_await CallUntilAnswered(meta_, proto::GetClusterViewRequest()));
+  proto::GetClusterViewRequest request;
+  request.set_is_paged(true);
+  CO_ASSIGN_OR_RETURN(const proto::ClusterView view, co_await CallUntilAnswered(meta_, request));
   ShareOverrides overrides;
   for (const proto::ShareOverride& entry : view.cluster().share_overrides()) {
     overrides[entry.scope()] = entry.share();

@@ -32,8 +32,18 @@ int RunCommandLine(int argument_count, char** arguments) {
   root.set_version_flag("--version", kVersion);
   root.require_subcommand(1);
   for (const auto define : GetCommandDefinitions()) define(root);
+  std::vector<std::string> reversed_arguments;
+  for (int index = argument_count - 1; index > 0; --index) {
+    std::string_view argument = arguments[index];
+    // CLI11 would take the next argument, even an option, as the value of `--name=`.
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      reversed_arguments.emplace_back();
+      argument.remove_suffix(1);
+    }
+    reversed_arguments.emplace_back(argument);
+  }
   try {
-    root.parse(argument_count, arguments);
+    root.parse(std::move(reversed_arguments));
   } catch (const CLI::Success& success) {
     return root.exit(success);
   } catch (const CLI::RuntimeError& error) {

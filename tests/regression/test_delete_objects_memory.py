@@ -3,8 +3,6 @@
 import contextlib
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.polling import poll_until
@@ -18,9 +16,6 @@ MAX_GROWTH_MIB = 64 + 4 * CONNECTION_COUNT
 BODY = b"<Delete><Object><Key>" + b"\t" * 2_097_000 + b"</Key></Object></Delete>"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="each unread response to a key of 2 MiB holds several times that"
-)
 def test_gateway_memory_is_bounded(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

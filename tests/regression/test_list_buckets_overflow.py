@@ -5,8 +5,6 @@ CreateBucket may refuse a bucket.
 
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.polling import poll_until
 from support.processes import restart_processes
@@ -15,9 +13,6 @@ from support.raw_s3 import RawS3Client
 BUCKET_COUNT = 230_000
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the list of buckets exceeds one RPC, so ListBuckets and expiry fail"
-)
 def test_many_buckets_are_listed_and_expired(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster)

@@ -4,8 +4,6 @@ import io
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.availability import AvailabilityProbe
 from support.cluster import DEFAULT_TIMEOUT_S, Cluster
@@ -16,9 +14,6 @@ from support.s3 import MIB
 OBJECT_BYTES = 160 * MIB
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the transaction deposes each writer in turn and ends with 503"
-)
 def test_large_deletion_is_answered(
     memory_disks: dict[str, list[Path]], start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -15,9 +13,6 @@ LISTING_COUNT = 128
 MAX_GROWTH_MIB = 512
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a voter holds the response of every pending listing in memory"
-)
 def test_voter_memory_is_bounded(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster, cluster.run_json("key", "create", "--bucket", BUCKET))

@@ -5,7 +5,10 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <charconv>
 #include <pugixml.hpp>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "gateway/s3/conditions.h"
@@ -20,15 +23,33 @@ namespace {
 // The result of DeleteObjects repeats each invalid key. A longer one fails the whole request.
 constexpr size_t kMaxEchoedBytes = 16 * kKiB;
 
-// pugixml ends a value at NUL, so the key "a&#0;b" would be read as "a".
-bool ContainsNul(absl::string_view text) {
+// pugixml ends a value at NUL and wraps large code points, so it would read the keys "a&#0;b" and
+// "a&#4294967296;b" as "a".
+bool ContainsInvalidCharacter(absl::string_view text) {
+  constexpr uint32_t kMaxCodePoint = 0x10FFFF;
   for (size_t index = text.find("&#"); index != absl::string_view::npos;
        index = text.find("&#", index + 1)) {
-    const absl::string_view digits = absl::StripPrefix(text.substr(index + 2), "x");
-    const size_t end_index = digits.find_first_not_of('0');
-    if (end_index != absl::string_view::npos && digits[end_index] == ';') return true;
+    absl::string_view digits = text.substr(index + 2);
+    const int base = absl::ConsumePrefix(&digits, "x") ? 16 : 10;
+    uint32_t code_point = 0;  // Unchanged on overflow.
+    const char* end = std::from_chars(digits.begin(), digits.end(), code_point, base).ptr;
+    const bool is_reference = end != digits.end() && *end == ';';
+    if (is_reference && (code_point == 0 || code_point > kMaxCodePoint)) return true;
   }
   return absl::StrContains(text, '\0');
+}
+
+// A field that is repeated or contains elements would be read only in part.
+absl::Status CheckFields(const pugi::xml_node& element) {
+  const auto is_element = [](pugi::xml_node node) { return node.type() == pugi::node_element; };
+  std::set<std::string_view> names;
+  for (const pugi::xml_node& field : element.children()) {
+    if (is_element(field) && (!names.insert(field.name()).second || field.find_child(is_element))) {
+      return MakeS3Error(kMalformedXml, absl::StrCat("a field of <", element.name(),
+                                                     "> is repeated or contains an element"));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<pugi::xml_node> ParseRoot(pugi::xml_document& document, absl::string_view text,
@@ -41,7 +62,10 @@ absl::StatusOr<pugi::xml_node> ParseRoot(pugi::xml_document& document, absl::str
     return MakeS3Error(kMalformedXml,
                        absl::StrCat(result.description(), " at byte offset ", result.offset));
   }
-  if (ContainsNul(text)) return MakeS3Error(kMalformedXml, "the document contains NUL");
+  if (ContainsInvalidCharacter(text)) {
+    return MakeS3Error(kMalformedXml,
+                       "the document contains NUL or an invalid character reference");
+  }
   const pugi::xml_node root = document.child(root_name);
   if (!root) {
     return MakeS3Error(kMalformedXml, absl::StrCat("expected a <", root_name, "> document"));
@@ -57,6 +81,7 @@ std::string GetChildText(const pugi::xml_node& parent, const char* name) {
 }
 
 absl::StatusOr<CompletedPart> ParseCompletedPart(const pugi::xml_node& element) {
+  RETURN_IF_ERROR(CheckFields(element));
   const std::optional<uint64_t> number =
       ParseDecimal(absl::StripAsciiWhitespace(GetChildText(element, "PartNumber")));
   if (!number || !element.child("ETag")) {
@@ -95,6 +120,7 @@ absl::StatusOr<DeleteDocument> ParseDeleteDocument(absl::string_view text) {
   ASSIGN_OR_RETURN(const pugi::xml_node root, ParseRoot(document, text, "Delete"));
   DeleteDocument result{.is_quiet = absl::EqualsIgnoreCase(GetChildText(root, "Quiet"), "true")};
   for (const pugi::xml_node& element : root.children("Object")) {
+    RETURN_IF_ERROR(CheckFields(element));
     if (element.child("LastModifiedTime") || element.child("Size")) {
       return MakeS3Error(kNotImplemented, "the only supported delete condition is <ETag>");
     }
