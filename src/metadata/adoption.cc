@@ -6,6 +6,8 @@
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/compaction.h"
+#include "metadata/copy_holder.h"
+#include "metadata/disks.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
 #include "packing/block_origin.h"
@@ -98,17 +100,15 @@ std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
 absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
                                                      const proto::OfferFilesRequest& request) {
   RETURN_IF_ERROR(CheckCount("files", request.files_size(), kMaxOfferedFiles));
-  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(request.node_id()));
-  if (node->incarnation() != request.incarnation()) {
-    return absl::FailedPreconditionError(absl::StrCat("incarnation=", request.incarnation(),
-                                                      " is not the current one of node ",
-                                                      node->declaration().name()));
-  }
+  ASSIGN_OR_RETURN(proto::NodeRecord node,
+                   GetCurrentNode(state, request.node_id(), request.incarnation()));
+  bool is_node_changed = false;
   proto::OfferFilesResponse response;
   for (int index = 0; index < request.files_size(); ++index) {
     proto::VerifiedCopy file = request.files(index);
     RETURN_IF_ERROR(CheckId("copy_id", file.copy_id()));
     file.set_node_id(request.node_id());
+    file.set_incarnation(request.incarnation());
     std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
     std::optional<proto::BlockRecord> replaced;
     if (!block && request.origins().contains(index)) {
@@ -121,11 +121,15 @@ absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
       file.set_length(block->length());
       *response.add_needed_files() = std::move(file);
     } else if (CheckContents(*block, file).ok()) {
+      // An error, because the node reports a file that is not adopted as garbage.
+      RETURN_IF_ERROR(CheckHolderIsCurrent(node, GetCopyHolder(file)));
+      is_node_changed |= ResumeDrain(node, file.disk_index());
       if (replaced) ReplaceBlock(state, *replaced, *block);
       RETURN_IF_ERROR(AdoptFile(state, *block, file));
       response.set_adopted_count(response.adopted_count() + 1);
     }
   }
+  if (is_node_changed) StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
   return response;
 }
 

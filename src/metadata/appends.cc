@@ -8,6 +8,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
@@ -24,9 +25,14 @@ struct AppendedRange {
 };
 using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
 
+bool HasValidHolder(Transaction& state, const proto::SyncedCopy& copy) {
+  const absl::StatusOr<const proto::NodeRecord*> node = state.GetCachedNode(copy.node_id());
+  return node.ok() && CheckCopyHolder(**node, GetCopyHolder(copy)).ok();
+}
+
 bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
   const proto::WrittenBlock& written = append.block();
-  const auto has_holder = [&](const auto& copy) { return CheckCopyHolder(state, copy).ok(); };
+  const auto has_holder = [&](const auto& copy) { return HasValidHolder(state, copy); };
   if (!CheckWrittenBlock(state, written.block_id(), written).ok() ||
       !std::ranges::all_of(written.copies(), has_holder)) {
     return false;
@@ -48,7 +54,7 @@ bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
   if (!block || !block->is_open() || block->length() != append.previous_length()) return false;
   const auto is_synced = [&](const proto::BlockCopy& copy, const proto::SyncedCopy& synced) {
     return copy.copy_id() == synced.copy_id() && copy.node_id() == synced.node_id() &&
-           CheckCopyHolder(state, synced).ok();
+           HasValidHolder(state, synced);
   };
   if (!std::ranges::equal(block->copies(), written.copies(), is_synced)) return false;
   proto::BlockRecord after = *block;

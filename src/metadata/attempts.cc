@@ -6,7 +6,7 @@
 
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
-#include "metadata/disks.h"
+#include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
 #include "metadata/pins.h"
@@ -131,15 +131,10 @@ absl::Status MakeStaleBlocksError(const proto::AttemptResult& result) {
 
 absl::Status CheckReportingNode(Transaction& state, const proto::VerifiedCopy& copy) {
   ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
-  if (node->incarnation() == copy.incarnation() && node->reconciled() &&
-      node->mode() != proto::NODE_DRAINED) {
-    return CheckDiskIsInUse(*node, copy.disk_index());
-  }
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "node %s restarted or is out of service: reported_incarnation=%d incarnation=%d "
-      "reconciled=%d mode=%s",
-      node->declaration().name(), copy.incarnation(), node->incarnation(), node->reconciled(),
-      proto::NodeMode_Name(node->mode())));
+  RETURN_IF_ERROR(CheckCopyHolder(*node, GetCopyHolder(copy)));
+  if (node->reconciled()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("node ", node->declaration().name(), " restarted and has not reconciled"));
 }
 
 absl::Status CheckContents(const proto::BlockRecord& block, const proto::VerifiedCopy& copy) {

@@ -24,7 +24,7 @@ std::optional<proto::BlockRecord> FindUnchangedBlock(const Reader& state,
                                                      proto::AttemptResult& result);
 absl::Status MakeStaleBlocksError(const proto::AttemptResult& result);
 
-// Checks that the report comes from the current, reconciled incarnation of a node in service.
+// Checks the report with CheckCopyHolder, and that its node is reconciled.
 absl::Status CheckReportingNode(Transaction& state, const proto::VerifiedCopy& copy);
 
 // Checks the reported length, CRC32C and fingerprint against those recorded for `block`.

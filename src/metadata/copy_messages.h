@@ -29,6 +29,7 @@ proto::VerifiedCopy MakeVerifiedCopy(const Copy& copy, NodeId node_id, uint64_t 
   verified.set_copy_id(copy.copy_id());
   verified.set_node_id(node_id);
   verified.set_disk_index(report.disk_index());
+  verified.set_disk_generation(report.disk_generation());
   verified.set_incarnation(incarnation);
   verified.set_length(report.length());
   verified.set_crc32c(report.crc32c());

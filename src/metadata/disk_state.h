@@ -38,6 +38,16 @@ inline proto::DiskMode GetDiskMode(const proto::NodeRecord& node, DiskIndex inde
   return node.disks(static_cast<int>(index)).mode();
 }
 
+// Returns whether the disk, or its whole node, is recorded as holding no copy.
+inline bool IsDrained(const proto::NodeRecord& node, DiskIndex index) {
+  return node.mode() == proto::NODE_DRAINED || GetDiskMode(node, index) == proto::DISK_DRAINED;
+}
+
+// Returns whether a block may list a live or spare copy on the disk.
+inline bool MayHoldLiveCopies(const proto::DiskRecord& disk) {
+  return IsInUse(disk.mode()) || (disk.mode() == proto::DISK_RETIRED && disk.awaits_reconcile());
+}
+
 // Returns a name such as "stalled".
 inline std::string FormatDiskState(proto::DiskState state) {
   return absl::AsciiStrToLower(absl::StripPrefix(proto::DiskState_Name(state), "DISK_"));

@@ -18,6 +18,11 @@ bool IsAncestorPath(const std::string& ancestor, const std::string& path) {
          path.starts_with(ancestor == "/" ? ancestor : ancestor + "/");
 }
 
+void RetireDisk(proto::DiskRecord& disk) {
+  if (disk.mode() != proto::DISK_RETIRED) disk.set_awaits_reconcile(true);
+  disk.set_mode(proto::DISK_RETIRED);
+}
+
 class DiskMatcher {
  public:
   DiskMatcher(const Reader& state, const proto::ClusterRecord& cluster,
@@ -157,7 +162,7 @@ class DiskMatcher {
     for (proto::DiskRecord& record : *node_.mutable_disks()) {
       if (record.path() == disk.path() &&
           std::ranges::count(found_, record.disk_id(), &proto::FoundDisk::disk_id) == 0) {
-        record.set_mode(proto::DISK_RETIRED);
+        RetireDisk(record);
       }
     }
   }
@@ -243,6 +248,8 @@ class DiskMatcher {
     proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(index));
     record.set_path(disk.path());
     record.set_mount_path(disk.mount_path());
+    // A delayed request must not make earlier reports valid again.
+    record.set_generation(std::max(record.generation(), disk.generation()));
     accepted_indexes_.insert(index);
     auto& expected = *node_.mutable_expected_disks();
     const auto permission = std::ranges::find(expected, disk.path(), &proto::ExpectedDisk::path);
@@ -271,11 +278,25 @@ absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex 
   if (mode == proto::DISK_DRAINED && disk.mode() == proto::DISK_ACTIVE) {
     return absl::FailedPreconditionError(name + " is not draining");
   }
-  if (mode == proto::DISK_RETIRED && IsInUse(disk.mode()) && node.mode() != proto::NODE_DRAINED &&
-      state.environment().is_disk_serving(node.node_id(), index)) {
-    return absl::AbortedError(name + " is serving; drain it first");
+  if (mode == proto::DISK_DRAINED && HoldsBlocks(state, node.node_id(), index)) {
+    return absl::FailedPreconditionError(name + " still holds blocks");
   }
-  disk.set_mode(mode);
+  if (mode != proto::DISK_RETIRED) {
+    disk.set_mode(mode);
+    return absl::OkStatus();
+  }
+  // A disk that does not serve is given up as lost, and one that does as empty.
+  if (disk.mode() != proto::DISK_RETIRED &&
+      state.environment().is_disk_serving(node.node_id(), index)) {
+    if (!IsDrained(node, index) || HoldsBlocks(state, node.node_id(), index)) {
+      return absl::AbortedError(name + " is serving; drain it first");
+    }
+    if (state.AreDeletesFrozen()) {
+      return absl::FailedPreconditionError(
+          name + " may hold files that the restored metadata needs; run `stripeline fsck` first");
+    }
+  }
+  RetireDisk(disk);
   return absl::OkStatus();
 }
 
@@ -315,12 +336,12 @@ absl::StatusOr<proto::NodeRecord> GetCurrentNode(const Reader& state, NodeId nod
                                                     ", not ", incarnation));
 }
 
-absl::Status CheckDiskIsInUse(const proto::NodeRecord& node, DiskIndex disk_index) {
-  if (std::cmp_less(disk_index, node.disks_size()) && IsInUse(GetDiskMode(node, disk_index))) {
-    return absl::OkStatus();
-  }
-  return absl::AbortedError(absl::StrCat("disk_index=", disk_index, " of node ",
-                                         node.declaration().name(), " is out of service"));
+bool ResumeDrain(proto::NodeRecord& node, DiskIndex disk_index) {
+  if (!IsDrained(node, disk_index)) return false;
+  if (node.mode() == proto::NODE_DRAINED) node.set_mode(proto::NODE_DRAINING);
+  proto::DiskRecord& disk = *node.mutable_disks(static_cast<int>(disk_index));
+  if (disk.mode() == proto::DISK_DRAINED) disk.set_mode(proto::DISK_DRAINING);
+  return true;
 }
 
 absl::StatusOr<proto::NodeRecord> GetNode(const Reader& state,

@@ -19,8 +19,9 @@ std::vector<proto::DiskDecision> AcceptDisks(const Reader& state,
 // Returns whether a block has a copy on the node or, unless it is kAnyDisk, on `disk_index`.
 bool HoldsBlocks(const Reader& state, NodeId node_id, DiskIndex disk_index = kAnyDisk);
 
-// Returns Aborted unless a commit may give a block a copy on the disk.
-absl::Status CheckDiskIsInUse(const proto::NodeRecord& node, DiskIndex disk_index);
+// Call it when a file that was found on the disk becomes a copy. Makes a drained node or disk
+// draining again, and returns whether it has changed `node`.
+bool ResumeDrain(proto::NodeRecord& node, DiskIndex disk_index);
 
 // Stores `node` and `cluster` under a new topology version.
 void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::NodeRecord& node);

@@ -5,6 +5,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/disk_state.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
@@ -80,20 +81,31 @@ RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
   return rack.rack_id();
 }
 
-void ConfirmPendingCopy(Transaction& state, const proto::NodeRecord& node,
-                        const std::string& copy_id, uint64_t length) {
-  std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), copy_id);
+void ConfirmPendingCopy(Transaction& state, const proto::ReconcileNodeRequest& request, int index) {
+  const std::string& copy_id = request.present_pending_copy_ids(index);
+  std::optional<proto::CopyRecord> copy = state.FindCopy(request.node_id(), copy_id);
   if (!copy || copy->state() != proto::COPY_PENDING) return;
-  copy->set_confirmed_incarnation(node.incarnation());
-  copy->set_confirmed_length(length);
-  state.Put(MakeKey(Table::kCopy, node.node_id(), copy_id), *copy);
+  copy->set_confirmed_incarnation(request.incarnation());
+  copy->set_confirmed_length(request.present_pending_lengths(index));
+  copy->clear_confirmed_disk();
+  if (index < request.present_pending_disks_size()) {
+    *copy->mutable_confirmed_disk() = request.present_pending_disks(index);
+  }
+  state.Put(MakeKey(Table::kCopy, request.node_id(), copy_id), *copy);
 }
 
-absl::Status RecordMovedCopy(Transaction& state, const proto::NodeRecord& node,
+absl::Status CheckDiskIndex(const proto::NodeRecord& node, DiskIndex index) {
+  return CheckCount("disk_index + 1", size_t{index} + 1, node.disks_size());
+}
+
+absl::Status RecordMovedCopy(Transaction& state, proto::NodeRecord& node,
                              const proto::ReconcileNodeRequest::MovedCopy& moved) {
-  RETURN_IF_ERROR(CheckCount("disk_index + 1", size_t{moved.disk_index()} + 1, node.disks_size()));
+  RETURN_IF_ERROR(CheckDiskIndex(node, moved.disk_index()));
+  // The reconcile that follows the retirement reports the copy as missing.
+  if (GetDiskMode(node, moved.disk_index()) == proto::DISK_RETIRED) return absl::OkStatus();
   std::optional<proto::CopyRecord> copy = state.FindCopy(node.node_id(), moved.copy_id());
   if (!copy || !BelongsToBlock(*copy)) return absl::OkStatus();
+  ResumeDrain(node, moved.disk_index());
   copy->set_disk_index(moved.disk_index());
   const proto::BlockRecord before = state.GetBlock(copy->block_id());
   proto::BlockRecord after = before;
@@ -135,6 +147,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   node.set_node_id(node_id);
   node.set_rack_id(rack_id);
   *node.mutable_declaration() = declaration;
+  for (proto::DiskRecord& disk : *node.mutable_disks()) disk.clear_generation();
   RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
   if (!known_id) cluster.set_node_count(node_id + 1);
   node.set_incarnation(node.incarnation() + 1);
@@ -152,6 +165,7 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   }
   ASSIGN_OR_RETURN(proto::NodeRecord node,
                    GetCurrentNode(state, request.node_id(), request.incarnation()));
+  const std::string previous_record = node.SerializeAsString();
   for (const std::string& copy_id : request.unknown_copy_ids()) {
     RETURN_IF_ERROR(ResolveUnknownFile(state, node.node_id(), copy_id));
   }
@@ -162,14 +176,17 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   for (int index = 0; index < std::min(request.present_pending_copy_ids_size(),
                                        request.present_pending_lengths_size());
        ++index) {
-    ConfirmPendingCopy(state, node, request.present_pending_copy_ids(index),
-                       request.present_pending_lengths(index));
+    ConfirmPendingCopy(state, request, index);
   }
   for (const proto::ReconcileNodeRequest::MovedCopy& copy : request.moved_copies()) {
     RETURN_IF_ERROR(RecordMovedCopy(state, node, copy));
   }
-  if (request.finished() && !node.reconciled()) {
-    node.set_reconciled(true);
+  for (const DiskIndex index : request.retired_disk_indexes()) {
+    RETURN_IF_ERROR(CheckDiskIndex(node, index));
+    node.mutable_disks(static_cast<int>(index))->clear_awaits_reconcile();
+  }
+  if (request.finished()) node.set_reconciled(true);
+  if (node.SerializeAsString() != previous_record) {
     StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
   }
   return proto::MetaAck();

@@ -7,6 +7,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
@@ -26,6 +27,16 @@ absl::StatusOr<proto::OperationRecord> LoadUnfinishedWrite(const Reader& state,
   return write;
 }
 
+// Returns whether a reconcile has found `length` bytes of the pending `copy` on the disk since the
+// disk was last opened. One that was rolled back may hold only the first appends.
+bool IsCopyConfirmed(const proto::NodeRecord& node, const proto::CopyRecord& copy,
+                     DiskIndex disk_index, uint64_t length) {
+  const proto::DiskGeneration& disk = copy.confirmed_disk();
+  return copy.confirmed_length() >= length &&
+         (!copy.has_confirmed_disk() || disk.disk_index() == disk_index) &&
+         CheckCopyHolder(node, {copy.confirmed_incarnation(), disk_index, disk.generation()}).ok();
+}
+
 absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
                              const proto::SyncedCopy& synced, uint64_t length) {
   const std::optional<proto::CopyRecord> copy = state.FindCopy(synced.node_id(), synced.copy_id());
@@ -34,9 +45,12 @@ absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
                                                       " on node_id=", synced.node_id(),
                                                       " is not a pending copy of this write"));
   }
-  // A disk that was rolled back may hold only the first appends.
-  const bool is_complete = copy->confirmed_length() >= length;
-  return CheckCopyHolder(state, synced, is_complete ? copy->confirmed_incarnation() : 0);
+  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(synced.node_id()));
+  const absl::Status status = CheckCopyHolder(*node, GetCopyHolder(synced));
+  if (status.ok() || IsCopyConfirmed(*node, *copy, synced.disk_index(), length)) {
+    return absl::OkStatus();
+  }
+  return AddContext(status, "copy_id=" + EncodeHex(synced.copy_id()));
 }
 
 absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequest& request) {
@@ -100,22 +114,6 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
 }
 
 }  // namespace
-
-// A node that restarted after syncing a copy may have come back without it.
-absl::Status CheckCopyHolder(Transaction& state, const proto::SyncedCopy& copy,
-                             uint64_t confirmed_incarnation) {
-  ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
-  const std::string& name = node->declaration().name();
-  if (node->mode() == proto::NODE_DRAINED) {
-    return absl::AbortedError(absl::StrCat("node ", name, " is drained"));
-  }
-  if (node->incarnation() != copy.incarnation() && node->incarnation() != confirmed_incarnation) {
-    return absl::AbortedError(absl::StrCat(
-        "node ", name, " restarted after syncing copy_id=", EncodeHex(copy.copy_id()),
-        ": reported_incarnation=", copy.incarnation(), " incarnation=", node->incarnation()));
-  }
-  return absl::OkStatus();
-}
 
 absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
                                const proto::WrittenBlock& block) {

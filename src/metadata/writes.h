@@ -9,11 +9,6 @@
 
 namespace stripeline::metadata {
 
-// Returns Aborted if the node of `copy` is out of service, or has restarted since it synced the
-// copy and its reconcile of `confirmed_incarnation`, if any, is not the latest.
-absl::Status CheckCopyHolder(Transaction& state, const proto::SyncedCopy& copy,
-                             uint64_t confirmed_incarnation = 0);
-
 // Returns an error unless `block` is new and its copies are pending copies of the write.
 absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
                                const proto::WrittenBlock& block);

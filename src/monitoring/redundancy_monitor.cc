@@ -101,10 +101,10 @@ Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
   for (NodeId node = 0; node < cluster_.topology().node_count(); ++node) {
     const proto::NodeRecord& record = cluster_.node(node);
     DiskMask disks;
-    // The copies of a retired disk are in the index of damaged blocks.
+    // After a reconcile, the copies of a retired disk are in the index of damaged blocks.
     for (int index = 0; index < record.disks_size(); ++index) {
       disks[index] =
-          IsInUse(record.disks(index).mode()) && !cluster_.topology().CanRead(node, index);
+          MayHoldLiveCopies(record.disks(index)) && !cluster_.topology().CanRead(node, index);
     }
     if (!cluster_.topology().node_state(node).alive) disks.set();
     if (disks.none() || record.mode() == proto::NODE_DRAINED) continue;

@@ -61,6 +61,7 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
   proto::AppendPieceResponse response;
   response.set_incarnation(context_.incarnation);
   response.set_disk_index(copy->disk.index);
+  response.set_disk_generation(copy->disk.disk->generation());
   const absl::StatusOr<uint64_t> synced_length = co_await RunOnStore(
       copy->disk.disk, IoClass::kCustomerWrite,
       [copy_id, request, payload, appender = copy->appender](PieceStore& store) {

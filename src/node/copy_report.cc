@@ -52,6 +52,7 @@ Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
   proto::CopyReport report;
   report.set_copy_id(scanner.info().copy_id.ToBytes());
   report.set_disk_index(copy.disk.index);
+  report.set_disk_generation(disk.generation());
   report.set_length(scanner.digests().length());
   report.set_crc32c(scanner.digests().crc32c());
   report.set_fingerprint(scanner.digests().GetFingerprint());

@@ -69,28 +69,8 @@ absl::Status ReadIdentity(const TomlTable& table, proto::FoundDisk& disk) {
   return table.Finish();
 }
 
-}  // namespace
-
-absl::StatusOr<proto::FoundDisk> IdentifyDisk(const fs::path& path) {
-  proto::FoundDisk disk;
-  disk.set_path(path.string());
-  ASSIGN_OR_RETURN(const fs::path mount_path, FindMountPath(path));
-  disk.set_mount_path(mount_path.string());
-  const absl::StatusOr<TomlTable> table = TomlTable::Load(path / kFileName);
-  if (!absl::IsNotFound(table.status())) {
-    RETURN_IF_ERROR(table.status());
-    RETURN_IF_ERROR(ReadIdentity(*table, disk));
-  }
-  if (disk.cluster_id().empty()) RETURN_IF_ERROR(CheckHasNoPieces(path));
-  if (!table.ok()) {
-    disk.set_disk_id(RawId::Generate().ToBytes());
-    RETURN_IF_ERROR(SaveDiskIdentity(disk));
-  }
-  return disk;
-}
-
-absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
-  const fs::path path = fs::path(disk.path()) / kFileName;
+absl::Status CheckIdentityFile(const fs::path& directory, const proto::FoundDisk& disk) {
+  const fs::path path = directory / kFileName;
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   std::string text;
   RETURN_IF_ERROR(file.ReadRange(0, kMaxFileBytes, [&](std::string_view part) {
@@ -104,7 +84,7 @@ absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
   return absl::NotFoundError(disk.path() + " now holds another disk");
 }
 
-absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
+absl::Status WriteIdentityFile(const fs::path& directory, const proto::FoundDisk& disk) {
   std::string text = absl::StrFormat("format_version = %d\n", kFormatVersion);
   if (!disk.disk_id().empty()) {
     absl::StrAppendFormat(&text, "disk_id = \"%s\"\n", EncodeHex(disk.disk_id()));
@@ -113,7 +93,51 @@ absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
     absl::StrAppendFormat(&text, "cluster_id = \"%s\"\nnode_id = %d\nincarnation = %d\n",
                           EncodeHex(disk.cluster_id()), disk.node_id(), disk.incarnation());
   }
-  return WriteFileAtomically(fs::path(disk.path()) / kFileName, text);
+  return WriteFileAtomically(directory / kFileName, text);
+}
+
+// Returns a path that leads to the open `directory` whatever is mounted or renamed meanwhile, so
+// that an identity is written to the very directory that was checked.
+fs::path GetStablePath(const File& directory) {
+  return absl::StrCat("/proc/self/fd/", directory.descriptor());
+}
+
+absl::Status ReadOrCreateIdentity(const File& directory, proto::FoundDisk& disk) {
+  const absl::StatusOr<TomlTable> table = TomlTable::Load(directory.path() / kFileName);
+  if (!absl::IsNotFound(table.status())) {
+    RETURN_IF_ERROR(table.status());
+    RETURN_IF_ERROR(ReadIdentity(*table, disk));
+  }
+  if (disk.cluster_id().empty()) RETURN_IF_ERROR(CheckHasNoPieces(directory.path()));
+  if (table.ok()) return absl::OkStatus();
+  if (!absl::IsNotFound(GetFileSize(GetStablePath(directory) / kFileName).status())) {
+    return absl::UnavailableError(disk.path() + " changed while it was examined");
+  }
+  disk.set_disk_id(RawId::Generate().ToBytes());
+  return AddContext(WriteIdentityFile(GetStablePath(directory), disk), disk.path());
+}
+
+}  // namespace
+
+absl::StatusOr<proto::FoundDisk> IdentifyDisk(const fs::path& path) {
+  proto::FoundDisk disk;
+  disk.set_path(path.string());
+  ASSIGN_OR_RETURN(const fs::path mount_path, FindMountPath(path));
+  disk.set_mount_path(mount_path.string());
+  ASSIGN_OR_RETURN(const File directory, File::Open(path, O_PATH));
+  RETURN_IF_ERROR(ReadOrCreateIdentity(directory, disk));
+  return disk;
+}
+
+absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
+  return CheckIdentityFile(disk.path(), disk);
+}
+
+absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
+  ASSIGN_OR_RETURN(const File directory, File::Open(disk.path(), O_PATH));
+  absl::Status status = CheckIdentityFile(GetStablePath(directory), disk);
+  if (status.ok()) status = WriteIdentityFile(GetStablePath(directory), disk);
+  return AddContext(status, disk.path());
 }
 
 }  // namespace stripeline

@@ -16,7 +16,8 @@ absl::StatusOr<proto::FoundDisk> IdentifyDisk(const std::filesystem::path& path)
 // Returns NotFound unless the directory of `disk` still holds that disk.
 absl::Status CheckDiskIdentity(const proto::FoundDisk& disk);
 
-// Returns OK only after the file is synced.
+// Writes the identity if the directory passes CheckDiskIdentity. Returns OK only after the file is
+// synced.
 absl::Status SaveDiskIdentity(const proto::FoundDisk& disk);
 
 }  // namespace stripeline

@@ -76,6 +76,7 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
                           .must_be_writable = failed_paths.contains(path)};
     }
     for (proto::FoundDisk& disk : co_await finder_.FindDisks(std::move(candidates), timeout)) {
+      disk.set_generation(last_generation_ + 1);
       disks.push_back(std::move(disk));
     }
   };
@@ -141,7 +142,12 @@ void DiskManager::ApplyDecisions(const std::vector<proto::FoundDisk>& offered,
       const bool is_same_disk = monitor->identity().disk_id() == identity.disk_id();
       const bool is_same_index = index == decision.disk_index();
       if (!is_same_disk && !is_same_index) return false;
-      if (is_same_disk && is_same_index && !IsRetryDue(index)) return false;
+      // It is reopened only under a generation that `meta` has recorded for that purpose.
+      const bool is_reopened = identity.generation() > monitor->identity().generation();
+      if (is_same_disk && is_same_index && !is_reopened) {
+        identity.set_generation(monitor->identity().generation());
+        return false;
+      }
       monitor->Close();
       return true;
     });
@@ -162,6 +168,7 @@ void DiskManager::OpenDisk(DiskIndex index, proto::FoundDisk identity, bool is_n
                             ? Duration::zero()
                             : std::clamp(2 * retry->second.delay, kMinRetryDelay, kMaxRetryDelay);
   retry->second.last_time = now;
+  last_generation_ = std::max(last_generation_, identity.generation());
   const auto on_change = [this, index] {
     if (IsOpening(index)) callbacks_.request_reconcile();
     SaveDiskLists();
@@ -176,10 +183,9 @@ void DiskManager::OpenDisk(DiskIndex index, proto::FoundDisk identity, bool is_n
 
 void DiskManager::ApplyRecord(const proto::NodeRecord& record) {
   // The reconcile reports the copies of a retired disk as missing.
-  for (int index = 0; index < record_.disks_size(); ++index) {
-    if (IsInUse(GetDiskMode(record_, index)) && !IsInUse(GetDiskMode(record, index))) {
-      callbacks_.request_reconcile();
-    }
+  for (int index = 0; index < record.disks_size(); ++index) {
+    const proto::DiskMode mode = GetDiskMode(record, index);
+    if (!IsInUse(mode) && mode != GetDiskMode(record_, index)) callbacks_.request_reconcile();
   }
   record_ = record;
   std::erase_if(monitors_, [&](const auto& entry) {

@@ -85,7 +85,8 @@ class DiskManager {
   proto::NodeRecord record_;
   std::map<DiskIndex, std::shared_ptr<DiskMonitor>> monitors_;
   std::map<DiskIndex, Retry> retries_;
-  std::string refused_offer_;  // The last request that changed nothing, with the record.
+  uint32_t last_generation_ = 0;  // The highest under which a disk was opened.
+  std::string refused_offer_;     // The last request that changed nothing, with the record.
   Event is_record_stale_;
   Condition state_changed_;
   std::map<std::string, prometheus::Gauge*> problem_gauges_;

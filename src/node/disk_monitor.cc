@@ -26,8 +26,9 @@ constexpr int kMinStalledCheckCount = 2;
 absl::StatusOr<std::shared_ptr<Disk>> OpenDisk(const proto::FoundDisk& identity,
                                                const DiskOptions& options, bool is_new) {
   const absl::Status status = SaveDiskIdentity(identity);
-  if (is_new) RETURN_IF_ERROR(status);
+  if (is_new || absl::IsNotFound(status)) RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, Disk::Open(identity.path(), options));
+  RETURN_IF_ERROR(CheckDiskIdentity(identity));
   // A full disk keeps its previous identity. A read-only one is failed, but can still be read.
   if (!status.ok() && disk->store().GetUsage().free_bytes > 0) disk->queue().SetFault(status);
   return disk;
@@ -37,6 +38,7 @@ absl::StatusOr<std::shared_ptr<Disk>> OpenDisk(const proto::FoundDisk& identity,
 absl::Status InspectDisk(Disk& disk, const proto::FoundDisk& identity, bool reads_identity) {
   const std::filesystem::path directory = identity.path();
   RETURN_IF_ERROR(disk.store().RefreshUsage());
+  RETURN_IF_ERROR(disk.store().CheckDirectoryIsUnchanged());
   if (reads_identity) RETURN_IF_ERROR(CheckDiskIdentity(identity));
   RETURN_IF_ERROR(GetFileSize(directory / "incoming" / ".").status());
   // A disk without free bytes or inodes is full. One that has both and creates no file has failed.
@@ -71,10 +73,12 @@ DiskMonitor::DiskMonitor(DiskSet& disks, DiskIndex index, proto::FoundDisk ident
 
 Task<void> DiskMonitor::Run(DiskOptions options, bool is_new) {
   const Executor executor = co_await asio::this_coro::executor;
+  options.generation = identity_.generation();
   absl::StatusOr<std::shared_ptr<Disk>> disk = co_await RunOnNewThread(
       [&, identity = identity_] { return OpenDisk(identity, options, is_new); });
   if (!disk.ok()) {
-    SetState(proto::DISK_FAILED, disk.status());
+    SetState(absl::IsNotFound(disk.status()) ? proto::DISK_ABSENT : proto::DISK_FAILED,
+             disk.status());
     co_return;
   }
   disk_ = *std::move(disk);
@@ -166,8 +170,7 @@ void DiskMonitor::UpdateIdentity(proto::FoundDisk identity) {
   identity_ = std::move(identity);
   if (state_ != proto::DISK_SERVING) return;
   disk_->queue().Post(IoClass::kCustomerWrite, [identity = identity_] {
-    absl::Status status = CheckDiskIdentity(identity);
-    if (status.ok()) status = SaveDiskIdentity(identity);
+    const absl::Status status = SaveDiskIdentity(identity);
     if (!status.ok()) spdlog::warn("{}", ToStd(status.message()));
   });
 }

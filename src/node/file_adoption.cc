@@ -87,6 +87,7 @@ class Adoption {
     if (!CheckRead(copy_id, report.status())) co_return absl::OkStatus();
     file.set_crc32c(report->crc32c());
     file.set_disk_index(report->disk_index());
+    file.set_disk_generation(report->disk_generation());
     file.set_fingerprint(report->fingerprint());
     proto::OfferFilesRequest offer = empty_offer_;
     *offer.add_files() = file;

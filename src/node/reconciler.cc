@@ -76,6 +76,11 @@ class ReconcilePass {
     }
     co_await options_.on_compared(disks);
     report_.set_finished(true);
+    for (int index = 0; index < options_.record.disks_size(); ++index) {
+      if (GetDiskMode(options_.record, index) == proto::DISK_RETIRED) {
+        report_.add_retired_disk_indexes(index);
+      }
+    }
     CO_RETURN_IF_ERROR(co_await SendReport());
     options_.on_reconciled();
     for (const IndexedDisk& disk : disks) CO_RETURN_IF_ERROR(co_await ReportUnknownFiles(disk));
@@ -140,7 +145,8 @@ class ReconcilePass {
         report_.add_missing_copy_ids(copy.copy_id());
         continue;
       }
-      if (index && index != recorded_index) {
+      // A copy on a drained disk is reported as moved there, which resumes the drain.
+      if (index && (index != recorded_index || IsDrained(options_.record, *index))) {
         proto::ReconcileNodeRequest::MovedCopy& moved = *report_.add_moved_copies();
         moved.set_copy_id(copy.copy_id());
         moved.set_disk_index(*index);
@@ -160,6 +166,11 @@ class ReconcilePass {
             return ExamineCopies(store, copies);
           });
       if (report.ok()) report_.MergeFrom(*report);
+      while (report_.present_pending_disks_size() < report_.present_pending_copy_ids_size()) {
+        proto::DiskGeneration& holder = *report_.add_present_pending_disks();
+        holder.set_disk_index(disk.index);
+        holder.set_generation(disk.disk->generation());
+      }
       if (!report.ok()) CO_RETURN_IF_ERROR(HandleError(disk, report.status()));
     }
     missing_count_ += report_.missing_copy_ids_size();

@@ -50,10 +50,10 @@ void OutageTable::UpdateDisks(const proto::NodeRecord& node, const proto::NodeSt
   outage.disk_durations.clear();
   for (int index = 0; index < node.disks_size(); ++index) {
     const proto::DiskMode mode = node.disks(index).mode();
-    const proto::DiskState state = GetDiskState(status.load(), index);
+    const proto::DiskState state =
+        mode == proto::DISK_RETIRED ? proto::DISK_FAILED : GetDiskState(status.load(), index);
     outage.draining_disks[index] = mode == proto::DISK_DRAINING;
-    // The node reports the copies of a retired disk as missing.
-    if (state == proto::DISK_SERVING || !IsInUse(mode)) {
+    if (state == proto::DISK_SERVING || !MayHoldLiveCopies(node.disks(index))) {
       outage.disks_unavailable_since.erase(index);
       continue;
     }

@@ -68,6 +68,15 @@ TEST_F(OutageTableTest, OnlyTheCopiesOfAFailedDiskLeave) {
   EXPECT_EQ(table_.GetLeavingDisks(0), DiskMask().set(0));
 }
 
+TEST_F(OutageTableTest, TheCopiesOfARetiredDiskLeaveBeforeItsNodeReportsThem) {
+  proto::DiskRecord& disk = *view_.mutable_nodes(2)->mutable_disks(1);
+  disk.set_mode(proto::DISK_RETIRED);
+  disk.set_awaits_reconcile(true);
+  EXPECT_THAT(ListLeavingNodesAfter(0s), ElementsAre(2));
+  disk.set_awaits_reconcile(false);
+  EXPECT_THAT(ListLeavingNodesAfter(0s), IsEmpty());
+}
+
 TEST_F(OutageTableTest, MaintenanceDefersRepairUnlessSparesWait) {
   StopNode(0);
   view_.mutable_statuses(0)->set_maintenance_remaining_ms(1);

@@ -18,6 +18,7 @@ absl::StatusOr<std::shared_ptr<Disk>> Disk::Open(const std::filesystem::path& di
 
 Disk::Disk(std::unique_ptr<PieceStore> store, const DiskOptions& options)
     : store_(std::move(store)),
+      generation_(options.generation),
       assembler_(*store_),
       free_buffer_bytes_(static_cast<int64_t>(options.buffer_bytes)),
       queue_(options.queue) {}

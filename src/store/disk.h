@@ -20,6 +20,7 @@ struct DiskOptions {
   DiskQueueOptions queue;
   // For background work that reads ahead or writes behind.
   uint64_t buffer_bytes = 256 * kMiB;
+  uint32_t generation = 0;  // See DiskRecord.generation.
 };
 
 // One disk: its pieces, and the queue through which they are reached. It shares no thread and no
@@ -36,6 +37,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   PieceStore& store() { return *store_; }
   PieceAssembler& assembler() { return assembler_; }
   DiskQueue& queue() { return queue_; }
+  uint32_t generation() const { return generation_; }
 
   template <std::invocable Function>
   auto Run(JobPriority priority, Function function) {
@@ -67,6 +69,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
 
  private:
   const std::unique_ptr<PieceStore> store_;
+  const uint32_t generation_;
   PieceAssembler assembler_;
   std::atomic<int64_t> free_buffer_bytes_;
   std::atomic<uint64_t> planned_bytes_ = 0;

@@ -207,6 +207,13 @@ absl::Status File::Sync() const {
 
 void File::DropCachedPages() const { posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
 
+absl::StatusOr<FileId> GetFileId(const fs::path& path) {
+  struct stat attributes{};
+  RETURN_IF_ERROR(RunCall(DiskOperation::kLookup, "stat", path,
+                          [&] { return stat(path.c_str(), &attributes) == 0; }));
+  return FileId(attributes.st_dev, attributes.st_ino);
+}
+
 absl::StatusOr<uint64_t> GetFileSize(const fs::path& path) {
   struct stat attributes{};
   RETURN_IF_ERROR(RunCall(DiskOperation::kLookup, "stat", path,

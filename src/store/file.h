@@ -65,6 +65,10 @@ class File {
   CacheMode cache_mode_ = CacheMode::kCached;
 };
 
+// The device and inode numbers.
+using FileId = std::pair<uint64_t, uint64_t>;
+
+absl::StatusOr<FileId> GetFileId(const std::filesystem::path& path);
 absl::StatusOr<uint64_t> GetFileSize(const std::filesystem::path& path);
 absl::StatusOr<struct statvfs> GetFileSystemAttributes(const std::filesystem::path& path);
 // Returns the names in inode order, in which the disk reads their attributes fastest.

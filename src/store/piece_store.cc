@@ -63,6 +63,7 @@ absl::StatusOr<std::unique_ptr<PieceStore>> PieceStore::Open(
   std::unique_ptr<PieceStore> store(new PieceStore(directory, capacity_bytes));
   RETURN_IF_ERROR(CreateDirectories(store->pieces_));
   RETURN_IF_ERROR(CreateDirectories(store->incoming_));
+  ASSIGN_OR_RETURN(store->directory_id_, GetFileId(directory));
   // The previous process may have ended between a mkdir and its sync.
   for (const fs::path& path : {store->pieces_, directory, directory / ".."}) {
     RETURN_IF_ERROR(SyncFile(path));
@@ -320,6 +321,12 @@ absl::StatusOr<std::vector<CopyId>> PieceStore::ListPieces(std::optional<CopyId>
 StoreUsage PieceStore::GetUsage() const {
   const std::scoped_lock lock(mutex_);
   return space_.GetUsage();
+}
+
+absl::Status PieceStore::CheckDirectoryIsUnchanged() const {
+  ASSIGN_OR_RETURN(const FileId id, GetFileId(directory()));
+  if (id == directory_id_) return absl::OkStatus();
+  return absl::NotFoundError(directory().string() + " is no longer the directory that was opened");
 }
 
 absl::Status PieceStore::RefreshUsage() {

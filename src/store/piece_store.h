@@ -18,6 +18,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "store/disk_space.h"
+#include "store/file.h"
 #include "store/piece_reader.h"
 #include "store/piece_writer.h"
 #include "store/recent_set.h"
@@ -72,6 +73,8 @@ class PieceStore {
   // Other users of the file system are seen as of the last write or RefreshUsage.
   StoreUsage GetUsage() const;
   absl::Status RefreshUsage();
+  // Returns NotFound if another directory has been mounted or moved to the store's path.
+  absl::Status CheckDirectoryIsUnchanged() const;
 
   std::filesystem::path directory() const { return pieces_.parent_path(); }
   // Returns where a copy of the current format is.
@@ -111,6 +114,7 @@ class PieceStore {
   const std::filesystem::path pieces_;
   const std::filesystem::path incoming_;
   const std::filesystem::path manifests_;
+  FileId directory_id_;
   // Whether each subdirectory exists and its entry is synced.
   std::array<std::atomic<bool>, kSubdirectoryCount> has_subdirectory_{};
   std::atomic<bool> may_have_manifest_files_ = false;

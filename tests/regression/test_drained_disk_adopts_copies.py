@@ -4,8 +4,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
@@ -19,9 +17,6 @@ from support.s3 import KIB
 NODES = ("r0n0", "r1n0", "r2n0")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fsck adopts copies on a drained disk, and `disk remove` loses them"
-)
 def test_removing_refilled_disk_loses_no_replica(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_state, wait_for_disk_state
@@ -30,9 +28,6 @@ def bind_mount(source: Path, mount_point: Path) -> Iterator[None]:
         subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the node writes a disk's identity to its empty mount point and uses that"
-)
 def test_unmounted_disk_stays_out_of_service(
     tmp_path: Path, cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster]
 ) -> None:

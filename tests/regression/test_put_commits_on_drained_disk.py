@@ -9,8 +9,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.disks import count_degraded_blocks, get_disk_paths, get_disk_state, wait_for_disk_state
@@ -27,9 +25,6 @@ NODES = ("r0n0", "r1n0")  # Of four, so every block has a replica on one of them
 DOWNTIME_S = 7
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a PUT commits replicas on drained disks, and `disk remove` loses them"
-)
 def test_removing_drained_disks_loses_no_replica(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -4,8 +4,6 @@ import random
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.disks import (
@@ -27,9 +25,6 @@ NODE = "r0n0"
 SETTINGS = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "2s"'
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a PUT commits replicas of a replaced disk, which nothing repairs"
-)
 def test_put_during_disk_replacement_survives_two_node_losses(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

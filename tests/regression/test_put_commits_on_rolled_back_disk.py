@@ -5,8 +5,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.disks import (
@@ -27,9 +25,6 @@ from support.streaming_put import StreamingPut
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a PUT commits replicas whose files a disk rollback has removed"
-)
 def test_put_during_disk_rollback_survives_two_node_losses(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -9,8 +9,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.disks import (
@@ -34,7 +32,6 @@ BLOCK_BYTES = 4 * MIB
 SETTINGS = f'{NO_SCRUB_SETTINGS}[cluster]\nmax_block_size = "4MiB"'
 
 
-@pytest.mark.xfail(strict=True, reason="a PUT commits a replica that a disk rollback has shortened")
 def test_every_block_has_three_whole_replicas(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

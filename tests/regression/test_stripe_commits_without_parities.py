@@ -38,9 +38,6 @@ def has_parity(disk_path: Path) -> bool:
     return False
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a stripe commits and loses its spares with three parities missing"
-)
 def test_committed_stripe_has_every_piece(
     tmp_path: Path, create_disk: Callable[..., EmulatedDisk], start_cluster: Callable[..., Cluster]
 ) -> None:

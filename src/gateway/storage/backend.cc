@@ -1,8 +1,10 @@
 #include "gateway/storage/backend.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "client/node_client.h"
+#include "metadata/copy_holder.h"
 #include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
@@ -115,6 +117,13 @@ Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64
     if (nodes.ok() || !is_any_node_down || Clock::now() >= deadline) co_return nodes;
     co_await Sleep(kNodeReturnPollInterval);
   }
+}
+
+bool Backend::HasStaleCopy(const proto::WrittenBlock& block) const {
+  return std::ranges::any_of(block.copies(), [&](const proto::SyncedCopy& copy) {
+    return IsNodeKnown(copy.node_id()) &&
+           !CheckCopyHolder(cluster_.node(copy.node_id()), GetCopyHolder(copy)).ok();
+  });
 }
 
 Duration Backend::GetTransferTime(NodeId node, uint64_t byte_count) const {

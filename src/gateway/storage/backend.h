@@ -86,6 +86,10 @@ class Backend {
   // Counts as such a failure.
   void AvoidNode(NodeId node) { write_failure_times_[node] = Clock::now(); }
 
+  // Returns whether `meta` may refuse a copy of `block`, as of the last poll of the cluster view.
+  bool HasStaleCopy(const proto::WrittenBlock& block) const;
+  Task<absl::Status> RefreshClusterView() { return cluster_.Refresh(); }
+
   // Returns how long `byte_count` bytes take to reach `node` over its idle links.
   Duration GetTransferTime(NodeId node, uint64_t byte_count) const;
 

@@ -38,6 +38,7 @@ Task<void> Send(Backend& backend, std::shared_ptr<Round> round, int index,
   if (response.ok()) {
     copy.set_incarnation(response->incarnation());
     copy.set_disk_index(response->disk_index());
+    copy.set_disk_generation(response->disk_generation());
     round->synced_lengths[index] =
         std::max(round->synced_lengths[index], response->synced_length());
   } else {

@@ -30,6 +30,14 @@ Task<absl::StatusOr<proto::WrittenBlock>> BlockWriter::Finish() {
   co_return appender_->synced();
 }
 
+Task<absl::StatusOr<proto::WrittenBlock>> BlockWriter::Rewrite() {
+  abandoned_ = appender_->synced();
+  appender_.reset();
+  failure_count_ = 1;
+  CO_RETURN_IF_ERROR(co_await WriteBatch({}, /*is_last=*/true));
+  co_return appender_->synced();
+}
+
 Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
   std::deque<Slice>& queue = self->queue_;
   while (!queue.empty() && self->status_->ok()) {
@@ -47,8 +55,10 @@ Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
 Task<absl::Status> BlockWriter::WriteBatch(std::vector<SharedBytes> buffers, bool is_last) {
   while (true) {
     if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender());
-    absl::Status status = co_await CopyAbandonedPrefix(*appender_);
-    if (status.ok()) status = co_await appender_->Append(buffers, is_last, failure_count_);
+    absl::Status status = co_await CopyAbandonedPrefix(*appender_, buffers.empty());
+    if (status.ok() && !buffers.empty()) {
+      status = co_await appender_->Append(buffers, is_last, failure_count_);
+    }
     if (status.ok() || ++failure_count_ == kMaxAppendFailureCount) co_return status;
     if (appender_->synced().length() > abandoned_.length()) abandoned_ = appender_->synced();
     appender_.reset();
@@ -65,7 +75,7 @@ Task<absl::Status> BlockWriter::OpenAppender() {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender) {
+Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block) {
   if (appender.synced().length() >= abandoned_.length()) co_return absl::OkStatus();
   const auto location = std::make_shared<BlockLocation>();
   location->block.set_block_id(abandoned_.block_id());
@@ -77,8 +87,9 @@ Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender) {
     absl::StatusOr<std::string> bytes = co_await ReadSlice(
         backend_, location, offset, std::min(kSliceBytes, abandoned_.length() - offset));
     if (!bytes.ok()) co_return absl::UnavailableError(bytes.status().message());
+    const bool is_last = is_whole_block && offset + kSliceBytes >= abandoned_.length();
     CO_RETURN_IF_ERROR(co_await appender.Append({std::make_shared<std::string>(*std::move(bytes))},
-                                                /*is_last=*/false, failure_count_));
+                                                is_last, failure_count_));
   }
   co_return absl::OkStatus();
 }

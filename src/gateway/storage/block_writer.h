@@ -34,11 +34,14 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   // Returns the block once three nodes have synced every slice.
   Task<absl::StatusOr<proto::WrittenBlock>> Finish();
 
+  // After Finish: copies the block into a new one on three nodes, and returns that.
+  Task<absl::StatusOr<proto::WrittenBlock>> Rewrite();
+
  private:
   static Task<void> Drain(std::shared_ptr<BlockWriter> self);
   Task<absl::Status> WriteBatch(std::vector<SharedBytes> buffers, bool is_last);
   Task<absl::Status> OpenAppender();
-  Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender);
+  Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block);
 
   Backend& backend_;
   OpenedBlock opened_;

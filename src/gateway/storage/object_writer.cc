@@ -13,6 +13,8 @@ namespace {
 
 // `meta` aborts a write that has not been touched for ten minutes.
 constexpr Duration kRenewInterval = 1min;
+// Each repetition takes another fault of a node or disk.
+constexpr int kMaxCommitCount = 4;
 
 // FNV-1a, which unlike std::hash is the same in every build.
 uint64_t HashName(std::string_view name) {
@@ -100,12 +102,31 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
   if (write_id_) commit_.set_write_id(write_id_->ToBytes());
   commit_.set_etag(EncodeHex(md5));
   *commit_.mutable_attributes() = std::move(attributes);
-  CO_ASSIGN_OR_RETURN(auto response,
-                      co_await (remainder_ != nullptr ? PackRemainder(md5)
-                                                      : backend_.meta().Call(std::move(commit_))));
+  absl::StatusOr<proto::ObjectChangeResponse> response = co_await SendCommit(md5);
+  for (int count = 1; count < kMaxCommitCount && absl::IsAborted(response.status()); ++count) {
+    CO_ASSIGN_OR_RETURN(const bool is_rewritten, co_await RewriteStaleBlocks());
+    if (!is_rewritten) break;
+    response = co_await SendCommit(md5);
+  }
+  CO_RETURN_IF_ERROR(response.status());
   write_id_.reset();
   backend_.metrics().written_bytes.Increment(static_cast<double>(written_bytes_));
   co_return response;
+}
+
+Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const std::string& md5) {
+  return remainder_ != nullptr ? PackRemainder(md5) : backend_.meta().Call(commit_);
+}
+
+Task<absl::StatusOr<bool>> ObjectWriter::RewriteStaleBlocks() {
+  CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
+  bool is_rewritten = false;
+  for (int index = 0; index < commit_.blocks_size(); ++index) {
+    if (!backend_.HasStaleCopy(commit_.blocks(index))) continue;
+    CO_ASSIGN_OR_RETURN(*commit_.mutable_blocks(index), co_await blocks_[index]->Rewrite());
+    is_rewritten = true;
+  }
+  co_return is_rewritten;
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
@@ -140,12 +161,11 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
   if (commit_.upload_id().empty()) {
-    return backend_.packer().Write(std::move(commit_), std::move(header), *remainder_);
+    return backend_.packer().Write(commit_, std::move(header), *remainder_);
   }
   // The parts of an upload arrive on many connections, and should fill blocks of their own.
   Packer& packer = backend_.GetUploadPacker(commit_.upload_id());
-  return asio::co_spawn(packer.executor(),
-                        packer.Write(std::move(commit_), std::move(header), *remainder_),
+  return asio::co_spawn(packer.executor(), packer.Write(commit_, std::move(header), *remainder_),
                         asio::use_awaitable);
 }
 

@@ -52,6 +52,9 @@ class ObjectWriter {
  private:
   uint64_t GetPlacementSeed() const;
   void StartBlock();
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> SendCommit(const std::string& md5);
+  // Replaces the blocks that have a stale copy. Returns whether there was one.
+  Task<absl::StatusOr<bool>> RewriteStaleBlocks();
   Task<absl::StatusOr<proto::ObjectChangeResponse>> PackRemainder(const std::string& md5);
 
   Backend& backend_;
