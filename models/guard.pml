@@ -129,8 +129,8 @@ inline promise() {
 #endif
 
 /*
- * The documented limit: a cold start without the fifth voter is exposed if two of the four disks
- * are rolled back, which nothing can detect. `require_all_voters` removes that start.
+ * `require_all_voters`, the product's default, allows no cold start without the fifth voter. Such
+ * a start is exposed if two of the four disks are rolled back, which nothing can detect.
  */
 #if defined(REQUIRE_ALL_VOTERS)
 #define MAY_START_WITH_ABSENT_VOTER false

@@ -14,13 +14,11 @@ struct MetalogOptions {
   // A replica that lags by less catches up from the log; otherwise it copies a checkpoint.
   uint64_t log_retention_bytes = 1024 * kMiB;
   uint64_t cache_size_bytes = 1024 * kMiB;
-  // How long four voters with data wait for the fifth, whose disk may be the only recent one.
+  // Without `require_all_voters`: how long four voters with data wait for the fifth.
   Duration absent_voter_timeout = 15s;
-  // Makes them wait forever, so that two rolled-back disks among the four lose no write even if no
-  // client reports one. It is off because a cluster that restarts with one dead voter then needs an
-  // operator. Turn it on if voters may start while every node is down
-  // (journal/metadata-history.md).
-  bool require_all_voters = false;
+  // Makes them wait forever: if two of the four disks are rolled back, the fifth may hold the only
+  // copy of a write. A cluster that restarts with one dead voter then needs an operator.
+  bool require_all_voters = true;
   // How long a file that the metadata does not know stays on its disk. It covers a weekend.
   Duration quarantine_duration = 72h;
   std::string etcd_program = "/usr/bin/etcd";

@@ -55,7 +55,8 @@ absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, Re
   return absl::UnavailableError(absl::StrFormat(
       "no metadata recovery quorum: reachable_voters=%d voters_with_data=%d; expected all five "
       "voters, three of them with data%s. Start every voter, with an empty data directory if its "
-      "disk is lost, or see `stripeline metadata force-recover`",
+      "disk is lost, on a new machine with its name and address if need be. Otherwise run "
+      "`stripeline metadata force-recover --accept-data-loss`, then `stripeline fsck`",
       voters.size(), joined_count,
       mode == RecoveryMode::kOneVoterAbsent ? ", or four with data" : ""));
 }

@@ -27,7 +27,8 @@ TEST(RecoveryQuorumTest, AcceptsAtOnce) {
 TEST(RecoveryQuorumTest, AcceptsAfterWaitingForTheFifthVoterUnlessAllAreRequired) {
   for (const char* states : {"jjjj", "vvjj"}) {
     EXPECT_FALSE(HasQuorum(states, GetModeAfterTimeout({.require_all_voters = true}))) << states;
-    EXPECT_TRUE(HasQuorum(states, GetModeAfterTimeout({}))) << states;
+    EXPECT_FALSE(HasQuorum(states, GetModeAfterTimeout({}))) << states;
+    EXPECT_TRUE(HasQuorum(states, GetModeAfterTimeout({.require_all_voters = false}))) << states;
   }
 }
 

@@ -9,16 +9,18 @@ import pytest
 from conftest import ClusterFactory
 from support.cluster import wait_until
 from support.metalog_cluster import VOTERS, MetalogCluster, run_metas
+from support.restore import wait_for_reachable_voters
 
 A, B, C, D, E = VOTERS
 FORCE_RECOVER = ("metadata", "force-recover", "--accept-data-loss")
 # Shorter than the time for which assert_unavailable observes the voters.
 SHORT_WAIT = '[meta]\nabsent_voter_timeout = "2s"\n'
+FOUR_VOTERS_RESUME = "require_all_voters = false\n"
 
 
 @pytest.fixture
 def metas(create_cluster: ClusterFactory) -> Iterator[MetalogCluster]:
-    with run_metas(create_cluster, settings=SHORT_WAIT) as running:
+    with run_metas(create_cluster, settings=SHORT_WAIT + FOUR_VOTERS_RESUME) as running:
         yield running
 
 
@@ -82,7 +84,7 @@ def test_two_damaged_disks_lose_nothing(
 
 
 @pytest.mark.parametrize(
-    ("wiped", "setting"), [((A,), ""), ((A, B), ""), ((), "require_all_voters = true\n")]
+    ("wiped", "setting"), [((A,), FOUR_VOTERS_RESUME), ((A, B), FOUR_VOTERS_RESUME), ((), "require_all_voters = true\n"), ((), "")]
 )
 def test_two_damaged_disks_wait_for_the_absent_voter(
     create_cluster: ClusterFactory, wiped: tuple[str, ...], setting: str
@@ -102,8 +104,27 @@ def test_two_damaged_disks_wait_for_the_absent_voter(
         assert_all_have_keys(metas, "first", "second")
 
 
-def test_default_cold_start_resumes_without_one_voter(create_cluster: ClusterFactory) -> None:
-    with run_metas(create_cluster) as metas:
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_default_cold_start_without_one_voter_needs_an_operator(
+    create_cluster: ClusterFactory, is_forced: bool
+) -> None:
+    with run_metas(create_cluster, settings=SHORT_WAIT) as metas:
+        metas.kill()
+        metas.start(A, B, C, D, wait=False)
+        wait_for_reachable_voters(metas.cluster, 4)
+        metas.assert_unavailable(A, B, C, D)
+        assert " ".join(FORCE_RECOVER) in metas.cluster.run("metadata", "status", check=False).stderr
+        if is_forced:
+            metas.cluster.run(*FORCE_RECOVER)
+        else:
+            metas.wipe(E)
+            metas.start(E)
+        assert metas.has_key(A, "first")
+        assert metas.read(A, "/frozen") == str(int(is_forced))
+
+
+def test_cold_start_resumes_without_one_voter_if_configured(create_cluster: ClusterFactory) -> None:
+    with run_metas(create_cluster, settings="[meta]\n" + FOUR_VOTERS_RESUME) as metas:
         metas.kill()
         metas.start(A, B, C, D)
         assert_all_have_keys(metas, "first")
