@@ -10,6 +10,12 @@ cluster ID and position.
 
 **Fix:** The voter no longer starts. The sender and the receiver of a checkpoint both apply `CheckRecovery` to it.
 
+A gap that an earlier release has recovered past, and whose log it has trimmed, leaves no local evidence. `StateComparison`
+therefore compares each such database once with three voters, by a digest of the whole state at a generation's first entry.
+It runs in the background and the replica serves meanwhile: the first upgraded voters have nobody to compare with, and a
+rolling upgrade must serve throughout. It reads all tables twice for each generation until every replica is verified.
+Test: `test_voter_of_an_earlier_release_with_another_state_stops`.
+
 **Cost:** The sender reads the retained log once for each checkpoint. Unmeasured.
 
 **Tests:** `AGapThatAnEarlierReleaseRecoveredPastIsRefused`; `tests/regression/test_gap_spreads_and_deletes_files.py`.

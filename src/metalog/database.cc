@@ -257,6 +257,9 @@ absl::StatusOr<std::shared_ptr<Database>> Database::Open(const std::filesystem::
   if (position.has_value() && !database->position_.ParseFromString(*position)) {
     return absl::DataLossError("malformed log position: directory=" + directory.string());
   }
+  database->has_state_verified_key_ =
+      FamilyReader(*opened, *families[1]).Get(kStateVerifiedKey).has_value();
+  database->is_state_verified_ = database->has_state_verified_key_ || !position.has_value();
   // Completes an entry that a crash or a checkpoint has caught in the middle of WriteEntry.
   RETURN_IF_ERROR(database->Apply(database->ReadLog(database->position_.index() + 1, 0)).status());
   bool has_only_state = false;
@@ -338,6 +341,9 @@ absl::Status Database::WriteEntry(const pb::LogEntry& entry, const std::string& 
     RETURN_IF_ERROR(WriteInParallel(*rocksdb_, *state_family_, mutations, thread_count));
   }
   batch.Put(log_family_.get(), kPositionKey, position.SerializeAsString());
+  if (is_state_verified_ && !std::exchange(has_state_verified_key_, true)) {
+    batch.Put(log_family_.get(), kStateVerifiedKey, "");
+  }
   rocksdb::WriteOptions options;
   options.sync = must_sync;
   return ToStatus(rocksdb_->Write(options, &batch), "write");

@@ -82,6 +82,11 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   // Stores `cause`, for damage that Open would not find. Open then fails with it.
   absl::Status MarkDamaged(const absl::Status& cause) const;
 
+  // True if Open has checked every recovery since the first entry, or since MarkStateVerified. The
+  // mark is stored with the next entry, and checkpoints inherit it. See StateComparison.
+  bool is_state_verified() const { return is_state_verified_; }
+  void MarkStateVerified() { is_state_verified_ = true; }
+
   // Makes the destructor delete the directory.
   void MarkObsolete() { is_obsolete_ = true; }
 
@@ -104,6 +109,8 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   pb::Position position_;
   uint64_t trimmed_index_ = 0;  // No entry below it remains.
   TimePoint next_flush_time_;
+  std::atomic<bool> is_state_verified_ = false;
+  bool has_state_verified_key_ = false;
   std::atomic<bool> is_obsolete_ = false;
 };
 

@@ -14,6 +14,7 @@ namespace stripeline::metalog {
 
 inline constexpr const char* kLogFamilyName = "log";
 inline constexpr const char* kPositionKey = "position";
+inline constexpr const char* kStateVerifiedKey = "verified";
 inline constexpr const char* kEntryKeyPrefix = "entry/";
 
 inline std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }

@@ -24,6 +24,9 @@ Metrics::Metrics(const MetricFactory& factory)
       member_count(factory.AddGauge("members", "Voters in this replica's generation, or 0")),
       synced_index(factory.AddGauge("synced_index", "Last log index synced here")),
       commit_index(factory.AddGauge("commit_index", "Last acknowledged log index served here")),
+      state_verified(factory.AddGauge(
+          "state_verified",
+          "0 until the state of an earlier release is compared with three voters")),
       deletes_frozen(
           factory.AddGauge("deletes_frozen", "1 from a recovery or rollback until fsck")),
       appended_entries(factory.AddCounter("entries_total", "Log entries appended as the writer")),

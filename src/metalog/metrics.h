@@ -14,6 +14,7 @@ struct Metrics {
   prometheus::Gauge& member_count;
   prometheus::Gauge& synced_index;
   prometheus::Gauge& commit_index;
+  prometheus::Gauge& state_verified;
   prometheus::Gauge& deletes_frozen;
   prometheus::Counter& appended_entries;
   prometheus::Counter& appended_bytes;

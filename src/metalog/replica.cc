@@ -72,6 +72,11 @@ Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> 
     return database_->Apply(entries);
   };
   CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots, co_await pool_.Run(apply_entries));
+  uint64_t previous_generation = position_.generation();
+  for (const PositionedSnapshot& snapshot : snapshots) {
+    if (snapshot.position.generation() != previous_generation) generation_start_ = snapshot;
+    previous_generation = snapshot.position.generation();
+  }
   CO_RETURN_IF_ERROR(co_await Publish(std::move(snapshots)));
   co_return co_await TrimLogIfDue();
 }
@@ -104,6 +109,7 @@ Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation,
   CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
   std::exchange(database_, database)->MarkObsolete();
   log_bytes_at_trim_ = 0;
+  generation_start_.reset();
   co_return co_await Publish({std::move(latest)});
 }
 

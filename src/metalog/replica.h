@@ -4,7 +4,9 @@
 #include <deque>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "metalog/data_directory.h"
@@ -60,6 +62,12 @@ class Replica {
   // Return false at `deadline`.
   Task<bool> WaitForCommitted(pb::LogIndex index, TimePoint deadline);
   Task<bool> WaitForSynced(pb::LogIndex index, TimePoint deadline);
+
+  // Returns, once, the state after the latest entry that Apply found to start a generation.
+  std::optional<PositionedSnapshot> TakeGenerationStart() {
+    return std::exchange(generation_start_, std::nullopt);
+  }
+  bool has_generation_start() const { return generation_start_.has_value(); }
 
   // The last synced entry.
   const pb::Position& position() const { return position_; }
@@ -117,6 +125,7 @@ class Replica {
   pb::LogIndex commit_;
   PositionedSnapshot committed_;
   std::deque<PositionedSnapshot> uncommitted_;
+  std::optional<PositionedSnapshot> generation_start_;
   Condition advanced_;  // position_ or committed_.
 };
 

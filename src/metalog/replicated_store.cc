@@ -12,6 +12,7 @@
 #include "metalog/guard.h"
 #include "metalog/identity.h"
 #include "metalog/read_barrier.h"
+#include "metalog/state_comparison.h"
 #include "net/role.h"
 
 namespace stripeline::metalog {
@@ -40,6 +41,7 @@ class EtcdStore final : public ReplicatedStore {
         follower_(environment_, writer_client_, context.tls),
         guard_(environment_, follower_, context.tls, server),
         read_barrier_(environment_, context.tls, server),
+        state_comparison_(environment_, context.tls, server),
         checkpoint_server_(environment_, server, [this] {
           if (const auto writer = guard_.GetLocalWriter()) writer->NoteFollowerProgress();
         }) {
@@ -62,6 +64,7 @@ class EtcdStore final : public ReplicatedStore {
   Task<absl::Status> Run() override {
     Spawn(environment_.executor, follower_.Run());
     Spawn(environment_.executor, guard_.Run());
+    Spawn(environment_.executor, state_comparison_.Run());
     while (!co_await environment_.failed.WaitFor(kHousekeepingInterval)) {
       UpdateMetrics();
       if (const absl::Status status = co_await replica_->RecordIdentityIfDue(); !status.ok()) {
@@ -169,6 +172,7 @@ class EtcdStore final : public ReplicatedStore {
     metrics_.member_count.Set(membership != nullptr ? membership->generation().members_size() : 0);
     metrics_.synced_index.Set(static_cast<double>(replica_->position().index()));
     metrics_.commit_index.Set(static_cast<double>(replica_->committed_index()));
+    metrics_.state_verified.Set(replica_->database()->is_state_verified() ? 1 : 0);
     metrics_.deletes_frozen.Set(GetLocalSnapshot()->Get(kDeletesFrozenKey).has_value() ? 1 : 0);
   }
 
@@ -181,6 +185,7 @@ class EtcdStore final : public ReplicatedStore {
   Follower follower_;
   Guard guard_;
   ReadBarrier read_barrier_;
+  StateComparison state_comparison_;
   CheckpointServer checkpoint_server_;
   proto::HistoryMark mark_;
   std::weak_ptr<const KeyValueReader> mark_snapshot_;  // The one that `mark_` reflects.

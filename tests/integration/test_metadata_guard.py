@@ -84,7 +84,13 @@ def test_two_damaged_disks_lose_nothing(
 
 
 @pytest.mark.parametrize(
-    ("wiped", "setting"), [((A,), FOUR_VOTERS_RESUME), ((A, B), FOUR_VOTERS_RESUME), ((), "require_all_voters = true\n"), ((), "")]
+    ("wiped", "setting"),
+    [
+        ((A,), FOUR_VOTERS_RESUME),
+        ((A, B), FOUR_VOTERS_RESUME),
+        ((), "require_all_voters = true\n"),
+        ((), ""),
+    ],
 )
 def test_two_damaged_disks_wait_for_the_absent_voter(
     create_cluster: ClusterFactory, wiped: tuple[str, ...], setting: str
@@ -113,7 +119,9 @@ def test_default_cold_start_without_one_voter_needs_an_operator(
         metas.start(A, B, C, D, wait=False)
         wait_for_reachable_voters(metas.cluster, 4)
         metas.assert_unavailable(A, B, C, D)
-        assert " ".join(FORCE_RECOVER) in metas.cluster.run("metadata", "status", check=False).stderr
+        assert (
+            " ".join(FORCE_RECOVER) in metas.cluster.run("metadata", "status", check=False).stderr
+        )
         if is_forced:
             metas.cluster.run(*FORCE_RECOVER)
         else:

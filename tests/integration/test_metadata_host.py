@@ -62,3 +62,20 @@ def test_etcd_gets_no_flag_that_a_later_version_lacks(
     program.chmod(0o755)
     with run_metas(create_cluster, settings=f'[meta]\netcd_program = "{program}"\n'):
         assert [flag for flag in removed_flags if flag in arguments.read_text()] == []
+
+
+def test_empty_voter_catches_up_although_the_writer_serves_no_checkpoint(
+    create_cluster: ClusterFactory,
+) -> None:
+    with run_metas(create_cluster, settings='[meta]\nlog_retention = "1KiB"\n') as metas:
+        writer = metas.find_writer()
+        source, emptied, *others = (name for name in reversed(VOTERS) if name != writer)
+        metas.kill(emptied)
+        metas.wipe(emptied)
+        for index in range(50):
+            metas.put(f"key-{index}")
+        for name in (writer, *others):
+            (metas.get_directory(name) / "checkpoints").rmdir()
+        metas.start(emptied)
+        assert f"copying a checkpoint from {source}" in metas.cluster.read_log(emptied)
+        assert metas.has_key(emptied, "first")

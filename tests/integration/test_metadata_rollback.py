@@ -109,7 +109,9 @@ def test_quarantine_keeps_the_files_of_an_undetected_rollback(
 def test_nodes_keep_four_voters_from_resuming_without_acknowledged_writes(
     create_cluster: ClusterFactory, is_last_disk_lost: bool
 ) -> None:
-    state = RollbackCluster(create_cluster, '[meta]\nabsent_voter_timeout = "5s"\nrequire_all_voters = false\n')
+    state = RollbackCluster(
+        create_cluster, '[meta]\nabsent_voter_timeout = "5s"\nrequire_all_voters = false\n'
+    )
     cluster = state.cluster
     cluster.start()
     cluster.stop(C, D)

@@ -8,6 +8,7 @@ STRIPELINE_BINARY_DIRECTORY selects the version that writes it. Commit 683996b w
 format-1-backup. Only the latter has a metadata backup.
 """
 
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -18,6 +19,7 @@ import pytest
 from support import archival
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
+from support.metalog_cluster import VOTERS, MetalogCluster
 from support.objects import verify_objects
 from support.restore import restore_metadata
 from support.s3 import delete_objects
@@ -101,11 +103,16 @@ def write_fixture(name: str) -> None:
                 )
 
 
-def start_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
+def extract_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
     settings = f"{TOPOLOGY['settings']}\n{maintenance_settings}"
     cluster: Cluster = create_cluster(start=False, **TOPOLOGY | {"settings": settings})
     with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
         archive.extractall(cluster.directory)
+    return cluster
+
+
+def start_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
+    cluster = extract_fixture(create_cluster, name, maintenance_settings)
     cluster.start()
     return cluster
 
@@ -153,6 +160,29 @@ def test_released_data_is_repaired_archived_and_compacted(cluster: Cluster, s3) 
     cluster.run("fsck")
     cluster.stop("r1n0", "r1n1", "r1n2", "r1n3")
     verify_objects(s3, "fixture", objects)
+
+
+def test_voter_of_an_earlier_release_with_another_state_stops(create_cluster) -> None:
+    damaged, *intact = VOTERS
+    with MetalogCluster(extract_fixture(create_cluster, "format-2")) as metas:
+        # The load bypasses the log, as does a gap whose entries have been trimmed.
+        subprocess.run([*metas.get_command(damaged), "load", "--records=10"], check=True)
+        metas.start(*VOTERS, wait=False)
+        assert wait_until(metas.processes[damaged].poll, "the damaged voter stops") > 0
+        assert "the state differs from that of three voters" in metas.cluster.read_log(damaged)
+        wait_until(
+            lambda: all(metas.get_metric(name, "state_verified") for name in intact), "verification"
+        )
+        metas.start(damaged, wait=False)
+        assert wait_until(metas.processes[damaged].poll, "it stops again") > 0
+        assert "DAMAGED" in metas.cluster.read_log(damaged)
+
+        # The result is stored with the next entry: a voter that runs alone still has it.
+        metas.put("later", *intact)
+        assert metas.has_key(intact[0], "later")
+        metas.kill()
+        metas.start(intact[0], wait=False)
+        wait_until(lambda: metas.get_metric(intact[0], "state_verified"), "the stored result")
 
 
 def read_manifest_files(cluster: Cluster) -> dict[Path, bytes]:
