@@ -54,7 +54,8 @@ def clone_replica(metas: MetalogCluster, source: str, targets: Sequence[str]) ->
             ignore=shutil.ignore_patterns("etcd"),
         )
         record = metas.get_directory(target) / "MEMBER"  # The names have one length.
-        fields = record.read_bytes()[7:]  # Without the optional header that has their checksum.
+        fields = bytearray(record.read_bytes())
+        del fields[2:7]  # The optional checksum.
         record.write_bytes(fields.replace(source.encode(), target.encode()))
 
 

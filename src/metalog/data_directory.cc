@@ -25,12 +25,12 @@ absl::Status ToStatus(const std::error_code& error, std::string_view operation,
 }
 
 // The checksum precedes the fields, so that a truncated file cannot pass for one without it.
-std::string EncodeRecord(const pb::MemberRecord& record) {
-  const std::string fields = record.SerializeAsString();
+std::string EncodeRecord(pb::MemberRecord record) {
   pb::MemberRecord header;
   header.set_format_version(record.format_version());
-  header.set_crc32c(ComputeCrc32c(fields));
-  return header.SerializeAsString() + fields;
+  header.set_crc32c(ComputeCrc32c(record.SerializeAsString()));
+  record.clear_format_version();
+  return header.SerializeAsString() + record.SerializeAsString();
 }
 
 absl::StatusOr<pb::MemberRecord> DecodeRecord(const std::string& bytes) {

@@ -4,8 +4,6 @@ import struct
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.backups import create_backup, restore_backup
 from support.cluster import Cluster
@@ -26,7 +24,6 @@ def flip_length_bit_of_last_record(path: Path) -> None:
         manifest.write(bytes([contents[offset + 5] ^ 0x40]))
 
 
-@pytest.mark.xfail(strict=True, reason="a backup that lacks every recent object reports success")
 def test_successful_backup_is_complete(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -11,8 +11,6 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -46,10 +44,6 @@ def transfer_writer_role(cluster: Cluster, voter: str) -> None:
     wait_until(depose_other_writer, f"{voter} is elected")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="a voter's gap spreads by checkpoint, and completed objects lose their files",
-)
 def test_objects_and_files_survive(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(settings='[meta]\nlog_retention = "1MiB"')
     s3, client = cluster.create_s3_client(), RawS3Client(cluster)

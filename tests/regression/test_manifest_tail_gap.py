@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
@@ -16,9 +14,6 @@ OBJECT_COUNT = 100
 ROUND_COUNT = 6
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a voter with a truncated MANIFEST serves reads without its last table"
-)
 def test_reads_return_last_write(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster)

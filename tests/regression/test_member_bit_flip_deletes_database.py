@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.processes import try_start
 from support.voter_database import get_database_directory
@@ -11,9 +9,6 @@ from support.voter_database import get_database_directory
 VOTER = "meta4"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="one changed bit in MEMBER makes a voter delete its database"
-)
 def test_voter_keeps_database(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     cluster.stop(VOTER)

@@ -6,8 +6,6 @@ The log is appended to, so the sector's earlier version has zeros from a record 
 import struct
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -37,9 +35,6 @@ def find_record(log: bytes) -> int | None:
     return None
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a voter skips a zeroed part of its write-ahead log and answers 404"
-)
 def test_acknowledged_objects_are_found(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster)
