@@ -1,6 +1,5 @@
 """A wrong wall clock on one machine changes no record and refuses no request."""
 
-import struct
 import subprocess
 import time
 from pathlib import Path
@@ -8,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from support.archival import BLOCK_SIZE, BUCKET, run_job, upload_blocks
-from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
+from support.cluster import Cluster, wait_until
+from support.fake_clock import FakeClock
 from support.objects import verify_objects
 from support.s3 import read_object
 
@@ -16,31 +16,6 @@ from support.s3 import read_object
 MAX_TIMESTAMP_ERROR_S = 3600
 UPLOAD_EXPIRY_S = 8
 DAY_S = 86400
-
-
-class FakeClock:
-    """The wall clock of the processes that it restarts."""
-
-    def __init__(self, cluster: Cluster, path: Path) -> None:
-        self._cluster = cluster
-        self._path = path
-        self._library_path = path.with_suffix(".so")
-        source_path = REPOSITORY_DIRECTORY / "tests/support/fake_clock.c"
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", "-o", self._library_path, source_path], check=True
-        )
-        path.write_bytes(struct.pack("q", 0))
-
-    def set_offset(self, offset_s: int) -> None:
-        with open(self._path, "r+b") as file:
-            file.write(struct.pack("q", offset_s))
-
-    def restart(self, *names: str) -> None:
-        self._cluster.stop(*names)
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(self._library_path))
-            patch.setenv("FAKE_CLOCK_FILE", str(self._path))
-            self._cluster.start(*names)
 
 
 def check_writes(cluster: Cluster) -> None:

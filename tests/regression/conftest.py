@@ -2,15 +2,19 @@
 
 import contextlib
 import functools
+import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from stripeline_lab.errors import LabError
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.mounts import mount_tmpfs
+from support.namespace_cluster import NamespaceCluster, enter_router_namespace
+from support.old_release import build_old_release
 from support.raw_s3 import RawS3Client
 
 SMALL_TOPOLOGY = {"rack_count": 3, "nodes_per_rack": 1}
@@ -46,3 +50,30 @@ def memory_disks(tmp_path: Path) -> Iterator[dict[str, list[Path]]]:
     """Returns `node_disks` on a tmpfs, to write many blocks. Request it before `start_cluster`."""
     with mount_tmpfs(tmp_path / "memory", "size=3g") as directory:
         yield {f"r{rack}n0": [directory / f"r{rack}n0"] for rack in range(3)}
+
+
+@pytest.fixture
+def start_namespace_cluster(
+    cleanup: contextlib.ExitStack, create_cluster: Callable[..., Cluster]
+) -> Callable[..., Cluster]:
+    """As start_cluster, for a NamespaceCluster. The test runs in the namespace of its router."""
+    try:
+        cleanup.enter_context(enter_router_namespace())
+    except LabError:
+        pytest.skip("this user cannot create namespaces, as in an unprivileged container")
+
+    def create_namespace_cluster(**arguments: Any) -> Cluster:
+        # create_cluster stops and checks the processes of this directory after the test.
+        cluster = NamespaceCluster(
+            create_cluster(start=False, **SMALL_TOPOLOGY).directory, **arguments
+        )
+        cluster.start()
+        return cluster
+
+    return functools.partial(start_with_bucket, create_namespace_cluster)
+
+
+@pytest.fixture(scope="session")
+def old_binary() -> Path:
+    """Returns `stripeline` of version 0.1.0: STRIPELINE_OLD_BINARY, or a build under build/."""
+    return Path(os.environ.get("STRIPELINE_OLD_BINARY") or build_old_release())

@@ -4,12 +4,12 @@ The disk returns and leaves again while the metadata service is paused.
 """
 
 import contextlib
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from support.archival import upload_blocks
+from support.bind_mount import bind_mount
 from support.cluster import Cluster
 from support.disks import get_disk_state, wait_for_disk_state
 from support.metalog_cluster import VOTERS
@@ -17,15 +17,6 @@ from support.mounts import mount_tmpfs
 from support.polling import poll_until
 
 NODE = "r0n0"
-
-
-@contextlib.contextmanager
-def bind_mount(source: Path, mount_point: Path) -> Iterator[None]:
-    subprocess.run(["mount", "--bind", source, mount_point], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
 def test_unmounted_disk_stays_out_of_service(

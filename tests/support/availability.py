@@ -9,6 +9,7 @@ from typing import Self
 from support.archival import BUCKET
 from support.background import repeat_in_background
 from support.cluster import Cluster
+from support.polling import poll_until
 from support.raw_s3 import RawS3Client
 
 
@@ -47,3 +48,21 @@ class AvailabilityProbe:
         response = self._client.send_request(method, target, body, timeout_s=self._timeout_s)
         if response.status_code == 200:
             self._success_times[method].append(time.monotonic())
+
+
+def verify_availability(probe: AvailabilityProbe, max_outage_s: float, duration_s: float) -> None:
+    """Lets `probe` run for `duration_s`, and fails at the first longer outage of PUTs or GETs."""
+    poll_until(lambda: probe.get_longest_outage_s("PUT", "GET") > max_outage_s, duration_s)
+    assert (
+        probe.get_longest_outage_s("PUT", "GET") <= max_outage_s
+    ), f"an outage over {max_outage_s=}"
+
+
+def is_serving(cluster: Cluster) -> bool:
+    """Returns whether a PUT and a GET succeed."""
+    client = RawS3Client(cluster)
+    responses = (
+        client.send_request(method, f"/{BUCKET}/probe", body, timeout_s=5)
+        for method, body in (("PUT", b"probe"), ("GET", b""))
+    )
+    return all(response.status_code == 200 for response in responses)

@@ -86,3 +86,12 @@ def wait_until_idle(path: Path) -> None:
         return all(time.time() - file.stat().st_mtime > 2 for file in list_disk_files(path))
 
     wait_until(is_idle, f"the end of the writes to {path}")
+
+
+def list_holders(cluster: Cluster) -> list[set[str]]:
+    """Returns the nodes of each block's copies."""
+    return [{copy["node"] for copy in block["copies"]} for block in list_blocks(cluster)]
+
+
+def are_disks_up(cluster: Cluster) -> bool:
+    return all(disk["state"] == "up" for disk in cluster.run_json("disk", "list")["disks"])

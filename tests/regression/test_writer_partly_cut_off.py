@@ -1,0 +1,19 @@
+"""Service continues while the metadata writer is cut off from the nodes only."""
+
+from collections.abc import Callable
+
+import pytest
+
+from support.availability import AvailabilityProbe, verify_availability
+from support.monitoring import list_names, wait_for_writer
+from support.namespace_cluster import NamespaceCluster
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a writer that no node reaches calls all nodes down, and PUTs fail"
+)
+def test_service_continues(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
+    cluster = start_namespace_cluster(nodes_per_rack=2)
+    with AvailabilityProbe(cluster, timeout_s=10) as probe:
+        cluster.partition_network([wait_for_writer(cluster)], list_names(cluster, "node"))
+        verify_availability(probe, max_outage_s=10, duration_s=30)
