@@ -46,7 +46,7 @@ void CheckRequest(absl::string_view input) {
   STRIPELINE_CHECK(ParseTarget(EncodeUriPath(target->path))->key == target->key);
   const auto find_secret = [](absl::string_view) { return absl::StatusOr<std::string>("secret"); };
   STRIPELINE_CHECK(!Authenticator().Authenticate(request, *target, find_secret, now).ok());
-  MoveQueryToHeaders(*target, request.headers);
+  MoveQueryToHeaders(*target, request.headers).IgnoreError();
   FindRoute(request.method, *target, request.headers).IgnoreError();
 }
 

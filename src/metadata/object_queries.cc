@@ -7,6 +7,7 @@
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
+#include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "packing/block_origin.h"
 
@@ -164,6 +165,9 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   response.set_archived(has_first_block ? IsStriped(response.blocks(0))
                                         : IsArchived(state, response.object()));
   if (request.with_stripes()) AddStripes(state, response);
+  if (request.with_version()) {
+    response.set_version(ComputeObjectVersion(state, request.bucket(), request.key()));
+  }
   return response;
 }
 

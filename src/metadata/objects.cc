@@ -2,9 +2,13 @@
 
 #include "metadata/objects.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_split.h>
+
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
+#include "metadata/object_version.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -56,7 +60,9 @@ proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondi
   if (precondition.if_absent() && object) return proto::OBJECT_PRECONDITION_FAILED;
   if (precondition.if_match().empty()) return proto::OBJECT_OK;
   if (!object) return proto::OBJECT_NO_SUCH_KEY;
-  const bool matches = precondition.if_match() == "*" || precondition.if_match() == object->etag();
+  const bool matches =
+      precondition.if_match() == "*" ||
+      absl::c_linear_search(absl::StrSplit(precondition.if_match(), ','), object->etag());
   return matches ? proto::OBJECT_OK : proto::OBJECT_PRECONDITION_FAILED;
 }
 
@@ -114,6 +120,9 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
 
 absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
     Transaction& state, const proto::UpdateObjectRequest& request) {
+  if (IsSourceChanged(state, request)) {
+    return MakeChangeResponse(state, proto::OBJECT_SOURCE_CHANGED);
+  }
   if (!state.HasBucket(request.bucket())) {
     return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   }
@@ -143,10 +152,9 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
       response.set_remaining_key_count(request.keys_size() - index);
       break;
     }
-    if (!object) continue;
     const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
     if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
-    objects.emplace(key, *std::move(object));
+    if (object) objects.emplace(key, *std::move(object));
   }
   Extents released;
   for (const auto& [key, object] : objects) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "metadata/handlers.h"
+#include "metadata/revocation.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -16,6 +17,11 @@ struct Method {
   Handler<Transaction&> transaction = nullptr;
 };
 
+// PublishWrite checks the signer of a write, which may be one of a group and has copies to release.
+template <typename Request>
+constexpr bool kNeedsSignerCheck = !std::is_same_v<Request, proto::CommitWriteRequest> &&
+                                   requires(Request request) { request.signer_access_key(); };
+
 template <typename Request, auto Function>
 Method DefineMethod() {
   constexpr MetaMethodKind kKind = MetaMethod<Request>::kKind;
@@ -23,6 +29,13 @@ Method DefineMethod() {
       [](StateAccess<kKind> state,
          const proto::MetaRequest& envelope) -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const Request request, ParseRequestBody<Request>(envelope));
+    if constexpr (kNeedsSignerCheck<Request>) {
+      if (IsSignerRevoked(state, request.signer_access_key())) {
+        MetaResponseOf<Request> refusal;
+        refusal.set_outcome(proto::OBJECT_SIGNER_REVOKED);
+        return refusal.SerializeAsString();
+      }
+    }
     ASSIGN_OR_RETURN(const auto response, Function(state, request));
     return response.SerializeAsString();
   };

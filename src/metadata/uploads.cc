@@ -63,6 +63,12 @@ proto::ObjectOutcome PublishUpload(Transaction& state,
   return proto::OBJECT_OK;
 }
 
+bool HasPartSince(const Reader& state, const std::string& upload_id, int64_t unix_ms) {
+  return std::ranges::any_of(
+      state.List<proto::PartRecord>(MakeKey(Table::kPart, upload_id)),
+      [&](const proto::PartRecord& part) { return part.modified_at_unix_ms() >= unix_ms; });
+}
+
 }  // namespace
 
 proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
@@ -109,6 +115,10 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
                                                         const proto::AbortUploadRequest& request) {
   const proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  if (outcome == proto::OBJECT_OK && request.if_idle_since_unix_ms() != 0 &&
+      HasPartSince(state, request.upload_id(), request.if_idle_since_unix_ms())) {
+    return MakeChangeResponse(state, proto::OBJECT_PRECONDITION_FAILED);
+  }
   if (outcome == proto::OBJECT_OK) {
     Extents released;
     for (const auto& part :

@@ -10,8 +10,10 @@
 #include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
+#include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
+#include "metadata/revocation.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -113,6 +115,15 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
   return proto::OBJECT_OK;
 }
 
+proto::ObjectOutcome PublishObjectOrPart(Transaction& state,
+                                         const proto::CommitWriteRequest& request,
+                                         Extents& released) {
+  if (IsSignerRevoked(state, request.signer_access_key())) return proto::OBJECT_SIGNER_REVOKED;
+  if (IsSourceChanged(state, request)) return proto::OBJECT_SOURCE_CHANGED;
+  return request.upload_id().empty() ? PublishObject(state, request, released)
+                                     : PublishPart(state, request, released);
+}
+
 }  // namespace
 
 absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
@@ -172,8 +183,7 @@ absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
   }
   RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
 
-  const proto::ObjectOutcome outcome =
-      is_part ? PublishPart(state, request, released) : PublishObject(state, request, released);
+  const proto::ObjectOutcome outcome = PublishObjectOrPart(state, request, released);
   if (write) {
     FinishOperation(
         state, *write,

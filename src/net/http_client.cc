@@ -21,7 +21,7 @@ Task<absl::StatusOr<PageResponse>> FetchPage(Address address, std::string target
   auto token = asio::redirect_error(asio::use_awaitable, error);
   const http::request<http::empty_body> request(http::verb::get, target, kHttpVersion);
   co_await http::async_write(socket, request, token);
-  boost::beast::flat_buffer buffer;
+  boost::beast::flat_buffer buffer(kMaxHttpBufferBytes);
   http::response<http::string_body> response;
   if (!error) co_await http::async_read(socket, buffer, response, token);
   CO_RETURN_IF_ERROR(ToStatus(error, "GET " + target));

@@ -28,7 +28,7 @@ template <typename Stream>
 Task<void> AnswerRequest(Stream& stream, const PageHandler& handler) {
   boost::system::error_code error;
   auto token = asio::redirect_error(asio::use_awaitable, error);
-  boost::beast::flat_buffer buffer;
+  boost::beast::flat_buffer buffer(kMaxHttpBufferBytes);
   http::request<http::empty_body> request;
   co_await http::async_read(stream, buffer, request, token);
   if (error) co_return;

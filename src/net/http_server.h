@@ -11,6 +11,10 @@
 
 namespace stripeline {
 
+// The limit of a Beast read buffer. Beast limits a trailer only by that buffer, and throws if one
+// of its fields has 64 KiB.
+inline constexpr size_t kMaxHttpBufferBytes = 16 * 1024;
+
 struct PageRequest {
   std::string target;         // Path and query.
   std::string authorization;  // The Authorization header, or empty.

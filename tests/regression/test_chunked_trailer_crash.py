@@ -3,15 +3,12 @@
 import urllib.parse
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_http import encode_chunked
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(strict=True, reason="one request with a long trailer field aborts the gateway")
 def test_gateway_survives_long_trailer_field(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     s3 = cluster.create_s3_client(cluster.run_json("key", "create", "--bucket", BUCKET))

@@ -5,7 +5,6 @@ import os
 from collections.abc import Callable
 
 import botocore.exceptions
-import pytest
 
 from support.archival import BUCKET
 from support.cluster import Cluster
@@ -13,9 +12,6 @@ from support.objects import verify_objects
 from support.s3 import MIB
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a second completion with other parts gets 200 and changes nothing"
-)
 def test_second_completion_is_refused_or_applied(start_cluster: Callable[..., Cluster]) -> None:
     s3 = start_cluster().create_s3_client()
     bodies = [os.urandom(5 * MIB), os.urandom(MIB)]

@@ -8,8 +8,6 @@ import random
 import time
 from collections.abc import Iterator
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_http import read_response
@@ -30,7 +28,6 @@ def copy_concurrently(client: RawS3Client, target: str, headers: dict[str, str])
         read_response(connection)
 
 
-@pytest.mark.xfail(strict=False, reason="a slow copy overwrites a later copy of a newer source")
 def test_copy_does_not_undo_later_copy(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     source, target = f"/{BUCKET}/draft", f"/{BUCKET}/published"
@@ -43,9 +40,6 @@ def test_copy_does_not_undo_later_copy(module_cluster: Cluster) -> None:
         assert client.send_checked("GET", target).body[:16] == NEW_BODY
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a copy puts an object of a deleted bucket into its successor"
-)
 def test_copy_does_not_commit_into_recreated_bucket(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     for index in range(ROUND_COUNT):
@@ -61,9 +55,6 @@ def test_copy_does_not_commit_into_recreated_bucket(module_cluster: Cluster) -> 
         client.send_checked("DELETE", f"{bucket}copy")
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a copy onto itself undoes a PUT despite x-amz-copy-source-if-match"
-)
 def test_conditional_self_copy_does_not_undo_put(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     target = f"/{BUCKET}/self"

@@ -24,9 +24,6 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the gateway answers 200 and stores the body with its encoding"
-)
 @pytest.mark.parametrize("case", CASES)
 def test_encoded_body_is_decoded_or_refused(module_cluster: Cluster, case: str) -> None:
     client = RawS3Client(module_cluster)

@@ -8,8 +8,6 @@ import random
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.background import repeat_in_background
 from support.cluster import Cluster
@@ -20,7 +18,6 @@ EXPIRY_S = 6
 CLIENT_COUNT = 12
 
 
-@pytest.mark.xfail(strict=False, reason="expiry aborts an upload that has just received a part")
 def test_upload_with_new_part_is_not_expired(start_cluster: Callable[..., Cluster]) -> None:
     client = RawS3Client(start_cluster(settings=f'[gateway]\nupload_expiry = "{EXPIRY_S}s"'))
     paths = [f"/{BUCKET}/{index:05}" for index in range(UPLOAD_COUNT)]

@@ -18,7 +18,6 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="the gateway ignores the header and overwrites the object")
 @pytest.mark.parametrize("case", CASES)
 def test_failed_condition_changes_nothing(module_cluster: Cluster, case: str) -> None:
     client = RawS3Client(module_cluster)

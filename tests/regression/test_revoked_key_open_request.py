@@ -7,8 +7,6 @@ import contextlib
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_http import encode_chunked, send_and_receive
@@ -22,9 +20,6 @@ REQUESTS = [
 ]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a request that began before its key was revoked still commits"
-)
 def test_open_requests_of_revoked_key_change_nothing(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

@@ -4,8 +4,6 @@ import base64
 import hashlib
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
@@ -14,9 +12,6 @@ ROUND_COUNT = 400
 CHECKSUM = base64.b64encode(hashlib.sha256(b"").digest()).decode()
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a copy onto itself removes the checksum of a concurrent PUT"
-)
 def test_self_copy_keeps_checksum_of_concurrent_put(start_cluster: Callable[..., Cluster]) -> None:
     client = RawS3Client(start_cluster())
     target = f"/{BUCKET}/marker"

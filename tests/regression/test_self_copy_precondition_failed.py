@@ -3,17 +3,12 @@
 import os
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.background import repeat_in_background
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(
-    strict=False, reason="an unconditional copy onto itself gets 412 if it races with a PUT"
-)
 def test_unconditional_copy_has_no_precondition(start_cluster: Callable[..., Cluster]) -> None:
     client = RawS3Client(start_cluster())
     target = f"/{BUCKET}/photo"

@@ -16,9 +16,6 @@ from support.s3 import KIB
 ROUND_COUNT = 200
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a copy onto itself brings back the bytes that a PUT or DELETE replaced"
-)
 @pytest.mark.parametrize("method", ["PUT", "DELETE"])
 def test_self_copy_keeps_concurrent_write(
     create_cluster: Callable[..., Cluster], method: str

@@ -43,7 +43,6 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="the gateway ignores the checksum and stores the body")
 @pytest.mark.parametrize("case", CASES)
 def test_wrong_checksum_stores_nothing(module_cluster: Cluster, case: str) -> None:
     client = RawS3Client(module_cluster)

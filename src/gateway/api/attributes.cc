@@ -35,6 +35,14 @@ absl::Status ValidateStorageClass(const FieldMap& headers) {
   return MakeS3Error(kInvalidStorageClass, "x-amz-storage-class must be STANDARD or STANDARD_IA");
 }
 
+// Leaves out a quoted "*", which is the ETag of no object.
+std::string UnquoteEtagList(absl::string_view list) {
+  std::vector<std::string> etags = absl::StrSplit(list, ',');
+  for (std::string& etag : etags) etag = UnquoteEtag(etag);
+  std::erase(etags, "*");
+  return absl::StrJoin(etags, ",");
+}
+
 }  // namespace
 
 absl::StatusOr<proto::ObjectAttributes> ParseAttributes(const FieldMap& headers) {
@@ -67,9 +75,9 @@ absl::StatusOr<proto::ObjectPrecondition> ParsePrecondition(const FieldMap& head
   if (headers.Contains("if-unmodified-since") || headers.Contains("if-modified-since")) {
     return MakeS3Error(kNotImplemented, "a write supports no date condition");
   }
-  if (const std::string* etag = headers.Find("if-match")) {
-    precondition.set_if_match(UnquoteEtag(*etag));
-    if (precondition.if_match().empty() || !std::ranges::all_of(*etag, absl::ascii_isascii)) {
+  if (const std::string* etags = headers.Find("if-match")) {
+    precondition.set_if_match(*etags == "*" ? *etags : UnquoteEtagList(*etags));
+    if (precondition.if_match().empty() || !std::ranges::all_of(*etags, absl::ascii_isascii)) {
       return MakeS3Error(kPreconditionFailed, "If-Match is not an ETag");
     }
   }

@@ -45,6 +45,10 @@ absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {
       return MakeS3Error(kPreconditionFailed, "a precondition does not hold");
     case proto::OBJECT_INVALID_PART:
       return MakeS3Error(kInvalidPart, "a part was replaced while the upload was being completed");
+    case proto::OBJECT_SOURCE_CHANGED:
+      return MakeSourceChangedError();
+    case proto::OBJECT_SIGNER_REVOKED:
+      return MakeS3Error(kInvalidAccessKeyId, "the access key is revoked");
     default:
       return absl::InternalError(absl::StrCat("unknown outcome from meta: outcome=", outcome));
   }

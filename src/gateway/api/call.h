@@ -40,12 +40,16 @@ struct Call {
     co_return response;
   }
 
-  // Returns a request that names the target's bucket and, if it has such a field, its key.
+  // Returns a request that names the target's bucket and, if it has such fields, its key and the
+  // access key of this call.
   template <typename Request>
   Request MakeRequest() const {
     Request request;
     request.set_bucket(target.bucket);
     if constexpr (requires { request.key(); }) request.set_key(target.key);
+    if constexpr (requires { request.signer_access_key(); }) {
+      request.set_signer_access_key(key->access_key());
+    }
     return request;
   }
 

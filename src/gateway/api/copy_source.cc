@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/api/attributes.h"
+#include "gateway/http/date.h"
 #include "gateway/s3/error.h"
 
 namespace stripeline::gateway {
@@ -40,6 +41,20 @@ absl::StatusOr<ByteRange> ParseSourceRange(const FieldMap& headers, uint64_t obj
   return range->Resolve(object_size);
 }
 
+// A read ignores an invalid or future date. A copy must not, because it overwrites its destination.
+absl::Status CheckSourceConditions(const Call& call, const proto::ObjectRecord& object) {
+  for (const char* name :
+       {"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"}) {
+    if (call.headers.Contains(name) && !ParseHttpDate(call.headers.Get(name))) {
+      return MakeS3Error(kNotImplemented, absl::StrCat(name, " supports only an HTTP date"));
+    }
+  }
+  const ConditionResult result = EvaluateConditions(
+      call.headers, "x-amz-copy-source-", GetValidators(object), /*now=*/absl::InfiniteFuture());
+  if (result == ConditionResult::kProceed) return absl::OkStatus();
+  return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
+}
+
 }  // namespace
 
 Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
@@ -49,12 +64,9 @@ Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   request.set_bucket(target.bucket);
   request.set_key(target.key);
   request.set_max_block_count(1);
+  request.set_with_version(true);
   CO_ASSIGN_OR_RETURN(auto lookup, co_await call.CallMeta(std::move(request)));
-  if (EvaluateConditions(call.headers, "x-amz-copy-source-", GetValidators(lookup.object()),
-                         absl::FromUnixMillis(GetUnixMilliseconds())) !=
-      ConditionResult::kProceed) {
-    co_return call.CheckOutcome(proto::OBJECT_PRECONDITION_FAILED);
-  }
+  CO_RETURN_IF_ERROR(CheckSourceConditions(call, lookup.object()));
   CO_ASSIGN_OR_RETURN(const ByteRange range,
                       ParseSourceRange(call.headers, lookup.object().size()));
   co_return std::make_unique<CopySource>(call.backend, std::move(target), std::move(lookup), range);
@@ -67,13 +79,21 @@ CopySource::CopySource(Backend& backend, Target target, proto::LookupObjectRespo
       size_(range.length),
       reader_(backend, lookup_, range.offset, range.length) {}
 
+proto::SourceVersion CopySource::GetVersion() const {
+  proto::SourceVersion source;
+  source.set_bucket(target_.bucket);
+  source.set_key(target_.key);
+  source.set_version(lookup_.version());
+  return source;
+}
+
 Task<absl::StatusOr<size_t>> CopySource::Read(std::span<char> buffer) {
   size_t filled_bytes = 0;
   while (filled_bytes < buffer.size()) {
     if (slice_offset_ == slice_.size()) {
       if (reader_.is_finished()) break;
       absl::StatusOr<std::string> slice = co_await reader_.ReadNextSlice();
-      // Also if the source was replaced meanwhile: the client's retry copies the new version.
+      if (absl::IsNotFound(slice.status())) co_return MakeSourceChangedError();
       if (!slice.ok()) co_return absl::UnavailableError(slice.status().message());
       slice_ = *std::move(slice);
       slice_offset_ = 0;

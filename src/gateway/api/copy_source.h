@@ -20,6 +20,8 @@ class CopySource final : public ByteSource {
   const Target& target() const { return target_; }
   const proto::ObjectRecord& object() const { return lookup_.object(); }
   uint64_t size() const { return size_; }
+  // Returns the condition with which the copy must commit.
+  proto::SourceVersion GetVersion() const;
 
   Task<absl::StatusOr<size_t>> Read(std::span<char> buffer) override;
   Task<absl::StatusOr<FieldMap>> Finish() override { co_return FieldMap(); }

@@ -40,8 +40,9 @@ absl::StatusOr<NamedValues> ParseChecksumSettings(const FieldMap& headers) {
   return settings;
 }
 
-bool IsSamePart(const CompletedPart& listed, const proto::PartRecord& stored) {
-  return stored.part_number() == listed.part_number && stored.etag() == listed.etag &&
+// `stored` is a PartRecord or an ObjectPart.
+bool HasNumberAndChecksums(const CompletedPart& listed, const auto& stored) {
+  return stored.part_number() == listed.part_number &&
          std::ranges::all_of(listed.checksums, [&](const auto& checksum) {
            return GetNamedValue(stored.checksums(), checksum.first) == checksum.second;
          });
@@ -54,7 +55,8 @@ absl::StatusOr<Parts> MatchParts(const std::vector<CompletedPart>& listed_parts,
   for (const CompletedPart& listed : listed_parts) {
     const auto part = std::ranges::lower_bound(stored.parts(), listed.part_number, {},
                                                &proto::PartRecord::part_number);
-    if (part == stored.parts().end() || !IsSamePart(listed, *part)) {
+    if (part == stored.parts().end() || part->etag() != listed.etag ||
+        !HasNumberAndChecksums(listed, *part)) {
       return MakeS3Error(kInvalidPart, absl::StrCat("no uploaded part has this ETag and checksum: "
                                                     "part_number=",
                                                     listed.part_number));
@@ -70,9 +72,9 @@ absl::StatusOr<Parts> MatchParts(const std::vector<CompletedPart>& listed_parts,
   return parts;
 }
 
-std::string ComputeMultipartEtag(const Parts& parts) {
+std::string ComputeMultipartEtag(const std::vector<CompletedPart>& parts) {
   std::string digests;
-  for (const proto::PartRecord* part : parts) digests += absl::HexStringToBytes(part->etag());
+  for (const CompletedPart& part : parts) digests += absl::HexStringToBytes(part.etag);
   return absl::StrCat(absl::BytesToHexString(kMd5.Compute(digests)), "-", parts.size());
 }
 
@@ -105,14 +107,14 @@ NamedValues ComputeObjectChecksums(const NamedValues& settings, const Parts& par
 }
 
 // Checks what the request's headers state about the whole object.
-absl::Status VerifyObject(const FieldMap& headers, const Parts& parts,
+absl::Status VerifyObject(const FieldMap& headers, size_t part_count, uint64_t size,
                           const NamedValues& checksums) {
   const std::string type = GetNamedValue(checksums, kChecksumTypeHeader);
   if (headers.Contains(kChecksumTypeHeader) && headers.Get(kChecksumTypeHeader) != type) {
     return MakeS3Error(kInvalidRequest, absl::StrCat("the upload was created with ",
                                                      kChecksumTypeHeader, "=\"", type, "\""));
   }
-  const std::string suffix = absl::StrCat("-", parts.size());
+  const std::string suffix = absl::StrCat("-", part_count);
   for (const DigestAlgorithm* algorithm : kChecksumAlgorithms) {
     const std::string name = algorithm->GetHeaderName();
     const std::string actual = GetNamedValue(checksums, name);
@@ -122,8 +124,6 @@ absl::Status VerifyObject(const FieldMap& headers, const Parts& parts,
                          absl::StrCat("the parts do not match ", name, ": actual=", actual));
     }
   }
-  uint64_t size = 0;
-  for (const proto::PartRecord* part : parts) size += part->size();
   const std::string* expected_size = headers.Find("x-amz-mp-object-size");
   if (expected_size == nullptr || ParseDecimal(*expected_size) == size) return absl::OkStatus();
   return MakeS3Error(kInvalidRequest,
@@ -136,11 +136,13 @@ absl::StatusOr<proto::CompleteUploadRequest> MakeCompleteRequest(
   ASSIGN_OR_RETURN(const Parts parts, MatchParts(listed_parts, stored));
   auto request = call.MakeRequest<proto::CompleteUploadRequest>();
   request.set_upload_id(stored.upload().upload_id());
-  request.set_etag(ComputeMultipartEtag(parts));
+  request.set_etag(ComputeMultipartEtag(listed_parts));
   ASSIGN_OR_RETURN(*request.mutable_precondition(), ParsePrecondition(call.headers));
   *request.mutable_checksums() =
       ComputeObjectChecksums(stored.upload().attributes().checksums(), parts);
-  RETURN_IF_ERROR(VerifyObject(call.headers, parts, request.checksums()));
+  uint64_t size = 0;
+  for (const proto::PartRecord* part : parts) size += part->size();
+  RETURN_IF_ERROR(VerifyObject(call.headers, parts.size(), size, request.checksums()));
   for (const proto::PartRecord* part : parts) {
     proto::CompleteUploadRequest::Part& entry = *request.add_parts();
     entry.set_part_number(part->part_number());
@@ -160,13 +162,32 @@ Task<absl::Status> SendCompleteResult(Call& call, const std::string& etag,
   return call.Send(xml.Finish());
 }
 
-// A client that missed the response to its completion repeats it.
-Task<absl::Status> RepeatCompleteResult(Call& call, std::string upload_id) {
+// An object keeps its parts' ETags only as the digest in its own ETag.
+bool ConsistsOfParts(const proto::ObjectRecord& object,
+                     const std::vector<CompletedPart>& listed_parts) {
+  const auto is_same = [](const CompletedPart& listed, const proto::ObjectPart& stored) {
+    return listed.etag.size() == 2 * kMd5.size_bytes &&
+           listed.etag == EncodeHex(absl::HexStringToBytes(listed.etag)) &&
+           HasNumberAndChecksums(listed, stored);
+  };
+  return std::ranges::equal(listed_parts, object.parts(), is_same) &&
+         ComputeMultipartEtag(listed_parts) == object.etag();
+}
+
+// A client that missed the response to its completion repeats it. Its precondition is not evaluated
+// again, because the first request has replaced the object that it describes.
+Task<absl::Status> RepeatCompleteResult(Call& call, std::string upload_id,
+                                        const std::vector<CompletedPart>& listed_parts) {
+  CO_RETURN_IF_ERROR(ParsePrecondition(call.headers).status());
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.meta().Call(
                                              call.MakeRequest<proto::LookupObjectRequest>()));
   const proto::ObjectRecord& object = lookup.object();
-  if (object.upload_id() != upload_id) co_return call.CheckOutcome(proto::OBJECT_NO_SUCH_UPLOAD);
-  co_return co_await SendCompleteResult(call, object.etag(), object.attributes().checksums());
+  if (object.upload_id() != upload_id || !ConsistsOfParts(object, listed_parts)) {
+    co_return call.CheckOutcome(proto::OBJECT_NO_SUCH_UPLOAD);
+  }
+  const NamedValues& checksums = object.attributes().checksums();
+  CO_RETURN_IF_ERROR(VerifyObject(call.headers, listed_parts.size(), object.size(), checksums));
+  co_return co_await SendCompleteResult(call, object.etag(), checksums);
 }
 
 void AddPart(const proto::PartRecord& part, XmlWriter& xml) {
@@ -215,11 +236,16 @@ Task<absl::Status> CompleteMultipartUpload(Call& call) {
   list.set_max_parts(kMaxPartCount);
   CO_ASSIGN_OR_RETURN(const auto stored, co_await call.backend.meta().Call(list));
   if (stored.outcome() == proto::OBJECT_NO_SUCH_UPLOAD) {
-    co_return co_await RepeatCompleteResult(call, list.upload_id());
+    co_return co_await RepeatCompleteResult(call, list.upload_id(), listed_parts);
   }
   CO_RETURN_IF_ERROR(call.CheckOutcome(stored.outcome()));
   CO_ASSIGN_OR_RETURN(const auto request, MakeCompleteRequest(call, listed_parts, stored));
-  CO_RETURN_IF_ERROR((co_await call.CallMeta(request)).status());
+  CO_ASSIGN_OR_RETURN(const auto completed, co_await call.backend.meta().Call(request));
+  // An earlier attempt of this request may have committed since the listing.
+  if (completed.outcome() == proto::OBJECT_NO_SUCH_UPLOAD) {
+    co_return co_await RepeatCompleteResult(call, list.upload_id(), listed_parts);
+  }
+  CO_RETURN_IF_ERROR(call.CheckOutcome(completed.outcome()));
   co_return co_await SendCompleteResult(call, request.etag(), request.checksums());
 }
 

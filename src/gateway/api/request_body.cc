@@ -56,14 +56,16 @@ Task<absl::StatusOr<FieldMap>> RequestBody::Finish() {
     co_return MakeS3Error(kIncompleteBody, absl::StrCat("the body exceeds its declared length of ",
                                                         spec_.size.value_or(0), " bytes"));
   }
-  co_return decoder_ ? decoder_->Finish() : FieldMap();
+  CO_ASSIGN_OR_RETURN(FieldMap trailer, decoder_ ? decoder_->Finish() : FieldMap());
+  for (const auto& [name, value] : exchange_.trailer()) trailer.Append(name, value);
+  co_return trailer;
 }
 
 Task<absl::StatusOr<std::string>> ReadXmlBody(Call& call, bool has_object_checksum) {
   CO_ASSIGN_OR_RETURN(RequestBody body, RequestBody::Open(call));
   PayloadSpec spec = body.spec();
   if (spec.size > kMaxXmlBodyBytes) co_return MakeXmlTooLargeError();
-  if (has_object_checksum) spec.checksum.clear();
+  if (has_object_checksum) spec.checksum.reset();
   std::string text;
   for (size_t byte_count = kReadBytes; byte_count == kReadBytes;) {
     const size_t offset = text.size();
@@ -77,6 +79,13 @@ Task<absl::StatusOr<std::string>> ReadXmlBody(Call& call, bool has_object_checks
   for (const auto* algorithm : spec.ListAlgorithms()) digests[algorithm] = algorithm->Compute(text);
   CO_RETURN_IF_ERROR(spec.Verify(digests, trailer));
   co_return text;
+}
+
+Task<absl::Status> VerifyEmptyBody(Call& call) {
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
+  if (body.empty()) co_return absl::OkStatus();
+  co_return MakeS3Error(kInvalidRequest,
+                        absl::StrCat("the operation takes no body: body_bytes=", body.size()));
 }
 
 }  // namespace stripeline::gateway

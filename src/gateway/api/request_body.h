@@ -46,4 +46,7 @@ class RequestBody final : public ByteSource {
 // x-amz-checksum-* headers describe an object and not this body.
 Task<absl::StatusOr<std::string>> ReadXmlBody(Call& call, bool has_object_checksum = false);
 
+// Returns an error unless the body is empty and matches the digests that the request declares.
+Task<absl::Status> VerifyEmptyBody(Call& call);
+
 }  // namespace stripeline::gateway

@@ -28,42 +28,27 @@ constexpr auto kConditionHeaders = std::to_array<absl::string_view>(
 constexpr auto kConditionalWrites = std::to_array<absl::string_view>(
     {"CompleteMultipartUpload", "CopyObject", "DeleteObject", "PutObject"});
 
-// After "x-amz-".
-constexpr auto kSupportedHeaders =
-    std::to_array<absl::string_view>({"api-version",
-                                      "bypass-governance-retention",
-                                      "checksum-algorithm",
-                                      "checksum-crc32",
-                                      "checksum-crc32c",
-                                      "checksum-crc64nvme",
-                                      "checksum-mode",
-                                      "checksum-sha1",
-                                      "checksum-sha256",
-                                      "checksum-type",
-                                      "content-sha256",
-                                      "copy-source",
-                                      "copy-source-if-match",
-                                      "copy-source-if-modified-since",
-                                      "copy-source-if-none-match",
-                                      "copy-source-if-unmodified-since",
-                                      "copy-source-range",
-                                      "date",
-                                      "decoded-content-length",
-                                      "metadata-directive",
-                                      "mp-object-size",
-                                      "object-annotation-directive",
-                                      "request-payer",
-                                      "sdk-checksum-algorithm",
-                                      "storage-class",
-                                      "tagging-directive",
-                                      "te",
-                                      "trailer",
-                                      "user-agent"});
+constexpr auto kWritesWithBody = std::to_array<absl::string_view>(
+    {"CompleteMultipartUpload", "CreateBucket", "DeleteObjects", "PutObject", "UploadPart"});
+
+// After "x-amz-": the headers of any write, of a write with a body, and of a copy.
+constexpr auto kSupportedHeaders = std::to_array<absl::string_view>(
+    {"api-version", "bypass-governance-retention", "checksum-algorithm", "checksum-mode",
+     "checksum-type", "content-sha256", "date", "decoded-content-length", "metadata-directive",
+     "object-annotation-directive", "request-payer", "sdk-checksum-algorithm", "storage-class",
+     "tagging-directive", "te", "trailer", "user-agent"});
+constexpr auto kChecksumHeaders =
+    std::to_array<absl::string_view>({"checksum-crc32", "checksum-crc32c", "checksum-crc64nvme",
+                                      "checksum-sha1", "checksum-sha256"});
+constexpr auto kCopyHeaders = std::to_array<absl::string_view>(
+    {"copy-source", "copy-source-if-match", "copy-source-if-modified-since",
+     "copy-source-if-none-match", "copy-source-if-unmodified-since", "copy-source-range"});
+
+constexpr absl::string_view kCopy = "x-amz-copy-source";
 
 // The first route that matches wins, so the specific ones of a method and scope come first.
 const std::vector<Route>& GetRoutes() {
   using enum Scope;
-  constexpr absl::string_view kCopy = "x-amz-copy-source";
   // clang-format off
   static const std::vector<absl::string_view> kReadParameters = {
       "partNumber", "versionId", "response-cache-control", "response-content-disposition",
@@ -124,6 +109,9 @@ bool IsSupportedHeader(const Route& route, absl::string_view name, absl::string_
   // With one account, both of these mean what always holds.
   if (name == "acl") return value == "private" || value == "bucket-owner-full-control";
   if (name == "bucket-object-lock-enabled") return absl::EqualsIgnoreCase(value, "false");
+  if (absl::c_linear_search(kChecksumHeaders, name)) return route.HasBody();
+  if (absl::c_linear_search(kCopyHeaders, name)) return route.required_header == kCopy;
+  if (name == "mp-object-size") return route.handler == CompleteMultipartUpload;
   return absl::StartsWith(name, "meta-") || absl::c_linear_search(kSupportedHeaders, name);
 }
 
@@ -154,6 +142,8 @@ absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const F
 }
 
 }  // namespace
+
+bool Route::HasBody() const { return absl::c_linear_search(kWritesWithBody, operation); }
 
 absl::StatusOr<const Route*> FindRoute(absl::string_view method, const Target& target,
                                        const FieldMap& headers) {

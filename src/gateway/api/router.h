@@ -21,6 +21,8 @@ struct Route {
   std::vector<absl::string_view> optional_parameters;
 
   bool IsRead() const { return method == "GET" || method == "HEAD"; }
+  // Returns whether the handler reads and verifies the request body.
+  bool HasBody() const;
 };
 
 // Returns the operation that a request names. Returns NotImplemented if the request has a query

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
+#include "gateway/api/request_body.h"
 #include "gateway/api/router.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/payload.h"
@@ -42,7 +43,7 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   call.target = signed_target;
   call.headers = request.headers;
   RemovePlaceholderChecksum(call.target.query);
-  MoveQueryToHeaders(call.target, call.headers);
+  const absl::Status query_status = MoveQueryToHeaders(call.target, call.headers);
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;
   CO_RETURN_IF_ERROR(co_await Authenticate(call, signed_target));
@@ -52,6 +53,10 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   if (route->scope != Scope::kService) {
     CO_RETURN_IF_ERROR(ValidateBucketName(call.target.bucket));
     CO_RETURN_IF_ERROR(call.CheckBucketAccess(call.target.bucket));
+  }
+  if (!route->IsRead()) {
+    CO_RETURN_IF_ERROR(query_status);
+    if (!route->HasBody()) CO_RETURN_IF_ERROR(co_await VerifyEmptyBody(call));
   }
   co_return co_await route->handler(call);
 }

@@ -1,33 +1,18 @@
+#include "gateway/api/uploads.h"
+
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "gateway/api/attributes.h"
-#include "gateway/api/copy_source.h"
 #include "gateway/api/digest_pipeline.h"
 #include "gateway/api/handlers.h"
-#include "gateway/api/keep_alive.h"
-#include "gateway/api/request_body.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
 #include "gateway/storage/object_writer.h"
 
 namespace stripeline::gateway {
 namespace {
-
-// An object or part to write.
-struct Upload {
-  proto::CommitWriteRequest destination;
-  proto::ObjectAttributes attributes;
-  const DigestAlgorithm* checksum_algorithm = nullptr;  // Unless the payload names its own.
-};
-
-struct UploadResult {
-  std::string etag;
-  NamedValues checksums;
-  int64_t modified_at_unix_ms = 0;
-};
 
 absl::Status ValidateSize(const ObjectWriter& writer, uint64_t size) {
   const uint64_t max_size = std::min(kMaxUploadBytes, writer.GetMaxSize());
@@ -52,7 +37,27 @@ Task<absl::Status> TransferSlices(ByteSource& source, bool has_size, ObjectWrite
   co_return absl::OkStatus();
 }
 
-// Streams `source` to the nodes and commits it, but only if it matches all of `spec`.
+Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
+  CO_ASSIGN_OR_RETURN(RequestBody body, RequestBody::Open(call));
+  if (!body.spec().size && !call.headers.Contains("transfer-encoding")) {
+    co_return MakeS3Error(kMissingContentLength,
+                          "an upload needs Content-Length or chunked encoding");
+  }
+  const DigestAlgorithm* declared = body.spec().checksum_algorithm;
+  const DigestAlgorithm* required = upload.checksum_algorithm;
+  if (declared != nullptr && required != nullptr && declared != required) {
+    co_return MakeS3Error(kInvalidRequest, absl::StrCat("the upload uses the checksum ",
+                                                        required->name, ", not ", declared->name));
+  }
+  CO_ASSIGN_OR_RETURN(const UploadResult result,
+                      co_await Store(call, std::move(upload), body, body.spec()));
+  HttpResponse response{.headers = {{"ETag", QuoteEtag(result.etag)}}};
+  AddHeaders(result.checksums, response.headers);
+  co_return co_await call.Send(std::move(response));
+}
+
+}  // namespace
+
 Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& source,
                                          PayloadSpec spec) {
   const bool is_part = upload.destination.part_number() != 0;
@@ -89,6 +94,11 @@ absl::StatusOr<Upload> DescribeObjectUpload(const Call& call) {
   ASSIGN_OR_RETURN(upload.attributes, ParseAttributes(call.headers));
   ASSIGN_OR_RETURN(upload.checksum_algorithm,
                    ParseAlgorithmHeader(call.headers, kChecksumAlgorithmHeader));
+  const std::string* checksum_type = call.headers.Find(kChecksumTypeHeader);
+  if (checksum_type != nullptr && *checksum_type != kFullObjectChecksum) {
+    return MakeS3Error(kInvalidRequest,
+                       "x-amz-checksum-type must be FULL_OBJECT, except in a multipart upload");
+  }
   return upload;
 }
 
@@ -106,73 +116,6 @@ Task<absl::StatusOr<Upload>> DescribePartUpload(Call& call) {
   co_return upload;
 }
 
-Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
-  CO_ASSIGN_OR_RETURN(RequestBody body, RequestBody::Open(call));
-  if (!body.spec().size && !call.headers.Contains("transfer-encoding")) {
-    co_return MakeS3Error(kMissingContentLength,
-                          "an upload needs Content-Length or chunked encoding");
-  }
-  const DigestAlgorithm* declared = body.spec().checksum_algorithm;
-  const DigestAlgorithm* required = upload.checksum_algorithm;
-  if (declared != nullptr && required != nullptr && declared != required) {
-    co_return MakeS3Error(kInvalidRequest, absl::StrCat("the upload uses the checksum ",
-                                                        required->name, ", not ", declared->name));
-  }
-  CO_ASSIGN_OR_RETURN(const UploadResult result,
-                      co_await Store(call, std::move(upload), body, body.spec()));
-  HttpResponse response{.headers = {{"ETag", QuoteEtag(result.etag)}}};
-  AddHeaders(result.checksums, response.headers);
-  co_return co_await call.Send(std::move(response));
-}
-
-Task<absl::StatusOr<HttpResponse>> FormatCopyResult(absl::string_view root_name,
-                                                    Task<absl::StatusOr<UploadResult>> copy) {
-  CO_ASSIGN_OR_RETURN(const UploadResult result, co_await std::move(copy));
-  XmlWriter xml(root_name);
-  xml.Add("LastModified", FormatTimestamp(result.modified_at_unix_ms));
-  xml.Add("ETag", QuoteEtag(result.etag));
-  AddChecksumElements(result.checksums, xml);
-  co_return xml.Finish();
-}
-
-// Copies an object onto itself without rewriting its data, which may be archived.
-Task<absl::StatusOr<UploadResult>> ReplaceAttributes(Call& call, const proto::ObjectRecord& object,
-                                                     proto::ObjectAttributes attributes) {
-  auto request = call.MakeRequest<proto::UpdateObjectRequest>();
-  *attributes.mutable_checksums() = object.attributes().checksums();
-  *request.mutable_attributes() = std::move(attributes);
-  request.mutable_precondition()->set_if_match(object.etag());
-  CO_ASSIGN_OR_RETURN(const auto updated, co_await call.CallMeta(std::move(request)));
-  co_return UploadResult{.etag = object.etag(),
-                         .checksums = object.attributes().checksums(),
-                         .modified_at_unix_ms = updated.modified_at_unix_ms()};
-}
-
-Task<absl::StatusOr<UploadResult>> StoreCopy(Call& call, Upload upload, CopySource& source) {
-  const std::string directive = call.headers.Get("x-amz-metadata-directive");
-  const bool keeps_attributes = directive.empty() || directive == "COPY";
-  if (!keeps_attributes && directive != "REPLACE") {
-    co_return MakeS3Error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
-  }
-  const proto::ObjectRecord& object = source.object();
-  const bool is_onto_itself = source.target().path == call.target.path;
-  const bool needs_rewrite =
-      upload.checksum_algorithm != nullptr || upload.destination.precondition().ByteSizeLong() > 0;
-  if (is_onto_itself && !needs_rewrite && !keeps_attributes) {
-    co_return co_await ReplaceAttributes(call, object, std::move(upload.attributes));
-  }
-  if (is_onto_itself && !needs_rewrite && !call.headers.Contains("x-amz-storage-class")) {
-    co_return MakeS3Error(kInvalidRequest, "a copy of an object onto itself must change something");
-  }
-  if (keeps_attributes) upload.attributes = object.attributes();
-  if (upload.checksum_algorithm == nullptr) {
-    upload.checksum_algorithm = GetChecksumAlgorithm(object.attributes().checksums());
-  }
-  co_return co_await Store(call, std::move(upload), source, {.size = source.size()});
-}
-
-}  // namespace
-
 Task<absl::Status> PutObject(Call& call) {
   CO_ASSIGN_OR_RETURN(Upload upload, DescribeObjectUpload(call));
   co_return co_await StoreRequestBody(call, std::move(upload));
@@ -181,24 +124,6 @@ Task<absl::Status> PutObject(Call& call) {
 Task<absl::Status> UploadPart(Call& call) {
   CO_ASSIGN_OR_RETURN(Upload upload, co_await DescribePartUpload(call));
   co_return co_await StoreRequestBody(call, std::move(upload));
-}
-
-Task<absl::Status> CopyObject(Call& call) {
-  if (call.headers.Contains("x-amz-copy-source-range")) {
-    co_return MakeS3Error(kInvalidRequest, "x-amz-copy-source-range needs a multipart upload");
-  }
-  CO_ASSIGN_OR_RETURN(Upload upload, DescribeObjectUpload(call));
-  CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
-  co_return co_await SendWithKeepAlive(
-      call, FormatCopyResult("CopyObjectResult", StoreCopy(call, std::move(upload), *source)));
-}
-
-Task<absl::Status> UploadPartCopy(Call& call) {
-  CO_ASSIGN_OR_RETURN(Upload upload, co_await DescribePartUpload(call));
-  CO_ASSIGN_OR_RETURN(const auto source, co_await CopySource::Open(call));
-  co_return co_await SendWithKeepAlive(
-      call, FormatCopyResult("CopyPartResult",
-                             Store(call, std::move(upload), *source, {.size = source->size()})));
 }
 
 }  // namespace stripeline::gateway

@@ -36,8 +36,12 @@ std::string FormatHttpDate(absl::Time time) {
 }
 
 std::optional<absl::Time> ParseHttpDate(absl::string_view text) {
-  if (const auto time = ParseDate("%a, %d %b %Y %H:%M:%S GMT", text)) return time;
-  return ParseDate("%a, %d %b %Y %H:%M:%S %z", text);
+  for (const char* format :
+       {"%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S UTC", "%a, %d %b %Y %H:%M:%S %z",
+        "%A, %d-%b-%y %H:%M:%S GMT", "%a %b %e %H:%M:%S %Y"}) {
+    if (const auto time = ParseDate(format, text)) return time;
+  }
+  return std::nullopt;
 }
 
 std::string FormatIsoDate(absl::Time time) {

@@ -9,7 +9,8 @@
 
 namespace stripeline::gateway {
 
-// "Fri, 08 Jan 2027 07:00:00 GMT", for HTTP headers. Parsing also accepts a numeric UTC offset.
+// "Fri, 08 Jan 2027 07:00:00 GMT", for HTTP headers. Parsing also accepts "UTC", a numeric
+// offset, and the RFC 850 and asctime forms (RFC 9110, section 5.6.7).
 std::string FormatHttpDate(absl::Time time);
 std::optional<absl::Time> ParseHttpDate(absl::string_view text);
 

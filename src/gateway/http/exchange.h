@@ -21,6 +21,9 @@ class HttpExchange {
   // buffer's size only at the end of the body. The first call answers `Expect: 100-continue`.
   virtual Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) = 0;
 
+  // The trailer fields of a chunked body, with lower-case names, once ReadBody has reached its end.
+  virtual const FieldMap& trailer() const = 0;
+
   // Sends the header and `response.body`. If the handler returns before it has written
   // `response.content_length` bytes, the connection is closed, so the client sees the truncation.
   virtual Task<absl::Status> SendResponse(HttpResponse response) = 0;

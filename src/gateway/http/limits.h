@@ -8,7 +8,7 @@
 
 namespace stripeline::gateway {
 
-// The request line and all header fields together.
+// The request line and all header fields together. The same limit applies to a trailer.
 inline constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 
 struct HttpLimits {

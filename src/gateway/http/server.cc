@@ -1,6 +1,5 @@
 #include "gateway/http/server.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <netinet/tcp.h>
@@ -13,14 +12,12 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/http/buffer_body.hpp>
-#include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
-#include <limits>
 #include <utility>
 
 #include "gateway/http/date.h"
+#include "gateway/http/request_parser.h"
 #include "gateway/http/transfer_allowance.h"
 
 namespace stripeline::gateway {
@@ -29,7 +26,6 @@ namespace {
 namespace beast = boost::beast;
 namespace http = beast::http;
 using ErrorCode = boost::system::error_code;
-using Parser = http::request_parser<http::buffer_body>;
 
 // Beast reads at most this much at a time, and only if the buffer already has the capacity.
 constexpr size_t kReadBufferBytes = 64 * kKiB;
@@ -42,16 +38,6 @@ constexpr int kMaxUnsentBytes = 256 * kKiB;
 constexpr Duration kLingerTimeout = 2s;
 
 auto CaptureError(ErrorCode& error) { return asio::redirect_error(asio::use_awaitable, error); }
-
-HttpRequest ConvertRequest(const Parser& parser) {
-  const auto& header = parser.get();
-  HttpRequest request{.method = header.method_string(), .target = header.target()};
-  for (const auto& field : header) {
-    request.headers.Append(absl::AsciiStrToLower(std::string(field.name_string())), field.value());
-  }
-  if (const auto length = parser.content_length()) request.content_length = *length;
-  return request;
-}
 
 std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
   const auto status = static_cast<http::status>(response.status_code);
@@ -110,25 +96,24 @@ class Connection final : public HttpExchange {
     if (has_sent_response_ && !parser_->is_done()) co_await DiscardInput();
   }
 
-  const HttpRequest& request() const override { return request_; }
+  const HttpRequest& request() const override { return parser_->request(); }
+  const FieldMap& trailer() const override { return parser_->trailer(); }
   bool has_sent_response() const override { return has_sent_response_; }
 
   Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) override {
     CO_RETURN_IF_ERROR(co_await SendContinue());
     if (!parser_->is_done()) input_.reserve(kReadBufferBytes);
-    auto& body = parser_->get().body();
-    body.data = buffer.data();
-    body.size = buffer.size();
-    while (body.size > 0 && !parser_->is_done()) {
-      const size_t previous_size = body.size;
+    parser_->SetBodyBuffer(buffer);
+    while (parser_->unfilled_bytes() > 0 && !parser_->is_done()) {
+      const size_t previous_size = parser_->unfilled_bytes();
       const TimePoint start = StartTransfer();
       ErrorCode error;
       co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
       if (error == http::error::need_buffer) error = {};
-      allowance_.RecordReceived(previous_size - body.size, Clock::now() - start);
+      allowance_.RecordReceived(previous_size - parser_->unfilled_bytes(), Clock::now() - start);
       CO_RETURN_IF_ERROR(FinishTransfer(error));
     }
-    co_return buffer.size() - body.size;
+    co_return buffer.size() - parser_->unfilled_bytes();
   }
 
   Task<absl::Status> SendResponse(HttpResponse response) override {
@@ -139,7 +124,7 @@ class Connection final : public HttpExchange {
     has_sent_response_ = true;
     keep_alive_ = keep_alive_ && parser_->is_done();
     const std::string header = FormatHeader(response, keep_alive_);
-    if (request_.method == "HEAD") co_return co_await Write(header, {});
+    if (request().method == "HEAD") co_return co_await Write(header, {});
     has_open_chunks_ = response.is_chunked;
     if (has_open_chunks_) co_return co_await Write(header, FormatChunk(response.body));
     unsent_bytes_ = response.content_length.value_or(response.body.size()) - response.body.size();
@@ -174,9 +159,6 @@ class Connection final : public HttpExchange {
   // Returns false if the connection has no further valid request.
   Task<bool> ReadHeader() {
     parser_.emplace();
-    parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(std::numeric_limits<uint64_t>::max());
-    request_ = {};
     has_sent_response_ = keep_alive_ = expects_continue_ = false;
     allowance_ = TransferAllowance(limits_);
     GetTcpStream().expires_after(limits_.idle_timeout);
@@ -186,15 +168,9 @@ class Connection final : public HttpExchange {
       co_await RejectHeader(error);
       co_return false;
     }
-    // Without this, the body of a request with another transfer coding would count as empty.
-    if (parser_->get().count(http::field::transfer_encoding) > 0 && !parser_->chunked()) {
-      co_await RejectHeader(http::error::bad_transfer_encoding);
-      co_return false;
-    }
     parser_->eager(true);
-    request_ = ConvertRequest(*parser_);
     keep_alive_ = parser_->keep_alive();
-    expects_continue_ = absl::EqualsIgnoreCase(request_.headers.Get("expect"), "100-continue");
+    expects_continue_ = absl::EqualsIgnoreCase(request().headers.Get("expect"), "100-continue");
     co_return true;
   }
 
@@ -265,8 +241,7 @@ class Connection final : public HttpExchange {
   AdmissionQueue& admission_;
   std::optional<AdmissionQueue::Slot> slot_;  // From the admission until the response starts.
   beast::flat_buffer input_{2 * kReadBufferBytes};
-  std::optional<Parser> parser_;
-  HttpRequest request_;
+  std::optional<RequestParser> parser_;
   TransferAllowance allowance_{limits_};
   uint64_t unsent_bytes_ = 0;
   bool expects_continue_ = false;

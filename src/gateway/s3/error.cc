@@ -31,6 +31,10 @@ absl::Status MakeS3Error(const S3ErrorKind& kind, absl::string_view message) {
   return status;
 }
 
+absl::Status MakeSourceChangedError() {
+  return MakeS3Error(kServiceUnavailable, "the source changed during the copy; retry the request");
+}
+
 S3Error ToS3Error(const absl::Status& status) {
   const std::string message(status.message());
   if (const auto code = status.GetPayload(kCodePayload)) {

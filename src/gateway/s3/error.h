@@ -51,6 +51,9 @@ inline constexpr S3ErrorKind kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403
 // Returns an error status that the client receives as `kind`.
 absl::Status MakeS3Error(const S3ErrorKind& kind, absl::string_view message);
 
+// A ServiceUnavailable which says that a copy has changed nothing, and can start again.
+absl::Status MakeSourceChangedError();
+
 struct S3Error {
   std::string code;
   int status_code = 0;

@@ -1,10 +1,13 @@
 #include "gateway/s3/payload.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 
 #include "gateway/s3/error.h"
 #include "gateway/s3/target.h"
@@ -29,19 +32,35 @@ absl::Status ReadContentSha256(const FieldMap& headers, PayloadSpec& spec) {
   return absl::OkStatus();
 }
 
+// Returns whether the comma-separated `list` has `token`, ignoring case.
+bool ContainsToken(absl::string_view list, absl::string_view token) {
+  return absl::c_any_of(absl::StrSplit(list, ','), [&](absl::string_view entry) {
+    return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(entry), token);
+  });
+}
+
+// Returns whether a field called `name` could be a digest, a condition or an object's attribute.
+bool CanAffectWrite(absl::string_view name) {
+  constexpr std::array kPrefixes = {"x-amz-", "content-", "if-", "cache-control", "expires"};
+  return absl::c_any_of(kPrefixes,
+                        [&](const char* prefix) { return absl::StartsWith(name, prefix); });
+}
+
 absl::Status ReadChecksum(const FieldMap& headers, PayloadSpec& spec) {
   const std::string trailer_name = absl::AsciiStrToLower(headers.Get("x-amz-trailer"));
   for (const DigestAlgorithm* algorithm : kChecksumAlgorithms) {
     const std::string name = algorithm->GetHeaderName();
-    if (name != trailer_name && !headers.Contains(name)) continue;
+    const bool is_in_trailer = name == trailer_name || ContainsToken(headers.Get("trailer"), name);
+    if (!is_in_trailer && !headers.Contains(name)) continue;
     if (spec.checksum_algorithm != nullptr) {
       return MakeS3Error(kInvalidRequest, "a request may have only one x-amz-checksum-* value");
     }
     spec.checksum_algorithm = algorithm;
-    spec.checksum = headers.Get(name);
-    spec.is_checksum_in_trailer = name == trailer_name;
+    if (headers.Contains(name)) spec.checksum = headers.Get(name);
+    spec.is_checksum_in_trailer = is_in_trailer;
   }
-  if (!trailer_name.empty() && !(spec.is_checksum_in_trailer && spec.is_aws_chunked)) {
+  if (!trailer_name.empty() && !(spec.is_aws_chunked && spec.is_checksum_in_trailer &&
+                                 spec.checksum_algorithm->GetHeaderName() == trailer_name)) {
     return MakeS3Error(kInvalidRequest,
                        "x-amz-trailer must name a checksum header, and needs an aws-chunked body");
   }
@@ -69,23 +88,36 @@ absl::Status PayloadSpec::Verify(const DigestValues& actual, const FieldMap& tra
     return make_error(kContentSha256Mismatch, kSha256, "x-amz-content-sha256");
   }
   if (!md5.empty() && md5 != actual.at(&kMd5)) return make_error(kBadDigest, kMd5, "Content-MD5");
-  if (checksum.empty() && !is_checksum_in_trailer) return absl::OkStatus();
-  const std::string name = checksum_algorithm->GetHeaderName();
-  const std::string expected = is_checksum_in_trailer ? trailer.Get(name) : checksum;
-  if (expected == absl::Base64Escape(actual.at(checksum_algorithm))) return absl::OkStatus();
-  return make_error(kBadDigest, *checksum_algorithm, name);
+  const std::string name = checksum_algorithm == nullptr ? "" : checksum_algorithm->GetHeaderName();
+  for (const auto& [field_name, value] : trailer) {
+    if (CanAffectWrite(field_name) && !(is_checksum_in_trailer && field_name == name)) {
+      return MakeS3Error(kInvalidRequest,
+                         "a trailer field is not a checksum that x-amz-trailer or Trailer "
+                         "declares: name=" +
+                             EncodeUriComponent(field_name));
+    }
+  }
+  if (checksum_algorithm == nullptr) return absl::OkStatus();
+  const std::string actual_checksum = absl::Base64Escape(actual.at(checksum_algorithm));
+  if ((checksum && *checksum != actual_checksum) ||
+      (is_checksum_in_trailer && trailer.Get(name) != actual_checksum)) {
+    return make_error(kBadDigest, *checksum_algorithm, name);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<PayloadSpec> ParsePayloadSpec(const FieldMap& headers,
                                              std::optional<uint64_t> content_length) {
   PayloadSpec spec{.size = content_length};
   RETURN_IF_ERROR(ReadContentSha256(headers, spec));
+  const bool has_body = content_length > 0 || headers.Contains("transfer-encoding");
   if (spec.is_aws_chunked) {
     spec.size = ParseDecimal(headers.Get("x-amz-decoded-content-length"));
     if (!spec.size && headers.Contains("x-amz-decoded-content-length")) {
       return MakeS3Error(kInvalidArgument, "x-amz-decoded-content-length must be a byte count");
     }
-  } else if (headers.Contains("x-amz-decoded-content-length")) {
+  } else if (headers.Contains("x-amz-decoded-content-length") ||
+             (has_body && ContainsToken(headers.Get("content-encoding"), "aws-chunked"))) {
     return MakeS3Error(kInvalidRequest,
                        "an aws-chunked body needs x-amz-content-sha256: STREAMING-*");
   }

@@ -23,13 +23,13 @@ struct PayloadSpec {
   std::string sha256;  // From x-amz-content-sha256; binary, or empty.
   std::string md5;     // From Content-MD5; binary, or empty.
   const DigestAlgorithm* checksum_algorithm = nullptr;
-  std::string checksum;  // In base64. Empty if it is in the trailer, or not sent at all.
+  std::optional<std::string> checksum;  // From its header, in base64.
   bool is_checksum_in_trailer = false;
 
   // Returns the digests that Verify needs. MD5 is always among them, for the ETag.
   std::vector<const DigestAlgorithm*> ListAlgorithms() const;
 
-  // Checks every declared digest.
+  // Checks every declared digest, and refuses a field of `trailer` that it would have to ignore.
   absl::Status Verify(const DigestValues& actual, const FieldMap& trailer) const;
 };
 

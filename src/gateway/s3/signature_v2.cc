@@ -44,7 +44,7 @@ std::string ComputeSignature(const std::string& secret_key, const HttpRequest& r
                                   request.headers.Get("content-type"), "\n", date, "\n");
   FieldMap headers = request.headers;
   if (target.query.Contains("Signature")) headers.Erase(kCdnRequestIdHeader);
-  MoveQueryToHeaders(target, headers);
+  MoveQueryToHeaders(target, headers).IgnoreError();
   for (const auto& [name, value] : headers) {
     if (absl::StartsWith(name, "x-amz-")) absl::StrAppend(&text, name, ":", value, "\n");
   }

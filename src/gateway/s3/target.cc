@@ -71,6 +71,13 @@ absl::StatusOr<FieldMap> ParseQuery(absl::string_view text) {
   return query;
 }
 
+bool IsHeaderParameter(const std::string& name, const std::string& value) {
+  if (name == "X-Amz-Content-Sha256") return value != "UNSIGNED-PAYLOAD";
+  return name == "content-md5" ||
+         (absl::StartsWithIgnoreCase(name, "x-amz-") &&
+          !absl::c_linear_search(kVersion4Parameters, name) && EncodeUriComponent(name) == name);
+}
+
 bool IsBucketNameLabel(absl::string_view label) {
   const auto is_valid = [](char character) {
     return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '-';
@@ -99,15 +106,22 @@ absl::StatusOr<Target> ParseTarget(absl::string_view text) {
   return target;
 }
 
-void MoveQueryToHeaders(Target& target, FieldMap& headers) {
+absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers) {
+  absl::Status status;
   FieldMap remaining;
   for (const auto& [name, value] : target.query) {
-    const bool is_header = absl::StartsWithIgnoreCase(name, "x-amz-") &&
-                           !absl::c_linear_search(kVersion4Parameters, name) &&
-                           EncodeUriComponent(name) == name;
-    (is_header ? headers : remaining).Set(is_header ? absl::AsciiStrToLower(name) : name, value);
+    if (!IsHeaderParameter(name, value)) {
+      remaining.Set(name, value);
+      continue;
+    }
+    const std::string header_name = absl::AsciiStrToLower(name);
+    if (headers.Contains(header_name) && headers.Get(header_name) != value) {
+      status = MakeS3Error(kInvalidArgument, "the request has different values of " + header_name);
+    }
+    headers.Set(header_name, value);
   }
   target.query = std::move(remaining);
+  return status;
 }
 
 std::string EncodeUriComponent(absl::string_view text) { return EncodeUri(text, "-._~"); }

@@ -29,9 +29,10 @@ inline constexpr auto kVersion4Parameters = std::to_array<absl::string_view>(
     {"X-Amz-Algorithm", "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires",
      "X-Amz-Signature", "X-Amz-SignedHeaders"});
 
-// Moves the other x-amz-* query parameters, which presigned URLs use in place of headers, to
-// `headers`. The SDKs differ in the case of their names.
-void MoveQueryToHeaders(Target& target, FieldMap& headers);
+// Moves the digests and the other x-amz-* query parameters, which presigned URLs use in place of
+// headers, to `headers`. The SDKs differ in the case of their names. Moves all of them even if it
+// returns InvalidArgument, which means that one has replaced a different value.
+absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers);
 
 // Percent-encodes everything but the unreserved characters of RFC 3986, and "/" in a path.
 std::string EncodeUriComponent(absl::string_view text);

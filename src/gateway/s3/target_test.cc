@@ -40,7 +40,7 @@ TEST(TargetTest, MovesAmzParametersToHeaders) {
   Target target = *ParseTarget(
       "/b/k?x-amz-meta-Color=red&X-Amz-Date=1&x-amz-meta-a%0Ab=1&X-Amz-Checksum-Mode=ENABLED");
   FieldMap headers;
-  MoveQueryToHeaders(target, headers);
+  EXPECT_TRUE(MoveQueryToHeaders(target, headers).ok());
   EXPECT_EQ(headers.Get("x-amz-meta-color"), "red");
   EXPECT_EQ(headers.Get("x-amz-checksum-mode"), "ENABLED");
   EXPECT_EQ(std::distance(headers.begin(), headers.end()), 2);

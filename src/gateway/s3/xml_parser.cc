@@ -91,6 +91,16 @@ absl::StatusOr<CompletedPart> ParseCompletedPart(const pugi::xml_node& element) 
     return MakeS3Error(
         kInvalidPart, absl::StrCat("part_number=", *number, " is not in [1, ", kMaxPartCount, "]"));
   }
+  for (const pugi::xml_node& child : element.children()) {
+    const auto is_named = [&](const auto* algorithm) {
+      return algorithm->GetElementName() == child.name();
+    };
+    if (absl::StartsWith(child.name(), "Checksum") && child.first_child() &&
+        std::ranges::none_of(kChecksumAlgorithms, is_named)) {
+      return MakeS3Error(kNotImplemented,
+                         absl::StrCat("a checksum is not supported: part_number=", *number));
+    }
+  }
   CompletedPart part{.part_number = static_cast<uint32_t>(*number),
                      .etag = UnquoteEtag(GetChildText(element, "ETag"))};
   for (const DigestAlgorithm* algorithm : kChecksumAlgorithms) {

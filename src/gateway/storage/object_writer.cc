@@ -25,6 +25,11 @@ uint64_t HashName(std::string_view name) {
 
 }  // namespace
 
+uint64_t ComputeMaxWriteSize(uint64_t max_block_size, bool is_size_known) {
+  // The blocks of a write of unknown size start small.
+  return kMaxBlocksPerWrite * (is_size_known ? max_block_size : std::min(kMiB, max_block_size));
+}
+
 ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
                            std::optional<uint64_t> size)
     : backend_(backend),
@@ -40,10 +45,7 @@ ObjectWriter::~ObjectWriter() {
 }
 
 uint64_t ObjectWriter::GetMaxSize() const {
-  // The blocks of a write of unknown size start small.
-  const uint64_t max_block_size = backend_.config().max_block_size;
-  return kMaxBlocksPerWrite *
-         (size_ || max_block_size <= kMiB ? max_block_size : std::max(kMiB, max_block_size / 2));
+  return ComputeMaxWriteSize(backend_.config().max_block_size, size_.has_value());
 }
 
 Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {

@@ -13,6 +13,8 @@
 
 namespace stripeline::gateway {
 
+uint64_t ComputeMaxWriteSize(uint64_t max_block_size, bool is_size_known);
+
 // Streams an object or part into dedicated blocks, packs a short remainder, and commits them.
 // Nothing is visible before Commit, and destroying the writer earlier aborts the write.
 //

@@ -30,9 +30,9 @@ Task<absl::Status> AbortIfIdle(MetaClient& meta, const std::string& bucket,
   list.set_max_parts(kMaxPartCount);
   CO_ASSIGN_OR_RETURN(const auto listed, co_await meta.Call(std::move(list)));
   if (GetLastActivityUnixMs(listed) >= cutoff_unix_ms) co_return absl::OkStatus();
-  CO_ASSIGN_OR_RETURN(
-      const auto aborted,
-      co_await meta.Call(MakeUploadRequest<proto::AbortUploadRequest>(bucket, upload)));
+  auto abort = MakeUploadRequest<proto::AbortUploadRequest>(bucket, upload);
+  abort.set_if_idle_since_unix_ms(cutoff_unix_ms);  // A part may have arrived since the listing.
+  CO_ASSIGN_OR_RETURN(const auto aborted, co_await meta.Call(std::move(abort)));
   if (aborted.outcome() == proto::OBJECT_OK) {
     spdlog::info("aborted an expired upload: bucket={} key={:?} part_count={}", bucket,
                  upload.key(), listed.parts_size());
