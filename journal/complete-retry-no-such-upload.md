@@ -13,4 +13,5 @@ found none.
 
 **Cost:** Unmeasured.
 
-**Tests:** `tests/integration/test_s3_write_checks.py`.
+**Tests:** `tests/regression/test_complete_retry_no_such_upload.py`,
+`tests/integration/test_s3_write_checks.py`.

@@ -1,7 +1,5 @@
 """A retry of CompleteMultipartUpload that overlaps the first request does not get NoSuchUpload."""
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
@@ -10,7 +8,6 @@ from support.multipart import prepare_completion
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(strict=False, reason="one of two concurrent completions gets 404")
 def test_concurrent_completions_find_upload(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     for index in range(20):
@@ -20,9 +17,6 @@ def test_concurrent_completions_find_upload(module_cluster: Cluster) -> None:
         assert 404 not in [response.status_code for response in responses]
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the retry of a completion that timed out in a failover gets 404"
-)
 def test_retry_during_failover_finds_upload(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     for index in range(10):
