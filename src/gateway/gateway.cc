@@ -34,10 +34,11 @@ HttpLimits GetWorkerLimits(const GatewayOptions& options) {
 class Worker {
  public:
   Worker(SharedResources& shared, const GatewayOptions& options, const Credentials& credentials,
-         const TlsContext& https)
+         const TlsContext& https, ConnectionTable& connections)
       : backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
         service_(backend_, credentials),
-        server_(GetWorkerLimits(options), https, std::bind_front(&S3Service::Handle, &service_)),
+        server_(GetWorkerLimits(options), connections, https,
+                std::bind_front(&S3Service::Handle, &service_)),
         thread_([this] { loop_.Run(Run()); }) {}
 
   // These may be called from any thread.
@@ -98,9 +99,10 @@ Task<absl::Status> RunGateway(RoleContext& context) {
       .slice_cache = SliceCache(options.cache_memory_bytes),
       .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
   SetTimeSlice(kReadPathTimeSlice);
+  ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {
-    workers.emplace_back(shared, options, credentials, https);
+    workers.emplace_back(shared, options, credentials, https, connections);
   }
   for (Worker& worker : workers) shared.packers.push_back(&worker.packer());
   while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
@@ -109,13 +111,11 @@ Task<absl::Status> RunGateway(RoleContext& context) {
 
   context.check_health = [] { return absl::OkStatus(); };
   context.update_metrics = [&] {
-    int connection_count = 0;
-    for (const Worker& worker : workers) connection_count += worker.connection_count();
-    shared.metrics.connections.Set(connection_count);
+    shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));
   };
   spdlog::info("serving S3: endpoint={}://{} threads={}", https ? "https" : "http",
                context.process.address.ToString(), options.thread_count);
-  // Ties go round-robin, so that a full gateway evicts idle connections on every worker.
+  // Ties go round-robin.
   size_t next_index = 0;
   co_await AcceptConnections(
       std::make_shared<Acceptor>(std::move(acceptor)), [&](Socket socket) -> Task<void> {

@@ -7,6 +7,7 @@
 #include <boost/beast/http.hpp>
 
 #include "net/async.h"
+#include "net/connection_table.h"
 #include "net/socket.h"
 
 namespace stripeline {
@@ -20,12 +21,13 @@ constexpr Duration kConnectionTimeout = 10s;
 struct PageServer {
   TlsContext tls;
   PageHandler handler;
-  Semaphore connections{kMaxConnectionCount};
+  ConnectionTable connections{kMaxConnectionCount};
 };
 
 // Answers one request. Beast limits its header to 8 KiB, and empty_body refuses any body.
 template <typename Stream>
-Task<void> AnswerRequest(Stream& stream, const PageHandler& handler) {
+Task<void> AnswerRequest(Stream& stream, ConnectionTable::Entry& entry,
+                         const PageHandler& handler) {
   boost::system::error_code error;
   auto token = asio::redirect_error(asio::use_awaitable, error);
   boost::beast::flat_buffer buffer(kMaxHttpBufferBytes);
@@ -35,8 +37,10 @@ Task<void> AnswerRequest(Stream& stream, const PageHandler& handler) {
 
   PageResponse page{.status_code = 405, .body = "only GET is allowed\n"};
   if (request.method() == http::verb::get) {
+    entry.MarkBusy();
     page = co_await handler({.target = std::string(request.target()),
                              .authorization = std::string(request[http::field::authorization])});
+    entry.MarkIdle();
   }
   http::response<http::string_body> response;
   response.result(page.status_code);
@@ -49,16 +53,16 @@ Task<void> AnswerRequest(Stream& stream, const PageHandler& handler) {
 }
 
 Task<void> ServeConnection(std::shared_ptr<PageServer> server, Socket socket) {
-  const std::optional<Semaphore::Permit> permit = server->connections.TryAcquire();
-  if (!permit) co_return;
+  ConnectionTable::Entry entry(server->connections, [&socket] { ResetSocket(socket); });
+  if (!entry.IsAdmitted()) co_return;
   const TimeoutGuard guard(socket.get_executor(), kConnectionTimeout,
                            [&socket] { ResetSocket(socket); });
-  if (!server->tls) co_return co_await AnswerRequest(socket, server->handler);
+  if (!server->tls) co_return co_await AnswerRequest(socket, entry, server->handler);
   asio::ssl::stream<Socket&> stream(socket, *server->tls);
   boost::system::error_code error;
   co_await stream.async_handshake(asio::ssl::stream_base::server,
                                   asio::redirect_error(asio::use_awaitable, error));
-  if (!error) co_await AnswerRequest(stream, server->handler);
+  if (!error) co_await AnswerRequest(stream, entry, server->handler);
 }
 
 }  // namespace

@@ -8,8 +8,6 @@ import socket
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
@@ -20,9 +18,6 @@ MAX_CONNECTIONS = 128
 UNSIGNED_REQUESTS = 200 * f"POST /{BUCKET}/{'!' * 1000} HTTP/1.1\r\n\r\n".encode()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="unsigned requests with unread responses occupy every connection"
-)
 def test_signed_client_is_served(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

@@ -4,14 +4,11 @@ import contextlib
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.monitoring import fetch_monitoring_page
 from support.s3 import METRICS_PORT_OFFSET, connect_to_gateway
 
 
-@pytest.mark.xfail(strict=True, reason="64 idle connections to the metrics port block /health")
 def test_health_is_served_beside_idle_connections(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

@@ -4,8 +4,6 @@ import contextlib
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.polling import poll_until
@@ -17,9 +15,6 @@ MAX_CONNECTIONS = 64
 PROBE_COUNT = 16
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a new connection is closed although another thread has an idle one"
-)
 def test_new_connection_evicts_idle_connection(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

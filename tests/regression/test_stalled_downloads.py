@@ -5,8 +5,6 @@ import select
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
@@ -18,7 +16,6 @@ PROBE_COUNT = 16  # One a second, for twice `transfer_timeout`.
 MIN_SERVED_COUNT = PROBE_COUNT // 4
 
 
-@pytest.mark.xfail(strict=True, reason="the stalled downloads of one key occupy every connection")
 def test_other_key_is_served(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

@@ -34,6 +34,7 @@ Task<void> S3Service::Handle(HttpExchange& exchange) {
     }
     call.status_code = error.status_code;
   }
+  if (call.status_code == 0) co_return;  // It was not admitted.
   backend_.metrics().RecordRequest(operation, call.status_code, Clock::now() - start_time);
 }
 
@@ -47,6 +48,7 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;
   CO_RETURN_IF_ERROR(co_await Authenticate(call, signed_target));
+  if (!co_await call.exchange.Admit(call.key->access_key())) co_return absl::OkStatus();
   if (call.key->read_only() && !route->IsRead()) {
     co_return MakeS3Error(kAccessDenied, "the access key is read-only");
   }

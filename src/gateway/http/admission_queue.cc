@@ -12,6 +12,8 @@ constexpr double kMinLimit = 8;
 // With one more for each answered request, the limit settles at ten times the answered requests
 // per abandoned one.
 constexpr double kDecreaseFactor = 0.9;
+// An overload has ended if no client has left for this long.
+constexpr Duration kLimitLifetime = 10s;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void AdmissionQueue::Slot::Unlink() {
 }
 
 void AdmissionQueue::RecordOutcome(bool was_abandoned) {
+  if (was_abandoned) last_abandon_time_ = Clock::now();
   limit_ = std::max(kMinLimit, std::min(was_abandoned ? kDecreaseFactor * limit_ : limit_ + 1,
                                         static_cast<double>(max_request_count_)));
 }
@@ -48,6 +51,7 @@ void AdmissionQueue::RecordOutcome(bool was_abandoned) {
 void AdmissionQueue::AdmitWaitingRequests() {
   if (waiting_.empty()) return;
   const TimePoint now = Clock::now();
+  if (now - last_abandon_time_ >= kLimitLifetime) limit_ = static_cast<double>(max_request_count_);
   while (!admitted_.empty() && now - admitted_.front()->admission_time_ >= kSlotLifetime) {
     admitted_.front()->Unlink();
   }

@@ -50,6 +50,7 @@ class AdmissionQueue {
 
   const size_t max_request_count_;
   double limit_;
+  TimePoint last_abandon_time_;
   // Oldest first.
   std::list<Slot*> admitted_;
   std::list<Slot*> waiting_;

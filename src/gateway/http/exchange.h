@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <span>
+#include <string>
 
 #include "base/status.h"
 #include "gateway/http/message.h"
@@ -16,6 +17,10 @@ class HttpExchange {
   virtual ~HttpExchange() = default;
 
   virtual const HttpRequest& request() const = 0;
+
+  // Call it once `access_key` is known to have signed the request. Until then the connection counts
+  // as idle. Returns false if the client has left or, in an overload, has been answered.
+  virtual Task<bool> Admit(std::string access_key) = 0;
 
   // Fills `buffer` from the request body and returns the byte count, which is less than the
   // buffer's size only at the end of the body. The first call answers `Expect: 100-continue`.

@@ -74,6 +74,15 @@ bool HasClientLeft(Socket& socket) {
   return poll(&descriptor, 1, 0) > 0;
 }
 
+// A write to a slow link takes long, while the kernel keeps sending.
+bool IsSending(int descriptor) {
+  constexpr uint32_t kMaxSendIntervalMs = 1000;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_last_data_sent < kMaxSendIntervalMs;
+}
+
 std::string FormatChunk(absl::string_view bytes) {
   return absl::StrCat(absl::Hex(bytes.size()), "\r\n", bytes, "\r\n");
 }
@@ -82,15 +91,15 @@ std::string FormatChunk(absl::string_view bytes) {
 template <typename Stream>
 class Connection final : public HttpExchange {
  public:
-  Connection(Stream& stream, const HttpLimits& limits, AdmissionQueue& admission)
-      : stream_(stream), limits_(limits), admission_(admission) {}
+  Connection(Stream& stream, ConnectionTable::Entry& entry, const HttpLimits& limits,
+             AdmissionQueue& admission)
+      : stream_(stream), entry_(entry), limits_(limits), admission_(admission) {}
 
-  Task<void> Run(ConnectionTable::Entry& entry, const HttpHandler& handler) {
+  Task<void> Run(const HttpHandler& handler) {
     while (co_await ReadHeader()) {
-      entry.MarkBusy();
-      if (co_await Admit()) co_await handler(*this);
+      co_await handler(*this);
       slot_.reset();
-      entry.MarkIdle();
+      entry_.MarkIdle();
       if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0 || has_open_chunks_) break;
     }
     if (has_sent_response_ && !parser_->is_done()) co_await DiscardInput();
@@ -141,8 +150,9 @@ class Connection final : public HttpExchange {
  private:
   beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
 
-  // Returns whether the request is to be run. If not, its client has left or has been answered.
-  Task<bool> Admit() {
+  Task<bool> Admit(std::string access_key) override {
+    entry_.MarkBusy(std::move(access_key));
+    if (!entry_.IsAdmitted()) co_return false;
     if (HasClientLeft(GetTcpStream().socket())) {
       admission_.RecordOutcome(/*was_abandoned=*/true);
       co_return false;
@@ -217,10 +227,12 @@ class Connection final : public HttpExchange {
   TimePoint StartTransfer() {
     const TimePoint now = Clock::now();
     GetTcpStream().expires_at(now + allowance_.remaining());
+    entry_.SetStallTime(now + allowance_.time_until_stalled());
     return now;
   }
 
   absl::Status FinishTransfer(const ErrorCode& error) {
+    entry_.SetStallTime(TimePoint::max());
     if (!error) return absl::OkStatus();
     keep_alive_ = false;
     return absl::CancelledError(absl::StrCat("client connection failed: ", error.message()));
@@ -237,6 +249,7 @@ class Connection final : public HttpExchange {
   }
 
   Stream& stream_;
+  ConnectionTable::Entry& entry_;
   const HttpLimits& limits_;
   AdmissionQueue& admission_;
   std::optional<AdmissionQueue::Slot> slot_;  // From the admission until the response starts.
@@ -252,30 +265,39 @@ class Connection final : public HttpExchange {
 
 }  // namespace
 
-HttpServer::HttpServer(HttpLimits limits, TlsContext tls, HttpHandler handler)
+HttpServer::HttpServer(HttpLimits limits, ConnectionTable& connections, TlsContext tls,
+                       HttpHandler handler)
     : limits_(limits),
       tls_(std::move(tls)),
       handler_(std::move(handler)),
-      connections_(limits.max_connections),
+      connections_(connections),
       admission_(limits.max_connections) {}
 
 Task<void> HttpServer::Serve(Socket socket) {
-  if ((tls_ != nullptr && HasClientLeft(socket)) || !connections_.EnsureCapacity()) co_return;
+  if (tls_ != nullptr && HasClientLeft(socket)) co_return;
   if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
                  sizeof(kMaxUnsentBytes)) != 0) {
     co_return;
   }
-  beast::tcp_stream stream(std::move(socket));
-  ConnectionTable::Entry entry(connections_, [&stream] { stream.close(); });
+  const int descriptor = socket.native_handle();
+  const auto shared_stream = std::make_shared<beast::tcp_stream>(std::move(socket));
+  beast::tcp_stream& stream = *shared_stream;
+  const auto close = [executor = stream.get_executor(), weak = std::weak_ptr(shared_stream)] {
+    asio::post(executor, [weak] {
+      if (const auto evicted = weak.lock()) evicted->close();
+    });
+  };
+  ConnectionTable::Entry entry(connections_, close, [descriptor] { return IsSending(descriptor); });
+  if (!entry.IsAdmitted()) co_return;
   if (tls_ == nullptr) {
-    co_await Connection(stream, limits_, admission_).Run(entry, handler_);
+    co_await Connection(stream, entry, limits_, admission_).Run(handler_);
     co_return;
   }
   beast::ssl_stream<beast::tcp_stream&> tls_stream(stream, *tls_);
   stream.expires_after(limits_.idle_timeout);
   ErrorCode error;
   co_await tls_stream.async_handshake(asio::ssl::stream_base::server, CaptureError(error));
-  if (!error) co_await Connection(tls_stream, limits_, admission_).Run(entry, handler_);
+  if (!error) co_await Connection(tls_stream, entry, limits_, admission_).Run(handler_);
 }
 
 }  // namespace stripeline::gateway

@@ -17,15 +17,27 @@ class TransferAllowance {
 
   Duration remaining() const { return remaining_; }
 
-  void RecordReceived(size_t byte_count, Duration elapsed) { Record(byte_count, elapsed, 0); }
+  // How long the next wait may take before the request gives way at the connection limit.
+  Duration time_until_stalled() const { return time_until_stalled_; }
+
+  void RecordReceived(size_t byte_count, Duration elapsed) {
+    Record(byte_count, elapsed, 0);
+    RecordProgress(byte_count, elapsed);
+  }
   void RecordSent(size_t byte_count, Duration elapsed) {
     Record(byte_count, elapsed, kMaxClientBufferBytes);
+    // The bytes that filled the socket buffers do not show that the client reads.
+    has_filled_buffers_ |= elapsed >= time_until_stalled_;
+    RecordProgress(has_filled_buffers_ ? byte_count : 0, elapsed);
   }
 
  private:
   // A client's kernel accepts up to this much unread data, and reopens its window in large steps.
   // Until then, a client that reads steadily is indistinguishable from one that has stopped.
   static constexpr size_t kMaxClientBufferBytes = 6 * kMiB;
+  // Twice the largest write, so that a steady client has slack.
+  static constexpr size_t kMaxProgressBytes = 512 * kKiB;
+  static constexpr Duration kInitialStallTime = 1s;
 
   Duration GetTransferTime(size_t byte_count) const {
     return FromSeconds(static_cast<double>(byte_count) / limits_->min_bytes_per_s);
@@ -37,7 +49,15 @@ class TransferAllowance {
                           remaining_ - elapsed + GetTransferTime(byte_count));
   }
 
+  void RecordProgress(size_t byte_count, Duration elapsed) {
+    time_until_stalled_ = std::min(std::max(kInitialStallTime, GetTransferTime(kMaxProgressBytes)),
+                                   std::max(Duration::zero(), time_until_stalled_ - elapsed) +
+                                       GetTransferTime(2 * byte_count));
+  }
+
   const HttpLimits* limits_;
+  Duration time_until_stalled_ = kInitialStallTime;
+  bool has_filled_buffers_ = false;
   Duration remaining_ = limits_->transfer_timeout;
 };
 

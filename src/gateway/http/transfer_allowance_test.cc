@@ -37,5 +37,14 @@ TEST(TransferAllowanceTest, DownloadBelowTheMinimumRateExhaustsIt) {
   EXPECT_EQ(allowance.remaining(), 0s);
 }
 
+TEST(TransferAllowanceTest, OnlyBytesSentAfterTheBuffersFilledDeferAStall) {
+  const HttpLimits limits;
+  TransferAllowance allowance(limits);
+  allowance.RecordSent(kMiB, 0s);
+  EXPECT_EQ(allowance.time_until_stalled(), 1s);
+  allowance.RecordSent(128 * kKiB, 32s);
+  EXPECT_EQ(allowance.time_until_stalled(), 64s);
+}
+
 }  // namespace
 }  // namespace stripeline::gateway

@@ -84,8 +84,8 @@ ConditionResult EvaluateConditions(const FieldMap& headers, absl::string_view he
 
 bool IsRangeApplicable(const FieldMap& headers, const Validators& validators) {
   const std::string* condition = headers.Find("if-range");
-  return condition == nullptr || UnquoteEtag(*condition) == validators.etag ||
-         *condition == FormatHttpDate(validators.last_modified);
+  // A date never matches: two versions of an object can share a second.
+  return condition == nullptr || UnquoteEtag(*condition) == validators.etag;
 }
 
 std::string QuoteEtag(absl::string_view etag) { return absl::StrCat("\"", etag, "\""); }
