@@ -19,7 +19,9 @@ column families explicitly, since the checks compare them.
 the whole state. The first version replayed nothing unless it had found a position, which dropped a large entry that
 recovery used to complete; an existing test caught that.
 
-**Cost:** Each open reads the retained log (1 GiB by default) and reads the write-ahead logs twice. Unmeasured.
+**Cost:** Each open reads the retained log (1 GiB by default) and reads the write-ahead logs twice. With 905 MiB of
+large entries in the page cache, on a busy machine, three opens took 0.2 to 0.4 s instead of at most 0.1 s. Small entries and
+a cold disk are unmeasured.
 
 **Tests:** `RecoveryCheckTest`, which deletes each file and truncates, flips and zeroes it at many offsets;
 `tests/regression/test_manifest_tail_gap.py`.
