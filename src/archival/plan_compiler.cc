@@ -216,6 +216,7 @@ class PlanCompiler {
     proto::TaskFlow& incoming = *receiver->mutable_flow();
     incoming.set_index(index);
     incoming.set_peer_node_id(flow.source);
+    incoming.set_peer_name(bindings_.get_address(flow.source).name);
     incoming.set_row_count(row_count);
     incoming.set_row_length(row_length);
 

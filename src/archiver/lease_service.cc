@@ -1,5 +1,6 @@
 #include "archiver/lease_service.h"
 
+#include <map>
 #include <utility>
 
 #include "client/meta_client.h"
@@ -26,6 +27,34 @@ Task<bool> HasLeaderExited(RpcClient& client, const proto::LeaseRecord& lease) {
   co_return absl::IsUnavailable(response.status());
 }
 
+// Limits a certificate to the lease of its own node's registration.
+class RenewalAuthorizer {
+ public:
+  explicit RenewalAuthorizer(MetaClient& meta) : meta_(meta) {}
+
+  // Asks `meta` once for each incarnation of a node.
+  Task<absl::Status> AuthorizeRenewal(std::string node_name, proto::RenewLeaseRequest request) {
+    const Registration claimed(request.node_id(), request.incarnation());
+    const auto known = registrations_.find(node_name);
+    if (known != registrations_.end() && known->second == claimed) co_return absl::OkStatus();
+    proto::GetNodeRequest query;
+    query.set_name(node_name);
+    CO_ASSIGN_OR_RETURN(const auto node, co_await meta_.Call(query, kLeaseCallTimeout));
+    const Registration current(node.node_id(), node.incarnation());
+    registrations_[node_name] = current;
+    if (current == claimed) co_return absl::OkStatus();
+    co_return absl::PermissionDeniedError(
+        absl::StrFormat("RenewLease: node_id=%d incarnation=%d is not the registration of %s",
+                        request.node_id(), request.incarnation(), node_name));
+  }
+
+ private:
+  using Registration = std::pair<NodeId, uint64_t>;  // With the incarnation.
+
+  MetaClient& meta_;
+  std::map<std::string, Registration> registrations_;  // By node name.
+};
+
 }  // namespace
 
 std::shared_ptr<LeaseService> LeaseService::Start(const RoleContext& context) {
@@ -45,17 +74,20 @@ LeadershipStatus LeaseService::PollStatus() {
 }
 
 Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor executor) {
+  MetaClient meta(executor, context.tls, context.config);
+  RenewalAuthorizer authorizer(meta);
   RpcServer server(executor, context.tls);
   // Only this thread writes `status_`, so it may read it without the lock.
   server.Register<proto::RenewLeaseRequest>(
-      [this](proto::RenewLeaseRequest request) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
+      [&](proto::RenewLeaseRequest request,
+          ServerCall& call) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
         if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
+        CO_RETURN_IF_ERROR(co_await authorizer.AuthorizeRenewal(call.peer->name, request));
         co_return status_.node_leases->RenewLease(request, Clock::now());
       });
   server.AllowStorageNodes<proto::RenewLeaseRequest>();
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
-  MetaClient meta(executor, context.tls, context.config);
   RpcClient leader_client(executor, context.tls);
   LeaderElection election(RawId::Generate().ToBytes(), context.process.name,
                           context.process.address);

@@ -7,6 +7,7 @@
 
 #include "client/meta_listings.h"
 #include "metadata/disk_state.h"
+#include "metadata/node_declarations.h"
 
 namespace stripeline {
 namespace {
@@ -80,12 +81,15 @@ absl::StatusOr<Topology> BuildTopology(const proto::ClusterView& view) {
                         .status());
   }
   for (const proto::NodeRecord& node : view.nodes()) {
-    RETURN_IF_ERROR(topology
-                        .AddNode({.name = node.declaration().name(),
-                                  .rack = node.rack_id(),
-                                  .link_rate = node.declaration().link_bytes_per_second(),
-                                  .placement_weight = node.declaration().placement_weight()})
-                        .status());
+    // Earlier releases stored any weight.
+    const double weight = node.declaration().placement_weight();
+    RETURN_IF_ERROR(
+        topology
+            .AddNode({.name = node.declaration().name(),
+                      .rack = node.rack_id(),
+                      .link_rate = node.declaration().link_bytes_per_second(),
+                      .placement_weight = metadata::IsValidPlacementWeight(weight) ? weight : 0})
+            .status());
   }
   SetNodeStates(view, topology);
   return topology;

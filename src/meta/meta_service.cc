@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/saturating.h"
+#include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
 #include "meta/response_budget.h"
 #include "metadata/cluster_view_pages.h"
@@ -96,13 +97,27 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
                                                                       proto::MetaRequest request) {
+  if (!IsMarkAuthentic(*store_.GetLocalSnapshot(), node_name, request.known_mark())) {
+    request.clear_known_mark();
+  }
   if (!AuthorizeNodeRequest(*store_.GetLocalSnapshot(), node_name, request).ok()) {
     store_.NoteWitnessedMark(request.known_mark());
     // Only a current snapshot may refuse a node.
     CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
     CO_RETURN_IF_ERROR(AuthorizeNodeRequest(*snapshot, node_name, request));
   }
-  co_return co_await Handle(std::move(request));
+  const bool is_registration = IsMethod<proto::RegisterNodeRequest>(request);
+  absl::StatusOr<proto::MetaResponse> response = co_await Handle(std::move(request));
+  if (!response.ok() || !response->has_mark()) co_return response;
+  if (is_registration && !HasMarkSecret(*store_.GetLocalSnapshot(), node_name)) {
+    const auto create_secret = [node_name](KeyValueTransaction& transaction) {
+      CreateMarkSecret(transaction, node_name);
+      return absl::OkStatus();
+    };
+    CO_RETURN_IF_ERROR(co_await store_.Execute(create_secret, nullptr));
+  }
+  SignMark(*store_.GetLocalSnapshot(), node_name, *response->mutable_mark());
+  co_return response;
 }
 
 bool MetaService::UpdateWriterState() {
@@ -147,7 +162,9 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
     return absl::OkStatus();
   };
   TransactionFunction dry_run;
-  if (request.body().size() > kMaxShortTransactionBytes) {
+  // ChangeDisks may scan a node's copy index.
+  if (IsMethod<proto::ChangeDisksRequest>(request) ||
+      request.body().size() > kMaxShortTransactionBytes) {
     dry_run = [call](KeyValueTransaction& transaction) {
       return metadata::RunTransaction(transaction, {.now_unix_ms = GetUnixMilliseconds()},
                                       call->request)

@@ -8,6 +8,32 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kMaxTimeStep = 1s;
+constexpr size_t kMaxCauseBytes = 2048;
+constexpr double kMaxBytesPerSecond = 1e15;
+constexpr double kMaxAccessSeconds = 1e3;
+
+// Returns 0, which stands for unknown, for a value outside [0, max_value].
+template <typename Number>
+Number SanitizeNumber(Number value, double max_value) {
+  return value >= 0 && value <= max_value ? value : 0;
+}
+
+// Every role reads the load from the cluster view, which must fit one RPC and hold finite numbers.
+proto::NodeLoad SanitizeLoad(proto::NodeLoad load) {
+  load.DiscardUnknownFields();
+  load.set_customer_in_bytes_per_second(
+      SanitizeNumber(load.customer_in_bytes_per_second(), kMaxBytesPerSecond));
+  load.set_customer_out_bytes_per_second(
+      SanitizeNumber(load.customer_out_bytes_per_second(), kMaxBytesPerSecond));
+  auto& disks = *load.mutable_disks();
+  disks.erase(disks.begin() + std::min<int>(disks.size(), kAnyDisk), disks.end());
+  for (proto::DiskLoad& disk : disks) {
+    if (disk.cause().size() > kMaxCauseBytes) disk.set_cause("the reported cause is too long");
+    disk.set_access_seconds(SanitizeNumber(disk.access_seconds(), kMaxAccessSeconds));
+    disk.set_bytes_per_second(SanitizeNumber(disk.bytes_per_second(), kMaxBytesPerSecond));
+  }
+  return load;
+}
 
 }  // namespace
 
@@ -22,7 +48,8 @@ void NodeHealthTable::AdvanceTime(uint64_t term, TimePoint now) {
   last_call_time_ = now;
 }
 
-void NodeHealthTable::RecordHeartbeat(NodeId node_id, const proto::NodeLoad& load) {
+void NodeHealthTable::RecordHeartbeat(NodeId node_id, const proto::NodeLoad& reported_load) {
+  const proto::NodeLoad load = SanitizeLoad(reported_load);
   if (node_id >= heartbeats_.size()) heartbeats_.resize(node_id + 1);
   Heartbeat& heartbeat = heartbeats_[node_id].emplace(running_time_, load, load);
   if (std::ranges::all_of(load.disks(), IsHealthy)) heartbeat.short_load.clear_disks();

@@ -21,7 +21,7 @@ class NodeHealthTable {
   // longer gap between calls means that this process was stalled, and does not count as silence.
   void AdvanceTime(uint64_t term, TimePoint now);
 
-  void RecordHeartbeat(NodeId node_id, const proto::NodeLoad& load);
+  void RecordHeartbeat(NodeId node_id, const proto::NodeLoad& reported_load);
 
   // With `omit_healthy_disks`, the load lists no disks unless one of them has a problem.
   proto::NodeStatus GetStatus(NodeId node_id, bool omit_healthy_disks = false) const;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace stripeline {
 namespace {
 
@@ -33,6 +35,20 @@ TEST_F(NodeHealthTest, ANewWriterPresumesNodesAliveButReclaimsNothingOnThat) {
   EXPECT_TRUE(table_.GetStatus(2).alive());
   EXPECT_FALSE(table_.GetStatus(2).reported());
   EXPECT_FALSE(table_.IsKnownAlive(2));
+}
+
+TEST_F(NodeHealthTest, AReportedLoadIsBoundedAndFinite) {
+  proto::NodeLoad load;
+  load.set_customer_in_bytes_per_second(std::nan(""));
+  for (int index = 0; index < 2000; ++index) load.add_disks()->set_cause(std::string(8000, 'x'));
+  load.mutable_disks(0)->set_bytes_per_second(-1);
+  load.mutable_disks(1)->set_bytes_per_second(100);
+  table_.RecordHeartbeat(2, load);
+  const proto::NodeLoad stored = table_.GetStatus(2).load();
+  EXPECT_LT(stored.ByteSizeLong(), 1'000'000);
+  EXPECT_EQ(stored.customer_in_bytes_per_second(), 0);
+  EXPECT_EQ(stored.disks(0).bytes_per_second(), 0);
+  EXPECT_EQ(stored.disks(1).bytes_per_second(), 100);
 }
 
 TEST_F(NodeHealthTest, AStallOfTheWriterIsNotSilenceOfTheNodes) {

@@ -9,6 +9,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/disk_state.h"
 #include "metadata/handlers.h"
+#include "metadata/node_declarations.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -353,12 +354,12 @@ absl::StatusOr<proto::NodeRecord> GetNode(const Reader& state,
 
 absl::StatusOr<proto::RegisterNodeResponse> AttachDisks(Transaction& state,
                                                         const proto::AttachDisksRequest& request) {
-  RETURN_IF_ERROR(CheckCount("disks", request.disks_size(), kAnyDisk));
   ASSIGN_OR_RETURN(proto::NodeRecord node,
                    GetCurrentNode(state, request.node_id(), request.incarnation()));
   const std::string previous_record = node.SerializeAsString();
   const auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
   const std::vector found(request.disks().begin(), request.disks().end());
+  RETURN_IF_ERROR(CheckFoundDisks(found));
   proto::RegisterNodeResponse response;
   for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
     *response.add_decisions() = std::move(decision);

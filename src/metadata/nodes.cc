@@ -8,27 +8,14 @@
 #include "metadata/disk_state.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
+#include "metadata/node_declarations.h"
 #include "metadata/operations.h"
 
 namespace stripeline::metadata {
 namespace {
 
 constexpr size_t kMaxReportedCopies = 1000;
-
-absl::Status CheckDeclaration(const proto::NodeDeclaration& node) {
-  if (node.name().empty() || node.rack_name().empty() || node.host().empty()) {
-    return absl::InvalidArgumentError("name, rack_name or host is empty");
-  }
-  const bool are_rates_valid = node.link_bytes_per_second() > 0 &&
-                               node.uplink_bytes_per_second() > 0 && node.link_share() > 0 &&
-                               node.link_share() <= 1;
-  if (are_rates_valid) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "node %s: expected positive rates and a share in (0, 1]: link_bytes_per_second=%g "
-      "uplink_bytes_per_second=%g link_share=%g",
-      node.name(), node.link_bytes_per_second(), node.uplink_bytes_per_second(),
-      node.link_share()));
-}
+constexpr size_t kMaxRacksPerNode = 4;
 
 // A node of version 0.1.0 offers its one directory in other fields, and its disk has no ID.
 std::vector<proto::FoundDisk> ListFoundDisks(const proto::RegisterNodeRequest& request) {
@@ -45,9 +32,9 @@ std::vector<proto::FoundDisk> ListFoundDisks(const proto::RegisterNodeRequest& r
 absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecord& cluster,
                              const proto::RegisterNodeRequest& request,
                              proto::RegisterNodeResponse& response) {
-  RETURN_IF_ERROR(CheckCount("disks", request.disks_size(), kAnyDisk));
   proto::NodeRecord& node = *response.mutable_node();
   const std::vector<proto::FoundDisk> found = ListFoundDisks(request);
+  RETURN_IF_ERROR(CheckFoundDisks(found));
   std::optional<uint64_t> last_incarnation;
   for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
     if (decision.refusal().empty()) {
@@ -64,21 +51,6 @@ absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecor
         node.declaration().name(), node.incarnation(), *last_incarnation));
   }
   return absl::OkStatus();
-}
-
-RackId StoreRack(Transaction& state, proto::ClusterRecord& cluster,
-                 const proto::NodeDeclaration& node) {
-  proto::RackRecord rack;
-  rack.set_rack_id(cluster.rack_count());
-  for (const auto& known : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
-    if (known.name() == node.rack_name()) rack.set_rack_id(known.rack_id());
-  }
-  if (rack.rack_id() == cluster.rack_count()) cluster.set_rack_count(cluster.rack_count() + 1);
-  rack.set_name(node.rack_name());
-  rack.set_uplink_bytes_per_second(node.uplink_bytes_per_second());
-  rack.set_link_share(node.link_share());
-  state.Put(MakeKey(Table::kRack, rack.rack_id()), rack);
-  return rack.rack_id();
 }
 
 void ConfirmPendingCopy(Transaction& state, const proto::ReconcileNodeRequest& request, int index) {
@@ -131,6 +103,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
 
   proto::RegisterNodeResponse response;
   proto::NodeRecord& node = *response.mutable_node();
+  const uint32_t previous_rack_count = cluster.rack_count();
   const RackId rack_id = StoreRack(state, cluster, declaration);
   if (known_id) {
     ASSIGN_OR_RETURN(node, state.GetNode(node_id));
@@ -150,6 +123,11 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   for (proto::DiskRecord& disk : *node.mutable_disks()) disk.clear_generation();
   RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
   if (!known_id) cluster.set_node_count(node_id + 1);
+  // A rack's record outlives its nodes, and one empty node must not fill the cluster view.
+  if (cluster.rack_count() > previous_rack_count) {
+    RETURN_IF_ERROR(CheckCount("the rack table", cluster.rack_count(),
+                               kMaxRacksPerNode * cluster.node_count()));
+  }
   node.set_incarnation(node.incarnation() + 1);
   node.set_reconciled(false);
   response.set_cluster_id(cluster.cluster_id());

@@ -39,9 +39,12 @@ Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection) {
   co_return header;
 }
 
-FlowReceiver::FlowReceiver(uint64_t payload_bytes, uint64_t queue_bytes,
+FlowReceiver::FlowReceiver(std::string sender_name, uint64_t payload_bytes, uint64_t queue_bytes,
                            prometheus::Counter& received_bytes)
-    : payload_bytes_(payload_bytes), queue_bytes_(queue_bytes), received_bytes_(received_bytes) {
+    : sender_name_(std::move(sender_name)),
+      payload_bytes_(payload_bytes),
+      queue_bytes_(queue_bytes),
+      received_bytes_(received_bytes) {
   // With twice the limit, the queue moves each byte at most once to make room.
   plaintext_.reserve(std::min(payload_bytes, 2 * queue_bytes + kMaxTlsRecordBytes));
 }
@@ -53,6 +56,7 @@ uint64_t FlowReceiver::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queu
 absl::Status FlowReceiver::Attach(const FlowHeader& header,
                                   std::unique_ptr<TlsSocket>& connection) {
   if (is_aborted_) return MakeAbortedError();
+  RETURN_IF_ERROR(connection->CheckPeerName({.name = sender_name_}));
   if (was_attached_ || header.payload_bytes.value() != payload_bytes_) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "unexpected connection: is_duplicate=%d payload_bytes=%d expected_payload_bytes=%d",

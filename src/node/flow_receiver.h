@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "net/async.h"
@@ -22,13 +23,15 @@ Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection);
 // Used from one event loop.
 class FlowReceiver {
  public:
-  // Run stops reading while `queue_bytes` are queued.
-  FlowReceiver(uint64_t payload_bytes, uint64_t queue_bytes, prometheus::Counter& received_bytes);
+  // Run stops reading while `queue_bytes` are queued. An empty `sender_name` accepts any peer.
+  FlowReceiver(std::string sender_name, uint64_t payload_bytes, uint64_t queue_bytes,
+               prometheus::Counter& received_bytes);
 
   // Returns an upper bound of the memory of a receiver.
   static uint64_t EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes);
 
-  // Takes `connection`, unless the flow had one before or `header` announces another length.
+  // Takes `connection`, unless its peer is not the sender, the flow had one before, or `header`
+  // announces another length.
   absl::Status Attach(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);
 
   // Waits for the connection, and returns it, ready for the next flow's header, once the whole
@@ -44,6 +47,7 @@ class FlowReceiver {
   void Consume(size_t size);
 
  private:
+  const std::string sender_name_;
   const uint64_t payload_bytes_;
   const uint64_t queue_bytes_;
   prometheus::Counter& received_bytes_;

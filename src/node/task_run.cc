@@ -32,8 +32,8 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
     for (const proto::StepInput& input : step.inputs()) {
       if (!input.has_flow()) continue;
       incoming_flows_.push_back(&input.flow());
-      ports_.receivers.try_emplace(input.flow().index(), GetPayloadBytes(input.flow()),
-                                   sizes.queue_bytes,
+      ports_.receivers.try_emplace(input.flow().index(), input.flow().peer_name(),
+                                   GetPayloadBytes(input.flow()), sizes.queue_bytes,
                                    context.metrics.GetTraffic(task_class).received_bytes);
     }
     for (const proto::StepOutput& output : step.outputs()) {

@@ -105,6 +105,15 @@ class TaskServiceTest : public testing::Test {
   TaskResponses responses_;
 };
 
+TEST_F(TaskServiceTest, AFlowIsAcceptedOnlyFromItsSender) {
+  proto::TaskStep& step = *requests_[kReceiver].mutable_task()->mutable_steps(0);
+  step.mutable_inputs(0)->mutable_flow()->set_peer_name("other-node");
+  StartTask(kSender);
+  StartTask(kReceiver);
+  EXPECT_NE(WaitForCode(kSender), absl::StatusCode::kOk);
+  EXPECT_EQ(cluster_.context(kReceiver).metrics.archival.received_bytes.Value(), 0);
+}
+
 TEST_F(TaskServiceTest, AHeldFlowSendsNothingUntilItGetsARate) {
   SetInitialRate(0);
   StartTask(kSender);

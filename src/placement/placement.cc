@@ -45,7 +45,12 @@ absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name) {
 }
 
 size_t GetReplicasPerRack(const Topology& topology, const PlacementOptions& options) {
-  const size_t rack_count = std::max(options.declared_rack_count, topology.rack_count());
+  // The record of a rack outlives its nodes.
+  size_t occupied_rack_count = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    if (!topology.nodes_in_rack(rack).empty()) ++occupied_rack_count;
+  }
+  const size_t rack_count = std::max(options.declared_rack_count, occupied_rack_count);
   if (options.policy == PlacementPolicy::kAnyNode || rack_count < 2) return kReplicaCount;
   return options.policy == PlacementPolicy::kTwoRack || rack_count == 2 ? 2 : 1;
 }

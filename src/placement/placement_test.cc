@@ -34,6 +34,12 @@ std::set<size_t> ListRackCounts(const Topology& topology, PlacementPolicy policy
   return rack_counts;
 }
 
+TEST(PlacementTest, ARackWithoutNodesDoesNotCount) {
+  Topology topology = MakeTopology(2);
+  ASSERT_TRUE(topology.AddRack({.name = "empty", .uplink_rate = 1}).ok());
+  EXPECT_EQ(GetReplicasPerRack(topology, {.policy = PlacementPolicy::kThreeRack}), 2);
+}
+
 TEST(PlacementTest, EachPolicyHasItsRackSpread) {
   const Topology topology = MakeTopology();
   EXPECT_THAT(ListRackCounts(topology, PlacementPolicy::kThreeRack), UnorderedElementsAre(3));

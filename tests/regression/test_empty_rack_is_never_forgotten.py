@@ -2,17 +2,12 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.raw_s3 import RawS3Client
 from support.topology_file import edit_topology
 
 
-@pytest.mark.xfail(
-    strict=True, reason="placement counts the rack without nodes, and refuses every PUT"
-)
 def test_put_succeeds_after_rack_rename(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=1, nodes_per_rack=4)
     cluster.stop()

@@ -5,8 +5,6 @@ The certificate of an empty node registers it in each other rack with an uplink 
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import start_job, upload_blocks
 from support.cluster import Cluster
 from support.job_progress import poll_job_end
@@ -17,9 +15,6 @@ CALLER = "r4n0"
 RACK_FIELD, UPLINK_RATE_FIELD = 2, 6  # Of NodeDeclaration.
 
 
-@pytest.mark.xfail(
-    strict=True, reason="one node's registration lowers every uplink, which stalls archival"
-)
 def test_job_finishes_after_false_registrations(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=5, nodes_per_rack=3)
     cluster.stop(CALLER)

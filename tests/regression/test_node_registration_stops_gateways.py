@@ -3,8 +3,6 @@
 import os
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.polling import poll_until
@@ -16,9 +14,6 @@ CALLER = "r0n0"
 PLACEMENT_WEIGHT_FIELD = 9  # Of NodeDeclaration.
 
 
-@pytest.mark.xfail(
-    strict=True, reason="after one invalid registration, no gateway can load the cluster view"
-)
 def test_gateway_restarts_after_invalid_registration(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=5)
     client = RawS3Client(cluster)

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import run_job, upload_blocks
 from support.cluster import Cluster
 from support.monitoring import list_names, wait_for_leases
@@ -15,7 +13,6 @@ CALLER = "r0n0"
 NODE_COUNT = 14
 
 
-@pytest.mark.xfail(strict=True, reason="one node's certificate takes the leases of all other nodes")
 def test_renewal_for_other_node_is_refused(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=NODE_COUNT // 2, nodes_per_rack=2)
     upload_blocks(cluster, [64 * KIB] * 20)

@@ -40,7 +40,10 @@ proto::RegisterNodeRequest Node::MakeRegistration() const {
   return request;
 }
 
-void Node::OnStart() { Spawn(World::FailOnReturn(Run())); }
+void Node::OnStart() {
+  certificate_name = world_.config.nodes[id_].name;
+  Spawn(World::FailOnReturn(Run()));
+}
 
 void Node::OnCrash() {
   if (timeline().DrawChance(0.7)) {

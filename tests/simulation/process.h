@@ -109,6 +109,7 @@ class Process {
   // Until these true times, the network drops what the process sends or would receive.
   TimePoint cannot_send_until;
   TimePoint cannot_receive_until;
+  std::string certificate_name;  // Set for nodes only.
 
  protected:
   // Spawns the process's coroutines.

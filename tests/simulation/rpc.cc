@@ -87,7 +87,9 @@ struct Connection : std::enable_shared_from_this<Connection> {
 
 Task<void> AnswerCall(std::shared_ptr<Connection> connection, uint64_t call_id, std::string method,
                       std::string request, std::string payload) {
-  ServerCall call{.request_payload = std::move(payload)};
+  const PeerIdentity peer{.name = connection->client.process->certificate_name};
+  ServerCall call{.peer = std::make_shared<PeerIdentity>(peer),
+                  .request_payload = std::move(payload)};
   const auto handler = connection->listener.methods.find(method);
   absl::StatusOr<std::string> response = absl::UnimplementedError(method);
   if (handler != connection->listener.methods.end())

@@ -35,10 +35,12 @@ def call_rpc(
 
 
 def call_meta(
-    cluster: Cluster, caller: str, request_type: str, request: Message
+    cluster: Cluster, caller: str, request_type: str, request: Message, mark: Message | None = None
 ) -> tuple[int, Message]:
     """As call_rpc, for a request that goes to the metadata writer in a MetaRequest."""
     envelope = {1: request_type, 2: request, 3: os.urandom(16), 4: int(time.time() * 1000)}
+    if mark:
+        envelope[10] = mark
 
     def call_writer() -> tuple[int, Message] | None:
         code, response = call_rpc(
