@@ -13,4 +13,4 @@ make it the writer again.
 
 **Cost:** One read of its tables by the sender of a rejected checkpoint. Unmeasured.
 
-**Tests:** `ADatabaseWithAKnownCorruptTableDoesNotOpenAgain`; `tests/regression/test_k27_corrupt_table_on_writer.py`.
+**Tests:** `ADatabaseWithAKnownCorruptTableDoesNotOpenAgain`; `tests/regression/test_corrupt_table_on_writer.py`.
