@@ -13,4 +13,5 @@ make it the writer again.
 
 **Cost:** One read of its tables by the sender of a rejected checkpoint. Unmeasured.
 
-**Tests:** `ADatabaseWithAKnownCorruptTableDoesNotOpenAgain`; `tests/regression/test_corrupt_table_on_writer.py`.
+**Tests:** `ADatabaseWithAKnownCorruptTableDoesNotOpenAgain`, `test_writer_with_a_corrupt_table_stops_and_an_empty_voter_catches_up`
+and `test_empty_voter_catches_up_although_the_writer_serves_no_checkpoint`; `tests/regression/test_corrupt_table_on_writer.py`.

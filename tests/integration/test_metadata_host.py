@@ -2,6 +2,7 @@
 
 import errno
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from support.append_history import AppendHistory
 from support.cluster import wait_until
 from support.metalog_cluster import METRICS_PORT_OFFSET, VOTERS, MetalogCluster, run_metas
 from support.mounts import mount_tmpfs
+from support.storage import flip_byte
 
 SHARING_VOTERS = VOTERS[:3]
 
@@ -79,3 +81,26 @@ def test_empty_voter_catches_up_although_the_writer_serves_no_checkpoint(
         metas.start(emptied)
         assert f"copying a checkpoint from {source}" in metas.cluster.read_log(emptied)
         assert metas.has_key(emptied, "first")
+
+
+def test_writer_with_a_corrupt_table_stops_and_an_empty_voter_catches_up(
+    create_cluster: ClusterFactory,
+) -> None:
+    with run_metas(create_cluster, settings='[meta]\nlog_retention = "1KiB"\n') as metas:
+        for index in range(50):
+            metas.put(f"key-{index}")
+        metas.kill()
+        for name in VOTERS:  # Tables that no request reads.
+            subprocess.run([*metas.get_command(name), "load", "--records=20000"], check=True)
+        metas.start(*VOTERS)
+        writer = metas.find_writer()
+        tables = metas.get_directory(writer).glob("database-*/*.sst")
+        table = max(tables, key=lambda path: path.stat().st_size)
+        flip_byte(table, table.stat().st_size // 2)
+        emptied = next(name for name in VOTERS if name != writer)
+        metas.kill(emptied)
+        metas.wipe(emptied)
+        metas.start(emptied)
+        assert metas.has_key(emptied, "first")
+        assert wait_until(metas.processes[writer].poll, "the writer stops") > 0
+        assert table.name in metas.cluster.read_log(writer)
