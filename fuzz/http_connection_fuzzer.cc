@@ -88,7 +88,8 @@ class Servers {
   }
 
  private:
-  HttpServer gateway_{{}, nullptr, ReadBodyAndRespond};
+  ConnectionTable connections_{1};
+  HttpServer gateway_{{}, connections_, nullptr, ReadBodyAndRespond};
   EventLoop loop_;
   Address gateway_address_{.host = "127.0.0.1"};
   Address page_address_{.host = "127.0.0.1"};

@@ -20,6 +20,9 @@ namespace stripeline::gateway {
 namespace {
 
 constexpr Duration kStartPollInterval = 20ms;
+constexpr Duration kMetaProbeInterval = 1s;
+// Longer than a failover, so that a load balancer does not drop every gateway during one.
+constexpr Duration kMaxMetaSilence = 10s;
 // An upload computes up to two slow digests at once.
 constexpr int kDigestThreadsPerWorker = 2;
 
@@ -44,6 +47,7 @@ class Worker {
   // These may be called from any thread.
   Packer& packer() { return backend_.packer(); }
   bool is_ready() const { return is_ready_; }
+  TimePoint meta_answer_time() const { return meta_answer_time_; }
   int connection_count() const { return connection_count_; }
 
   void Adopt(Socket socket, asio::ip::tcp protocol) {
@@ -54,8 +58,14 @@ class Worker {
  private:
   Task<void> Run() {
     co_await backend_.Start();
+    meta_answer_time_ = Clock::now();
     is_ready_ = true;
-    co_await Event().Wait();
+    while (true) {
+      co_await Sleep(kMetaProbeInterval);
+      if ((co_await backend_.meta().Call(proto::GetLeaseRequest())).ok()) {
+        meta_answer_time_ = Clock::now();
+      }
+    }
   }
 
   Task<void> Serve(asio::ip::tcp protocol, int descriptor) {
@@ -68,6 +78,7 @@ class Worker {
   S3Service service_;
   HttpServer server_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<TimePoint> meta_answer_time_;
   std::atomic<int> connection_count_ = 0;
   std::thread thread_;
 };
@@ -109,7 +120,13 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   MetaClient meta(context.executor, context.tls, context.config);
   Spawn(context.executor, ExpireUploadsForever(meta, options.upload_expiry));
 
-  context.check_health = [] { return absl::OkStatus(); };
+  context.check_health = [&] {
+    const Worker& worker = *std::ranges::min_element(workers, {}, &Worker::meta_answer_time);
+    const Duration silence = Clock::now() - worker.meta_answer_time();
+    if (silence <= kMaxMetaSilence) return absl::OkStatus();
+    return absl::UnavailableError("has had no answer from the metadata for " +
+                                  FormatDuration(silence));
+  };
   context.update_metrics = [&] {
     shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));
   };

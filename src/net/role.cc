@@ -1,33 +1,25 @@
 #include "net/role.h"
 
 #include <prometheus/text_serializer.h>
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 #include <cstdlib>
-#include <iostream>
 
 #include "base/version.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
 #include "net/async.h"
 #include "net/http_server.h"
+#include "net/logging.h"
 #include "net/machine_lock.h"
 #include "net/metric_factory.h"
 #include "net/process_lock.h"
 
 namespace stripeline {
 namespace {
-
-void ConfigureLogging(const std::string& name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
-}
 
 absl::Status RaiseOpenFileLimit() {
   rlimit limit{};
@@ -70,7 +62,7 @@ Task<absl::Status> WaitUntilCaIsInvalid(std::string ca_certificate, bool runs_et
 // Exits inside the event loop, while the role's other tasks are still intact.
 Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
   const absl::Status status = co_await std::move(task);
-  std::cerr << "stripeline: " << process_name << ": " << status.message() << '\n';
+  WriteToStderr(absl::StrCat("stripeline: ", process_name, ": ", status.message(), "\n"));
   std::_Exit(EXIT_FAILURE);
 }
 

@@ -6,15 +6,12 @@ import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import STRIPELINE, Cluster
 from support.monitoring import wait_until_healthy
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(strict=True, reason="a blocked write to the log stops every request")
 def test_gateway_serves_with_blocked_stderr(
     start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:

@@ -2,15 +2,12 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
 from support.monitoring import fetch_monitoring_page
 from support.polling import poll_until
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway without metadata answers /health with 200")
 def test_gateway_is_unhealthy_without_voters(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     cluster.stop(*VOTERS)

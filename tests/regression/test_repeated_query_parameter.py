@@ -2,15 +2,12 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
 from support.s3 import RawRequest
 
 
-@pytest.mark.xfail(strict=True, reason="the gateway refuses a repeated unknown query parameter")
 def test_repeated_unknown_parameter_is_ignored(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster)

@@ -62,9 +62,10 @@ Task<absl::Status> HeadBucket(Call& call) {
 }
 
 Task<absl::Status> DeleteBucket(Call& call) {
+  call.LogDeletion("deleting", "");
   CO_RETURN_IF_ERROR(
       (co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>())).status());
-  call.LogDeletion("");
+  call.LogDeletion("deleted", "");
   co_return co_await call.Send({.status_code = 204});
 }
 

@@ -60,8 +60,8 @@ absl::Status Call::CheckBucketAccess(const std::string& bucket) const {
   return MakeS3Error(kAccessDenied, "the access key does not permit bucket=" + bucket);
 }
 
-void Call::LogDeletion(absl::string_view object_key) const {
-  spdlog::info("deleted: access_key={} request_id={} path={}", key->access_key(), request_id,
+void Call::LogDeletion(const char* event, absl::string_view object_key) const {
+  spdlog::info("{}: access_key={} request_id={} path={}", event, key->access_key(), request_id,
                EncodeUriPath(absl::StrCat("/", target.bucket, "/", object_key)));
 }
 

@@ -56,8 +56,10 @@ struct Call {
   // Returns AccessDenied unless `key` permits `bucket`.
   absl::Status CheckBucketAccess(const std::string& bucket) const;
 
-  // Logs that `key` has deleted `object_key` or, if that is empty, the target's bucket.
-  void LogDeletion(absl::string_view object_key) const;
+  // Logs the `event`, "deleting" or "deleted", of `object_key` or, if that is empty, of the
+  // target's bucket. The first precedes the request, since the gateway may not survive until the
+  // response.
+  void LogDeletion(const char* event, absl::string_view object_key) const;
 
   // Returns NoSuchBucket unless the target's bucket exists.
   Task<absl::Status> CheckBucketExists();

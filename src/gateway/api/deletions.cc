@@ -20,13 +20,15 @@ absl::Status ValidateObject(const ObjectToDelete& object) {
 
 Task<absl::Status> DeleteKeys(Call& call, proto::DeleteObjectsRequest request) {
   request.set_allows_partial(true);
+  for (const std::string& key : request.keys()) call.LogDeletion("deleting", key);
   do {
     const auto response = co_await call.CallMeta(request);
     // A delete that timed out may still have taken effect.
     if (!response.ok() && !absl::IsDeadlineExceeded(response.status())) co_return response.status();
     const int key_count =
         request.keys_size() - static_cast<int>(response.ok() ? response->remaining_key_count() : 0);
-    for (int index = 0; index < key_count; ++index) call.LogDeletion(request.keys(index));
+    for (int index = 0; index < key_count; ++index)
+      call.LogDeletion("deleted", request.keys(index));
     CO_RETURN_IF_ERROR(response.status());
     request.mutable_keys()->DeleteSubrange(0, key_count);
   } while (!request.keys().empty());

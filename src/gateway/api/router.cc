@@ -120,13 +120,24 @@ bool IsIgnoredParameter(const Route& route, absl::string_view name) {
   return route.handler == GetObject && !absl::c_linear_search(kObjectSubresources, name);
 }
 
-absl::Status CheckIsSupported(const Route& route, const FieldMap& query, const FieldMap& headers) {
-  for (const auto& [name, value] : query) {
-    const bool is_known = (!name.empty() && name == route.required_parameter) ||
-                          absl::c_linear_search(route.optional_parameters, name) ||
-                          absl::c_linear_search(kVersion4Parameters, name) ||
-                          absl::c_linear_search(kCommonParameters, name) ||
-                          IsIgnoredParameter(route, name);
+bool IsKnownParameter(const Route& route, const std::string& name) {
+  return (!name.empty() && name == route.required_parameter) ||
+         absl::c_linear_search(route.optional_parameters, name) ||
+         absl::c_linear_search(kVersion4Parameters, name) ||
+         absl::c_linear_search(kCommonParameters, name);
+}
+
+absl::Status CheckIsSupported(const Route& route, const Target& target, const FieldMap& headers) {
+  for (const auto& [name, value] : target.repeated_parameters) {
+    // A name that the query lacks has become a header.
+    if (IsKnownParameter(route, name) || !IsIgnoredParameter(route, name) ||
+        !target.query.Contains(name)) {
+      return MakeS3Error(kInvalidArgument,
+                         absl::StrCat("repeated query parameter: ", EncodeUriComponent(name)));
+    }
+  }
+  for (const auto& [name, value] : target.query) {
+    const bool is_known = IsKnownParameter(route, name) || IsIgnoredParameter(route, name);
     if (!is_known || (name == "versionId" && value != "null")) {
       return MakeS3Error(kNotImplemented, absl::StrCat("the query parameter is not supported: ",
                                                        EncodeUriComponent(name)));
@@ -154,7 +165,7 @@ absl::StatusOr<const Route*> FindRoute(absl::string_view method, const Target& t
       continue;
     }
     if (!route.required_header.empty() && !headers.Contains(route.required_header)) continue;
-    RETURN_IF_ERROR(CheckIsSupported(route, target.query, headers));
+    RETURN_IF_ERROR(CheckIsSupported(route, target, headers));
     return &route;
   }
   return MakeS3Error(kNotImplemented, absl::StrCat("the operation is not supported: ", method, " ",

@@ -7,7 +7,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -109,11 +109,14 @@ absl::Status CheckHeadersAreSigned(const FieldMap& headers,
   return absl::OkStatus();
 }
 
-std::string FormatCanonicalQuery(const FieldMap& query) {
-  std::map<std::string, std::string> encoded;
-  for (const auto& [name, value] : query) {
-    if (name != "X-Amz-Signature") encoded[EncodeUriComponent(name)] = EncodeUriComponent(value);
-  }
+std::string FormatCanonicalQuery(const Target& target) {
+  std::multiset<std::pair<std::string, std::string>> encoded;
+  const auto add_parameter = [&](const auto& parameter) {
+    if (parameter.first == "X-Amz-Signature") return;
+    encoded.emplace(EncodeUriComponent(parameter.first), EncodeUriComponent(parameter.second));
+  };
+  std::ranges::for_each(target.query, add_parameter);
+  std::ranges::for_each(target.repeated_parameters, add_parameter);
   return absl::StrJoin(encoded, "&", absl::PairFormatter("="));
 }
 
@@ -122,7 +125,7 @@ absl::StatusOr<std::string> FormatCanonicalRequest(const HttpRequest& request, c
   const std::vector<absl::string_view> signed_names = absl::StrSplit(fields.signed_headers, ';');
   RETURN_IF_ERROR(CheckHeadersAreSigned(request.headers, signed_names));
   std::string text = absl::StrCat(request.method, "\n", EncodeUriPath(target.path), "\n",
-                                  FormatCanonicalQuery(target.query), "\n");
+                                  FormatCanonicalQuery(target), "\n");
   for (const absl::string_view name : signed_names) {
     const std::string value = request.headers.Get(name);
     const auto words = absl::StrSplit(value, absl::ByAnyChar(" \t"), absl::SkipEmpty());

@@ -27,7 +27,6 @@ constexpr auto kSubresources = std::to_array<absl::string_view>(
 
 std::string FormatCanonicalResource(const Target& target) {
   std::string text = target.encoded_path;
-  if (!target.bucket.empty() && target.path == "/" + target.bucket) text += '/';
   absl::string_view separator = "?";
   for (const auto& [name, value] : target.query) {
     if (absl::StartsWith(name, "response-") ||
@@ -52,6 +51,16 @@ std::string ComputeSignature(const std::string& secret_key, const HttpRequest& r
   return absl::Base64Escape(ComputeHmacSha1(secret_key, text));
 }
 
+// Clients differ in whether they sign the path "/bucket" with a final slash.
+absl::Status CheckSignature(absl::string_view signature, const std::string& secret_key,
+                            const HttpRequest& request, Target target, absl::string_view date) {
+  absl::Status status =
+      CompareSignatures(ComputeSignature(secret_key, request, target, date), signature);
+  if (status.ok() || target.bucket.empty() || target.path != "/" + target.bucket) return status;
+  target.encoded_path += '/';
+  return CompareSignatures(ComputeSignature(secret_key, request, target, date), signature);
+}
+
 absl::Status AuthenticateQuery(SecretFinder find_secret, const HttpRequest& request,
                                const Target& target, absl::Time now) {
   const std::string expires = target.query.Get("Expires");
@@ -61,8 +70,7 @@ absl::Status AuthenticateQuery(SecretFinder find_secret, const HttpRequest& requ
   }
   RETURN_IF_ERROR(CheckExpiry(absl::FromUnixSeconds(expiry_seconds), now));
   ASSIGN_OR_RETURN(const std::string secret_key, find_secret(target.query.Get("AWSAccessKeyId")));
-  return CompareSignatures(ComputeSignature(secret_key, request, target, expires),
-                           target.query.Get("Signature"));
+  return CheckSignature(target.query.Get("Signature"), secret_key, request, target, expires);
 }
 
 }  // namespace
@@ -82,7 +90,7 @@ absl::Status AuthenticateVersion2(SecretFinder find_secret, const HttpRequest& r
   const std::string date = amz_date != nullptr ? "" : request.headers.Get("date");
   RETURN_IF_ERROR(CheckClockSkew(ParseHttpDate(amz_date != nullptr ? *amz_date : date), now));
   ASSIGN_OR_RETURN(const std::string secret_key, find_secret(credential.first));
-  return CompareSignatures(ComputeSignature(secret_key, request, target, date), credential.second);
+  return CheckSignature(credential.second, secret_key, request, target, date);
 }
 
 }  // namespace stripeline::gateway

@@ -55,20 +55,19 @@ std::string EncodeUri(absl::string_view text, absl::string_view unreserved_symbo
   return encoded;
 }
 
-absl::StatusOr<FieldMap> ParseQuery(absl::string_view text) {
-  FieldMap query;
+absl::Status ParseQuery(absl::string_view text, Target& target) {
   const std::string with_spaces = absl::StrReplaceAll(text, {{"+", " "}});
   for (const absl::string_view parameter : absl::StrSplit(with_spaces, '&', absl::SkipEmpty())) {
     const ViewPair encoded = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     ASSIGN_OR_RETURN(std::string name, DecodeUri(encoded.first));
     ASSIGN_OR_RETURN(std::string value, DecodeUri(encoded.second));
-    if (query.Contains(name)) {
-      return MakeS3Error(kInvalidArgument,
-                         absl::StrCat("repeated query parameter: ", EncodeUriComponent(name)));
+    if (target.query.Contains(name)) {
+      target.repeated_parameters.emplace(std::move(name), std::move(value));
+    } else {
+      target.query.Set(std::move(name), std::move(value));
     }
-    query.Set(std::move(name), std::move(value));
   }
-  return query;
+  return absl::OkStatus();
 }
 
 bool IsHeaderParameter(const std::string& name, const std::string& value) {
@@ -95,7 +94,7 @@ absl::StatusOr<Target> ParseTarget(absl::string_view text) {
   const ViewPair path_and_query = absl::StrSplit(text, absl::MaxSplits('?', 1));
   Target target{.encoded_path = std::string(path_and_query.first)};
   ASSIGN_OR_RETURN(target.path, DecodeUri(path_and_query.first));
-  ASSIGN_OR_RETURN(target.query, ParseQuery(path_and_query.second));
+  RETURN_IF_ERROR(ParseQuery(path_and_query.second, target));
   const ViewPair bucket_and_key =
       absl::StrSplit(absl::string_view(target.path).substr(1), absl::MaxSplits('/', 1));
   target.bucket = std::string(bucket_and_key.first);

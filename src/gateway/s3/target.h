@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -19,9 +20,11 @@ struct Target {
   std::string bucket;  // Empty for the service itself.
   std::string key;     // Empty for the bucket itself.
   FieldMap query;
+  // Each further occurrence of a name in `query`.
+  std::multimap<std::string, std::string> repeated_parameters;
 };
 
-// Rejects invalid percent-encoding, repeated query parameters and invalid keys.
+// Rejects invalid percent-encoding and invalid keys.
 absl::StatusOr<Target> ParseTarget(absl::string_view text);
 
 // The query parameters that authenticate a presigned URL of Signature Version 4.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/api/router.h"
 #include "gateway/s3/error_test_support.h"
 
 namespace stripeline::gateway {
@@ -21,7 +22,15 @@ TEST(TargetTest, RejectsMalformedTargets) {
                            "/b/%ED%A0%80", "//key"}) {
     EXPECT_EQ(GetErrorCode(ParseTarget(text).status()), "InvalidURI") << text;
   }
-  EXPECT_EQ(GetErrorCode(ParseTarget("/b?a=1&a=2").status()), "InvalidArgument");
+}
+
+TEST(TargetTest, OnlyAnIgnoredParameterMayRepeat) {
+  for (const char* text :
+       {"/b?a=1&a=2", "/b/k?partNumber=1&partNumber=2", "/b/k?Expires=1&Expires=2"}) {
+    EXPECT_EQ(GetErrorCode(FindRoute("GET", *ParseTarget(text), {}).status()), "InvalidArgument")
+        << text;
+  }
+  EXPECT_TRUE(FindRoute("GET", *ParseTarget("/b/k?a=1&a=2"), {}).ok());
 }
 
 TEST(TargetTest, LimitsKeyLength) {

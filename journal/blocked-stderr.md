@@ -1,0 +1,15 @@
+# A stalled log reader hung the gateway
+
+**Found by:** an independent tester (a model), reports.
+
+**How it showed:** After 279 deletes no request was answered, while `/health` said 200.
+
+**Cause:** Every role wrote its log with blocking writes on its event loops.
+
+**Fix:** A line is written at once if stderr has room, and otherwise buffered, up to 16 MiB. spdlog's asynchronous
+logger was rejected, because the roles exit without cleanup and would lose their last lines. A voter's etcd still writes
+to stderr itself.
+
+**Cost:** Beyond the buffer, lines are dropped and counted.
+
+**Tests:** `tests/regression/test_blocked_stderr.py`.
