@@ -129,6 +129,9 @@ Task<absl::Status> Leader::Start() {
 }
 
 Task<absl::StatusOr<proto::StartJobResponse>> Leader::StartJob(proto::StartJobRequest request) {
+  // The job must see what the operator has just done, such as the cancellation of a drain.
+  CO_RETURN_IF_ERROR(co_await watcher_.Refresh());
+  RefreshDirectory();
   co_return WrapStatus<proto::StartJobResponse>(co_await jobs_.StartJob(std::move(request)));
 }
 
