@@ -40,12 +40,17 @@ class Archiver {
         server_.Listen(context_.process.address.WithPortOffset(kJobControlPortOffset)).status());
     CO_RETURN_IF_ERROR(ServeStatusPage(context_, [this] { return RenderPage(); }));
     context_.update_metrics = [this] { ExportArchiverMetrics(GetSnapshot(), context_.metrics); };
+    watcher_.InvalidateOnRecovery();
     watcher_.Start();
     co_await watcher_.WaitUntilLoaded();
     context_.check_health = [this] { return leadership_.health; };
 
     const std::shared_ptr<LeaseService> lease_service = LeaseService::Start(context_);
     while (leadership_.state != LeaderElection::State::kDeposed) {
+      if (watcher_.is_invalidated()) {
+        spdlog::warn("The metadata was recovered; restarting as a standby");
+        co_return co_await RestartProcess();
+      }
       CO_RETURN_IF_ERROR(leadership_.fatal_error);
       CO_RETURN_IF_ERROR(start_status_);
       if (leadership_.state == LeaderElection::State::kLeader && !leader_) BecomeLeader();

@@ -12,6 +12,7 @@
 #include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
+#include "client/node_declaration.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"
 #include "metadata/disk_state.h"
@@ -159,9 +160,33 @@ void PrintState(const ClientContext& context, const ClusterViewWatcher& cluster,
   }
 }
 
+// A node that was added after a backup and then lost cannot register with the restored metadata,
+// and needs a record that says that it is drained. `name` is that of a node or a rack.
+Task<absl::Status> RegisterForgottenNodes(const ClusterConfig& config, MetaConnection& connection,
+                                          std::string name) {
+  for (const ProcessConfig& node : config.nodes) {
+    if (node.name != name && node.rack != name) continue;
+    proto::GetNodeRequest query;
+    query.set_name(node.name);
+    absl::Status status = (co_await connection.meta.Call(query)).status();
+    if (absl::IsNotFound(status)) {
+      proto::RegisterNodeRequest request;
+      *request.mutable_declaration() = DeclareNode(config, node);
+      status = (co_await connection.meta.Call(request)).status();
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return co_await connection.cluster.Refresh();
+}
+
 Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
   MetaConnection connection(context);
+  connection.cluster.InvalidateOnRecovery();
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  if (connection.cluster.view().cluster().deletes_frozen() && !arguments.cancel &&
+      arguments.disks.empty()) {
+    CO_RETURN_IF_ERROR(co_await RegisterForgottenNodes(context.config, connection, arguments.name));
+  }
   CO_ASSIGN_OR_RETURN(const auto targets, SelectTargets(connection.cluster, arguments));
   for (const DrainTarget target : targets) {
     if (!arguments.cancel && GetMode(connection.cluster, target) != proto::NODE_ACTIVE) continue;

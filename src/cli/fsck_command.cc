@@ -6,7 +6,6 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -16,6 +15,8 @@
 
 namespace stripeline {
 namespace {
+
+constexpr Duration kReconcileTimeout = 30s;
 
 struct FsckArguments {
   bool is_quick = false;
@@ -64,53 +65,59 @@ std::optional<std::string> GetFreezeId(const ClusterViewWatcher& watcher) {
   return cluster.delete_freeze_id();
 }
 
-// A node that was added after the backup may hold the only copies of blocks that it lists.
-void ReportUnregisteredNodes(const ClusterConfig& config, FsckContext& context) {
-  std::set<std::string> names;
-  for (const auto& node : context.cluster.view().nodes()) names.insert(node.declaration().name());
-  for (const ProcessConfig& node : config.nodes) {
-    if (names.contains(node.name)) continue;
-    context.report.AddProblem("unchecked_node", node.name + ": is configured but has not started");
-    context.report.unchecked_node_names.push_back(node.name);
-  }
-}
-
 // A new writer presumes a node alive until its first heartbeat is overdue. The copies on a dead one
-// would count as readable meanwhile, and nothing would be adopted or rebuilt in their place.
-Task<absl::Status> WaitForHeartbeats(ClusterViewWatcher& cluster) {
-  const auto is_presumed = [](const auto& node) { return node.alive() && !node.reported(); };
-  while (std::ranges::any_of(cluster.view().statuses(), is_presumed)) {
+// would count as readable meanwhile, and nothing would be adopted or rebuilt in their place. Those
+// on a node or disk that has yet to be reconciled would count as lost.
+Task<absl::Status> WaitForNodes(ClusterViewWatcher& cluster) {
+  const TimePoint deadline = Clock::now() + kReconcileTimeout;
+  const auto is_pending = [&](const proto::NodeRecord& node) {
+    const proto::NodeStatus& status = cluster.status(node.node_id());
+    const bool is_reconciling =
+        !node.reconciled() ||
+        std::ranges::count(status.load().disks(), proto::DISK_OPENING, &proto::DiskLoad::state) > 0;
+    return status.alive() && (!status.reported() || (is_reconciling && Clock::now() < deadline));
+  };
+  while (std::ranges::any_of(cluster.view().nodes(), is_pending)) {
     co_await Sleep(200ms);
     CO_RETURN_IF_ERROR(co_await cluster.Refresh());
   }
   co_return absl::OkStatus();
 }
 
-// Returns why a forced end of the freeze could delete files that known blocks need.
-Task<absl::StatusOr<std::optional<std::string>>> FindUnfreezeRefusal(
-    FsckContext& context, const FsckArguments& arguments) {
-  // The copies listed for an unchecked node may not exist, and its unindexed files may be needed.
-  if (!context.report.unchecked_node_names.empty()) {
-    co_return "start these nodes, or run `drain --no-wait` for each: " +
-        absl::StrJoin(context.report.unchecked_node_names, " ");
+void PrintRepairWait(size_t block_count) {
+  absl::FPrintF(stderr, "Waiting for repair to replicate %d blocks\n", block_count);
+}
+
+// Runs every check, and ends the freeze of deletes if their result allows it.
+Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& config,
+                                const FsckArguments& arguments) {
+  const std::optional<std::string> freeze_id = GetFreezeId(context.cluster);
+  if (freeze_id) {
+    // A node that was added after the backup may hold the only copies of blocks that it lists.
+    for (const std::string& name : ListUnregisteredNodes(config, context.cluster.view())) {
+      context.report.AddProblem("unchecked_node", name + ": is configured but has not started");
+    }
   }
-  if (!context.report.unchecked_disk_names.empty()) {
-    co_return "mount these disks, or run `disk remove` for each: " +
-        absl::StrJoin(context.report.unchecked_disk_names, ", ");
+  co_await CheckDisks(context);
+  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
+  co_await RebuildLostBlocks(context);
+  CO_RETURN_IF_ERROR(co_await CheckRecords(context));
+
+  if (!freeze_id || arguments.is_read_only) co_return absl::OkStatus();
+  if (arguments.force_unfreeze) {
+    CO_ASSIGN_OR_RETURN(
+        const auto refusal,
+        co_await FindUnfreezeRefusal(context, config, arguments.accept_data_loss, PrintRepairWait));
+    if (refusal) {
+      context.report.AddProblem("unfreeze_refused", *refusal);
+      co_return absl::OkStatus();
+    }
+  } else if (arguments.is_quick || !context.report.problems.empty()) {
+    co_return absl::OkStatus();
   }
-  if (arguments.accept_data_loss) co_return std::nullopt;
-  if (context.report.problem_counts.contains(kFailedRebuild)) {
-    co_return "lost blocks have yet to be rebuilt; run fsck again, or add --accept-data-loss";
-  }
-  const auto print_wait = [](size_t count) {
-    absl::FPrintF(stderr, "Waiting for repair to replicate %d blocks\n", count);
-  };
-  CO_ASSIGN_OR_RETURN(const size_t block_count,
-                      co_await WaitUntilParitiesAreUnneeded(context, print_wait));
-  if (block_count == 0) co_return std::nullopt;
-  co_return absl::StrCat(block_count,
-                         " blocks lack replicas and depend on orphaned parities; run fsck again "
-                         "when repair has finished, or add --accept-data-loss");
+  proto::UnfreezeDeletesRequest request;
+  request.set_freeze_id(*freeze_id);
+  co_return (co_await context.meta.Call(std::move(request))).status();
 }
 
 Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
@@ -127,37 +134,26 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
     CO_ASSIGN_OR_RETURN(context.options.bytes_per_second, ParseRate(arguments.rate));
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
-  const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
-  if (initial_freeze_id) {
-    CO_RETURN_IF_ERROR(co_await WaitForHeartbeats(connection.cluster));
-    ReportUnregisteredNodes(client.config, context);
+  if (GetFreezeId(connection.cluster)) {
+    CO_RETURN_IF_ERROR(co_await WaitForNodes(connection.cluster));
   }
-  co_await CheckDisks(context);
-  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
-  co_await RebuildLostBlocks(context);
-  CO_RETURN_IF_ERROR(co_await CheckRecords(context));
+  connection.cluster.InvalidateOnRecovery();
+  const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
+  absl::Status status = co_await CheckCluster(context, client.config, arguments);
+  if (status.ok()) status = co_await connection.cluster.Refresh();
 
   FsckReport& report = context.report;
-  const bool has_passed = report.problems.empty() && !arguments.is_quick;
-  const bool is_forced = initial_freeze_id && arguments.force_unfreeze;
-  std::optional<std::string> refusal;
-  if (is_forced) {
-    CO_ASSIGN_OR_RETURN(refusal, co_await FindUnfreezeRefusal(context, arguments));
-  }
-  if (refusal) {
-    report.AddProblem("unfreeze_refused", *refusal);
-  } else if (is_forced || (initial_freeze_id && !arguments.is_read_only && has_passed)) {
-    proto::UnfreezeDeletesRequest request;
-    request.set_freeze_id(*initial_freeze_id);
-    CO_RETURN_IF_ERROR((co_await connection.meta.Call(std::move(request))).status());
-  }
-  CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   const std::optional<std::string> freeze_id = GetFreezeId(connection.cluster);
-  if (freeze_id && freeze_id != initial_freeze_id) {
+  // A recovery by a member of an earlier release changes only the ID of the freeze.
+  const bool is_stale =
+      connection.cluster.is_invalidated() || (freeze_id && freeze_id != initial_freeze_id);
+  if (is_stale) {
     // The files that this recovery orphaned may be missing from the report.
     report.AddProblem("stale_check", "the metadata was recovered during the check; run fsck again");
+  } else {
+    CO_RETURN_IF_ERROR(status);
   }
-  (client.is_json ? PrintJsonReport : PrintReport)(report, freeze_id.has_value());
+  (client.is_json ? PrintJsonReport : PrintReport)(report, is_stale || freeze_id.has_value());
   if (report.problems.empty()) co_return absl::OkStatus();
   co_return absl::DataLossError("fsck found problems: " + absl::StrJoin(report.problem_counts, " ",
                                                                         absl::PairFormatter("=")));

@@ -8,6 +8,7 @@
 #include "client/meta_listings.h"
 #include "metadata/disk_state.h"
 #include "metadata/node_declarations.h"
+#include "metadata/recovery.h"
 
 namespace stripeline {
 namespace {
@@ -127,7 +128,12 @@ Task<absl::Status> ClusterViewWatcher::Refresh(Duration timeout) {
 }
 
 absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
-  KeepUnreportedStatuses(view_, update);
+  if (GetRecoveryNumber(update.cluster()) == GetRecoveryNumber(view_.cluster())) {
+    KeepUnreportedStatuses(view_, update);
+  } else if (invalidates_on_recovery_ && loaded_.is_set()) {
+    is_invalidated_ = true;
+    return absl::AbortedError("the metadata was recovered after the cluster view was loaded");
+  }
   disk_count_ = KeepOmittedDisks(view_, update);
   if (update.cluster().topology_version() != view_.cluster().topology_version()) {
     ASSIGN_OR_RETURN(topology_, BuildTopology(update));
@@ -136,7 +142,7 @@ absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
     update.mutable_nodes()->Swap(view_.mutable_nodes());
     SetNodeStates(update, topology_);
   } else {
-    // The metadata was restored from a backup. The next poll asks for all records.
+    // A member of an earlier release restored a backup. The next poll asks for all records.
     view_.mutable_cluster()->clear_topology_version();
     return absl::InternalError("the node count changed without a new topology_version");
   }

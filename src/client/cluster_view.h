@@ -20,7 +20,8 @@ Address GetNodeAddress(const proto::NodeRecord& node);
 // view stays in place. Used from one event loop; it and `meta` must outlive that loop's tasks.
 //
 // view() and topology() are replaced in place by each update, so do not keep references to their
-// elements across a suspension. Node and rack IDs stay valid.
+// elements across a suspension. Node and rack IDs stay valid until a recovery of the metadata
+// (metadata/recovery.h), which can remove them or assign them to other nodes.
 class ClusterViewWatcher {
  public:
   ClusterViewWatcher(Executor executor, MetaClient& meta, Duration poll_interval = 500ms)
@@ -28,6 +29,11 @@ class ClusterViewWatcher {
 
   // Starts polling in the background.
   void Start();
+
+  // For a caller that keeps node IDs: after a recovery of the metadata, the view stays as it was,
+  // is_invalidated() is true and Refresh returns Aborted.
+  void InvalidateOnRecovery() { invalidates_on_recovery_ = true; }
+  bool is_invalidated() const { return is_invalidated_; }
 
   // Fetches the view now, for example on meeting a node ID that topology() does not have yet.
   // Works without Start.
@@ -62,6 +68,8 @@ class ClusterViewWatcher {
   TimePoint last_request_time_;  // Of the last successful poll.
   TimePoint next_disk_loads_time_;
   size_t disk_count_ = 0;
+  bool invalidates_on_recovery_ = false;
+  bool is_invalidated_ = false;
   Event loaded_;
   Condition updated_;
 };

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,6 +19,7 @@ namespace stripeline {
 
 // The kind of problem of a lost block whose decoding may succeed when it is repeated.
 inline constexpr const char* kFailedRebuild = "failed_rebuild";
+inline constexpr const char* kUnreadableObject = "unreadable_object";
 
 struct FsckOptions {
   bool verify_contents = true;           // Otherwise only the presence of files is checked.
@@ -44,13 +46,8 @@ struct FsckReport {
   uint64_t object_count = 0;
   uint64_t block_count = 0;
   uint64_t stripe_count = 0;
-  // The nodes that could not be checked, except those that are down and being drained.
-  std::vector<std::string> unchecked_node_names;
-  // As "NODE PATH", the active disks that are out of service on the other nodes.
-  std::vector<std::string> unchecked_disk_names;
-  std::set<std::string> undecodable_stripe_ids;
   std::map<std::string, uint64_t> problem_counts;  // By kind.
-  std::vector<Problem> problems;                   // The first kMaxListedProblems.
+  std::vector<Problem> problems;  // The first kMaxListedProblems, and the first of each kind.
 };
 
 // What the checks share. Safe on a cluster in use: a finding is confirmed against the current
@@ -62,6 +59,10 @@ struct FsckContext {
   FsckOptions options;
   FsckReport report;
   ForgottenStripes forgotten_stripes;  // Filled by CheckDisks.
+  // For each node that CheckDisks has checked, the disks whose files it has seen.
+  std::map<NodeId, DiskMask> checked_disks;
+  // The blocks that forgotten stripes hold, but for those that RebuildLostBlocks found undecodable.
+  std::set<std::string> protected_block_ids;
 };
 
 // Compares every node's files with the copy index and with the recorded checksums, and has the
@@ -71,11 +72,16 @@ Task<void> CheckDisks(FsckContext& context);
 // Decodes the unreadable blocks that forgotten stripes hold, and has them adopted.
 Task<void> RebuildLostBlocks(FsckContext& context);
 
-// Waits until every known block of a forgotten stripe survives the loss of two nodes without that
-// stripe. Returns how many do not, once repair has made no progress on them for a minute. Passes
-// their number to `on_wait` before it starts to wait.
-Task<absl::StatusOr<size_t>> WaitUntilParitiesAreUnneeded(FsckContext& context,
-                                                          std::function<void(size_t)> on_wait);
+// Returns the names of the configured nodes that the metadata lacks.
+std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
+                                               const proto::ClusterView& view);
+
+// Runs after the other checks. Waits until every block of `protected_block_ids` survives the loss
+// of two nodes, and passes the number of awaited blocks to `on_wait` first. Returns why an end of
+// the freeze could now delete files that known blocks need.
+Task<absl::StatusOr<std::optional<std::string>>> FindUnfreezeRefusal(
+    FsckContext& context, const ClusterConfig& config, bool accept_data_loss,
+    std::function<void(size_t)> on_wait);
 
 // Checks each object's blocks, each block's copies, and each stripe's placement and fingerprints.
 Task<absl::Status> CheckRecords(FsckContext& context);

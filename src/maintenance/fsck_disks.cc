@@ -33,17 +33,14 @@ class NodeCheck {
     status_ = co_await (this->*phase)();
     if (status_.ok()) co_return;
     context_.report.AddProblem("unchecked_node", absl::StrCat(name_, ": ", status_.message()));
-    const proto::NodeStatus& health = context_.cluster.status(node_);
-    if (context_.cluster.node(node_).mode() == proto::NODE_ACTIVE ||
-        (health.alive() && health.reported())) {
-      context_.report.unchecked_node_names.push_back(name_);
-    }
   }
 
   // A copy enters the index before its file exists, so the files are listed first.
   Task<absl::Status> CompareFiles() {
-    if (!context_.cluster.status(node_).alive()) co_return absl::UnavailableError("is down");
+    CO_ASSIGN_OR_RETURN(const DiskMask disks_before, co_await FetchServingDisks());
     CO_ASSIGN_OR_RETURN(file_ids_, co_await ListFiles());
+    CO_ASSIGN_OR_RETURN(const DiskMask disks_after, co_await FetchServingDisks());
+    listed_disks_ = disks_before & disks_after;
     is_indexed_.assign(file_ids_.size(), false);
     proto::ListNodeCopiesRequest request;
     request.set_node_id(node_);
@@ -77,6 +74,7 @@ class NodeCheck {
     }
     CO_RETURN_IF_ERROR(co_await ReportOrphans());
     ++context_.report.node_count;
+    context_.checked_disks[node_] = listed_disks_ & ~disks_with_skipped_copies_;
     co_return absl::OkStatus();
   }
 
@@ -92,18 +90,29 @@ class NodeCheck {
     return state == proto::DISK_SERVING || state == proto::DISK_OPENING;
   }
 
+  Task<absl::StatusOr<DiskMask>> FetchServingDisks() {
+    CO_RETURN_IF_ERROR(co_await context_.cluster.Refresh());
+    const proto::NodeRecord& node = context_.cluster.node(node_);
+    const proto::NodeStatus& status = context_.cluster.status(node_);
+    if (!status.alive()) co_return absl::UnavailableError("is down");
+    DiskMask disks;
+    for (int index = 0; index < node.disks_size(); ++index) {
+      disks[index] = node.disks(index).mode() != proto::DISK_RETIRED &&
+                     GetDiskState(status.load(), index) == proto::DISK_SERVING;
+    }
+    co_return disks;
+  }
+
   // While deletes are frozen, a disk may also hold needed files that no record lists.
   void ReportUncheckedDisks() {
     const proto::NodeRecord& node = context_.cluster.node(node_);
     for (int index = 0; index < node.disks_size(); ++index) {
-      const bool is_active = node.disks(index).mode() == proto::DISK_ACTIVE;
-      if (IsDiskReadable(index) ||
-          !(disks_with_skipped_copies_[index] || (is_active && AreDeletesFrozen()))) {
-        continue;
+      const bool is_needed = node.disks(index).mode() == proto::DISK_ACTIVE && AreDeletesFrozen();
+      if (disks_with_skipped_copies_[index] || (is_needed && !listed_disks_[index])) {
+        context_.report.AddProblem(
+            "unchecked_disk",
+            absl::StrCat(name_, " ", node.disks(index).path(), ": is out of service"));
       }
-      const std::string name = absl::StrCat(name_, " ", node.disks(index).path());
-      context_.report.AddProblem("unchecked_disk", name + ": is out of service");
-      if (is_active) context_.report.unchecked_disk_names.push_back(name);
     }
   }
 
@@ -174,6 +183,8 @@ class NodeCheck {
                             address_, request, {.timeout = GetVerifyTimeout(request)}));
     CO_ASSIGN_OR_RETURN(std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
     CO_RETURN_IF_ERROR(co_await RemoveDeletedCopies(context_.meta, node_, bad_copies));
+    // Fails if a recovery of the metadata may have given `node_` to another node.
+    if (!bad_copies.empty()) CO_RETURN_IF_ERROR(co_await context_.cluster.Refresh());
     for (const BadCopy& copy : bad_copies) {
       context_.report.AddProblem(
           IsListed(copy.source) ? "corrupt_copy" : "missing_copy",
@@ -201,10 +212,21 @@ class NodeCheck {
   }
 
   Task<absl::Status> ReportOrphans() {
-    if (unindexed_ids_.empty()) co_return absl::OkStatus();
-    // A file that was deleted and purged after the first listing is no orphan.
-    CO_ASSIGN_OR_RETURN(const std::vector<std::string> current_ids, co_await ListFiles());
+    std::vector<std::string> unknown_ids;
     for (const std::string& copy_id : unindexed_ids_) {
+      proto::IsCopyKnownRequest query;
+      query.set_node_id(node_);
+      query.set_copy_id(copy_id);
+      CO_ASSIGN_OR_RETURN(const auto answer, co_await context_.meta.Call(std::move(query)));
+      if (AreDeletesFrozen() ? answer.was_committed() : answer.known()) continue;
+      unknown_ids.push_back(copy_id);
+    }
+    if (unknown_ids.empty()) co_return absl::OkStatus();
+    // A copy is purged after its file is deleted, so this listing must follow the queries.
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> current_ids, co_await ListFiles());
+    // For the node's current incarnation.
+    CO_RETURN_IF_ERROR(co_await context_.cluster.Refresh());
+    for (const std::string& copy_id : unknown_ids) {
       if (!std::ranges::binary_search(current_ids, copy_id)) continue;
       CO_RETURN_IF_ERROR(co_await ReportOrphan(copy_id));
     }
@@ -212,11 +234,6 @@ class NodeCheck {
   }
 
   Task<absl::Status> ReportOrphan(const std::string& copy_id) {
-    proto::IsCopyKnownRequest query;
-    query.set_node_id(node_);
-    query.set_copy_id(copy_id);
-    CO_ASSIGN_OR_RETURN(const auto answer, co_await context_.meta.Call(std::move(query)));
-    if (AreDeletesFrozen() ? answer.was_committed() : answer.known()) co_return absl::OkStatus();
     context_.report.AddProblem("orphan_file", absl::StrCat(name_, " copy_id=", EncodeHex(copy_id)));
     if (!context_.options.report_to_meta) co_return absl::OkStatus();
     proto::ReconcileNodeRequest request;
@@ -233,6 +250,7 @@ class NodeCheck {
   std::vector<std::string> file_ids_;
   std::vector<bool> is_indexed_;  // Parallel to `file_ids_`.
   std::vector<std::string> unindexed_ids_;
+  DiskMask listed_disks_;  // A listing omits the disks that are out of service.
   DiskMask disks_with_skipped_copies_;
   absl::Status status_;
 };
@@ -251,8 +269,8 @@ Task<void> RunPhaseOnAllNodes(std::vector<NodeCheck>& checks,
 }  // namespace
 
 void FsckReport::AddProblem(std::string kind, std::string detail) {
-  ++problem_counts[kind];
-  if (problems.size() < kMaxListedProblems) {
+  const bool is_new_kind = ++problem_counts[kind] == 1;
+  if (is_new_kind || problems.size() < kMaxListedProblems) {
     problems.push_back({.kind = std::move(kind), .detail = std::move(detail)});
   }
 }
@@ -260,8 +278,13 @@ void FsckReport::AddProblem(std::string kind, std::string detail) {
 Task<void> CheckDisks(FsckContext& context) {
   std::vector<NodeCheck> checks;
   for (NodeId node = 0; node < context.cluster.topology().node_count(); ++node) {
-    if (context.cluster.node(node).mode() != proto::NODE_DRAINED)
+    const proto::NodeMode mode = context.cluster.node(node).mode();
+    const bool is_alive = context.cluster.status(node).alive();
+    // The entries that a recovery has lost may have put a drained node back in service.
+    if (mode != proto::NODE_DRAINED ||
+        (is_alive && context.cluster.view().cluster().deletes_frozen())) {
       checks.emplace_back(context, node);
+    }
   }
   co_await RunPhaseOnAllNodes(checks, &NodeCheck::CompareFiles);
   co_await RunPhaseOnAllNodes(checks, &NodeCheck::ResolveUnindexedFiles);

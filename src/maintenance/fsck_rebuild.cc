@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <functional>
 #include <random>
-#include <set>
 #include <utility>
 
 #include "client/node_client.h"
@@ -21,15 +20,6 @@ namespace {
 constexpr size_t kConcurrentStripeCount = 16;
 constexpr size_t kMaxDestinationCount = 3;
 constexpr Duration kTransferTimeout = 2min;
-constexpr Duration kRepairPollInterval = 1s;
-constexpr Duration kRepairStallTimeout = 1min;
-
-// Returns how many more nodes `block` of `group` may lose, which is negative if it is unreadable.
-int GetBlockMargin(const proto::BlockRecord& block, const ProtectionGroup& group,
-                   const Topology& topology) {
-  return std::max(GetLossMargin(ProtectionGroup::FromBlock(block), topology),
-                  GetLossMargin(group, topology));
-}
 
 class StripeRebuild {
  public:
@@ -43,6 +33,8 @@ class StripeRebuild {
       const absl::Status result = co_await RebuildIfNeeded(index);
       // The other checks report the objects of a block that too few pieces are left to decode.
       if (absl::IsNotFound(result)) continue;
+      context_.protected_block_ids.insert(stripe_.GetBlockId(index));
+      if (!source_ids_[index].empty()) context_.protected_block_ids.insert(source_ids_[index]);
       status.Update(AddContext(result, "block_id=" + EncodeHex(stripe_.GetBlockId(index))));
     }
     co_return status;
@@ -50,6 +42,12 @@ class StripeRebuild {
 
  private:
   const Topology& topology() const { return context_.cluster.topology(); }
+
+  // If such a disk has gone out of service since, a failed read does not prove a block undecodable.
+  bool IsOnCheckedDisk(const proto::BlockCopy& copy) const {
+    const auto disks = context_.checked_disks.find(copy.node_id());
+    return disks != context_.checked_disks.end() && disks->second[copy.disk_index()];
+  }
 
   Task<absl::Status> LocatePieces() {
     proto::LookupBlocksRequest request;
@@ -62,7 +60,7 @@ class StripeRebuild {
       if (block == found.blocks().end()) continue;
       records_[index] = *block;
       for (const proto::BlockCopy& copy : block->copies()) {
-        if (!IsReadable(copy, topology())) continue;
+        if (!IsReadable(copy, topology()) && !IsOnCheckedDisk(copy)) continue;
         files_[index].push_back(
             {copy.node_id(), static_cast<DiskIndex>(copy.disk_index()), copy.copy_id()});
       }
@@ -95,6 +93,7 @@ class StripeRebuild {
     if (MapToShortened(kept, MapToOriginal(GetKeptRanges(source.block()), live)).empty()) {
       co_return false;
     }
+    source_ids_[index] = source.block().block_id();
     co_return co_await IsLost(source.block());
   }
 
@@ -215,27 +214,9 @@ class StripeRebuild {
   const ForgottenStripes::Stripe& stripe_;
   std::array<std::vector<FileLocation>, kStripePieceCount> files_;
   std::array<std::optional<proto::BlockRecord>, kDataPieceCount> records_;
+  // For a piece without a record, the known block that it is a shortened copy of.
+  std::array<std::string, kDataPieceCount> source_ids_;
 };
-
-// Returns those of `block_ids` that are readable but would not survive the loss of two nodes.
-Task<absl::StatusOr<std::set<std::string>>> ListEndangeredBlocks(
-    FsckContext& context, const std::set<std::string>& block_ids) {
-  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
-  std::set<std::string> endangered_ids;
-  for (auto next = block_ids.begin(); next != block_ids.end();) {
-    std::vector<std::string> page;
-    while (next != block_ids.end() && page.size() < kGroupPageSize) page.push_back(*next++);
-    CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(context.meta, page));
-    for (const ProtectionGroup& group : groups) {
-      for (const proto::BlockRecord& block : group.blocks) {
-        if (block.deleted() || !block_ids.contains(block.block_id())) continue;
-        const int margin = GetBlockMargin(block, group, context.cluster.topology());
-        if (margin >= 0 && margin < kLiveReplicaCount - 1) endangered_ids.insert(block.block_id());
-      }
-    }
-  }
-  co_return endangered_ids;
-}
 
 }  // namespace
 
@@ -253,24 +234,6 @@ Task<void> RebuildLostBlocks(FsckContext& context) {
   std::vector<Task<void>> workers(kConcurrentStripeCount);
   std::ranges::generate(workers, std::cref(run_worker));
   co_await WhenAll(std::move(workers));
-}
-
-Task<absl::StatusOr<size_t>> WaitUntilParitiesAreUnneeded(FsckContext& context,
-                                                          std::function<void(size_t)> on_wait) {
-  std::set<std::string> block_ids;
-  for (const ForgottenStripes::Stripe* stripe : context.forgotten_stripes.ListStripes()) {
-    for (const auto& block : stripe->manifest.blocks()) block_ids.insert(block.block_id());
-  }
-  CO_ASSIGN_OR_RETURN(block_ids, co_await ListEndangeredBlocks(context, block_ids));
-  if (!block_ids.empty()) on_wait(block_ids.size());
-  TimePoint deadline = Clock::now() + kRepairStallTimeout;
-  while (!block_ids.empty() && Clock::now() < deadline) {
-    co_await Sleep(kRepairPollInterval);
-    const size_t old_count = block_ids.size();
-    CO_ASSIGN_OR_RETURN(block_ids, co_await ListEndangeredBlocks(context, block_ids));
-    if (block_ids.size() < old_count) deadline = Clock::now() + kRepairStallTimeout;
-  }
-  co_return block_ids.size();
 }
 
 }  // namespace stripeline

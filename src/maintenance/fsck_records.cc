@@ -6,6 +6,7 @@
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
 #include "maintenance/fsck.h"
+#include "maintenance/fsck_margins.h"
 #include "maintenance/group_lookup.h"
 #include "metadata/block_copies.h"
 #include "metadata/limits.h"
@@ -14,16 +15,17 @@
 namespace stripeline {
 namespace {
 
-void CheckMargin(FsckContext& context, const ProtectionGroup& group) {
-  const int margin = GetLossMargin(group, context.cluster.topology());
-  if (margin >= (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1)) return;
+Task<void> CheckMargin(FsckContext& context, MarginVerifier& margins,
+                       const ProtectionGroup& group) {
+  const int full_margin = group.stripe ? kParityPieceCount : kLiveReplicaCount - 1;
+  if (GetLossMargin(group, context.cluster.topology()) >= full_margin) co_return;
+  const int margin = co_await margins.VerifyLossMargin(group);
   const std::string unit = group.stripe ? "stripe" : "block";
   std::string detail = absl::StrCat(unit, "_id=", EncodeHex(group.id()), " loss_margin=", margin);
   if (!group.stripe) {
     absl::StrAppend(&detail, " bucket=", group.blocks.front().bucket(), " key=\"",
                     absl::CHexEscape(group.blocks.front().key()), "\"");
   }
-  if (group.stripe && margin < 0) context.report.undecodable_stripe_ids.insert(group.id());
   context.report.AddProblem((margin < 0 ? "unreadable_" : "degraded_") + unit, detail);
 }
 
@@ -58,12 +60,16 @@ bool CheckRackSpread(FsckContext& context, const proto::BlockRecord& block) {
   return true;
 }
 
-Task<absl::Status> CheckBlocks(FsckContext& context, const proto::ListBlocksResponse& page) {
+Task<absl::Status> CheckBlocks(FsckContext& context, MarginVerifier& margins,
+                               const proto::ListBlocksResponse& page) {
+  // The view must be as recent as the records, which may name nodes that have just started.
+  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   context.report.block_count += page.blocks_size();
   proto::IndexColocatedBlocksRequest misplaced;
   for (const proto::BlockRecord& block : page.blocks()) {
     if (IsStriped(block)) continue;
-    CheckMargin(context, ProtectionGroup::FromBlock(block));
+    const auto group = ProtectionGroup::FromBlock(block);
+    co_await CheckMargin(context, margins, group);
     if (CheckRackSpread(context, block)) misplaced.add_block_ids(block.block_id());
   }
   if (misplaced.block_ids().empty() || !context.options.report_to_meta) co_return absl::OkStatus();
@@ -72,7 +78,6 @@ Task<absl::Status> CheckBlocks(FsckContext& context, const proto::ListBlocksResp
 
 void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
   ++context.report.stripe_count;
-  CheckMargin(context, group);
   const auto report_error = [&](const char* kind, const absl::Status& status) {
     if (status.ok()) return;
     context.report.AddProblem(
@@ -85,39 +90,50 @@ void CheckStripe(FsckContext& context, const ProtectionGroup& group) {
   report_error("unsafe_placement", CheckPlacement(context, group));
 }
 
-struct CheckedBlock {
-  proto::BlockRecord record;
-  ByteRanges live_ranges;  // By the offsets of extents. Empty if the block is unknown.
-};
-
-// Returns the kind of problem that `extent` has, or null. Compaction would remove a frame that
-// overlaps a hole.
-const char* FindExtentProblem(const FsckContext& context, const proto::Extent& extent,
-                              const CheckedBlock& checked) {
-  if (!FindStoredOffset(checked.live_ranges, extent.offset() - extent.header_length(),
-                        extent.header_length() + extent.length())) {
-    return "broken_object";
+Task<absl::Status> CheckStripes(FsckContext& context, MarginVerifier& margins,
+                                const proto::ListStripesResponse& page) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
+  for (const proto::StripeDetail& detail : page.stripes()) {
+    const auto group = ProtectionGroup::FromStripe(detail);
+    co_await CheckMargin(context, margins, group);
+    CheckStripe(context, group);
   }
-  const proto::BlockRecord& block = checked.record;
-  const bool is_readable =
-      (IsStriped(block) && !context.report.undecodable_stripe_ids.contains(block.stripe_id())) ||
-      GetLossMargin(ProtectionGroup::FromBlock(block), context.cluster.topology()) >= 0;
-  return is_readable ? nullptr : "unreadable_object";
+  co_return absl::OkStatus();
 }
 
-// Reports a problem of an object's block, unless the object has changed meanwhile.
+// Returns whether `block` can be neither read nor decoded. False if it has been replaced meanwhile.
+Task<absl::StatusOr<bool>> IsBlockUnreadable(FsckContext& context, MarginVerifier& margins,
+                                             const proto::BlockRecord& block) {
+  if (GetLossMargin(ProtectionGroup::FromBlock(block), context.cluster.topology()) >= 0) {
+    co_return false;
+  }
+  const std::vector<std::string> block_ids(1, block.block_id());
+  CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(context.meta, block_ids));
+  if (groups.empty()) co_return false;
+  int margin = co_await margins.VerifyLossMargin(groups.front());
+  for (const proto::BlockRecord& piece : groups.front().blocks) {
+    if (margin >= 0 || piece.block_id() != block.block_id()) continue;
+    margin = co_await margins.VerifyLossMargin(ProtectionGroup::FromBlock(piece));
+  }
+  co_return margin < 0;
+}
+
+// Reports a problem of `extent` if the object still has it. No later version gets the same bytes of
+// a block, so the object then also had it when the block was read.
 Task<absl::Status> ConfirmObjectProblem(FsckContext& context, const char* kind,
                                         const std::string& bucket, const std::string& key,
-                                        const std::string& block_id) {
+                                        const proto::Extent& extent) {
   proto::LookupObjectRequest request;
   request.set_bucket(bucket);
   request.set_key(key);
   CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
-  const auto& extents = found.object().extents();
-  if (std::ranges::find(extents, block_id, &proto::Extent::block_id) != extents.end()) {
+  const auto is_same_extent = [&](const proto::Extent& current) {
+    return current.block_id() == extent.block_id() && current.offset() == extent.offset();
+  };
+  if (std::ranges::any_of(found.object().extents(), is_same_extent)) {
     context.report.AddProblem(kind,
                               absl::StrCat("bucket=", bucket, " key=\"", absl::CHexEscape(key),
-                                           "\" block_id=", EncodeHex(block_id)));
+                                           "\" block_id=", EncodeHex(extent.block_id())));
   }
   co_return absl::OkStatus();
 }
@@ -130,24 +146,33 @@ struct ObjectExtent {
 // The kind and the object of each problem, which several of its extents may have.
 using ReportedProblems = std::set<std::pair<std::string_view, const proto::ObjectRecord*>>;
 
-Task<absl::Status> CheckExtents(FsckContext& context, const std::string& bucket,
-                                const proto::LiveBlock& block,
+Task<absl::Status> CheckExtents(FsckContext& context, MarginVerifier& margins,
+                                const std::string& bucket, const proto::LiveBlock& block,
                                 std::span<const ObjectExtent> extents, ReportedProblems& reported) {
-  CO_ASSIGN_OR_RETURN(const ByteRanges live_ranges, DecodeRanges(block.live_runs()));
-  const CheckedBlock checked{
-      .record = block.block(),
-      .live_ranges = MapToOriginal(GetKeptRanges(block.block()), live_ranges)};
+  CO_ASSIGN_OR_RETURN(const ByteRanges stored_ranges, DecodeRanges(block.live_runs()));
+  // By the offsets of extents. Empty if the block is unknown.
+  const ByteRanges live_ranges = MapToOriginal(GetKeptRanges(block.block()), stored_ranges);
+  bool is_unreadable = false;
+  if (!live_ranges.empty()) {
+    CO_ASSIGN_OR_RETURN(is_unreadable, co_await IsBlockUnreadable(context, margins, block.block()));
+  }
   for (const auto& [object, extent] : extents) {
-    const char* kind = FindExtentProblem(context, *extent, checked);
-    if (kind == nullptr || !reported.emplace(kind, object).second) continue;
+    // Compaction would remove a frame that overlaps a hole.
+    const bool is_broken =
+        !FindStoredOffset(live_ranges, extent->offset() - extent->header_length(),
+                          extent->header_length() + extent->length());
+    if (!is_broken && !is_unreadable) continue;
+    const char* kind = is_broken ? "broken_object" : kUnreadableObject;
+    if (!reported.emplace(kind, object).second) continue;
     CO_RETURN_IF_ERROR(
-        co_await ConfirmObjectProblem(context, kind, bucket, object->key(), extent->block_id()));
+        co_await ConfirmObjectProblem(context, kind, bucket, object->key(), *extent));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
-                                const proto::DumpObjectsResponse& page) {
+Task<absl::Status> CheckObjects(FsckContext& context, MarginVerifier& margins,
+                                const std::string& bucket, const proto::DumpObjectsResponse& page) {
+  CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   context.report.object_count += page.objects_size();
   std::map<std::string, std::vector<ObjectExtent>> extents;  // By block ID.
   for (const proto::ObjectRecord& object : page.objects()) {
@@ -162,7 +187,7 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
     }
     CO_ASSIGN_OR_RETURN(const auto found, co_await FetchLiveRanges(context.meta, request));
     for (int index = 0; index < found.blocks_size(); ++index) {
-      CO_RETURN_IF_ERROR(co_await CheckExtents(context, bucket, found.blocks(index),
+      CO_RETURN_IF_ERROR(co_await CheckExtents(context, margins, bucket, found.blocks(index),
                                                extents.at(request.block_ids(index)), reported));
     }
   }
@@ -172,21 +197,21 @@ Task<absl::Status> CheckObjects(FsckContext& context, const std::string& bucket,
 }  // namespace
 
 Task<absl::Status> CheckRecords(FsckContext& context) {
+  MarginVerifier margins(context);
   CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(
-      proto::ListBlocksRequest(), [&](const auto& page) { return CheckBlocks(context, page); }));
+      proto::ListBlocksRequest(),
+      [&](const auto& page) { return CheckBlocks(context, margins, page); }));
   proto::ListStripesRequest stripes;
   stripes.set_with_pieces(true);
-  CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(stripes, [&](const auto& page) {
-    for (const auto& detail : page.stripes()) {
-      CheckStripe(context, ProtectionGroup::FromStripe(detail));
-    }
-  }));
+  CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(
+      stripes, [&](const auto& page) { return CheckStripes(context, margins, page); }));
   CO_ASSIGN_OR_RETURN(const auto buckets, co_await FetchBuckets(context.meta));
   for (const proto::BucketRecord& bucket : buckets.buckets()) {
     proto::DumpObjectsRequest objects;
     objects.set_bucket(bucket.name());
-    CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(
-        objects, [&](const auto& page) { return CheckObjects(context, bucket.name(), page); }));
+    CO_RETURN_IF_ERROR(co_await context.meta.VisitPages(objects, [&](const auto& page) {
+      return CheckObjects(context, margins, bucket.name(), page);
+    }));
   }
   co_return absl::OkStatus();
 }

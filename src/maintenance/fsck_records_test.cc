@@ -7,6 +7,7 @@
 #include "maintenance/fsck.h"
 #include "metadata/block_copies.h"
 #include "metadata/metadata_test_support.h"
+#include "metadata/packed_block_test_support.h"
 
 namespace stripeline {
 namespace {
@@ -34,7 +35,9 @@ class FsckRecordsTest : public metadata::MetadataTest {
     if (request.method() == proto::GetClusterViewRequest::descriptor()->name()) {
       proto::ClusterView view = metadata::ReadClusterView(store_, 0);
       for (NodeId node = 0; node < kNodeCount; ++node) {
-        view.add_statuses()->set_alive(!dead_nodes_.contains(node));
+        proto::NodeStatus& status = *view.add_statuses();
+        status.set_reported(true);
+        status.set_alive(!dead_nodes_.contains(node));
       }
       response.set_body(view.SerializeAsString());
       co_return response;
@@ -53,6 +56,7 @@ class FsckRecordsTest : public metadata::MetadataTest {
                         .rpc = rpc,
                         .options = {.max_pieces_per_rack = max_pieces_per_rack}};
     EXPECT_TRUE(loop_.Run(cluster.Refresh()).ok());
+    after_view_();
     EXPECT_TRUE(loop_.Run(CheckRecords(context)).ok());
     return context.report;
   }
@@ -77,6 +81,7 @@ class FsckRecordsTest : public metadata::MetadataTest {
   }
 
   const std::string stripe_id_ = CommitStripe();
+  std::function<void()> after_view_ = [] {};
   std::function<void()> after_listing_ = [] {};
 
  private:
@@ -149,6 +154,20 @@ TEST_F(FsckRecordsTest, AnObjectThatChangesDuringTheCheckIsNotBroken) {
     DeleteObject("3");
     PutObject("4");
   };
+  EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
+}
+
+TEST_F(FsckRecordsTest, AnObjectThatIsOverwrittenWithinItsBlockIsNotBroken) {
+  metadata::TestPackedBlock block(OpenObject("unused", {"payload"}));
+  Call(block.Append({{"small", "old"}}));
+  after_listing_ = [&] { Call(block.Append({{"small", "new"}})); };
+  EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
+}
+
+TEST_F(FsckRecordsTest, CopiesOnNodesThatReturnDuringTheCheckAreReadable) {
+  PutObject("replicated");
+  dead_nodes_ = {0, 1, 2, 3, 4, 8};
+  after_view_ = [this] { dead_nodes_.clear(); };
   EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
 }
 

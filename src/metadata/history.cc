@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "metadata/reader.h"
+#include "metadata/recovery.h"
 
 namespace stripeline {
 namespace {
@@ -48,7 +49,7 @@ bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::History
   if (branch.is_loss_recorded()) return false;
   branch.set_is_loss_recorded(true);
   state.Put(MakeBranchKey(mark.branch_id()), branch.SerializeAsString());
-  state.Put(std::string(kDeletesFrozenKey), fresh_id);
+  BeginRecovery(state, fresh_id);
   return true;
 }
 

@@ -10,6 +10,7 @@
 #include "metadata/handlers.h"
 #include "metadata/node_declarations.h"
 #include "metadata/operations.h"
+#include "metadata/recovery.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -128,7 +129,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
     RETURN_IF_ERROR(CheckCount("the rack table", cluster.rack_count(),
                                kMaxRacksPerNode * cluster.node_count()));
   }
-  node.set_incarnation(node.incarnation() + 1);
+  node.set_incarnation(GetNextIncarnation(cluster, node));
   node.set_reconciled(false);
   response.set_cluster_id(cluster.cluster_id());
   StoreNode(state, std::move(cluster), node);
@@ -181,8 +182,12 @@ absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
     return absl::FailedPreconditionError(
         absl::StrCat("node ", node.declaration().name(), " is active or still holds blocks"));
   }
+  const auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
   node.set_mode(request.mode());
-  StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  if (node.mode() == proto::NODE_DRAINING) {
+    node.set_drain_recovery_number(GetRecoveryNumber(cluster));
+  }
+  StoreNode(state, cluster, node);
   return proto::MetaAck();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "metadata/history.h"
+#include "metadata/recovery.h"
 #include "metalog/identity.h"
 
 namespace stripeline::metalog {
@@ -75,7 +76,7 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
   StartBranch(appending_writes_, head_.position().index(), RawId::Generate().ToBytes());
   if (generation.is_forced()) {
     // The ID is random because generation numbers and log indexes repeat after a restore.
-    appending_writes_.Put(std::string(kDeletesFrozenKey), RawId::Generate().ToBytes());
+    BeginRecovery(appending_writes_, RawId::Generate().ToBytes());
   }
 }
 

@@ -7,7 +7,7 @@
 #include <functional>
 #include <utility>
 
-#include "base/version.h"
+#include "client/node_declaration.h"
 #include "leases/lease_timing.h"
 #include "net/rpc_status.h"
 #include "node/history_file.h"
@@ -35,23 +35,6 @@ Duration AddJitter(Duration delay) {
   return FromSeconds(ToSeconds(delay) * absl::Uniform(absl::BitGen(), 0.5, 1.5));
 }
 
-proto::NodeDeclaration DeclareNode(const RoleContext& role) {
-  const ProcessConfig& process = role.process;
-  const RackConfig& rack = *role.config.FindRack(process.rack);
-  proto::NodeDeclaration declaration;
-  declaration.set_name(process.name);
-  declaration.set_version(kVersion);
-  declaration.set_rack_name(rack.name);
-  declaration.set_host(process.address.host);
-  declaration.set_port(process.address.port);
-  declaration.set_link_bytes_per_second(process.link_bytes_per_s);
-  declaration.set_uplink_bytes_per_second(rack.uplink_bytes_per_s);
-  declaration.set_link_share(rack.link_share.value_or(role.config.link_share));
-  declaration.set_placement_weight(process.placement_weight);
-  declaration.set_data_directory(process.data_directory.string());
-  return declaration;
-}
-
 }  // namespace
 
 NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks)
@@ -69,7 +52,7 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
 Task<absl::Status> NodeAgent::TryToRegister() {
   CO_ASSIGN_OR_RETURN(const auto disks, co_await disks_.ListDisksToRegister());
   proto::RegisterNodeRequest request;
-  *request.mutable_declaration() = DeclareNode(role_);
+  *request.mutable_declaration() = DeclareNode(role_.config, role_.process);
   request.mutable_disks()->Assign(disks.begin(), disks.end());
   const absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));

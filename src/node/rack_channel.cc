@@ -73,11 +73,12 @@ absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& ad
 }
 
 void RackChannel::SetPermit(Permit permit) {
-  last_sequence_ = std::max(last_sequence_, permit.incarnation << kSequenceBits);
   if (permit.key != permit_.key) {
     // Incarnations go back when the metadata is restored from a backup.
     for (Peer& peer : peers_) peer.last_sequence = 0;
+    last_sequence_ = 0;
   }
+  last_sequence_ = std::max(last_sequence_, permit.incarnation << kSequenceBits);
   permit_ = std::move(permit);
 }
 

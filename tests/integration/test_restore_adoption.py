@@ -216,3 +216,24 @@ def test_files_on_nodes_added_after_the_backup(create_cluster, tmp_path: Path) -
     cluster.start()
     wait_until(lambda: run_fsck(cluster)["ok"], "the files to be adopted")
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_a_stopped_node_that_the_backup_has_as_drained(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(rack_count=6, nodes_per_rack=1)
+    objects = archival.upload_blocks(cluster, [SIZE] * 10)
+    first_nodes, second_nodes = ("r0n0", "r1n0", "r2n0"), ("r3n0", "r4n0", "r5n0")
+    for name in first_nodes:
+        cluster.run("drain", name)
+    cluster.run("metadata", "backup", "--output", tmp_path / "backup")
+    for name in first_nodes:
+        cluster.run("drain", name, "--cancel")
+    for name in second_nodes:
+        cluster.run("drain", name)
+
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.start("gateway0", "archiver0", *second_nodes)
+    report = run_fsck(cluster, "--force-unfreeze")
+    assert report["deletes_frozen"] and "r0n0" in report["problems"][-1]["detail"]
+    cluster.start()
+    assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)

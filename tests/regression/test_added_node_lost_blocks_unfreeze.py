@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
@@ -12,9 +10,6 @@ from support.monitoring import list_names
 LOST_NODE = "r4n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fsck demands the drain of a node that `drain` does not know"
-)
 def test_freeze_ends_without_added_node(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=4)
     upload_blocks(cluster, [70_000] * 10)
@@ -26,6 +21,6 @@ def test_freeze_ends_without_added_node(start_cluster: Callable[..., Cluster]) -
     cluster.start(*set(list_names(cluster)) - {LOST_NODE})
 
     wait_for_fsck_report(cluster, "--force-unfreeze")
-    cluster.run("drain", "--no-wait", LOST_NODE, check=False)
-    report = wait_for_fsck_report(cluster, "--force-unfreeze", "--accept-data-loss")
+    cluster.run("drain", "--no-wait", LOST_NODE)
+    report = wait_for_fsck_report(cluster, "--force-unfreeze")
     assert not report["deletes_frozen"], report["problems"]

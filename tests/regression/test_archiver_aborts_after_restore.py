@@ -5,8 +5,6 @@ Two racks are added after the backup, and are down during the restore.
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import (
     create_slow_topology,
     start_job,
@@ -23,9 +21,6 @@ from support.processes import is_running
 ADDED_NODES = [f"r{rack}n{index}" for rack in (4, 5) for index in range(4)]
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the archiver leader aborts on a node ID that the restore has removed"
-)
 def test_archiver_survives_restore(start_cluster: Callable[..., Cluster]) -> None:
     topology = create_slow_topology(100e3)
     cluster = start_cluster(rack_count=4, nodes_per_rack=4, **topology)

@@ -35,9 +35,6 @@ def choose_lost_nodes(cluster: Cluster, old_block_ids: set[str]) -> tuple[str, .
     return pair_counts.most_common(1)[0][0]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fsck skips drained nodes, and the unfreeze loses decodable objects"
-)
 def test_objects_survive_two_node_losses(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=5, nodes_per_rack=4, settings='[meta]\nquarantine = "2s"')
     objects = upload_blocks(cluster, [70_000] * 100)

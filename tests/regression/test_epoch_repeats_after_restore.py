@@ -6,8 +6,6 @@ an epoch that the nodes have seen. One node is paused during the restore.
 
 from collections.abc import Callable
 
-import pytest
-
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -17,9 +15,6 @@ from support.polling import poll_until
 PAUSED_NODE = "r0n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a node never takes a lease from a new leader whose epoch repeats"
-)
 def test_every_node_holds_lease_after_restore(create_cluster: Callable[..., Cluster]) -> None:
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
     cluster.start(*set(list_names(cluster)) - {"archiver1"})

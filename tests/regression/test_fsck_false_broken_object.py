@@ -5,8 +5,6 @@ import functools
 import os
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.background import repeat_in_background
 from support.cluster import Cluster
@@ -17,9 +15,6 @@ FSCK_COUNT = 60
 CLIENT_COUNT = 4
 
 
-@pytest.mark.xfail(
-    strict=False, reason="fsck reports an object that is being overwritten as broken_object"
-)
 def test_fsck_passes_during_overwrites(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     client = RawS3Client(cluster)

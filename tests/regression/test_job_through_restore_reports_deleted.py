@@ -3,8 +3,6 @@
 import json
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import (
     ENDED_STATES,
     JobStatus,
@@ -21,9 +19,6 @@ from support.monitoring import list_names, wait_until_healthy
 from support.s3 import KIB
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a job skips the blocks of the stripes that a restore undid as `deleted`"
-)
 def test_job_reports_no_deleted_block(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4, nodes_per_rack=4, pack_objects=False, **create_slow_topology(300e3)

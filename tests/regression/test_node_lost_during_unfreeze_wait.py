@@ -8,8 +8,6 @@ import subprocess
 from collections import Counter
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET, get_share, run_job, upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import DEFAULT_TIMEOUT_S, STRIPELINE, Cluster
@@ -28,9 +26,6 @@ def find_sole_holder(cluster: Cluster) -> str:
     return counts.most_common(1)[0][0]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the freeze ends, and the files that could decode lost blocks are deleted"
-)
 def test_objects_survive_node_loss_during_unfreeze(start_cluster: Callable[..., Cluster]) -> None:
     settings = f"[archive]\nrepair_share = {get_share(300e3)}"  # Repair takes about 20 s.
     cluster = start_cluster(rack_count=5, nodes_per_rack=4, settings=settings)

@@ -8,8 +8,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
@@ -19,9 +17,6 @@ from support.polling import poll_until
 from support.readability import list_unreadable_keys
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fsck ends the freeze without having seen the disks that hold every object"
-)
 def test_freeze_lasts_while_objects_are_unreadable(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

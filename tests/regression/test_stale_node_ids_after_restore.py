@@ -6,8 +6,6 @@ Nine nodes are added after the backup. After the restore they register again in 
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.backups import create_backup, restore_backup, wait_until_unfrozen
 from support.cluster import Cluster, wait_until
@@ -18,9 +16,6 @@ from support.s3 import delete_objects
 from support.storage import wait_until_settled
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the gateway keeps the old node IDs, so new PUTs become unreadable"
-)
 def test_puts_after_restore_are_readable(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     upload_blocks(cluster, [3000] * 10)

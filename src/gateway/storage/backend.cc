@@ -103,7 +103,8 @@ Task<absl::StatusOr<PieceBytes>> Backend::ReadCopy(ReadCostModel::Ticket ticket,
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {
-  return cluster_.topology().CanStore(node, length) && !write_failure_times_.contains(node);
+  return IsNodeKnown(node) && cluster_.topology().CanStore(node, length) &&
+         !write_failure_times_.contains(node);
 }
 
 Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length) {
@@ -127,6 +128,7 @@ bool Backend::HasStaleCopy(const proto::WrittenBlock& block) const {
 }
 
 Duration Backend::GetTransferTime(NodeId node, uint64_t byte_count) const {
+  if (!IsNodeKnown(node)) return {};
   const Topology& topology = cluster_.topology();
   const NodeSpec& spec = topology.node(node);
   return FromSeconds(static_cast<double>(byte_count) /
@@ -153,6 +155,7 @@ Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::Copy
 
 Task<absl::StatusOr<proto::AppendPieceResponse>> Backend::AppendToCopy(
     NodeId node, proto::AppendPieceRequest request, SharedBytes bytes) {
+  if (!IsNodeKnown(node)) co_return absl::UnavailableError("the recovered metadata lacks the node");
   auto response = co_await write_client_.Call<proto::AppendPieceResponse>(
       cluster_.GetAddress(node), std::move(request),
       {.timeout = kCopyWriteTimeout, .payload = bytes});

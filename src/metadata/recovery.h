@@ -1,0 +1,27 @@
+#pragma once
+
+// A *recovery* continues from metadata that may lack acknowledged entries: a forced recovery, or a
+// rollback that a history mark has revealed. Running processes still hold the topology versions,
+// epochs and incarnations of the lost entries, so a recovery moves these counters to unused values.
+// The steps are random, because one backup can be restored repeatedly.
+
+#include <cstdint>
+#include <string>
+
+#include "metadata/key_value.h"
+#include "proto/records.pb.h"
+
+namespace stripeline {
+
+// Freezes deletes, invalidates every cluster view and deposes the archiver leader. `freeze_id` is
+// random.
+void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id);
+
+// Returns the upper half of topology_version, which is 0 at first and grows with each recovery.
+uint32_t GetRecoveryNumber(const proto::ClusterRecord& cluster);
+
+// Returns the incarnation with which `node` registers. After a recovery, a stale view can map its
+// ID to another node. No two nodes then get equal incarnations, so a commit refuses such a copy.
+uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
+
+}  // namespace stripeline
