@@ -12,6 +12,7 @@
 #include "net/async.h"
 #include "net/rpc.h"
 #include "net/rpc_status.h"
+#include "proto/meta_forwarding.pb.h"
 
 namespace stripeline {
 namespace {
@@ -23,6 +24,8 @@ constexpr Duration kScanHedgeDelay = 1s;
 
 constexpr Duration kRpcTimeout = 5s;
 constexpr Duration kProbeInterval = 500ms;
+// A writer that answers nothing for this long, not even a probe, is called through other members.
+constexpr Duration kUnreachableTimeout = 500ms;
 // The delay after a refusal grows by one step with each RPC of a call.
 constexpr Duration kBackoffStep = 10ms;
 constexpr Duration kMaxBackoff = 150ms;
@@ -97,17 +100,25 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     bool is_suspect = false;  // Failed or was slow, and has not answered since.
     bool is_being_probed = false;
     TimePoint last_answer_time;
+    TimePoint unanswered_since = TimePoint::max();          // The first RPC after its last answer.
     std::map<MetaMethodKind, TimePoint> last_result_times;  // When it last answered such a call.
     TimePoint last_probe_time;
   };
 
-  // Returns the writer if the call needs it, else the next member in rotation. Prefers members
-  // that are not suspect, and returns nullopt if the call is pending on all.
+  bool IsWriterUnreachable() const {
+    return writer_ && Clock::now() - kUnreachableTimeout > members_[*writer_].unanswered_since;
+  }
+
+  // Returns the writer if the call needs and can reach it, else the next member in rotation.
+  // Prefers members that are not suspect, and returns nullopt if the call is pending on all.
   std::optional<size_t> ChooseMember(const PendingCall& call) {
     const auto is_idle = [&](size_t index) {
       return std::ranges::find(call.busy_members, index) == call.busy_members.end();
     };
-    if (NeedsWriter(call.kind) && writer_ && is_idle(*writer_)) return writer_;
+    if (NeedsWriter(call.kind) && writer_) {
+      if (is_idle(*writer_) && !IsWriterUnreachable()) return writer_;
+      StartProbe(*writer_);
+    }
     std::optional<size_t> fallback;
     for (size_t step = 0; step < members_.size(); ++step) {
       const size_t index = next_member_++ % members_.size();
@@ -139,14 +150,16 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   }
 
   Task<absl::StatusOr<proto::MetaResponse>> Exchange(size_t index,
-                                                     const proto::MetaRequest& request) {
+                                                     const google::protobuf::Message& request) {
     Member& member = members_[index];
     proto::MetaResponse response;
     const TimePoint start_time = Clock::now();
+    member.unanswered_since = std::min(member.unanswered_since, start_time);
     const absl::Status status =
         co_await rpc_.Invoke(member.address, request, response, {.timeout = kRpcTimeout});
     member.is_suspect = IsRetryable(status);
     if (!member.is_suspect) {
+      member.unanswered_since = TimePoint::max();
       member.last_answer_time = Clock::now();
     } else if (absl::IsDeadlineExceeded(status) &&
                Clock::now() - member.last_answer_time >= kRpcTimeout) {
@@ -162,13 +175,25 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   static Task<void> Send(std::shared_ptr<Router> self, std::shared_ptr<PendingCall> call,
                          size_t index) {
-    absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, call->request);
+    const google::protobuf::Message* request = &call->request;
+    proto::ForwardToWriterRequest forward_request;
+    if (NeedsWriter(call->kind) && self->writer_ != index && self->IsWriterUnreachable()) {
+      *forward_request.mutable_request() = call->request;
+      request = &forward_request;
+    }
+    absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, *request);
     std::erase(call->busy_members, index);
     if (response.ok() && !response->redirect()) {
       self->members_[index].last_result_times[call->kind] = Clock::now();
     }
     if (!call->result) self->RecordResponse(*call, index, std::move(response));
     call->rpc_finished.NotifyAll();
+  }
+
+  std::optional<size_t> FindMember(const std::string& name) const {
+    const auto member = std::ranges::find(members_, name, &Member::name);
+    if (member == members_.end()) return std::nullopt;
+    return member - members_.begin();
   }
 
   void RecordResponse(PendingCall& call, size_t index,
@@ -182,15 +207,14 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     } else if (!response.ok()) {
       call.result.emplace(response.status());
     } else if (response->redirect()) {
-      const auto writer = std::ranges::find(members_, response->writer_name(), &Member::name);
-      if (writer != members_.end()) {
-        writer_ = writer - members_.begin();
+      if (const std::optional<size_t> writer = FindMember(response->writer_name())) {
+        writer_ = writer;
       } else {
         call.last_error = absl::UnavailableError(members_[index].name + " knows no writer");
         if (writer_ == index) writer_.reset();
       }
     } else {
-      if (NeedsWriter(call.kind)) writer_ = index;
+      if (NeedsWriter(call.kind)) writer_ = FindMember(response->writer_name()).value_or(index);
       UpdateKnownMark(call.request.known_mark(), *response, known_mark_);
       call.is_known_mark_lost = response->is_known_mark_lost();
       call.result.emplace(std::move(*response->mutable_body()));

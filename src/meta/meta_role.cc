@@ -8,6 +8,7 @@
 
 #include "meta/clock_poller.h"
 #include "meta/meta_service.h"
+#include "meta/request_forwarder.h"
 #include "meta/response_budget.h"
 #include "metadata/state_machine.h"
 #include "metalog/options.h"
@@ -56,6 +57,31 @@ void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
   };
 }
 
+// Serves proto/meta_forwarding.proto. The writer authorizes a forwarded request as a direct one.
+void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder,
+                               RequestCounters& request_counters) {
+  server.Register<proto::ForwardToWriterRequest>(
+      [&forwarder](proto::ForwardToWriterRequest request,
+                   ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+        const std::optional<MetaMethodKind> kind =
+            metadata::FindMethodKind(request.request().method());
+        if (kind && IsReadOnly(*kind)) {
+          co_return absl::InvalidArgumentError("cannot forward the query method=" +
+                                               request.request().method());
+        }
+        proto::ForwardedMetaRequest forwarded;
+        *forwarded.mutable_request() = std::move(*request.mutable_request());
+        if (!call.peer->has_control_privilege) forwarded.set_node_name(call.peer->name);
+        co_return co_await forwarder.ForwardRequest(std::move(forwarded));
+      });
+  server.AllowStorageNodes<proto::ForwardToWriterRequest>();
+  server.Register<proto::ForwardedMetaRequest>(
+      [&forwarder, &request_counters](proto::ForwardedMetaRequest forwarded) {
+        request_counters.Increment(forwarded.request().method());
+        return forwarder.HandleLocally(std::move(forwarded));
+      });
+}
+
 }  // namespace
 
 Task<absl::Status> RunMeta(RoleContext& context) {
@@ -79,6 +105,8 @@ Task<absl::Status> RunMeta(RoleContext& context) {
         call, [&handle, &call, request = std::move(request)] { return handle(request, call); });
   });
   server.AllowStorageNodes<proto::MetaRequest>();
+  RequestForwarder forwarder(context, *store, service);
+  RegisterForwardingMethods(server, forwarder, request_counters);
   StartClockPoller(context, server);
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
@@ -86,10 +114,11 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   context.check_health = [&store] {
     return store->IsReady() && IsClusterTimeSynchronized()
                ? absl::OkStatus()
-               : absl::UnavailableError("has no quorum or is catching up");
+               : absl::UnavailableError("has no quorum or is catching up, or its disk is stalled");
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());
+  Spawn(context.executor, forwarder.WatchWriterForever());
   SetTimeSlice(kReadPathTimeSlice);
   co_return co_await store->Run();
 }

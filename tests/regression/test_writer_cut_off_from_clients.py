@@ -2,17 +2,12 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.availability import AvailabilityProbe, verify_availability
 from support.metalog_cluster import VOTERS
 from support.monitoring import list_names, wait_for_writer
 from support.namespace_cluster import NamespaceCluster
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a writer that no client reaches stays the writer, and writes stop"
-)
 def test_service_continues(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster()
     clients = [name for name in list_names(cluster) if name not in VOTERS]

@@ -2,16 +2,11 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.availability import AvailabilityProbe, verify_availability
 from support.monitoring import list_names, wait_for_writer
 from support.namespace_cluster import NamespaceCluster
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a writer that no node reaches calls all nodes down, and PUTs fail"
-)
 def test_service_continues(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster(nodes_per_rack=2)
     with AvailabilityProbe(cluster, timeout_s=10) as probe:

@@ -1,0 +1,49 @@
+#include "meta/request_forwarder.h"
+
+#include <utility>
+
+#include "net/rpc_status.h"
+
+namespace stripeline {
+namespace {
+
+constexpr Duration kWriterPollInterval = 50ms;
+// Below the client's timeout, so that the client does not take this member for unreachable.
+constexpr Duration kForwardTimeout = 4500ms;
+
+}  // namespace
+
+Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::ForwardRequest(
+    proto::ForwardedMetaRequest request) {
+  const ProcessConfig* writer = FindRemoteWriter();
+  if (writer != nullptr) {
+    absl::StatusOr<proto::MetaResponse> response = co_await client_.Call<proto::MetaResponse>(
+        writer->address, request, {.timeout = kForwardTimeout});
+    if (response.ok() && !response->redirect()) response->set_writer_name(writer->name);
+    if (!IsRetryable(response.status())) co_return response;
+  }
+  // This also notes the client's history mark, which voters without a writer need.
+  co_return co_await HandleLocally(std::move(request));
+}
+
+Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::HandleLocally(
+    proto::ForwardedMetaRequest request) {
+  proto::MetaRequest& envelope = *request.mutable_request();
+  return request.has_node_name() ? service_.HandleFromNode(request.node_name(), std::move(envelope))
+                                 : service_.Handle(std::move(envelope));
+}
+
+const ProcessConfig* RequestForwarder::FindRemoteWriter() const {
+  const std::optional<WriterInfo> writer = store_.GetWriter();
+  return writer && !writer->is_local ? config_.FindProcess(writer->name) : nullptr;
+}
+
+Task<void> RequestForwarder::WatchWriterForever() {
+  while (true) {
+    const ProcessConfig* writer = FindRemoteWriter();
+    co_await Sleep(kWriterPollInterval);
+    if (writer != nullptr && writer != FindRemoteWriter()) client_.Disconnect(writer->address);
+  }
+}
+
+}  // namespace stripeline

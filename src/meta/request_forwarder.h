@@ -1,0 +1,38 @@
+#pragma once
+
+#include "meta/meta_service.h"
+#include "metalog/replicated_store.h"
+#include "net/role.h"
+#include "net/rpc.h"
+#include "proto/meta_forwarding.pb.h"
+
+namespace stripeline {
+
+// Passes requests to the writer for clients that cannot reach it. Used from the role's event loop.
+class RequestForwarder {
+ public:
+  RequestForwarder(RoleContext& context, const ReplicatedStore& store, MetaService& service)
+      : config_(context.config),
+        store_(store),
+        service_(service),
+        client_(context.executor, context.tls) {}
+
+  // Returns the writer's response, or a redirect if no writer is known or it does not answer.
+  Task<absl::StatusOr<proto::MetaResponse>> ForwardRequest(proto::ForwardedMetaRequest request);
+
+  // Passes `request` to this member's service, with the privileges of its client.
+  Task<absl::StatusOr<proto::MetaResponse>> HandleLocally(proto::ForwardedMetaRequest request);
+
+  // Fails the pending calls to each writer that is replaced, so that clients retry at once.
+  Task<void> WatchWriterForever();
+
+ private:
+  const ProcessConfig* FindRemoteWriter() const;
+
+  const ClusterConfig& config_;
+  const ReplicatedStore& store_;
+  MetaService& service_;
+  RpcClient client_;
+};
+
+}  // namespace stripeline
