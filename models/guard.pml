@@ -10,11 +10,23 @@
  * proposal with a recovery quorum may append, which allows more than the product does. A restart
  * with an intact disk is left out, because it only disables steps.
  *
+ * Who proposes and when, timeouts, and ignoring a voter with a stalled disk only select among these
+ * steps. With REPLACED_VOTERS, generation 2 has a configuration that replaces that many voters by
+ * empty ones. The replaced voters keep running, and each other one may restart with it at any time.
+ *
  * Defining a BUG_ or REACH_ macro must make the check fail.
  */
 
 #define VOTER_COUNT 5
 #define COMMIT_QUORUM 3
+#ifdef BUG_MIX_VOTER_SETS
+#define REPLACED_VOTERS 1
+#define MAX_DAMAGED_DISKS 0
+#endif
+#ifndef REPLACED_VOTERS
+#define REPLACED_VOTERS 0
+#endif
+#define PROCESS_COUNT (VOTER_COUNT + REPLACED_VOTERS)
 #ifdef BUG_COUNT_EMPTY_DISKS
 #define ONLY_EMPTY_DISKS
 #endif
@@ -22,7 +34,7 @@
 #define MAX_DAMAGED_DISKS VOTER_COUNT
 #endif
 #ifndef MAX_DAMAGED_DISKS
-#define MAX_DAMAGED_DISKS 2
+#define MAX_DAMAGED_DISKS (2 - REPLACED_VOTERS)
 #endif
 #ifndef LAST_GENERATION
 #define LAST_GENERATION 3
@@ -37,6 +49,7 @@ typedef Proposal {
   byte empty_count;
   byte rolled_back_count;
   byte base;
+  bit voter_set;
   bool is_started;
   byte ack_count
 }
@@ -44,14 +57,17 @@ Proposal proposals[LAST_GENERATION + 1];
 byte damaged_disk_count;
 
 /* Voters are packed into sorted integers, which removes their symmetry from the state space. */
-int voters[VOTER_COUNT];
+int voters[PROCESS_COUNT];
 #define ENTRIES(index) (voters[index] & 15)
 #define ANSWERED(index) (voters[index] >> 4 & 15) /* Proposals that it cannot promise again. */
 #define PROMISED(index) (voters[index] >> 8 & 7)
 #define MEMBER_OF(index) (voters[index] >> 11 & 7) /* What this process, not its disk, promised. */
+#define VOTER_SET(index) (voters[index] >> 17 & 1) /* The configuration of this process. */
+#define IS_IN_BOTH_SETS(index) (voters[index] >> 18 & 1)
 
 /* The unpacked voter of the current step. */
 hidden byte entries, answered, promised, member_of, is_verified, has_joined, is_rolled_back;
+hidden byte own_set, is_in_both_sets;
 hidden int swapped;
 hidden byte low, high;
 
@@ -62,15 +78,18 @@ inline load_voter() {
   member_of = MEMBER_OF(voter);
   is_verified = voters[voter] >> 14 & 1;
   has_joined = voters[voter] >> 15 & 1;
-  is_rolled_back = voters[voter] >> 16 & 1
+  is_rolled_back = voters[voter] >> 16 & 1;
+  own_set = VOTER_SET(voter);
+  is_in_both_sets = IS_IN_BOTH_SETS(voter)
 }
 
 #define PACKED_VOTER (entries | answered << 4 | promised << 8 | member_of << 11 | \
-  is_verified << 14 | has_joined << 15 | is_rolled_back << 16)
+  is_verified << 14 | has_joined << 15 | is_rolled_back << 16 | own_set << 17 | \
+  is_in_both_sets << 18)
 
 inline store_voter() {
   voters[voter] = PACKED_VOTER;
-  for (high : 1 .. VOTER_COUNT - 1) {
+  for (high : 1 .. PROCESS_COUNT - 1) {
     for (low : 0 .. high - 1) {
       if
       :: voters[low] > voters[high] ->
@@ -92,8 +111,14 @@ inline store_voter() {
 #define IS_MORE_ADVANCED(left, right) ((left) > (right))
 #endif
 
-#define CAN_PROMISE \
-  (!proposal.is_started && generation > PROMISED(voter) && !(ANSWERED(voter) & ENTRY(generation)))
+#ifdef BUG_MIX_VOTER_SETS
+#define IS_ELIGIBLE (VOTER_SET(voter) == proposal.voter_set || IS_IN_BOTH_SETS(voter))
+#else
+#define IS_ELIGIBLE (VOTER_SET(voter) == proposal.voter_set)
+#endif
+
+#define CAN_PROMISE (IS_ELIGIBLE && \
+  !proposal.is_started && generation > PROMISED(voter) && !(ANSWERED(voter) & ENTRY(generation)))
 
 inline promise() {
   promised = generation;
@@ -145,14 +170,15 @@ inline promise() {
   MAY_START_WITH_ABSENT_VOTER)
 
 /* Nothing is appended until three of the processes that promised have joined the generation. */
-#define IS_MEMBER(index) (MEMBER_OF(index) == generation)
+#define IS_MEMBER(index) (index < PROCESS_COUNT && MEMBER_OF(index % PROCESS_COUNT) == generation)
 #define CAN_START (voter == 0 && !proposal.is_started && HAS_RECOVERY_QUORUM && \
-  IS_MEMBER(0) + IS_MEMBER(1) + IS_MEMBER(2) + IS_MEMBER(3) + IS_MEMBER(4) >= REQUIRED_MEMBERS)
+  IS_MEMBER(0) + IS_MEMBER(1) + IS_MEMBER(2) + IS_MEMBER(3) + IS_MEMBER(4) + IS_MEMBER(5) + \
+  IS_MEMBER(6) >= REQUIRED_MEMBERS)
 
 inline start_generation() {
   proposal.is_started = true;
   /* Forget what no longer matters, to merge equivalent states. */
-  for (low : 0 .. VOTER_COUNT - 1) { voters[low] = voters[low] & ~(ENTRY(generation) << 4) }
+  for (low : 0 .. PROCESS_COUNT - 1) { voters[low] = voters[low] & ~(ENTRY(generation) << 4) }
   answered = answered & ~ENTRY(generation);
   proposal.heard_count = 0;
   proposal.verified_count = 0;
@@ -192,8 +218,7 @@ inline sync_log() {
 #define CAN_ROLL_BACK CAN_DAMAGE
 #endif
 
-inline restart_damaged_voter() {
-  damaged_disk_count++;
+inline restart_voter() {
 #ifndef BUG_PROMISE_BY_LATER_PROCESS
   /* A proposal names the processes that it probed before asking for the first promise. */
   for (low : 1 .. LAST_GENERATION) {
@@ -204,6 +229,16 @@ inline restart_damaged_voter() {
 #ifndef BUG_TRUST_RESTARTED_VOTER
   is_verified = false
 #endif
+}
+
+inline restart_damaged_voter() {
+  damaged_disk_count++;
+  restart_voter()
+}
+
+inline switch_voter_set() {
+  own_set = 1;
+  restart_voter()
 }
 
 /* Takes the disk back to the time before `generation`. */
@@ -254,16 +289,20 @@ proctype Step(byte voter, generation) {
   :: STEP(CAN_SYNC, sync_log)
   :: STEP(CAN_ROLL_BACK, roll_back_disk)
   :: STEP(CAN_DAMAGE && generation == 1, wipe_disk)
+  :: STEP(IS_IN_BOTH_SETS(voter) && !VOTER_SET(voter) && generation == 1, switch_voter_set)
   od
 }
 
 init {
   byte voter, generation;
   atomic {
-    entries = 0; answered = 0; promised = 1; member_of = 1;
-    is_verified = true; has_joined = true; is_rolled_back = false;
     proposals[1].is_started = true;
-    for (voter : 0 .. VOTER_COUNT - 1) {
+    proposals[2].voter_set = REPLACED_VOTERS > 0;
+    for (voter : 0 .. PROCESS_COUNT - 1) {
+      own_set = voter >= VOTER_COUNT;
+      is_in_both_sets = REPLACED_VOTERS > 0 && voter >= REPLACED_VOTERS && !own_set;
+      entries = 0; answered = 0; promised = !own_set; member_of = !own_set;
+      is_verified = !own_set; has_joined = !own_set; is_rolled_back = false;
       voters[voter] = PACKED_VOTER;
       for (generation : 1 .. LAST_GENERATION) { run Step(voter, generation) }
     }

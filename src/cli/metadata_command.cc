@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "metalog/backup.h"
+#include "metalog/identity.h"
 #include "metalog/recovery_quorum.h"
 #include "metalog/voter_calls.h"
 
@@ -17,7 +18,9 @@ namespace pb = metalog::pb;
 
 constexpr Duration kForceRecoveryTimeout = 60s;
 
-std::string GetVoterState(const pb::MemberStatus& voter) {
+std::string GetVoterState(const pb::MemberStatus& voter, const std::string& voter_set) {
+  if (voter.is_disk_stalled()) return "stalled";
+  if (!metalog::CheckVoterEligibility(voter, voter_set).ok()) return "mismatched";
   if (voter.has_local_writer()) return "writer";
   if (voter.member_generation() != 0) return "member";
   return voter.has_joined() ? "waiting" : "empty";
@@ -26,12 +29,13 @@ std::string GetVoterState(const pb::MemberStatus& voter) {
 Task<absl::Status> ShowStatus(ClientContext& context) {
   RpcClient client(context.executor, context.tls);
   const auto voters = co_await metalog::ProbeVoters(context.config, client);
+  const std::string voter_set = metalog::FormatVoterSet(context.config);
   nlohmann::json rows = nlohmann::json::array();
   for (const ProcessConfig& meta : context.config.metas) {
     if (!meta.is_voter) continue;
     const auto voter = std::ranges::find(voters, meta.name, &pb::MemberStatus::name);
     const bool is_reachable = voter != voters.end();
-    const std::string state = is_reachable ? GetVoterState(*voter) : "unreachable";
+    const std::string state = is_reachable ? GetVoterState(*voter, voter_set) : "unreachable";
     const pb::Position position = is_reachable ? voter->position() : pb::Position();
     rows.push_back({{"name", meta.name},
                     {"state", state},
@@ -45,14 +49,24 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
   if (context.is_json) PrintJson({{"has_writer", has_writer}, {"voters", rows}});
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
-  CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::GetModeAfterTimeout(options)));
+  absl::Status quorum = metalog::CheckRecoveryQuorum(
+      metalog::SelectEligibleVoters(voters, voter_set), metalog::GetModeAfterTimeout(options));
+  for (const pb::MemberStatus& voter : voters) {
+    const absl::Status eligibility = metalog::CheckVoterEligibility(voter, voter_set);
+    // Different configurations need a restart, not the forced recovery that `quorum` suggests.
+    if (absl::IsFailedPrecondition(eligibility)) co_return eligibility;
+    if (!eligibility.ok()) quorum = AddContext(quorum, ToStd(eligibility.message()));
+  }
+  CO_RETURN_IF_ERROR(quorum);
   if (has_writer) co_return absl::OkStatus();
   co_return absl::UnavailableError("no metadata writer yet; the voters can recover by themselves");
 }
 
 Task<absl::Status> ForceRecovery(ClientContext& context) {
   RpcClient client(context.executor, context.tls);
-  const auto voters = co_await metalog::ProbeVoters(context.config, client);
+  const auto voters =
+      metalog::SelectEligibleVoters(co_await metalog::ProbeVoters(context.config, client),
+                                    metalog::FormatVoterSet(context.config));
   CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::RecoveryMode::kForced));
   CO_ASSIGN_OR_RETURN(const pb::Generation generation,
                       co_await client.Call<pb::Generation>(

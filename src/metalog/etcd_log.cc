@@ -110,6 +110,14 @@ Task<absl::StatusOr<EtcdLog::Tail>> EtcdLog::ReadRange(std::string range_end, Du
   co_return tail;
 }
 
+Task<absl::Status> EtcdLog::PingMember() {
+  etcd::RangeRequest request;
+  request.set_key(MakeHeadKey());
+  request.set_serializable(true);
+  co_return co_await pool_.Run(
+      [&] { return channel_->Call<etcd::RangeResponse>("Range", request, kCallTimeout).status(); });
+}
+
 Task<absl::StatusOr<int64_t>> EtcdLog::Append(const Update& update) {
   const std::string head = update.head.SerializeAsString();
   etcd::TxnRequest request;

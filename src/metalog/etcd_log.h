@@ -48,6 +48,9 @@ class EtcdLog {
   // Discards etcd's history before `revision`.
   Task<absl::Status> Compact(int64_t revision);
 
+  // Returns OK if the local etcd member answers, with or without its peers.
+  Task<absl::Status> PingMember();
+
  private:
   struct Channel;
 

@@ -9,17 +9,16 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <boost/asio/ip/address.hpp>
 #include <csignal>
 
 #include "base/argument_vector.h"
 #include "net/privileges.h"
+#include "net/resolver.h"
 #include "net/time_slice.h"
 
 namespace stripeline::metalog {
 namespace {
 
-constexpr Duration kStartTimeout = 10s;
 constexpr Duration kPollInterval = 3ms;
 constexpr int kExecFailureStatus = 127;
 
@@ -29,16 +28,8 @@ std::string MakeUrl(const Address& address, int port_offset) {
   return "https://" + address.WithPortOffset(port_offset).ToString();
 }
 
-// etcd binds only to IP addresses.
-Address GetListenAddress(Address address) {
-  boost::system::error_code error;
-  asio::ip::make_address(address.host, error);
-  if (error) address.host = "0.0.0.0";
-  return address;
-}
-
 std::vector<std::string> MakeArguments(const std::string& program, const ClusterConfig& config,
-                                       const ProcessConfig& self,
+                                       const ProcessConfig& self, const Address& listen_address,
                                        const std::vector<const ProcessConfig*>& members,
                                        const pb::Generation& generation,
                                        const std::filesystem::path& directory) {
@@ -46,7 +37,6 @@ std::vector<std::string> MakeArguments(const std::string& program, const Cluster
       absl::StrJoin(members, ",", [](std::string* output, const ProcessConfig* member) {
         absl::StrAppend(output, member->name, "=", MakeUrl(member->address, kEtcdPeerPortOffset));
       });
-  const Address listen_address = GetListenAddress(self.address);
   std::vector<std::string> arguments = {
       program,
       "--name=" + self.name,
@@ -114,12 +104,17 @@ EtcdProcess::~EtcdProcess() {
 
 Task<absl::Status> EtcdProcess::Start(std::string program, const ClusterConfig& config,
                                       const ProcessConfig& self, const pb::Generation& generation,
-                                      std::filesystem::path directory) {
+                                      std::filesystem::path directory, Duration timeout) {
+  // etcd binds only to IP addresses.
+  const auto endpoint = co_await ResolveAddress(self.address);
+  CO_RETURN_IF_ERROR(AddContext(endpoint.status(), "cannot resolve host=" + self.address.host));
+  const Address listen_address{.host = endpoint->address().to_string(), .port = endpoint->port()};
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
   const std::filesystem::path log_path = directory.string() + ".log";
   CO_RETURN_IF_ERROR(
-      Launch(MakeArguments(program, config, self, members, generation, directory), log_path));
-  const TimePoint deadline = Clock::now() + kStartTimeout;
+      Launch(MakeArguments(program, config, self, listen_address, members, generation, directory),
+             log_path));
+  const TimePoint deadline = Clock::now() + timeout;
   while (!std::filesystem::exists(directory / "member/wal")) {
     if (!IsRunning() || Clock::now() > deadline) {
       co_return absl::InternalError(

@@ -31,7 +31,7 @@ class EtcdProcess {
   // and has stopped probing its peers.
   Task<absl::Status> Start(std::string program, const ClusterConfig& config,
                            const ProcessConfig& self, const pb::Generation& generation,
-                           std::filesystem::path directory);
+                           std::filesystem::path directory, Duration timeout);
 
   bool IsRunning();
 

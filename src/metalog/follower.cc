@@ -16,6 +16,7 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kIdleInterval = 200ms;
 constexpr Duration kCheckpointRetryDelay = 1s;
 constexpr Duration kCaughtUpDuration = 2s;
+constexpr Duration kNoQuorumTimeout = 2s;
 
 }  // namespace
 
@@ -32,6 +33,25 @@ Task<void> Follower::Run() {
   }
 }
 
+bool Follower::IsWriterServing(uint64_t generation) const {
+  return generation == writer_generation_ && no_quorum_since_ == TimePoint::max() &&
+         Clock::now() - response_time_ < kWriterTimeout;
+}
+
+bool Follower::IsWriterStalled() const {
+  return response_time_ - kNoQuorumTimeout > no_quorum_since_;
+}
+
+void Follower::RecordWriterState(const pb::FetchLogResponse& response) {
+  const bool has_quorum = response.commit_index() != 0 && !response.lacks_quorum();
+  if (has_quorum || writer_generation_ != response.writer().generation()) {
+    no_quorum_since_ = TimePoint::max();
+  }
+  writer_generation_ = response.writer().generation();
+  response_time_ = Clock::now();
+  if (!has_quorum) no_quorum_since_ = std::min(no_quorum_since_, response_time_);
+}
+
 Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
   Replica& replica = environment_.replica;
   pb::FetchLogRequest request;
@@ -43,6 +63,7 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
                       co_await client_.Call<pb::FetchLogResponse>(writer.address, request,
                                                                   {.timeout = kFetchTimeout}));
   environment_.tracker.NoteAlive(response.writer());
+  RecordWriterState(response);
   const uint64_t generation = response.writer().generation();
   if (response.needs_checkpoint()) {
     // The writer has either trimmed the next entry or never had the replica's last one.

@@ -22,8 +22,13 @@ class Follower {
   // True if the replica recently held everything that the writer had acknowledged.
   bool IsCaughtUp() const { return Clock::now() < caught_up_until_; }
   bool is_downloading() const { return is_downloading_; }
+  // True if the writer of `generation` has just reported a commit quorum.
+  bool IsWriterServing(uint64_t generation) const;
+  // True if the writers of one generation have reported none for seconds.
+  bool IsWriterStalled() const;
 
  private:
+  void RecordWriterState(const pb::FetchLogResponse& response);
   Task<absl::Status> Fetch(const ProcessConfig& writer);
   Task<const ProcessConfig*> ChooseCheckpointSource(const ProcessConfig& writer,
                                                     uint64_t generation);
@@ -34,6 +39,10 @@ class Follower {
   RpcClient& client_;
   RpcClient checkpoint_client_;
   TimePoint caught_up_until_;
+  // These describe the responses of the writers of `writer_generation_`.
+  uint64_t writer_generation_ = 0;
+  TimePoint response_time_;
+  TimePoint no_quorum_since_ = TimePoint::max();
   bool is_downloading_ = false;
   std::map<std::string, int> failure_counts_;  // By source, since the last installed checkpoint.
 };

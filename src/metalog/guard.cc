@@ -27,7 +27,10 @@ constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 5min;
 constexpr Duration kReplacementProbeInterval = 1s;
 constexpr Duration kWarningInterval = 5s;
+constexpr Duration kRejoinTimeout = 4s;
+constexpr Duration kEtcdStartTimeout = 10s;
 constexpr int kMaxStartFailures = 3;
+constexpr int kMaxTimeoutFactor = 8;
 
 // Safety needs only a number above every promise. Wall-clock time also keeps it above the numbers
 // that a forced recovery cannot see. It is the voters' median, so one wrong clock has no effect.
@@ -50,6 +53,7 @@ Guard::Guard(Environment& environment, const Follower& follower, const TlsContex
       follower_(follower),
       client_(environment.executor, tls),
       incarnation_(RawId::Generate().ToBytes()),
+      voter_set_(FormatVoterSet(environment.config)),
       rejoin_backoff_(kMinRejoinBackoff) {
   server.Register<pb::MemberStatusRequest>(
       [this](pb::MemberStatusRequest /*request*/) -> Task<absl::StatusOr<pb::MemberStatus>> {
@@ -64,11 +68,14 @@ Guard::Guard(Environment& environment, const Follower& follower, const TlsContex
       [this](pb::StartGenerationRequest request) { return HandleStart(std::move(request)); });
   server.Register<pb::ForceRecoveryRequest>(
       [this](const pb::ForceRecoveryRequest& /*request*/) { return HandleForceRecovery(); });
+  server.Register<pb::RejoinRequest>(
+      [this](pb::RejoinRequest request) { return HandleRejoin(std::move(request)); });
 }
 
 Task<void> Guard::Run() {
   while (true) {
     SuperviseMembership();
+    SuperviseWriter();
     if (environment_.tracker.FindLiveWriter() == nullptr || RequestsGeneration() ||
         ShouldRetryProposal()) {
       co_await ProbeAndPropose();
@@ -98,6 +105,9 @@ pb::MemberStatus Guard::GetStatus() const {
   status.set_is_verified(replica.is_verified());
   status.set_is_pristine(replica.is_pristine());
   status.set_member_generation(replica.member_generation());
+  status.set_voter_set(voter_set_);
+  status.set_is_disk_stalled(replica.IsDiskStalled());
+  status.set_is_generation_serving(IsGenerationServing());
   status.set_is_active(IsActive());
   status.set_requests_generation(RequestsGeneration());
   if (const auto writer = GetLocalWriter(); writer != nullptr && writer->is_elected()) {
@@ -109,13 +119,26 @@ pb::MemberStatus Guard::GetStatus() const {
 bool Guard::IsActive() const {
   if (environment_.replica.is_fenced()) return true;
   if (membership_ == nullptr) return environment_.replica.member_generation() != 0;  // Starting.
-  return Clock::now() - membership_->GetLastProgressTime() < kGenerationTimeout;
+  return Clock::now() - membership_->GetLastProgressTime() < kGenerationTimeout * timeout_factor_;
+}
+
+bool Guard::IsGenerationServing() const {
+  if (const auto writer = GetLocalWriter()) return writer->HasCommitQuorum();
+  return membership_ != nullptr && follower_.IsWriterServing(membership_->generation().number());
 }
 
 bool Guard::RequestsGeneration() const {
-  if (!environment_.self.is_voter || IsActive()) return false;
+  if (!environment_.self.is_voter || IsActive() || environment_.replica.IsDiskStalled()) {
+    return false;
+  }
   if (environment_.tracker.FindLiveWriter() == nullptr) return !follower_.is_downloading();
-  return follower_.IsCaughtUp() && Clock::now() >= next_rejoin_time_;
+  if (!follower_.IsCaughtUp()) return false;
+  if (follower_.IsWriterStalled()) return true;
+  // A working etcd member that misses its peers has a network fault, which no generation repairs.
+  const bool is_etcd_working =
+      membership_ != nullptr &&
+      Clock::now() - membership_->etcd_response_time() < kGenerationTimeout;
+  return !is_etcd_working && Clock::now() >= next_rejoin_time_;
 }
 
 // The voters that promised a failed proposal would otherwise wait for their fences to expire.
@@ -133,6 +156,10 @@ void Guard::Leave() {
 void Guard::SuperviseMembership() {
   if (membership_ == nullptr) return;
   const uint64_t number = membership_->generation().number();
+  if (environment_.replica.position().generation() >= number) {
+    awaits_first_entry_ = false;
+    timeout_factor_ = 1;
+  }
   if (!etcd_.IsRunning()) {
     spdlog::warn("etcd exited; leaving generation {}", number);
     Leave();
@@ -142,6 +169,17 @@ void Guard::SuperviseMembership() {
   } else if (IsActive() && Clock::now() > next_rejoin_time_ + kGenerationTimeout * 2) {
     rejoin_backoff_ = kMinRejoinBackoff;
   }
+}
+
+// A writer that waits for its disk does not reach the append that would tell it of its successor.
+void Guard::SuperviseWriter() {
+  const std::shared_ptr<Writer> writer = GetLocalWriter();
+  if (writer == nullptr || !writer->is_elected()) return;
+  const bool is_replaced = GetTenure(environment_.tracker.writer()) > GetTenure(writer->id());
+  if (!is_replaced && !environment_.replica.IsDiskStalled()) return;
+  spdlog::warn("resigning as the metadata writer: is_replaced={} is_disk_stalled={}", is_replaced,
+               environment_.replica.IsDiskStalled());
+  writer->Stop();
 }
 
 // Two of three members are an etcd quorum, so their writer stays alive after the third has started
@@ -162,6 +200,10 @@ Task<void> Guard::ProbeAndPropose() {
     co_return;
   }
   FindWriter(voters);
+  for (const pb::MemberStatus& voter : voters) {
+    LogThrottledWarning(CheckVoterEligibility(voter, voter_set_));
+  }
+  voters = SelectEligibleVoters(std::move(voters), voter_set_);
   const RecoveryMode mode = GetRecoveryMode(voters);
   const bool is_retry =
       ShouldRetryProposal() && std::ranges::none_of(voters, [&](const pb::MemberStatus& voter) {
@@ -169,19 +211,47 @@ Task<void> Guard::ProbeAndPropose() {
       });
   if (!is_retry && (!RequestsGeneration() || ShouldDefer(voters))) co_return;
   if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
-    if (Clock::now() >= next_warning_time_) {
-      spdlog::warn("{}", ToStd(quorum.message()));
-      next_warning_time_ = Clock::now() + kWarningInterval;
-    }
+    LogThrottledWarning(quorum);
     co_return;
   }
-  if (environment_.tracker.FindLiveWriter() != nullptr) {
-    next_rejoin_time_ = Clock::now() + rejoin_backoff_;
-    rejoin_backoff_ = std::min(rejoin_backoff_ * 2, kMaxRejoinBackoff);
-  }
   deferring_since_ = one_absent_since_ = TimePoint::max();
+  if (const ProcessConfig* process = environment_.tracker.FindLiveWriter()) {
+    const auto writer = std::ranges::find(voters, process->name, &pb::MemberStatus::name);
+    // A writer of a release up to 0.2.0 reports no voter set and lacks the method.
+    const bool supports_rejoin = writer != voters.end() && !writer->voter_set().empty();
+    if (!is_retry && supports_rejoin && !follower_.IsWriterStalled()) {
+      co_await RequestRejoin(process->name);
+      co_return;
+    }
+    ExtendRejoinBackoff();
+  }
   const absl::StatusOr<pb::Generation> generation = co_await Propose(std::move(voters), mode);
   if (!generation.ok()) spdlog::warn("proposal failed: {}", generation.status().ToString());
+}
+
+Task<void> Guard::RequestRejoin(std::string writer_name) {
+  pb::RejoinRequest request;
+  request.set_name(environment_.self.name);
+  const Duration previous_backoff = rejoin_backoff_;
+  ExtendRejoinBackoff();
+  const absl::StatusOr<pb::Generation> generation = co_await client_.Call<pb::Generation>(
+      environment_.config.FindProcess(writer_name)->address, request, {.timeout = kRejoinTimeout});
+  if (absl::IsFailedPrecondition(generation.status())) {  // A refusal pauses nothing.
+    LogThrottledWarning(generation.status());
+    rejoin_backoff_ = previous_backoff;
+    next_rejoin_time_ = Clock::now() + kMinRejoinBackoff;
+  }
+}
+
+void Guard::ExtendRejoinBackoff() {
+  next_rejoin_time_ = Clock::now() + rejoin_backoff_;
+  rejoin_backoff_ = std::min(rejoin_backoff_ * 2, kMaxRejoinBackoff);
+}
+
+void Guard::LogThrottledWarning(const absl::Status& status) {
+  if (status.ok() || Clock::now() < next_warning_time_) return;
+  spdlog::warn("{}", ToStd(status.message()));
+  next_warning_time_ = Clock::now() + kWarningInterval;
 }
 
 absl::Status Guard::CheckOwnCluster(const std::vector<pb::MemberStatus>& voters) const {
@@ -200,12 +270,15 @@ void Guard::FindWriter(const std::vector<pb::MemberStatus>& voters) {
   }
 }
 
-// Avoids competing proposals, and ones that would disturb a generation that is starting or electing
-// a writer. Safety does not depend on it.
+// Avoids competing proposals, and ones that would disturb a generation that is starting, electing
+// a writer or serving with a writer that this voter cannot reach. Safety does not depend on it.
 bool Guard::ShouldDefer(const std::vector<pb::MemberStatus>& voters) {
   const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
   const auto active_count = std::ranges::count_if(voters, &pb::MemberStatus::is_active);
   if (!has_writer && active_count >= kCommitQuorum) return true;
+  if (!has_writer && std::ranges::any_of(voters, &pb::MemberStatus::is_generation_serving)) {
+    return true;
+  }
   if (has_writer && !follower_.IsCaughtUp()) return true;
 
   const auto first = std::ranges::find_if(voters, &pb::MemberStatus::requests_generation);
@@ -276,8 +349,13 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
   spdlog::info("joining generation {}: member_count={} base={} source={} is_forced={}",
                generation.number(), members.size(), FormatPosition(generation.base()),
                generation.source(), generation.is_forced());
+  if (std::exchange(awaits_first_entry_, true)) {
+    timeout_factor_ = std::min(timeout_factor_ * 2, kMaxTimeoutFactor);
+  }
   const auto membership = std::make_shared<Membership>(environment_, client_, generation);
-  if (const absl::Status status = co_await membership->Start(etcd_); !status.ok()) {
+  if (const absl::Status status =
+          co_await membership->Start(etcd_, kEtcdStartTimeout * timeout_factor_);
+      !status.ok()) {
     spdlog::error("{}", status.ToString());
     Leave();
     if (++start_failure_count_ >= kMaxStartFailures) environment_.Fail(status);
@@ -288,8 +366,28 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
   co_return pb::StartGenerationResponse();
 }
 
+// The writer proposes because it reaches a quorum. A voter with a bad link would lose answers, and
+// so exclude healthy members.
+Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest request) {
+  const std::optional<Semaphore::Permit> lock = rejoin_mutex_.TryAcquire();
+  if (!lock) co_return absl::FailedPreconditionError("Rejoin: another one is in progress");
+  std::vector<pb::MemberStatus> voters =
+      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_);
+  const std::shared_ptr<Writer> writer = GetLocalWriter();
+  const auto requester = std::ranges::find(voters, request.name(), &pb::MemberStatus::name);
+  const bool is_waiting = requester != voters.end() && !requester->is_active();
+  if (writer == nullptr || !is_waiting || voters.size() < writer->CountLiveMembers() ||
+      !CheckRecoveryQuorum(voters, RecoveryMode::kAllVoters).ok()) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "Rejoin refused by %s: is_writer=%d is_requester_waiting=%d reachable_voters=%d",
+        environment_.self.name, writer != nullptr, is_waiting, voters.size()));
+  }
+  co_return co_await Propose(std::move(voters), RecoveryMode::kAllVoters);
+}
+
 Task<absl::StatusOr<pb::Generation>> Guard::HandleForceRecovery() {
-  std::vector<pb::MemberStatus> voters = co_await ProbeVoters(environment_.config, client_);
+  std::vector<pb::MemberStatus> voters =
+      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_);
   if (CheckRecoveryQuorum(voters, GetModeAfterTimeout(environment_.replica.options())).ok()) {
     co_return absl::FailedPreconditionError(
         "force-recover refused: the voters have a quorum and need no operator");

@@ -14,9 +14,9 @@ namespace stripeline::metalog {
 // Keeps old and empty disks from deciding anything.
 //
 // A generation is one etcd cluster, made of the processes that promised it. A restarted process
-// belongs to none: it follows the writer without voting, and once it has caught up it proposes a
-// new generation that includes it. With no writer, the voters propose one as soon as
-// CheckRecoveryQuorum allows. A read replica only uses the guard to find the writer.
+// belongs to none: it follows the writer without voting, and once it has caught up it asks the
+// writer for a new generation that includes it. With no writer that can commit, the voters propose
+// one as soon as CheckRecoveryQuorum allows. A read replica only uses the guard to find the writer.
 class Guard {
  public:
   Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
@@ -33,13 +33,18 @@ class Guard {
  private:
   pb::MemberStatus GetStatus() const;
   bool IsActive() const;
+  bool IsGenerationServing() const;
   bool RequestsGeneration() const;
   bool ShouldRetryProposal() const;
   void Leave();
 
   void SuperviseMembership();
+  void SuperviseWriter();
   Task<void> DetectReplacement();
   Task<void> ProbeAndPropose();
+  Task<void> RequestRejoin(std::string writer_name);
+  void ExtendRejoinBackoff();
+  void LogThrottledWarning(const absl::Status& status);
   absl::Status CheckOwnCluster(const std::vector<pb::MemberStatus>& voters) const;
   void FindWriter(const std::vector<pb::MemberStatus>& voters);
   bool ShouldDefer(const std::vector<pb::MemberStatus>& voters);
@@ -51,17 +56,23 @@ class Guard {
   Task<absl::StatusOr<pb::MemberStatus>> HandlePromise(pb::PromiseRequest request);
   Task<absl::StatusOr<pb::StartGenerationResponse>> HandleStart(pb::StartGenerationRequest request);
   Task<absl::StatusOr<pb::Generation>> HandleForceRecovery();
+  Task<absl::StatusOr<pb::Generation>> HandleRejoin(pb::RejoinRequest request);
 
   Environment& environment_;
   const Follower& follower_;
   RpcClient client_;
   std::string incarnation_;
+  std::string voter_set_;
   EtcdProcess etcd_;
   std::shared_ptr<Membership> membership_;
   Semaphore mutex_{1};  // Serializes changes of membership.
+  Semaphore rejoin_mutex_{1};
 
   uint64_t failed_generation_ = 0;  // The last proposal that found no quorum of promises.
   int start_failure_count_ = 0;
+  bool awaits_first_entry_ = false;  // Of the last generation that it joined.
+  // Multiplies the timeouts of a start. It doubles with each generation that gets no entry.
+  int timeout_factor_ = 1;
   TimePoint next_rejoin_time_;
   Duration rejoin_backoff_;
   TimePoint deferring_since_ = TimePoint::max();

@@ -1,6 +1,7 @@
 #include "metalog/identity.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
@@ -69,6 +70,15 @@ absl::StatusOr<std::string> GetCommonClusterId(const std::vector<pb::MemberStatu
                        voter.cluster_id(), first->cluster_id()));
   }
   return first != nullptr ? first->cluster_id() : "";
+}
+
+std::string FormatVoterSet(const ClusterConfig& config) {
+  std::vector<std::string> voters;
+  for (const ProcessConfig& meta : config.metas) {
+    if (meta.is_voter) voters.push_back(absl::StrCat(meta.name, "=", meta.address.ToString()));
+  }
+  std::ranges::sort(voters);
+  return absl::StrJoin(voters, ",");
 }
 
 std::filesystem::path GetMarkerPath(const ClusterConfig& config, const std::string& name) {

@@ -34,6 +34,9 @@ std::string FindMajorityClusterId(const std::vector<pb::MemberStatus>& voters);
 // Returns the one ID that `voters` report, or FailedPrecondition if they report several.
 absl::StatusOr<std::string> GetCommonClusterId(const std::vector<pb::MemberStatus>& voters);
 
+// Returns the names and addresses of the voters in `config`, independent of their order.
+std::string FormatVoterSet(const ClusterConfig& config);
+
 // The marker, which is off the data disk, records that the replica `name` has stored data, and for
 // which cluster.
 std::filesystem::path GetMarkerPath(const ClusterConfig& config, const std::string& name);

@@ -22,16 +22,16 @@ constexpr Duration kTakeoverStagger = 50ms;
 
 }  // namespace
 
-Task<absl::Status> Membership::Start(EtcdProcess& etcd) {
+Task<absl::Status> Membership::Start(EtcdProcess& etcd, Duration timeout) {
   co_await etcd.Stop();
   const std::filesystem::path directory = environment_.replica.directory().GetEtcdPath();
   CO_RETURN_IF_ERROR(co_await environment_.pool.Run([&] { return RemoveRecursively(directory); }));
   CO_RETURN_IF_ERROR(co_await etcd.Start(environment_.replica.options().etcd_program,
                                          environment_.config, environment_.self, generation_,
-                                         directory));
+                                         directory, timeout));
   CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
                                              generation_.number(), environment_.pool));
-  last_progress_ = Clock::now();
+  etcd_response_time_ = last_progress_ = Clock::now();
   Spawn(environment_.executor,
         [self = shared_from_this()]() -> Task<void> { co_await self->RunElection(); });
   co_return absl::OkStatus();
@@ -51,6 +51,9 @@ Task<void> Membership::RunElection() {
   TimePoint unchanged_since;
   while (!is_stopped_) {
     const absl::StatusOr<EtcdLog::Tail> tail = co_await log_->ReadHead();
+    bool has_responded = tail.ok();
+    if (!has_responded) has_responded = (co_await log_->PingMember()).ok();
+    if (has_responded) etcd_response_time_ = Clock::now();
     if (is_stopped_) break;
     if (tail.ok() && tail->revision != revision) {
       revision = tail->revision;
@@ -59,10 +62,11 @@ Task<void> Membership::RunElection() {
         environment_.tracker.NoteAlive(tail->head.writer());
       }
     }
-    if (tail.ok() && Clock::now() - unchanged_since >= GetTakeoverDelay(revision != 0)) {
+    if (tail.ok() && !environment_.replica.IsDiskStalled() &&
+        Clock::now() - unchanged_since >= GetTakeoverDelay(revision != 0)) {
       const absl::Status cause = co_await TakeOver(revision);
       spdlog::info("not the metadata writer: {}", cause.ToString());
-      unchanged_since = Clock::now();
+      unchanged_since = etcd_response_time_ = Clock::now();
     }
     const TimePoint health_check_time = Clock::now() + kHealthCheckInterval;
     do {

@@ -19,7 +19,7 @@ class Membership : public std::enable_shared_from_this<Membership> {
       : environment_(environment), client_(client), generation_(std::move(generation)) {}
 
   // Starts `etcd` as a member of the generation, and the election, which runs until Stop.
-  Task<absl::Status> Start(EtcdProcess& etcd);
+  Task<absl::Status> Start(EtcdProcess& etcd, Duration timeout);
 
   // Stops the writer before it returns.
   void Stop();
@@ -29,6 +29,8 @@ class Membership : public std::enable_shared_from_this<Membership> {
   const std::shared_ptr<Writer>& writer() const { return writer_; }
   // When the log head last changed, or the generation started.
   TimePoint GetLastProgressTime() const;
+  // When the local etcd member was last known to work, even without its peers.
+  TimePoint etcd_response_time() const { return etcd_response_time_; }
 
  private:
   Task<void> RunElection();
@@ -43,6 +45,7 @@ class Membership : public std::enable_shared_from_this<Membership> {
   std::shared_ptr<EtcdLog> log_;
   std::shared_ptr<Writer> writer_;
   TimePoint last_progress_ = Clock::now();
+  TimePoint etcd_response_time_;
   bool is_stopped_ = false;
 };
 

@@ -33,6 +33,25 @@ RecoveryMode GetModeAfterTimeout(const MetalogOptions& options) {
   return options.require_all_voters ? RecoveryMode::kAllVoters : RecoveryMode::kOneVoterAbsent;
 }
 
+absl::Status CheckVoterEligibility(const pb::MemberStatus& voter, const std::string& voter_set) {
+  if (voter.is_disk_stalled()) {
+    return absl::UnavailableError(absl::StrCat("the disk of ", voter.name(), " is stalled"));
+  }
+  if (voter.voter_set().empty() || voter.voter_set() == voter_set) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s is configured with other voters: voters=%s expected_voters=%s; restart all voters with "
+      "the same configuration",
+      voter.name(), voter.voter_set(), voter_set));
+}
+
+std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus> voters,
+                                                   const std::string& voter_set) {
+  std::erase_if(voters, [&](const pb::MemberStatus& voter) {
+    return !CheckVoterEligibility(voter, voter_set).ok();
+  });
+  return voters;
+}
+
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {
   if (const auto common_id = GetCommonClusterId(voters); !common_id.ok()) {
     return absl::UnavailableError(absl::StrCat(

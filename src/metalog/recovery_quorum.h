@@ -4,6 +4,7 @@
 // models/guard.pml checks them.
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -25,6 +26,14 @@ enum class RecoveryMode : uint8_t {
 
 // Returns the mode that applies once the voters have waited for an absent one.
 RecoveryMode GetModeAfterTimeout(const MetalogOptions& options);
+
+// Returns OK if `voter` may count for a quorum of `voter_set`, a result of FormatVoterSet. Quorums
+// of different sets need not intersect, and a stalled disk cannot store a promise.
+// These are FailedPrecondition and Unavailable.
+absl::Status CheckVoterEligibility(const pb::MemberStatus& voter, const std::string& voter_set);
+
+std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus> voters,
+                                                   const std::string& voter_set);
 
 // Returns OK if `voters` may start a generation, otherwise Unavailable with the reason.
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode);

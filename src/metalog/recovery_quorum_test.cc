@@ -66,6 +66,16 @@ TEST(RecoveryQuorumTest, NeverMixesClusters) {
   }
 }
 
+TEST(RecoveryQuorumTest, CountsNoVoterOfAnotherSetOrWithAStalledDisk) {
+  std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaaaa");
+  voters[0].set_voter_set("own");  // The others run a release that reports none.
+  EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 5);
+  voters[1].set_voter_set("other");
+  EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 4);
+  voters[0].set_is_disk_stalled(true);
+  EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 3);
+}
+
 TEST(RecoveryQuorumTest, WaitsForTheFifthVoterIfTheLatestLogLacksAWitnessedEntry) {
   std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaaa");
   voters.front().set_lacks_witnessed_entry(true);

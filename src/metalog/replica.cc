@@ -13,6 +13,7 @@ namespace {
 // Exceeds the writer's limit on unacknowledged entries, so a needed snapshot is never dropped.
 constexpr size_t kMaxUncommittedSnapshots = 64;
 constexpr uint64_t kTrimsPerRetention = 8;
+constexpr Duration kDiskStallTimeout = 3s;
 
 // Keys that start with a NUL byte belong to the log itself.
 bool HasEntries(const KeyValueReader& reader) {
@@ -64,6 +65,16 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::Open(DataDirectory directory,
   return replica;
 }
 
+template <typename Function>
+Task<std::invoke_result_t<Function>> Replica::RunDiskOperation(Function function) {
+  disk_deadline_ = Clock::now() + kDiskStallTimeout;
+  auto result = co_await pool_.Run(std::move(function));
+  disk_deadline_ = TimePoint::max();
+  co_return result;
+}
+
+bool Replica::IsDiskStalled() const { return Clock::now() > disk_deadline_; }
+
 Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> entries) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   CO_RETURN_IF_ERROR(CheckFence(generation));
@@ -71,7 +82,8 @@ Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> 
     RETURN_IF_ERROR(database_->FlushIfDue(Clock::now()));
     return database_->Apply(entries);
   };
-  CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots, co_await pool_.Run(apply_entries));
+  CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots,
+                      co_await RunDiskOperation(apply_entries));
   uint64_t previous_generation = position_.generation();
   for (const PositionedSnapshot& snapshot : snapshots) {
     if (snapshot.position.generation() != previous_generation) generation_start_ = snapshot;
@@ -99,7 +111,7 @@ Task<absl::Status> Replica::InstallCheckpoint(uint64_t generation,
         verified.ToString()));
   }
   if (is_diverged) {
-    CO_RETURN_IF_ERROR(co_await pool_.Run([&] {
+    CO_RETURN_IF_ERROR(co_await RunDiskOperation([&] {
       RETURN_IF_ERROR(RemoveRecursively(directory_.GetDivergedPath()));
       return database_->CreateCheckpoint(directory_.GetDivergedPath());
     }));
@@ -150,7 +162,7 @@ Task<absl::Status> Replica::RecordIdentityIfDue() {
     CO_RETURN_IF_ERROR(co_await SaveRecord(std::move(record)));
   }
   is_identity_recorded_ = true;
-  co_return co_await pool_.Run([&]() -> absl::Status {
+  co_return co_await RunDiskOperation([&]() -> absl::Status {
     ASSIGN_OR_RETURN(const std::string marked_id, ReadMarker(marker_path_));
     return marked_id.empty() ? WriteFileAtomically(marker_path_, committed_id + "\n")
                              : absl::OkStatus();
@@ -199,7 +211,7 @@ absl::Status Replica::WriteMarkerIfDataExists() const {
 }
 
 Task<absl::Status> Replica::SaveRecord(pb::MemberRecord record) {
-  CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return directory_.SaveRecord(record); }));
+  CO_RETURN_IF_ERROR(co_await RunDiskOperation([&] { return directory_.SaveRecord(record); }));
   record_ = std::move(record);
   co_return absl::OkStatus();
 }
@@ -208,7 +220,7 @@ Task<absl::Status> Replica::SaveRecord(pb::MemberRecord record) {
 Task<absl::Status> Replica::Publish(std::vector<PositionedSnapshot> snapshots) {
   if (snapshots.empty()) co_return absl::OkStatus();
   if (!has_marker_) {
-    CO_RETURN_IF_ERROR(co_await pool_.Run([&] { return WriteMarkerIfDataExists(); }));
+    CO_RETURN_IF_ERROR(co_await RunDiskOperation([&] { return WriteMarkerIfDataExists(); }));
     has_marker_ = std::filesystem::exists(marker_path_);
   }
   const pb::Position& latest = snapshots.back().position;
@@ -234,7 +246,7 @@ Task<absl::Status> Replica::TrimLogIfDue() {
     co_return absl::OkStatus();
   }
   log_bytes_at_trim_ = position_.log_bytes();
-  co_return co_await pool_.Run(
+  co_return co_await RunDiskOperation(
       [this, commit_index = committed_index()] { return database_->TrimLog(commit_index); });
 }
 

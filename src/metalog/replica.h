@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -86,6 +87,8 @@ class Replica {
   uint64_t promised_generation() const { return record_.promised_generation(); }
   uint64_t member_generation() const { return member_generation_; }
   bool is_fenced() const { return Clock::now() < fence_deadline_; }
+  // True while one change has waited for the disk for seconds.
+  bool IsDiskStalled() const;
   // See MemberStatus.
   const std::string& cluster_id() const { return cluster_id_; }
   bool lacks_witnessed_entry() const { return lacks_witnessed_entry_; }
@@ -96,6 +99,10 @@ class Replica {
  private:
   Replica(DataDirectory directory, std::filesystem::path marker_path, const MetalogOptions& options,
           BlockingPool& pool);
+
+  // Runs `function` on the pool, timed for IsDiskStalled. The caller holds `mutex_`.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> RunDiskOperation(Function function);
 
   absl::Status CheckFence(uint64_t generation) const;
   absl::Status WriteMarkerIfDataExists() const;
@@ -121,6 +128,7 @@ class Replica {
   pb::LogIndex member_index_;
   uint64_t member_generation_ = 0;
   TimePoint fence_deadline_;
+  TimePoint disk_deadline_ = TimePoint::max();
 
   pb::LogIndex commit_;
   PositionedSnapshot committed_;

@@ -137,6 +137,7 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   bool IsReady() const override {
+    if (replica_->IsDiskStalled()) return false;
     if (const auto writer = guard_.GetLocalWriter()) return writer->is_serving();
     if (!GetWriter().has_value() || !follower_.IsCaughtUp()) return false;
     return !environment_.self.is_voter ||

@@ -13,6 +13,8 @@ constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kPromiseTimeout = 2s;
 constexpr Duration kStartTimeout = 12s;
+// With kPromiseTimeout, well below the time for which a promise is valid.
+constexpr Duration kFirstMemberTimeout = 1500ms;
 
 // Sends `request` to all `addresses` at once and returns the successful answers, in order.
 Task<std::vector<pb::MemberStatus>> CollectStatuses(RpcClient& client,
@@ -83,18 +85,19 @@ Task<absl::Status> StartMembers(const ClusterConfig& config, RpcClient& client,
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
   pb::StartGenerationRequest request;
   *request.mutable_generation() = std::move(generation);
-  std::vector<Task<absl::StatusOr<pb::StartGenerationResponse>>> calls;
-  for (const ProcessConfig* member : members) {
-    auto call = client.Call<pb::StartGenerationResponse>(member->address, request,
-                                                         {.timeout = kStartTimeout});
-    // A starting etcd member waits a second for each peer that listens but does not serve yet,
-    // until one answers. Starting the first alone avoids those waits.
-    if (member == members.front()) {
-      (co_await std::move(call)).IgnoreError();
-    } else {
-      calls.push_back(std::move(call));
-    }
-  }
+  // A starting etcd member waits a second for each peer that listens but does not serve yet,
+  // until one answers. Starting the first alone avoids those waits.
+  Event first_started;
+  const auto start_member = [&](const ProcessConfig* member) -> Task<void> {
+    if (member != members.front()) co_await first_started.WaitFor(kFirstMemberTimeout);
+    (co_await client.Call<pb::StartGenerationResponse>(member->address, request,
+                                                       {.timeout = kStartTimeout}))
+        .IgnoreError();
+    first_started.Set();
+  };
+  std::vector<Task<void>> calls;
+  calls.reserve(members.size());
+  for (const ProcessConfig* member : members) calls.push_back(start_member(member));
   co_await WhenAll(std::move(calls));
   co_return absl::OkStatus();
 }

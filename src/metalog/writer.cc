@@ -27,6 +27,7 @@ constexpr Duration kDrainTimeout = 500ms;
 constexpr Duration kDrainDuration = 1s;
 // A writer whose followers make no progress for this long resigns: they may be unable to reach it.
 constexpr Duration kStallTimeout = 3s;
+constexpr Duration kMemberSilenceTimeout = 2s;
 
 // A batch accepts no further transaction beyond this size.
 constexpr uint64_t kFullBatchBytes = 512 * kKiB;
@@ -323,9 +324,16 @@ void Writer::CompleteBatches() {
   }
 }
 
+size_t Writer::CountLiveMembers() const {
+  return 1 + std::ranges::count_if(fetch_times_, [now = Clock::now()](const auto& entry) {
+           return now - entry.second < kMemberSilenceTimeout;
+         });
+}
+
 Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogRequest request) {
   CO_RETURN_IF_ERROR(
       CheckClusterId(request.name(), request.cluster_id(), environment_.replica.cluster_id()));
+  if (request.member_generation() == id().generation()) fetch_times_[request.name()] = Clock::now();
   const pb::Position& position = request.position();
   if (position.generation() == id().generation() &&
       request.member_generation() == id().generation() &&
@@ -351,6 +359,7 @@ Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogReques
   }
   *response.mutable_writer() = id();
   response.set_commit_index(commit_index_);
+  response.set_lacks_quorum(!HasCommitQuorum());
   co_return response;
 }
 

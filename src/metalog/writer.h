@@ -49,6 +49,9 @@ class Writer {
   bool is_elected() const { return !is_stopped_ && head_.position().index() >= id().first_index(); }
   // True once its first entry is acknowledged.
   bool is_serving() const { return !is_stopped_ && commit_index_ != 0; }
+  // Counts the members that have fetched recently, and this one.
+  size_t CountLiveMembers() const;
+  bool HasCommitQuorum() const { return is_serving() && CountLiveMembers() >= kCommitQuorum; }
 
  private:
   struct Batch {
@@ -97,6 +100,7 @@ class Writer {
   size_t waiting_count_ = 0;
 
   std::map<std::string, uint64_t> synced_indexes_;
+  std::map<std::string, TimePoint> fetch_times_;  // By member.
   uint64_t commit_index_ = 0;
   TimePoint last_progress_ = Clock::now();
   int64_t compacted_revision_;

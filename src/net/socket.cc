@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "net/async.h"
+#include "net/resolver.h"
 
 namespace stripeline {
 namespace {
@@ -115,15 +116,9 @@ Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOp
   const std::string operation = "cannot connect to " + address.ToString();
   error_code error;
   auto token = asio::redirect_error(asio::use_awaitable, error);
-  // The resolver works on a thread of its own, which a numeric address does not need.
-  asio::ip::tcp::endpoint endpoint(asio::ip::make_address(address.host, error), address.port);
-  if (error) {
-    Resolver resolver(executor);
-    const auto endpoints =
-        co_await resolver.async_resolve(address.host, std::to_string(address.port), token);
-    CO_RETURN_IF_ERROR(ToStatus(error, operation));
-    endpoint = endpoints.begin()->endpoint();
-  }
+  const auto resolved = co_await ResolveAddress(address);
+  CO_RETURN_IF_ERROR(AddContext(resolved.status(), operation));
+  const asio::ip::tcp::endpoint& endpoint = *resolved;
   Socket socket(executor);
   CO_RETURN_IF_ERROR(ToStatus(socket.open(endpoint.protocol(), error), operation));
   CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle(), options));

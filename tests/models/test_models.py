@@ -15,6 +15,7 @@ FULL_GUARD_CHECK = pytest.mark.skipif(
 # These need three generations; two find the others sooner.
 THREE_GENERATION_VARIANTS = (
     "BUG_APPEND_WITH_TWO_MEMBERS",
+    "BUG_MIX_VOTER_SETS",
     "BUG_ORDER_BY_INDEX",
     "BUG_PROMISE_BY_LATER_PROCESS",
 )
@@ -45,6 +46,9 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
         ("guard", "MAX_DAMAGED_DISKS=1"),
         ("guard", "LAST_GENERATION=2 REQUIRE_ALL_VOTERS"),
         ("guard", "LAST_GENERATION=2 ONLY_EMPTY_DISKS"),
+        ("guard", "LAST_GENERATION=2 REPLACED_VOTERS=1"),
+        ("guard", "LAST_GENERATION=2 REPLACED_VOTERS=2"),
+        ("guard", "MAX_DAMAGED_DISKS=0 REPLACED_VOTERS=1"),
         pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_GUARD_CHECK),
     ],
 )

@@ -3,8 +3,6 @@
 import contextlib
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.availability import AvailabilityProbe, verify_availability
 from support.cluster import Cluster
@@ -13,9 +11,6 @@ from support.monitoring import wait_for_leases, wait_for_writer
 from support.voter_disks import HangingDisk
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the hung writer keeps taking heartbeats, so its successor sees no node"
-)
 def test_service_continues(
     create_cluster: Callable[..., Cluster],
     cleanup: contextlib.ExitStack,

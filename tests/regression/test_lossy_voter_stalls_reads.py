@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.availability import AvailabilityProbe
 from support.metalog_cluster import VOTERS
 from support.monitoring import list_names, wait_for_writer
@@ -13,9 +11,6 @@ from support.polling import poll_until
 MAX_OUTAGES_S = {"GET": 2.5, "PUT": 5}
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the lossy voter starts generations that exclude healthy voters"
-)
 def test_service_continues(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster()
     follower = max(set(VOTERS) - {wait_for_writer(cluster)})

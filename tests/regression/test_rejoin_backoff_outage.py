@@ -10,8 +10,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.availability import AvailabilityProbe, verify_availability
 from support.metalog_cluster import VOTERS
 from support.namespace_cluster import NamespaceCluster
@@ -20,9 +18,6 @@ PARTITION_DURATION_S = 42
 HEALED_DURATION_S = 5
 
 
-@pytest.mark.xfail(
-    strict=False, reason="evicted voters wait out their backoff while no writer can commit"
-)
 def test_service_continues(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster()
     cluster.partition_network(VOTERS[1:3], VOTERS[3:])

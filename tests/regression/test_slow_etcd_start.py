@@ -3,15 +3,12 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.availability import AvailabilityProbe, verify_availability
 from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
 from support.monitoring import wait_for_writer
 
 
-@pytest.mark.xfail(strict=True, reason="each generation is replaced before its etcd has started")
 def test_service_resumes(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     delay_path, program = tmp_path / "delay", tmp_path / "slow-etcd"
     delay_path.write_text("0")

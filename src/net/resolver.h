@@ -1,0 +1,14 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/address.h"
+#include "base/status.h"
+#include "net/task.h"
+
+namespace stripeline {
+
+// Returns the first endpoint of `address`, which is the one that Listen binds, or Unavailable.
+Task<absl::StatusOr<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
+
+}  // namespace stripeline
