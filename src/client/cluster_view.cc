@@ -16,6 +16,22 @@ namespace {
 // On a large cluster, the loads of healthy disks are fetched less often than the rest of the view.
 constexpr double kDiskLoadsPerSecond = 10'000;
 
+uint64_t GetMaxCopyBytes(const proto::NodeRecord& node, const proto::NodeLoad& load) {
+  if (load.disks().empty()) return load.free_bytes();
+  uint64_t max_bytes = 0;
+  uint64_t disk_count = 0;
+  for (int index = 0; index < load.disks_size(); ++index) {
+    const proto::DiskLoad& disk = load.disks(index);
+    if (GetDiskMode(node, index) == proto::DISK_ACTIVE &&
+        (disk.state() == proto::DISK_SERVING || disk.state() == proto::DISK_OPENING)) {
+      max_bytes = std::max(max_bytes, disk.free_bytes());
+      ++disk_count;
+    }
+  }
+  // The disks' figures may be older than the node's, and one disk has at least the mean.
+  return disk_count == 0 ? 0 : std::max(max_bytes, load.free_bytes() / disk_count);
+}
+
 void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
   for (const proto::NodeRecord& node : view.nodes()) {
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node.node_id()));
@@ -29,6 +45,7 @@ void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
     }
     if (status.reported()) {
       state.free_bytes = status.load().free_bytes();
+      state.max_copy_bytes = GetMaxCopyBytes(node, status.load());
       state.capacity_bytes = status.load().capacity_bytes() != 0
                                  ? status.load().capacity_bytes()
                                  : status.load().free_bytes() + status.load().used_bytes();

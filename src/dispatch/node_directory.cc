@@ -177,7 +177,9 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     const proto::NodeRecord& record = view.nodes(static_cast<int>(node));
     NodeState state = view_topology.node_state(node);
     // Tasks may use the reserve.
-    state.free_bytes += view.statuses(static_cast<int>(node)).load().reserve_bytes();
+    const uint64_t reserve_bytes = view.statuses(static_cast<int>(node)).load().reserve_bytes();
+    state.free_bytes += reserve_bytes;
+    state.max_copy_bytes += reserve_bytes;
     state.slow_disks = slow_disks_[node].disks;
     if (slow_disks_[node].is_whole_node) state.free_bytes = 0;
     state.alive =

@@ -95,6 +95,7 @@ struct NodeState {
   bool in_maintenance = false;  // It counts as `draining`, but repair leaves its copies in place.
   uint64_t capacity_bytes = kUnlimitedBytes;
   uint64_t free_bytes = kUnlimitedBytes;
+  uint64_t max_copy_bytes = kUnlimitedBytes;  // A copy must fit on one disk.
   DiskMask unavailable_disks;  // Stalled, failed, absent or retired.
   DiskMask slow_disks;         // Archival reads them only for blocks that have no other replica.
 };
@@ -137,7 +138,8 @@ class Topology {
   // Returns whether `node` is alive, not draining and has `bytes` of free space.
   bool CanStore(NodeId node, uint64_t bytes) const {
     const NodeState& state = node_states_[node];
-    return state.alive && !state.draining && state.free_bytes >= bytes;
+    return state.alive && !state.draining && state.free_bytes >= bytes &&
+           state.max_copy_bytes >= bytes;
   }
 
   // Returns whether `node` is alive and serves the disk.

@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.disks import get_disk_paths
@@ -22,9 +20,6 @@ NODES_PER_RACK = 14
 SMALL_NODES = [f"r{rack}n{index}" for rack in range(3) for index in range(1, NODES_PER_RACK)]
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the gateway keeps choosing nodes without room on any one disk"
-)
 def test_puts_succeed_beside_full_nodes(
     tmp_path: Path, create_cluster: Callable[..., Cluster]
 ) -> None:
