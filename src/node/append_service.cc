@@ -1,6 +1,10 @@
 #include "node/append_service.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "coding/piece_limits.h"
 #include "node/disk_calls.h"
@@ -11,6 +15,15 @@ namespace {
 // Each holds a file descriptor.
 constexpr size_t kMaxOpenCopyCount = 16'384;
 constexpr Duration kIdleTimeout = 10min;
+// At the limit, this fraction of the idle copies is closed, so that few appends pay for the scan.
+constexpr ptrdiff_t kEvictionDivisor = 8;
+
+// Leaves half of the descriptors to connections and reads.
+size_t GetOpenCopyLimit() {
+  rlimit limit{};
+  STRIPELINE_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return std::min<size_t>(kMaxOpenCopyCount, limit.rlim_cur / 2);
+}
 
 absl::Status MakeNotOpenError(CopyId copy_id, uint64_t offset) {
   return absl::FailedPreconditionError(absl::StrFormat(
@@ -82,9 +95,11 @@ absl::StatusOr<std::shared_ptr<AppendService::OpenCopy>> AppendService::FindOrOp
     return entry->second;
   }
   if (offset > 0) return MakeNotOpenError(copy_id, offset);
-  if (open_copies_.size() >= kMaxOpenCopyCount) {
+  const size_t limit = GetOpenCopyLimit();
+  if (open_copies_.size() >= limit) EvictOldestCopies();
+  if (open_copies_.size() >= limit) {
     return absl::UnavailableError(
-        absl::StrCat("AppendPiece: too many open copies: limit=", kMaxOpenCopyCount));
+        absl::StrCat("AppendPiece: too many copies have an append in progress: limit=", limit));
   }
   const auto copy = std::make_shared<OpenCopy>();
   ASSIGN_OR_RETURN(copy->disk,
@@ -92,6 +107,17 @@ absl::StatusOr<std::shared_ptr<AppendService::OpenCopy>> AppendService::FindOrOp
   copy->appender =
       copy->disk.disk->MakeResident<std::unique_ptr<PieceAppender>>(IoClass::kCustomerWrite);
   return open_copies_[copy_id] = copy;
+}
+
+void AppendService::EvictOldestCopies() {
+  std::vector<std::pair<TimePoint, CopyId>> idle_copies;
+  for (const auto& [copy_id, copy] : open_copies_) {
+    if (copy.use_count() == 1) idle_copies.emplace_back(copy->last_append_time, copy_id);
+  }
+  if (idle_copies.empty()) return;
+  const auto last = idle_copies.begin() + (std::ssize(idle_copies) / kEvictionDivisor);
+  std::ranges::nth_element(idle_copies, last, {}, [](const auto& entry) { return entry.first; });
+  for (auto entry = idle_copies.begin(); entry <= last; ++entry) open_copies_.erase(entry->second);
 }
 
 void AppendService::CloseCopies(std::span<const CopyId> copy_ids) {

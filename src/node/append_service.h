@@ -37,6 +37,8 @@ class AppendService {
 
   absl::StatusOr<std::shared_ptr<OpenCopy>> FindOrOpenCopy(CopyId copy_id, uint64_t offset,
                                                            uint64_t byte_count);
+  // Closes the least recently used copies. Their gateways continue in new blocks.
+  void EvictOldestCopies();
 
   NodeContext& context_;
   absl::flat_hash_map<CopyId, std::shared_ptr<OpenCopy>> open_copies_;

@@ -16,9 +16,6 @@ from support.raw_s3 import RawS3Client
 from support.s3 import MIB
 
 
-@pytest.mark.xfail(
-    strict=True, reason="idle open copies make every node refuse new blocks for ten minutes"
-)
 @pytest.mark.parametrize("bucket_count, descriptor_limit", [(17_000, None), (1200, 1024)])
 def test_puts_to_many_buckets_succeed(
     memory_disks: dict[str, list[Path]],
