@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "proto/records.pb.h"
+#include "proto/meta.pb.h"
 
 namespace stripeline {
 
@@ -30,5 +30,9 @@ absl::Status CheckHolderIsCurrent(const proto::NodeRecord& node, const CopyHolde
 
 // Also returns Aborted if the node or the disk is drained.
 absl::Status CheckCopyHolder(const proto::NodeRecord& node, const CopyHolder& holder);
+
+// Returns Aborted if the node is silent or reports a fault of the disk, and Unavailable if a new
+// writer has not heard from the node yet.
+absl::Status CheckHolderIsServing(const proto::NodeStatus& status, const proto::SyncedCopy& copy);
 
 }  // namespace stripeline

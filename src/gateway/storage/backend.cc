@@ -52,6 +52,11 @@ Task<void> Backend::Start() {
   Spawn(executor_, MaintainConnections());
 }
 
+bool Backend::CanRead(const proto::BlockCopy& copy) const {
+  return IsNodeKnown(copy.node_id()) &&
+         cluster_.topology().CanRead(copy.node_id(), copy.disk_index());
+}
+
 ReadTarget Backend::GetReadTarget(const proto::BlockCopy& copy) const {
   const proto::NodeLoad& load = cluster_.status(copy.node_id()).load();
   ReadTarget target{.node = copy.node_id(), .disk = copy.disk_index()};
@@ -120,7 +125,15 @@ Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64
   }
 }
 
+int Backend::CountUnavailableCopies(const proto::WrittenBlock& block) const {
+  return static_cast<int>(std::ranges::count_if(block.copies(), [&](const proto::SyncedCopy& copy) {
+    return IsNodeKnown(copy.node_id()) &&
+           absl::IsAborted(CheckHolderIsServing(cluster_.status(copy.node_id()), copy));
+  }));
+}
+
 bool Backend::HasStaleCopy(const proto::WrittenBlock& block) const {
+  if (CountUnavailableCopies(block) > 0) return true;
   return std::ranges::any_of(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
            !CheckCopyHolder(cluster_.node(copy.node_id()), GetCopyHolder(copy)).ok();

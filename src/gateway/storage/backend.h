@@ -65,10 +65,13 @@ class Backend {
   WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
   Semaphore& decode_budget() { return decode_budget_; }
+  // Admits one decode at a time that needs a piece which is believed to be unreadable.
+  Semaphore& speculative_decode_lock() { return speculative_decode_lock_; }
 
   // False for a node that registered after the last poll of the cluster view.
   bool IsNodeKnown(NodeId node) const { return node < cluster_.topology().node_count(); }
 
+  bool CanRead(const proto::BlockCopy& copy) const;
   RackId GetRack(NodeId node) const { return cluster_.topology().rack_of(node); }
   ReadEstimate EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count, TimePoint now);
 
@@ -88,6 +91,8 @@ class Backend {
 
   // Returns whether `meta` may refuse a copy of `block`, as of the last poll of the cluster view.
   bool HasStaleCopy(const proto::WrittenBlock& block) const;
+  // Returns how many copies of `block` are on dead nodes or failed disks, as of the same poll.
+  int CountUnavailableCopies(const proto::WrittenBlock& block) const;
   Task<absl::Status> RefreshClusterView() { return cluster_.Refresh(); }
 
   // Returns how long `byte_count` bytes take to reach `node` over its idle links.
@@ -128,6 +133,7 @@ class Backend {
   RpcClient write_client_;
   Semaphore transfer_budget_;
   Semaphore decode_budget_;
+  Semaphore speculative_decode_lock_{1};
   std::optional<ReplicaPlacer> placer_;
   uint64_t placer_topology_version_ = 0;
   absl::flat_hash_map<NodeId, TimePoint> write_failure_times_;

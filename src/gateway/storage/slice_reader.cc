@@ -80,8 +80,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Frees the buffers, because a request to a stalled node outlives the read by seconds.
   void Release() {
     is_released_ = true;
-    received_.clear();
-    decode_memory_.reset();
+    ReleaseDecodeMemory();
   }
 
  private:
@@ -219,9 +218,37 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return decode;
   }
 
+  // Returns whether a decode needs a piece whose copies are all down or have failed in this read.
+  bool IsDecodeSpeculative() const {
+    const auto is_readable = [&](const proto::BlockCopy& copy) {
+      return backend_.CanRead(copy) && !failed_copy_ids_.contains(copy.copy_id());
+    };
+    return std::ranges::count_if(ListOtherPieces(), [&](const proto::BlockRecord* piece) {
+             return HasBytesOf(*piece) || std::ranges::any_of(piece->copies(), is_readable);
+           }) < kDataPieceCount;
+  }
+
+  // Speculative decodes run one at a time, so that reads of an unreadable stripe leave the budget
+  // to the others. Returns whether this read may hold decode memory.
+  bool AdmitDecode() {
+    if (speculation_permit_ || !IsDecodeSpeculative()) return true;
+    speculation_permit_ = backend_.speculative_decode_lock().TryAcquire();
+    return speculation_permit_.has_value();
+  }
+
+  void ReleaseDecodeMemory() {
+    received_.clear();
+    decode_memory_.reset();
+    speculation_permit_.reset();
+  }
+
   // Sends more requests if they are due, and returns when to decide again.
   TimePoint StartAlternative(TimePoint now) {
+    if (decode_memory_ && !AdmitDecode()) ReleaseDecodeMemory();
     const std::optional<Alternative> alternative = ChooseAlternative(now);
+    const bool is_hedge =
+        std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_pending; });
+    if (!alternative && !is_hedge) ReleaseDecodeMemory();
     if (!alternative && location_->stripe && IsDecodeOptional(std::nullopt, now) &&
         !backend_.decode_limiter().CanDecode()) {
       return now + kDecodeLimitRetryDelay;
@@ -232,11 +259,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       StartRefresh(now, /*with_block=*/false);
       if (now < refresh_late_time_) return refresh_late_time_;
     }
-    const bool is_hedge =
-        std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_pending; });
     const TimePoint due_time = start_time_ + alternative->cost;
     if (is_hedge && now < due_time) return due_time;
     if (alternative->is_decode && !decode_memory_) {
+      if (!AdmitDecode()) {
+        return std::min(StartRefresh(now, /*with_block=*/true), now + kDecodeLimitRetryDelay);
+      }
       decode_memory_ = backend_.decode_budget().TryAcquire(kStripePieceCount * length_);
       if (!decode_memory_) return now + kDecodeMemoryRetryDelay;
       if (IsDecodeOptional(ChooseCopy(block(), now), now)) backend_.decode_limiter().RecordDecode();
@@ -265,8 +293,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     request.is_pending = false;
     if (!result.ok()) {
       self->last_error_ = result.status();
+      self->failed_copy_ids_.insert(copy_id);
     } else if (result->bytes) {
-      self->received_.try_emplace(request.block_id, *std::move(result->bytes));
+      self->failed_copy_ids_.erase(copy_id);
+      if (self->decode_memory_ || request.block_id == self->block().block_id()) {
+        self->received_.try_emplace(request.block_id, *std::move(result->bytes));
+      }
     } else if (self->declined_copy_ids_.insert(copy_id).second) {
       // It remains a choice, at the cost that it has reported.
       self->backend_.metrics().redirected_reads.Increment();
@@ -325,7 +357,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
   absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
   absl::flat_hash_set<std::string> declined_copy_ids_;
+  absl::flat_hash_set<std::string> failed_copy_ids_;
   std::optional<Semaphore::Permit> decode_memory_;
+  std::optional<Semaphore::Permit> speculation_permit_;
   absl::Status last_error_ = absl::UnavailableError("no holder has answered");
   Condition changed_;
   bool is_released_ = false;
