@@ -2,6 +2,7 @@
 // log-structured store keeps the deletion markers of everything collected so far.
 
 #include "metadata/blocks.h"
+#include "metadata/closed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
 #include "metadata/quarantine.h"
@@ -82,7 +83,7 @@ absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
-                        !ForgetResults(state) && !ReleaseQueuedExtents(state) &&
+                        !ForgetResults(state) && !CollectClosedUploads(state) && !ReleaseQueuedExtents(state) &&
                         !EndQuarantines(state));
   return response;
 }

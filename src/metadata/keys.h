@@ -21,6 +21,8 @@ enum class Table : char {
   kUpload = 'U',           // bucket, NUL, key, NUL, upload ID -> UploadRecord
   kPart = 'P',             // upload ID, part number -> PartRecord
   kRelease = 'z',          // first block ID, offset if packed -> ReleaseRecord
+  kClosedUpload = 'Z',     // upload ID -> nothing
+  kDeletedBucket = 'D',    // bucket -> nothing
   kBlock = 'b',            // block ID -> BlockRecord
   kBlockReads = 'r',       // block ID -> BlockReadRecord
   kUnarchived = 'u',       // write sequence -> UnarchivedRecord

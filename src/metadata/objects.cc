@@ -5,6 +5,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_split.h>
 
+#include "metadata/closed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
@@ -14,8 +15,6 @@ namespace stripeline::metadata {
 namespace {
 
 constexpr size_t kMaxBucketNameBytes = 255;
-// A bucket with more unfinished uploads counts as not empty.
-constexpr size_t kMaxAbortedUploads = 1000;
 
 void CountObject(Transaction& state, const proto::ObjectRecord& object, int64_t sign) {
   state.AddSpace(proto::SpaceCounters::kObjectCountFieldNumber, sign);
@@ -85,6 +84,10 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
   }
   RETURN_IF_ERROR(CheckCount("bucket", name.size(), kMaxBucketNameBytes));
   if (state.HasBucket(name)) return MakeChangeResponse(state, proto::OBJECT_BUCKET_EXISTS);
+  if (!CloseUploadsOfBucket(state, name)) {
+    return absl::UnavailableError(
+        absl::StrCat("the uploads of the deleted bucket=", name, " are still being removed"));
+  }
   proto::BucketRecord bucket;
   bucket.set_name(name);
   bucket.set_created_at_unix_ms(state.now_unix_ms());
@@ -96,24 +99,14 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
     Transaction& state, const proto::DeleteBucketRequest& request) {
   const std::string& bucket = request.bucket();
   if (!state.HasBucket(bucket)) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
-  const auto uploads = state.List<proto::UploadRecord>(MakeKey(Table::kUpload, bucket, kSeparator),
-                                                       kMaxAbortedUploads + 1);
   bool has_objects = false;
   const std::string prefix = MakeObjectKey(bucket, "");
   state.store().Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view, std::string_view) {
     has_objects = true;
     return false;
   });
-  if (uploads.size() > kMaxAbortedUploads || has_objects) {
-    return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
-  }
-  Extents released;
-  for (const proto::UploadRecord& upload : uploads) {
-    for (const auto& part : RemoveUpload(state, bucket, upload.key(), upload.upload_id())) {
-      released.MergeFrom(part.extents());
-    }
-  }
-  ReleaseExtents(state, released);
+  if (has_objects) return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
+  CloseUploadsOfBucket(state, bucket);
   state.Delete(MakeKey(Table::kBucket, bucket));
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }

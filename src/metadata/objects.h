@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "metadata/releases.h"
 #include "metadata/transaction.h"
@@ -32,9 +31,5 @@ proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view buc
 void ReplaceObject(Transaction& state, std::string_view bucket,
                    const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
                    Extents& released);
-
-// Removes an upload and returns its parts, whose extents the caller must use or release.
-std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
-                                            std::string_view key, std::string_view upload_id);
 
 }  // namespace stripeline::metadata

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/closed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
 
 namespace stripeline::metadata {
 namespace {
+
+// One transaction must hold an object's record and the release of the one that it replaces.
+constexpr size_t kMaxObjectRecordBytes = 4 * kMiB;
 
 // Concatenates the listed parts. Returns nullopt if one is absent, changed or out of order.
 std::optional<proto::ObjectRecord> AssembleObject(const Reader& state,
@@ -39,7 +43,7 @@ std::optional<proto::ObjectRecord> AssembleObject(const Reader& state,
   return object;
 }
 
-proto::ObjectOutcome PublishUpload(Transaction& state,
+absl::StatusOr<proto::ObjectOutcome> PublishUpload(Transaction& state,
                                    const proto::CompleteUploadRequest& request) {
   proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
@@ -50,16 +54,16 @@ proto::ObjectOutcome PublishUpload(Transaction& state,
   outcome = CheckPrecondition(request.precondition(), old_object);
   if (outcome != proto::OBJECT_OK) return outcome;
 
-  Extents released;
-  for (const auto& part :
-       RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
-    if (!std::ranges::binary_search(object->parts(), part.part_number(), {},
-                                    &proto::ObjectPart::part_number)) {
-      released.MergeFrom(part.extents());
-    }
+  RETURN_IF_ERROR(
+      CheckCount("the object's record, in bytes,", object->ByteSizeLong(), kMaxObjectRecordBytes));
+
+  for (const proto::ObjectPart& part : object->parts()) {
+    state.Delete(MakeKey(Table::kPart, request.upload_id(), part.part_number()));
   }
+  Extents released;
   ReplaceObject(state, request.bucket(), old_object, *std::move(object), released);
   ReleaseExtents(state, released);
+  CloseUpload(state, request.bucket(), request.key(), request.upload_id());
   return proto::OBJECT_OK;
 }
 
@@ -77,16 +81,6 @@ proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view buc
   const bool exists =
       upload_id.size() == kIdSizeBytes && state.Contains(MakeUploadKey(bucket, key, upload_id));
   return exists ? proto::OBJECT_OK : proto::OBJECT_NO_SUCH_UPLOAD;
-}
-
-std::vector<proto::PartRecord> RemoveUpload(Transaction& state, std::string_view bucket,
-                                            std::string_view key, std::string_view upload_id) {
-  auto parts = state.List<proto::PartRecord>(MakeKey(Table::kPart, upload_id));
-  for (const proto::PartRecord& part : parts) {
-    state.Delete(MakeKey(Table::kPart, upload_id, part.part_number()));
-  }
-  state.Delete(MakeUploadKey(bucket, key, upload_id));
-  return parts;
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
@@ -108,7 +102,8 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
 absl::StatusOr<proto::ObjectChangeResponse> CompleteUpload(
     Transaction& state, const proto::CompleteUploadRequest& request) {
   RETURN_IF_ERROR(CheckCount("parts", request.parts_size(), kMaxPartCount));
-  return MakeChangeResponse(state, PublishUpload(state, request));
+  ASSIGN_OR_RETURN(const proto::ObjectOutcome outcome, PublishUpload(state, request));
+  return MakeChangeResponse(state, outcome);
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
@@ -120,12 +115,7 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
     return MakeChangeResponse(state, proto::OBJECT_PRECONDITION_FAILED);
   }
   if (outcome == proto::OBJECT_OK) {
-    Extents released;
-    for (const auto& part :
-         RemoveUpload(state, request.bucket(), request.key(), request.upload_id())) {
-      released.MergeFrom(part.extents());
-    }
-    ReleaseExtents(state, released);
+    CloseUpload(state, request.bucket(), request.key(), request.upload_id());
   }
   return MakeChangeResponse(state, outcome);
 }

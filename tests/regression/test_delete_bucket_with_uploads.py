@@ -9,9 +9,6 @@ from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the uploads exceed one transaction, and DeleteBucket gets 409 or 500"
-)
 @pytest.mark.parametrize("upload_count, part_count", [(1001, 0), (10, 8000)])
 def test_bucket_with_uploads_is_deleted(
     start_cluster: Callable[..., Cluster], upload_count: int, part_count: int

@@ -240,7 +240,12 @@ Task<absl::Status> CompleteMultipartUpload(Call& call) {
   }
   CO_RETURN_IF_ERROR(call.CheckOutcome(stored.outcome()));
   CO_ASSIGN_OR_RETURN(const auto request, MakeCompleteRequest(call, listed_parts, stored));
-  CO_ASSIGN_OR_RETURN(const auto completed, co_await call.backend.meta().Call(request));
+  const auto response = co_await call.backend.meta().Call(request);
+  // The size of the object's record is the only limit that the gateway has not checked.
+  if (absl::IsInvalidArgument(response.status())) {
+    co_return MakeS3Error(kEntityTooLarge, response.status().message());
+  }
+  CO_ASSIGN_OR_RETURN(const auto completed, response);
   // An earlier attempt of this request may have committed since the listing.
   if (completed.outcome() == proto::OBJECT_NO_SUCH_UPLOAD) {
     co_return co_await RepeatCompleteResult(call, list.upload_id(), listed_parts);
