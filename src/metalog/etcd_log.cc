@@ -18,6 +18,8 @@ namespace etcd = proto::etcd;
 
 // etcd drops requests during its own election, so short timeouts with retries recover sooner.
 constexpr Duration kCallTimeout = 500ms;
+// An append gets additional time for its entry.
+constexpr double kMinAppendBytesPerSecond = 8e6;
 constexpr Duration kTailTimeout = 5s;
 constexpr int kReconnectBackoffMs = 100;
 
@@ -134,8 +136,10 @@ Task<absl::StatusOr<int64_t>> EtcdLog::Append(const Update& update) {
   trim->set_range_end(MakeEntryKey(update.commit_index + 1));
   request.add_failure()->mutable_range()->set_key(MakeHeadKey());
 
+  const Duration timeout =
+      kCallTimeout + FromSeconds(static_cast<double>(request.ByteSizeLong()) / kMinAppendBytesPerSecond);
   CO_ASSIGN_OR_RETURN(const etcd::TxnResponse response, co_await pool_.Run([&] {
-    return channel_->Call<etcd::TxnResponse>("Txn", request, kCallTimeout);
+    return channel_->Call<etcd::TxnResponse>("Txn", request, timeout);
   }));
   if (response.succeeded()) co_return response.header().revision();
   for (const etcd::ResponseOp& operation : response.responses()) {

@@ -4,8 +4,6 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.objects import verify_objects
@@ -13,7 +11,6 @@ from support.raw_s3 import RawS3Client
 from support.s3 import KIB
 
 
-@pytest.mark.xfail(strict=True, reason="the commit exceeds one transaction, and the PUT gets 500")
 def test_put_with_many_blocks_and_long_key_is_stored(
     memory_disks: dict[str, list[Path]], start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -1,4 +1,4 @@
-"""A small PUT does not fail because it shares a batch with a commit that is too large.
+"""A small PUT does not fail because it shares a batch with a very large commit.
 
 The large PUT has 3,000 blocks, a packed remainder and a key of 1,000 bytes. A short pause of the
 nodes puts all in one batch.
@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-
-import pytest
 
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
@@ -23,7 +21,6 @@ SETTINGS = '[cluster]\nmax_block_size = "4KiB"\n[gateway]\nthreads = 1\ntransfer
 BLOCK_COUNT = 3000
 
 
-@pytest.mark.xfail(strict=False, reason="one oversized commit fails every PUT of its batch")
 def test_small_puts_succeed_beside_large_put(
     memory_disks: dict[str, list[Path]], start_cluster: Callable[..., Cluster]
 ) -> None:
