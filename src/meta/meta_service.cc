@@ -57,6 +57,9 @@ MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
+  environment_.get_node_status = [this](NodeId node_id) {
+    return health_.GetStatus(node_id, /*omit_healthy_disks=*/true);
+  };
   environment_.is_disk_serving = [this](NodeId node_id, DiskIndex disk_index) {
     return health_.IsDiskServing(node_id, disk_index);
   };

@@ -18,6 +18,9 @@
 namespace stripeline::metadata {
 namespace {
 
+// A group starts no write beyond this, so the largest write always fits in its transaction.
+constexpr size_t kWriteBudgetBytes = 512 * kKiB;
+
 // The bytes that an applied append has added, and the published frames among them.
 struct AppendedRange {
   const proto::BlockAppend* append = nullptr;
@@ -25,18 +28,19 @@ struct AppendedRange {
 };
 using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
 
-bool HasValidHolder(Transaction& state, const proto::SyncedCopy& copy) {
-  const absl::StatusOr<const proto::NodeRecord*> node = state.GetCachedNode(copy.node_id());
-  return node.ok() && CheckCopyHolder(**node, GetCopyHolder(copy)).ok();
+absl::Status CheckHolders(Transaction& state, const proto::WrittenBlock& block) {
+  for (const proto::SyncedCopy& copy : block.copies()) {
+    ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
+    RETURN_IF_ERROR(CheckCopyHolder(*node, GetCopyHolder(copy)));
+    RETURN_IF_ERROR(
+        CheckHolderIsServing(state.environment().get_node_status(copy.node_id()), copy));
+  }
+  return absl::OkStatus();
 }
 
 bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
   const proto::WrittenBlock& written = append.block();
-  const auto has_holder = [&](const auto& copy) { return HasValidHolder(state, copy); };
-  if (!CheckWrittenBlock(state, written.block_id(), written).ok() ||
-      !std::ranges::all_of(written.copies(), has_holder)) {
-    return false;
-  }
+  if (!CheckWrittenBlock(state, written.block_id(), written).ok()) return false;
   proto::BlockRecord block = MakeDataBlock(state, written, append.bucket());
   block.set_is_packed(true);
   block.set_is_open(true);
@@ -53,8 +57,7 @@ bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
   const std::optional<proto::BlockRecord> block = state.FindBlock(written.block_id());
   if (!block || !block->is_open() || block->length() != append.previous_length()) return false;
   const auto is_synced = [&](const proto::BlockCopy& copy, const proto::SyncedCopy& synced) {
-    return copy.copy_id() == synced.copy_id() && copy.node_id() == synced.node_id() &&
-           HasValidHolder(state, synced);
+    return copy.copy_id() == synced.copy_id() && copy.node_id() == synced.node_id();
   };
   if (!std::ranges::equal(block->copies(), written.copies(), is_synced)) return false;
   proto::BlockRecord after = *block;
@@ -140,7 +143,11 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       return absl::InvalidArgumentError(
           absl::StrCat("the append to block_id=", EncodeHex(block_id), " is empty or repeated"));
     }
-    if (append.previous_length() == 0 ? CreateBlock(state, append) : ExtendBlock(state, append)) {
+    absl::Status holder_status = CheckHolders(state, append.block());
+    // The client repeats the transaction.
+    if (absl::IsUnavailable(holder_status)) return holder_status;
+    if (holder_status.ok() &&
+        (append.previous_length() == 0 ? CreateBlock(state, append) : ExtendBlock(state, append))) {
       ranges[block_id].append = &append;
     } else {
       response.add_refused_block_ids(block_id);
@@ -148,10 +155,15 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
     }
   }
   Extents released;
+  const size_t max_written_bytes = state.written_bytes() + kWriteBudgetBytes;
   for (const proto::CommitWriteRequest& write : request.writes()) {
     auto& result = *response.add_results();
     // An empty result makes the gateway repeat the write in a later group.
-    if (!state.IsOverObjectBudget()) result = RunWrite(state, write, ranges, released);
+    if (state.IsOverObjectBudget() || state.written_bytes() > max_written_bytes) continue;
+    result = RunWrite(state, write, ranges, released);
+    if (result.error_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
+      return absl::UnavailableError(result.error_message());
+    }
   }
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);

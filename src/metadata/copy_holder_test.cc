@@ -38,6 +38,14 @@ class CopyHolderTest : public MetadataTest {
     EXPECT_TRUE(SetDiskMode(node, proto::DISK_RETIRED).ok());
   }
 
+  // Returns the status of node 0, which the test may change.
+  proto::NodeStatus& OverrideNodeStatus() {
+    const proto::NodeStatus healthy = environment_.get_node_status(0);
+    const auto status = std::make_shared<proto::NodeStatus>(healthy);
+    environment_.get_node_status = [=](NodeId node) { return node == 0 ? *status : healthy; };
+    return *status;
+  }
+
   proto::DiskRecord GetDisk(NodeId node) const { return state().GetNode(node)->disks(0); }
 
   // Returns the commit of a block whose first copy node 0 has synced under generation 1.
@@ -176,6 +184,56 @@ TEST_F(CopyHolderTest, ARetiredDiskMayHoldLiveCopiesUntilAReconcileHasCoveredIt)
   reconcile.add_retired_disk_indexes(0);
   Call(reconcile);
   EXPECT_FALSE(MayHoldLiveCopies(GetDisk(0)));
+}
+
+TEST_F(CopyHolderTest, APartDoesNotCommitOnADeadNodeOrFailedDisk) {
+  proto::CreateUploadRequest upload;
+  upload.set_bucket(kBucket);
+  upload.set_key("key");
+  upload.set_upload_id(MakeId());
+  Call(upload);
+  proto::CommitWriteRequest commit = SyncBlock();
+  commit.set_upload_id(upload.upload_id());
+  commit.set_part_number(1);
+  proto::NodeStatus& status = OverrideNodeStatus();
+  status.set_alive(false);
+  EXPECT_TRUE(absl::IsAborted(Try(commit).status()));
+  status.set_alive(true);
+  proto::DiskLoad& disk = *status.mutable_load()->add_disks();
+  for (const auto state : {proto::DISK_FAILED, proto::DISK_ABSENT, proto::DISK_STALLED}) {
+    disk.set_state(state);
+    EXPECT_TRUE(absl::IsAborted(Try(commit).status()));
+  }
+  disk.set_state(proto::DISK_SERVING);
+  EXPECT_EQ(Call(commit).outcome(), proto::OBJECT_OK);
+}
+
+TEST_F(CopyHolderTest, AppendsDoNotCommitOnADeadNode) {
+  TestPackedBlock committed(SyncBlock());
+  TestPackedBlock uncommitted(SyncBlock());
+  Call(committed.Append({{"a", "1"}}));
+  OverrideNodeStatus().set_alive(false);
+  EXPECT_EQ(Call(committed.Append({{"b", "2"}})).refused_block_ids_size(), 1);
+  EXPECT_EQ(Call(uncommitted.Append({{"c", "3"}})).refused_block_ids_size(), 1);
+  EXPECT_EQ(GetSpace().object_count(), 1);
+}
+
+TEST_F(CopyHolderTest, ANewWriterDefersCommitsUntilTheHoldersHaveReported) {
+  const proto::CommitWriteRequest commit = SyncBlock();
+  const auto append = TestPackedBlock(SyncBlock()).Append({{"a", "1"}});
+  // Only its dedicated block is on node 0.
+  auto remainder = TestPackedBlock(OpenObject("", {"x"}, /*first_node=*/1)).Append({{"b", "2"}});
+  remainder.mutable_writes(0)->MergeFrom(OpenObject("b", {"data"}));
+  proto::NodeStatus& status = OverrideNodeStatus();
+  status.set_reported(false);
+  EXPECT_TRUE(absl::IsUnavailable(Try(commit).status()));
+  EXPECT_TRUE(absl::IsUnavailable(Try(append).status()));
+  EXPECT_TRUE(absl::IsUnavailable(Try(remainder).status()));
+  status.set_reported(true);
+  Call(commit);
+  Call(append);
+  Call(remainder);
+  EXPECT_EQ(GetSpace().object_count(), 3);
 }
 
 }  // namespace

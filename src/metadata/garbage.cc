@@ -83,8 +83,8 @@ absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
-                        !ForgetResults(state) && !CollectClosedUploads(state) && !ReleaseQueuedExtents(state) &&
-                        !EndQuarantines(state));
+                        !ForgetResults(state) && !CollectClosedUploads(state) &&
+                        !ReleaseQueuedExtents(state) && !EndQuarantines(state));
   return response;
 }
 

@@ -117,5 +117,14 @@ TEST_F(RequestBoundsTest, FullTransactionQueuesItsReleases) {
   EXPECT_FALSE(ReleaseQueuedExtents(next));
 }
 
+TEST_F(RequestBoundsTest, GroupCommitDefersTheWritesAfterOneWithManyBlocks) {
+  auto request = TestPackedBlock(OpenObject("", {"x"})).Append({{"a", "first"}, {"b", "second"}});
+  request.mutable_writes(0)->MergeFrom(
+      OpenObject(std::string(kMaxKeyBytes, 'k'), std::vector<std::string>(500, "data")));
+  const auto response = Call(request);
+  EXPECT_TRUE(response.results(0).has_change());
+  EXPECT_EQ(response.results(1).ByteSizeLong(), 0);
+}
+
 }  // namespace
 }  // namespace stripeline::metadata

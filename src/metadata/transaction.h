@@ -29,9 +29,15 @@ struct Environment {
   Duration write_timeout = kDefaultWriteTimeout;
   // How long an unknown file stays on its disk. `meta` takes it from the configuration.
   Duration quarantine_duration{};
-  // The failure detector. It may be wrong: it only ever defers deletions and registrations.
+  // The failure detector. It may be wrong: it only ever defers or refuses a change.
   std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
   std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
+  std::function<proto::NodeStatus(NodeId)> get_node_status = [](NodeId) {
+    proto::NodeStatus status;
+    status.set_alive(true);
+    status.set_reported(true);
+    return status;
+  };
   // Shared by consecutive transactions, whose results do not depend on it.
   mutable NodeCache node_cache;
 };

@@ -44,7 +44,7 @@ std::optional<proto::ObjectRecord> AssembleObject(const Reader& state,
 }
 
 absl::StatusOr<proto::ObjectOutcome> PublishUpload(Transaction& state,
-                                   const proto::CompleteUploadRequest& request) {
+                                                   const proto::CompleteUploadRequest& request) {
   proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
   if (outcome != proto::OBJECT_OK) return outcome;

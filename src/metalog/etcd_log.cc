@@ -136,8 +136,8 @@ Task<absl::StatusOr<int64_t>> EtcdLog::Append(const Update& update) {
   trim->set_range_end(MakeEntryKey(update.commit_index + 1));
   request.add_failure()->mutable_range()->set_key(MakeHeadKey());
 
-  const Duration timeout =
-      kCallTimeout + FromSeconds(static_cast<double>(request.ByteSizeLong()) / kMinAppendBytesPerSecond);
+  const Duration timeout = kCallTimeout + FromSeconds(static_cast<double>(request.ByteSizeLong()) /
+                                                      kMinAppendBytesPerSecond);
   CO_ASSIGN_OR_RETURN(const etcd::TxnResponse response, co_await pool_.Run([&] {
     return channel_->Call<etcd::TxnResponse>("Txn", request, timeout);
   }));

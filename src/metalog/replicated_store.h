@@ -22,8 +22,8 @@ struct RoleContext;
 class RpcServer;
 
 // Upper bound on the key and value bytes that one transaction writes. The largest valid request
-// writes 7.5 MiB of blocks and releases an object record of 4 MiB. With the rest of its batch and of
-// a fetch, it must fit in the 16 MiB of an etcd request and of an RPC.
+// writes 7.5 MiB of blocks and releases an object record of 4 MiB. With the rest of its batch and
+// of a fetch, it must fit in the 16 MiB of an etcd request and of an RPC.
 inline constexpr std::size_t kMaxTransactionBytes = std::size_t{12} << 20;
 
 // Reads and writes one transaction. Returning an error discards its writes. It must not block, and

@@ -96,8 +96,8 @@ struct NodeState {
   uint64_t capacity_bytes = kUnlimitedBytes;
   uint64_t free_bytes = kUnlimitedBytes;
   uint64_t max_copy_bytes = kUnlimitedBytes;  // A copy must fit on one disk.
-  DiskMask unavailable_disks;  // Stalled, failed, absent or retired.
-  DiskMask slow_disks;         // Archival reads them only for blocks that have no other replica.
+  DiskMask unavailable_disks;                 // Stalled, failed, absent or retired.
+  DiskMask slow_disks;  // Archival reads them only for blocks that have no other replica.
 };
 
 // The racks, nodes and links of a cluster. A copyable value; not thread-safe.

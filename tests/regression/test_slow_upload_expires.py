@@ -2,15 +2,10 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.s3 import KIB
 from support.slow_upload import SLOW_UPLOAD_SETTINGS, verify_slow_upload
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the write expires while a buffer fills, and the PUT fails at its end"
-)
 def test_slow_block_is_stored(start_cluster: Callable[..., Cluster]) -> None:
     verify_slow_upload(start_cluster(settings=SLOW_UPLOAD_SETTINGS), tail_bytes=850 * KIB)

@@ -24,18 +24,18 @@ void BlockWriter::AppendSlice(Slice slice) {
   queue_.push_back(std::move(slice));
 }
 
-Task<absl::StatusOr<proto::WrittenBlock>> BlockWriter::Finish() {
+Task<absl::Status> BlockWriter::Finish() {
   while (!queue_.empty()) co_await drained_.Wait();
   CO_RETURN_IF_ERROR(*status_);
-  co_return appender_->synced();
+  // A write of unknown size may end without a slice that is marked as the last.
+  if (finished_block_.copies().empty()) finished_block_ = appender_->synced();
+  co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<proto::WrittenBlock>> BlockWriter::Rewrite() {
-  abandoned_ = appender_->synced();
+Task<absl::Status> BlockWriter::Rewrite() {
+  abandoned_ = finished_block_;
   appender_.reset();
-  failure_count_ = 1;
-  CO_RETURN_IF_ERROR(co_await WriteBatch({}, /*is_last=*/true));
-  co_return appender_->synced();
+  return WriteBatch({}, /*is_last=*/true);
 }
 
 Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
@@ -53,25 +53,29 @@ Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
 }
 
 Task<absl::Status> BlockWriter::WriteBatch(std::vector<SharedBytes> buffers, bool is_last) {
-  while (true) {
+  for (int attempt_count = 1;; ++attempt_count) {
     if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender());
     absl::Status status = co_await CopyAbandonedPrefix(*appender_, buffers.empty());
     if (status.ok() && !buffers.empty()) {
       status = co_await appender_->Append(buffers, is_last, failure_count_);
     }
-    if (status.ok() || ++failure_count_ == kMaxAppendFailureCount) co_return status;
+    if (status.ok() && is_last) finished_block_ = appender_->synced();
+    if (status.ok() || attempt_count == kMaxAppendFailureCount) co_return status;
+    failure_count_ = std::min(failure_count_ + 1, kMaxAppendFailureCount - 1);
     if (appender_->synced().length() > abandoned_.length()) abandoned_ = appender_->synced();
     appender_.reset();
   }
 }
 
 Task<absl::Status> BlockWriter::OpenAppender() {
-  if (opened_.copies.empty() || failure_count_ > 0) {
-    CO_ASSIGN_OR_RETURN(opened_,
-                        co_await OpenBlock(backend_, opened_.write_id,
-                                           opened_.placement_seed + failure_count_, length_));
+  if (opened_.copies.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        opened_, co_await OpenBlock(backend_, opened_.write_id, opened_.placement_seed, length_));
   }
   appender_ = std::make_unique<BlockAppender>(backend_, BlockId::Generate(), opened_);
+  // The next appender gets other copies.
+  opened_.copies.clear();
+  ++opened_.placement_seed;
   co_return absl::OkStatus();
 }
 

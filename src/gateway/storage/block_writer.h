@@ -31,11 +31,14 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
 
   void AppendSlice(Slice slice);
 
-  // Returns the block once three nodes have synced every slice.
-  Task<absl::StatusOr<proto::WrittenBlock>> Finish();
+  // Returns once three nodes have synced every slice.
+  Task<absl::Status> Finish();
 
-  // After Finish: copies the block into a new one on three nodes, and returns that.
-  Task<absl::StatusOr<proto::WrittenBlock>> Rewrite();
+  // Has no copies until the last slice is synced.
+  const proto::WrittenBlock& finished_block() const { return finished_block_; }
+
+  // Replaces finished_block() by a new block with the same bytes. An error leaves it unchanged.
+  Task<absl::Status> Rewrite();
 
  private:
   static Task<void> Drain(std::shared_ptr<BlockWriter> self);
@@ -49,7 +52,8 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   std::shared_ptr<absl::Status> status_;
   std::unique_ptr<BlockAppender> appender_;
   proto::WrittenBlock abandoned_;  // The longest prefix in a block whose append has failed.
-  int failure_count_ = 0;
+  proto::WrittenBlock finished_block_;
+  int failure_count_ = 0;    // Raises the lag that appends tolerate.
   std::deque<Slice> queue_;  // Drain is running if and only if this is not empty.
   Condition drained_;
 };

@@ -11,10 +11,10 @@
 namespace stripeline::gateway {
 namespace {
 
-// `meta` aborts a write that has not been touched for ten minutes.
-constexpr Duration kRenewInterval = 1min;
 // Each repetition takes another fault of a node or disk.
 constexpr int kMaxCommitCount = 4;
+// If no block can be rewritten, its holders get the time of one heartbeat to return.
+constexpr Duration kCommitRetryDelay = 1s;
 
 // FNV-1a, which unlike std::hash is the same in every build.
 uint64_t HashName(std::string_view name) {
@@ -39,9 +39,7 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
       window_(backend.transfer_budget()) {}
 
 ObjectWriter::~ObjectWriter() {
-  if (!write_id_) return;
-  block_status_->Update(absl::CancelledError("the write was aborted"));
-  StartAbort(backend_, *write_id_);
+  if (write_) write_->Abort();
 }
 
 uint64_t ObjectWriter::GetMaxSize() const {
@@ -73,7 +71,7 @@ Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {
 }
 
 Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
-  CO_RETURN_IF_ERROR(*block_status_);
+  if (write_) CO_RETURN_IF_ERROR(write_->status());
   SharedBytes bytes = std::move(allocated_bytes_);
   if (!size_ && slice->size() < allocated_length_) size_ = written_bytes_ + slice->size();
   if (slice->empty()) co_return absl::OkStatus();
@@ -84,74 +82,57 @@ Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
       co_return absl::OkStatus();
     }
     StartBlock();
-  } else if (Clock::now() - last_open_time_ > kRenewInterval) {
-    last_open_time_ = Clock::now();
-    CO_RETURN_IF_ERROR(co_await backend_.OpenCopies(write_id_.value(), {}));
   }
   written_bytes_ += slice->size();
-  blocks_.back()->AppendSlice({.bytes = std::move(bytes),
-                               .window_slot = std::move(slice),
-                               .is_last = written_bytes_ == block_end_ || is_finished()});
+  write_->AppendSlice({.bytes = std::move(bytes),
+                       .window_slot = std::move(slice),
+                       .is_last = written_bytes_ == block_end_ || is_finished()});
   co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
     std::string md5, proto::ObjectAttributes attributes) {
   STRIPELINE_CHECK(is_finished());
-  for (const std::shared_ptr<BlockWriter>& block : blocks_) {
-    CO_ASSIGN_OR_RETURN(*commit_.add_blocks(), co_await block->Finish());
-  }
-  if (write_id_) commit_.set_write_id(write_id_->ToBytes());
   commit_.set_etag(EncodeHex(md5));
   *commit_.mutable_attributes() = std::move(attributes);
   absl::StatusOr<proto::ObjectChangeResponse> response = co_await SendCommit(md5);
-  for (int count = 1; count < kMaxCommitCount && absl::IsAborted(response.status()); ++count) {
-    CO_ASSIGN_OR_RETURN(const bool is_rewritten, co_await RewriteStaleBlocks());
-    if (!is_rewritten) break;
+  for (int count = 1; write_ && count < kMaxCommitCount && absl::IsAborted(response.status());
+       ++count) {
+    CO_ASSIGN_OR_RETURN(const bool is_rewritten, co_await write_->RewriteStaleBlocks());
+    if (!is_rewritten) co_await Sleep(kCommitRetryDelay);
     response = co_await SendCommit(md5);
   }
   CO_RETURN_IF_ERROR(response.status());
-  write_id_.reset();
+  if (write_) write_->MarkCommitted();
   backend_.metrics().written_bytes.Increment(static_cast<double>(written_bytes_));
   co_return response;
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const std::string& md5) {
-  return remainder_ != nullptr ? PackRemainder(md5) : backend_.meta().Call(commit_);
-}
-
-Task<absl::StatusOr<bool>> ObjectWriter::RewriteStaleBlocks() {
-  CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
-  bool is_rewritten = false;
-  for (int index = 0; index < commit_.blocks_size(); ++index) {
-    if (!backend_.HasStaleCopy(commit_.blocks(index))) continue;
-    CO_ASSIGN_OR_RETURN(*commit_.mutable_blocks(index), co_await blocks_[index]->Rewrite());
-    is_rewritten = true;
-  }
-  co_return is_rewritten;
+  if (write_) CO_RETURN_IF_ERROR(co_await write_->FillCommit(commit_));
+  co_return co_await (remainder_ != nullptr ? PackRemainder(md5) : backend_.meta().Call(commit_));
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
   const std::optional<uint64_t>& cluster_seed = backend_.config().placement_seed;
   if (!cluster_seed) return RawId::Generate().low;
-  return MixBits(HashName(absl::StrCat(*cluster_seed, "/", commit_.bucket(), "/", commit_.key(),
-                                       "/", commit_.part_number(), "/", blocks_.size())));
+  return MixBits(
+      HashName(absl::StrCat(*cluster_seed, "/", commit_.bucket(), "/", commit_.key(), "/",
+                            commit_.part_number(), "/", write_ ? write_->block_count() : 0)));
 }
 
 void ObjectWriter::StartBlock() {
   const uint64_t length =
       std::min(sizes_.dedicated_bytes, size_.value_or(UINT64_MAX) - written_bytes_);
   std::optional<OpenedBlock> opened;
-  if (!write_id_ && !backend_.config().placement_seed) opened = backend_.write_pool().Take(length);
+  if (!write_ && !backend_.config().placement_seed) opened = backend_.write_pool().Take(length);
   if (!opened) {
-    opened = {.write_id = write_id_.value_or(WriteId::Generate()),
+    opened = {.write_id = write_ ? write_->write_id() : WriteId::Generate(),
               .placement_seed = GetPlacementSeed()};
   }
-  write_id_ = opened->write_id;
-  last_open_time_ = Clock::now();
+  if (!write_) write_ = OpenWrite::Start(backend_, opened->write_id);
   block_end_ = written_bytes_ + length;
-  blocks_.push_back(
-      std::make_shared<BlockWriter>(backend_, *std::move(opened), length, block_status_));
+  write_->StartBlock(*std::move(opened), length);
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(

@@ -4,11 +4,10 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/ids.h"
 #include "gateway/storage/backend.h"
-#include "gateway/storage/block_writer.h"
+#include "gateway/storage/open_write.h"
 #include "gateway/storage/transfer_window.h"
 
 namespace stripeline::gateway {
@@ -55,26 +54,21 @@ class ObjectWriter {
   uint64_t GetPlacementSeed() const;
   void StartBlock();
   Task<absl::StatusOr<proto::ObjectChangeResponse>> SendCommit(const std::string& md5);
-  // Replaces the blocks that have a stale copy. Returns whether there was one.
-  Task<absl::StatusOr<bool>> RewriteStaleBlocks();
   Task<absl::StatusOr<proto::ObjectChangeResponse>> PackRemainder(const std::string& md5);
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
   std::optional<uint64_t> size_;
   BlockSizes sizes_;
-  std::optional<WriteId> write_id_;  // Set while the write is to be aborted.
+  std::shared_ptr<OpenWrite> write_;  // Null until the first dedicated block.
   TransferWindow window_;
   uint64_t written_bytes_ = 0;
   // The latest buffer of AllocateSlice, without its slot. A node that is abandoned may hold it
   // long.
   SharedBytes allocated_bytes_;
   uint64_t allocated_length_ = 0;
-  std::vector<std::shared_ptr<BlockWriter>> blocks_;
-  uint64_t block_end_ = 0;  // The object offset at which the last of `blocks_` is full.
-  std::shared_ptr<absl::Status> block_status_ = std::make_shared<absl::Status>();
+  uint64_t block_end_ = 0;  // The object offset at which the last dedicated block is full.
   SharedBytes remainder_;
-  TimePoint last_open_time_;
 };
 
 }  // namespace stripeline::gateway

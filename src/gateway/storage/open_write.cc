@@ -1,0 +1,88 @@
+#include "gateway/storage/open_write.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace stripeline::gateway {
+namespace {
+
+// `meta` aborts a write that has not been touched for ten minutes.
+constexpr Duration kRenewInterval = 1min;
+constexpr Duration kRepairInterval = 1s;
+
+}  // namespace
+
+std::shared_ptr<OpenWrite> OpenWrite::Start(Backend& backend, WriteId write_id) {
+  auto write = std::make_shared<OpenWrite>(backend, write_id);
+  Spawn(backend.executor(), RenewUntilClosed(write));
+  Spawn(backend.executor(), RepairUntilClosed(write));
+  return write;
+}
+
+void OpenWrite::StartBlock(OpenedBlock opened, uint64_t length) {
+  blocks_.push_back(std::make_shared<BlockWriter>(backend_, std::move(opened), length, status_));
+}
+
+Task<absl::Status> OpenWrite::FillCommit(proto::CommitWriteRequest& commit) {
+  commit.set_write_id(write_id_.ToBytes());
+  commit.clear_blocks();
+  for (const std::shared_ptr<BlockWriter>& block : blocks_) {
+    CO_RETURN_IF_ERROR(co_await block->Finish());
+    *commit.add_blocks() = block->finished_block();
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<bool>> OpenWrite::RewriteStaleBlocks() {
+  const Semaphore::Permit lock = co_await rewrite_lock_.Acquire();
+  CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
+  bool is_rewritten = false;
+  for (const std::shared_ptr<BlockWriter>& writer : blocks_) {
+    const proto::WrittenBlock& block = writer->finished_block();
+    if (!backend_.HasStaleCopy(block) || !HasAvailableCopy(block)) continue;
+    CO_RETURN_IF_ERROR(co_await writer->Rewrite());
+    is_rewritten = true;
+  }
+  co_return is_rewritten;
+}
+
+void OpenWrite::Abort() {
+  if (is_closed_.is_set()) return;
+  is_closed_.Set();
+  status_->Update(absl::CancelledError("the write was aborted"));
+  StartAbort(backend_, write_id_);
+}
+
+Task<void> OpenWrite::RenewUntilClosed(std::shared_ptr<OpenWrite> self) {
+  while (!co_await self->is_closed_.WaitFor(kRenewInterval)) {
+    const absl::Status status = co_await self->backend_.OpenCopies(self->write_id_, {});
+    // After any other error, a later renewal may still be in time.
+    if (absl::IsAborted(status)) self->status_->Update(status);
+  }
+}
+
+Task<void> OpenWrite::RepairUntilClosed(std::shared_ptr<OpenWrite> self) {
+  while (!co_await self->is_closed_.WaitFor(kRepairInterval)) {
+    const Semaphore::Permit lock = co_await self->rewrite_lock_.Acquire();
+    // By index, because `blocks_` grows meanwhile.
+    for (size_t index = 0; index < self->blocks_.size() && !self->is_closed_.is_set(); ++index) {
+      BlockWriter& writer = *self->blocks_[index];
+      const proto::WrittenBlock& block = writer.finished_block();
+      if (self->backend_.CountUnavailableCopies(block) == 0 || !self->HasAvailableCopy(block)) {
+        continue;
+      }
+      if (const absl::Status status = co_await writer.Rewrite(); !status.ok()) {
+        spdlog::warn("cannot rewrite block_id={} of an open write: {}", EncodeHex(block.block_id()),
+                     ToStd(status.message()));
+        break;
+      }
+    }
+  }
+}
+
+bool OpenWrite::HasAvailableCopy(const proto::WrittenBlock& block) const {
+  return backend_.CountUnavailableCopies(block) < block.copies_size();
+}
+
+}  // namespace stripeline::gateway
