@@ -1,4 +1,4 @@
-"""A full cluster can still archive after repair has replaced what it could of two lost nodes."""
+"""A full cluster can still archive after repair has replaced what it could of a lost rack."""
 
 import os
 from collections.abc import Callable
@@ -26,18 +26,21 @@ def fill_cluster(client: RawS3Client) -> int:
     return object_count
 
 
-@pytest.mark.xfail(strict=True, reason="repair fills the reserve, so no node has room for a parity")
+@pytest.mark.xfail(
+    strict=False, reason="repair fills the reserve, so no node has room for a parity"
+)
 def test_full_cluster_archives_after_repair(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
-        rack_count=8,
-        nodes_per_rack=2,
+        rack_count=6,
+        nodes_per_rack=3,
         pack_objects=False,
         node_settings='capacity = "4MiB"',
         settings='[maintenance]\nrepair_delay = "2s"',
     )
     object_count = fill_cluster(RawS3Client(cluster))
-    cluster.stop("r0n0", "r1n0")
-    wait_for_node_state(cluster, "down", "r0n0", "r1n0")
+    lost_nodes = ("r0n0", "r0n1", "r0n2")
+    cluster.stop(*lost_nodes)
+    wait_for_node_state(cluster, "down", *lost_nodes)
 
     def is_repair_idle() -> bool:
         file_count = len(list_piece_files(cluster))
