@@ -1,0 +1,35 @@
+"""On a saturated gateway, GETs of an archived object do not fail for lack of decode memory."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.archival import BUCKET, upload_blocks
+from support.cluster import Cluster
+from support.raw_s3 import RawS3Client
+from support.s3 import MIB
+from support.storage import wait_until_settled
+
+CLIENT_COUNT = 400
+SETTINGS = '[gateway]\nthreads = 1\nbuffer_memory = "128MiB"\ncache_memory = "1KiB"'
+
+
+@pytest.mark.xfail(strict=False, reason="reads wait for decode memory until they time out")
+def test_concurrent_reads_succeed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(rack_count=5, nodes_per_rack=3, settings=SETTINGS, pack_objects=False)
+    key, body = upload_blocks(cluster, [MIB] * 10).popitem()
+    cluster.run("archive", "run", "--older-than", "0s")
+    wait_until_settled(cluster)
+    client = RawS3Client(cluster)
+    deadline = time.monotonic() + 20
+
+    def read_repeatedly(_: int) -> None:
+        while time.monotonic() < deadline:
+            response = client.send_request("GET", f"/{BUCKET}/{key}")
+            assert response.status_code == 200, response.body
+            assert response.body == body
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        list(pool.map(read_repeatedly, range(CLIENT_COUNT)))
