@@ -45,6 +45,7 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
   EngineOptions options =
       MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
   options.window = window;
+  options.ledger.archiver = services.location;
   options.customer_rates = services.directory.customer_rates();
   Topology topology = services.directory.topology();
   for (NodeId node = 0; node < topology.node_count(); ++node) {
@@ -72,6 +73,10 @@ Task<void> BatchRun::Run() {
   services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
   co_await SleepUntil(services_.links_idle_at);
   co_await services_.channel.ResizeReserves(engine_->ledger().options().mean_block_bytes);
+  services_.on_share_change = [this](LeaseLimitHandle limit) {
+    lease_limits_.push_back(std::move(limit));
+    has_events_.Set();
+  };
   while (true) {
     if (Clock::now() >= next_limit_update_) co_await UpdateAdmissionLimit();
     has_events_.Reset();
@@ -88,6 +93,10 @@ Task<void> BatchRun::Run() {
         has_events_.Set();
       });
     }
+    NarrowLeaseLimits();
+    for (const AttemptId attempt : decisions.starved_attempts) {
+      executions_.at(attempt)->Cancel(absl::CancelledError("its flows do not fit a lowered cap"));
+    }
     const bool is_idle = executions_.empty() && !is_refreshing_blocks_;
     if (is_idle && (is_stopping_ || engine_->is_finished())) break;
     const Duration poll_delay =
@@ -95,6 +104,7 @@ Task<void> BatchRun::Run() {
     co_await Sleep(poll_delay);
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
+  services_.on_share_change = nullptr;
   services_.links_idle_at = Clock::now() + kCapWindow;
   services_.reclaimer.SetObserver(nullptr);
 }
@@ -158,6 +168,13 @@ void BatchRun::SynchronizeEngine() {
                              directory.customer_rates()[link] + directory.repair_rates()[link]);
   }
   for (const auto& [attempt, execution] : executions_) execution->GrantMinRates(engine_->ledger());
+}
+
+void BatchRun::NarrowLeaseLimits() {
+  if (!executions_.empty() && topology_revision_ != services_.directory.topology_revision()) return;
+  for (const LeaseLimitHandle& limit : std::exchange(lease_limits_, {})) {
+    for (const auto& [attempt, execution] : executions_) execution->LimitUnconfirmedSenders(*limit);
+  }
 }
 
 void BatchRun::UpdateHolders() {

@@ -58,6 +58,9 @@ class BatchRun {
 
   Task<void> UpdateAdmissionLimit();
   void SynchronizeEngine();
+  // Once the rates for the current shares are sent, moves `lease_limits_` to the senders that have
+  // yet to confirm them.
+  void NarrowLeaseLimits();
   // Applies `avoided_disks_` to a bounded number of blocks.
   void UpdateHolders();
   void StartAttempt(Admission admission);
@@ -82,6 +85,7 @@ class BatchRun {
   absl::btree_set<BlockIndex> changed_blocks_;
   bool is_refreshing_blocks_ = false;
   std::optional<Plan> latest_plan_;
+  std::vector<LeaseLimitHandle> lease_limits_;  // Of share changes; each applies to all nodes.
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;
   // The unavailable and the slow disks by NodeId.

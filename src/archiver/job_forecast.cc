@@ -61,6 +61,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
                           .engine = MakeEngineOptions(selection, segment, services.config, 0),
                           .customer_rates = services.directory.customer_rates(),
                           .window = window};
+  request.engine.ledger.archiver = services.location;
   CO_ASSIGN_OR_RETURN(Forecast forecast, co_await services.planning_pool.Run([&] {
     segment.table.ExcludeUnusableHolders(request.topology, request.blocks);
     return ComputeForecast(std::move(request));

@@ -39,6 +39,16 @@ ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
   return shares;
 }
 
+// Nodes that share a host with each other are stand-ins, whose traffic crosses no link of theirs.
+ArchiverLocation LocateArchiver(const ClusterConfig& config, const ProcessConfig& archiver) {
+  const auto has_same_host = [&](const ProcessConfig& node) {
+    return node.address.host == archiver.address.host;
+  };
+  if (std::ranges::count_if(config.nodes, has_same_host) != 1) return {.rack_name = archiver.rack};
+  const ProcessConfig& node = *std::ranges::find_if(config.nodes, has_same_host);
+  return {.rack_name = node.rack, .node_name = node.name};
+}
+
 // `run` is null if no stripes are being archived.
 std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const BatchRun* run) {
   const Topology& topology = directory.topology();
@@ -70,11 +80,15 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
       meta_(meta),
       watcher_(watcher),
       shares_(LoadConfiguredShares(context.config)),
+      location_(LocateArchiver(context.config, context.process)),
+      node_leases_(leadership.node_leases),
       directory_(leadership.node_leases, shares_, leadership.links_idle_at),
-      archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset, {}),
+      archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset,
+                        {.archiver = location_}),
       repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
-                      {.share_override = shares_.repair_share}),
-      repair_runner_(repair_channel_, {.share_override = shares_.repair_share}),
+                      {.share_override = shares_.repair_share, .archiver = location_}),
+      repair_runner_(repair_channel_,
+                     {.share_override = shares_.repair_share, .archiver = location_}),
       reclaimer_(meta, archival_channel_, repair_channel_),
       attempts_(context.executor, meta, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
@@ -86,7 +100,8 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                 .channel = archival_channel_,
                 .attempts = attempts_,
                 .reclaimer = reclaimer_,
-                .planning_pool = planning_pool_},
+                .planning_pool = planning_pool_,
+                .location = location_},
       jobs_(services_, std::move(nightly)),
       read_latency_(context.config) {
   leadership.node_leases->SetDiskShare(shares_.disk_share);
@@ -147,8 +162,22 @@ Task<absl::StatusOr<proto::ControlJobResponse>> Leader::ControlJob(
 }
 
 Task<absl::StatusOr<proto::SetShareResponse>> Leader::SetShare(proto::SetShareRequest request) {
+  // The announcement of an earlier command must not overwrite this one.
+  ApplyAnnouncedShares();
+  CO_RETURN_IF_ERROR(BeginShareChange(node_leases_->CreateShareChange(request, Clock::now())));
+  CO_RETURN_IF_ERROR(co_await StorePendingShare());
+  co_return proto::SetShareResponse();
+}
+
+absl::Status Leader::BeginShareChange(ShareChange change) {
   // A lower share takes effect here, and a higher one only once it is durable.
-  CO_RETURN_IF_ERROR(directory_.AddPendingShare(request));
+  RETURN_IF_ERROR(directory_.AddPendingShare(change.request));
+  spdlog::info("Share set: {}", change.request.ShortDebugString());
+  if (services_.on_share_change) services_.on_share_change(std::move(change.lease_limit));
+  return absl::OkStatus();
+}
+
+Task<absl::Status> Leader::StorePendingShare() {
   const Semaphore::Permit lock = co_await share_lock_.Acquire();
   proto::SetShareOverridesRequest update;
   update.set_epoch(directory_.epoch());
@@ -159,9 +188,18 @@ Task<absl::StatusOr<proto::SetShareResponse>> Leader::SetShare(proto::SetShareRe
   }
   const absl::Status status = (co_await CallUntilAnswered(meta_, std::move(update))).status();
   directory_.ResolvePendingShare(status.ok());
-  CO_RETURN_IF_ERROR(status);
-  spdlog::info("Share set: {}", request.ShortDebugString());
-  co_return proto::SetShareResponse();
+  co_return status;
+}
+
+void Leader::ApplyAnnouncedShares() {
+  for (ShareChange& change : node_leases_->TakeAnnouncedShares()) {
+    // The client gets the error from the same request on the job control port.
+    if (!BeginShareChange(std::move(change)).ok()) continue;
+    Spawn(context_.executor, [this]() -> Task<void> {
+      const absl::Status status = co_await StorePendingShare();
+      if (!status.ok()) spdlog::error("Storing a share failed: {}", status.ToString());
+    });
+  }
 }
 
 Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobRequest request) {
@@ -220,6 +258,7 @@ void Leader::RefreshDirectory() {
 Task<void> Leader::RunDirectoryRefresh() {
   while (true) {
     co_await Sleep(kDirectoryRefreshInterval);
+    if (is_started_) ApplyAnnouncedShares();
     RefreshDirectory();
   }
 }

@@ -42,6 +42,11 @@ class Leader {
   StatusSnapshot GetSnapshot() const;
 
  private:
+  // Applies the lower shares of `change` at once. If it returns OK, call StorePendingShare.
+  absl::Status BeginShareChange(ShareChange change);
+  Task<absl::Status> StorePendingShare();
+  // Carries out the requests that have reached the lease port.
+  void ApplyAnnouncedShares();
   void RefreshDirectory();
   Task<void> RunDirectoryRefresh();
 
@@ -54,6 +59,8 @@ class Leader {
   MetaClient& meta_;
   ClusterViewWatcher& watcher_;
   ConfiguredShares shares_;
+  ArchiverLocation location_;
+  std::shared_ptr<NodeLeases> node_leases_;
   NodeDirectory directory_;
   ControlChannel archival_channel_;
   ControlChannel repair_channel_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "archiver/attempt_store.h"
 #include "archiver/reclaimer.h"
 #include "client/meta_client.h"
@@ -20,8 +22,11 @@ struct LeaderServices {
   AttemptStore& attempts;
   Reclaimer& reclaimer;
   BlockingPool& planning_pool;
+  ArchiverLocation location;
   // Until then the links may still carry flows of the previous leader or the previous segment.
   TimePoint links_idle_at;
+  // Set while archival flows may run. Receives the limit of a share that `directory` has applied.
+  std::function<void(LeaseLimitHandle)> on_share_change;
 };
 
 }  // namespace stripeline

@@ -85,6 +85,13 @@ Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor execut
         CO_RETURN_IF_ERROR(co_await authorizer.AuthorizeRenewal(call.peer->name, request));
         co_return status_.node_leases->RenewLease(request, Clock::now());
       });
+  server.Register<proto::SetShareRequest>(
+      [this](proto::SetShareRequest request) -> Task<absl::StatusOr<proto::SetShareResponse>> {
+        if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
+        NodeLeases& leases = *status_.node_leases;
+        leases.AnnounceShare(leases.CreateShareChange(std::move(request), Clock::now()));
+        co_return proto::SetShareResponse();
+      });
   server.AllowStorageNodes<proto::RenewLeaseRequest>();
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 

@@ -167,6 +167,7 @@ Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
     request.set_share(share);
   }
   ArchiverClient client = CreateClient(context);
+  client.AnnounceShare(request);
   CO_RETURN_IF_ERROR((co_await client.Call<proto::SetShareResponse>(std::move(request))).status());
   co_return co_await ShowStatus(context, {});
 }

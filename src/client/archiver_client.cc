@@ -43,7 +43,17 @@ ArchiverClient::ArchiverClient(const Executor& executor, TlsContext tls,
                                const ClusterConfig& config)
     : executor_(executor), client_(std::make_shared<RpcClient>(executor, std::move(tls))) {
   for (const ProcessConfig& archiver : config.archivers) {
-    addresses_.push_back(archiver.address.WithPortOffset(kJobControlPortOffset));
+    addresses_.push_back(archiver.address);
+  }
+}
+
+void ArchiverClient::AnnounceShare(const proto::SetShareRequest& request) {
+  for (const Address& address : addresses_) {
+    Spawn(executor_, [client = client_, address, request]() -> Task<void> {
+      const auto response = co_await client->Call<proto::SetShareResponse>(
+          address, request, {.timeout = ArchiverCallOptions().attempt_timeout});
+      response.IgnoreError();
+    });
   }
 }
 
@@ -57,7 +67,8 @@ Task<absl::Status> ArchiverClient::Invoke(const google::protobuf::Message& reque
   call->request->CopyFrom(request);
   call->response.reset(response.New());
   for (const Address& address : addresses_) {
-    Spawn(executor_, CallArchiver(client_, address, call, options.attempt_timeout, deadline));
+    Spawn(executor_, CallArchiver(client_, address.WithPortOffset(kJobControlPortOffset), call,
+                                  options.attempt_timeout, deadline));
   }
   if (!co_await call->is_answered.WaitUntil(deadline)) {
     co_return absl::UnavailableError(absl::StrCat("no archiver leader answered within ",

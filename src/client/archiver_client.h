@@ -35,13 +35,17 @@ class ArchiverClient {
     co_return response;
   }
 
+  // Sends `request` to the lease ports in the background, so that it also reaches a leader whose
+  // main event loop stalls. Only Call returns its outcome.
+  void AnnounceShare(const proto::SetShareRequest& request);
+
  private:
   Task<absl::Status> Invoke(const google::protobuf::Message& request,
                             google::protobuf::Message& response, ArchiverCallOptions options);
 
   Executor executor_;
   std::shared_ptr<RpcClient> client_;  // Calls to standbys may outlive this object.
-  std::vector<Address> addresses_;
+  std::vector<Address> addresses_;     // Of the lease ports.
 };
 
 }  // namespace stripeline

@@ -98,6 +98,7 @@ class ProcessReader {
     for (const TomlTable& table : root.GetTables(GetRoleName(role) + "s")) {
       ProcessConfig process = ReadCommonKeys(table, role);
       if (role == Role::kNode) ReadNodeKeys(table, process);
+      if (role == Role::kArchiver && table.Find("rack")) ReadRackKey(table, process);
       if (role == Role::kMeta) {
         if (auto value = table.Find("voter")) process.is_voter = value->AsBool();
       }
@@ -124,12 +125,17 @@ class ProcessReader {
     return process;
   }
 
-  void ReadNodeKeys(const TomlTable& table, ProcessConfig& node) const {
+  void ReadRackKey(const TomlTable& table, ProcessConfig& process) const {
     const TomlValue rack = table.Get("rack");
-    node.rack = rack.AsString();
-    if (config_.FindRack(node.rack) == nullptr) {
-      rack.Fail(absl::StrCat("unknown rack \"", node.rack, "\" for node \"", node.name, "\""));
+    process.rack = rack.AsString();
+    if (config_.FindRack(process.rack) == nullptr) {
+      rack.Fail(absl::StrCat("unknown rack \"", process.rack, "\" for ", GetRoleName(process.role),
+                             " \"", process.name, "\""));
     }
+  }
+
+  void ReadNodeKeys(const TomlTable& table, ProcessConfig& node) const {
+    ReadRackKey(table, node);
     node.link_bytes_per_s = table.Get("link").AsRate();
     if (auto value = table.Find("capacity")) node.capacity_bytes = value->AsByteSize();
     if (auto value = table.Find("placement_weight")) {

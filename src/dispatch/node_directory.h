@@ -62,6 +62,9 @@ class NodeDirectory {
   std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const {
     return leases_->FindSession(node, now);
   }
+  LeaseLimitHandle LimitLease(NodeId node, const LeaseLimit& limit) {
+    return leases_->LimitLease(node, limit);
+  }
   TimePoint AbandonSession(NodeId node, uint64_t session) {
     return leases_->AbandonSession(node, session);
   }

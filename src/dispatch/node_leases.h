@@ -11,6 +11,12 @@
 
 namespace stripeline {
 
+// An operator's request, and the limit that stops the flows of nodes that it does not reach.
+struct ShareChange {
+  proto::SetShareRequest request;
+  LeaseLimitHandle lease_limit;
+};
+
 // The node leases of one leadership. Thread-safe: heartbeats are answered on a thread of their own.
 // See LeaseIssuer for the rules.
 class NodeLeases {
@@ -49,6 +55,27 @@ class NodeLeases {
     return response;
   }
 
+  ShareChange CreateShareChange(proto::SetShareRequest request, TimePoint now) {
+    const std::scoped_lock lock(mutex_);
+    return {.request = std::move(request), .lease_limit = issuer_.LimitAllLeases(now)};
+  }
+
+  // Queues `change` for the main event loop. Its limit applies even if that loop stalls.
+  void AnnounceShare(ShareChange change) {
+    const std::scoped_lock lock(mutex_);
+    announced_shares_.push_back(std::move(change));
+  }
+
+  std::vector<ShareChange> TakeAnnouncedShares() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(announced_shares_, {});
+  }
+
+  LeaseLimitHandle LimitLease(NodeId node, const LeaseLimit& limit) {
+    const std::scoped_lock lock(mutex_);
+    return issuer_.LimitLease(node, limit);
+  }
+
   // `rates` is indexed by node, and reaches each with its next renewal.
   void SetReadNoticeRates(std::vector<double> rates) {
     const std::scoped_lock lock(mutex_);
@@ -78,6 +105,7 @@ class NodeLeases {
   float disk_share_ = 0;
   const std::string read_notice_key_ = RawId::Generate().ToBytes();
   std::vector<double> read_notice_rates_;
+  std::vector<ShareChange> announced_shares_;
   TimePoint leading_since_;
   TimePoint leadership_end_;
 };

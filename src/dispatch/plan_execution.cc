@@ -138,8 +138,11 @@ void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> 
     }
     if (grants.grants().empty()) continue;
     ++*pending_count;
+    const uint64_t decrease_number = change.is_decrease ? ++state.decrease_count : 0;
+    if (change.is_decrease) state.unconfirmed_decreases.try_emplace(decrease_number);
     channel_.SetRates(state.node, std::move(grants),
-                      [this, &state, count_answer](const absl::Status& status) {
+                      [this, &state, count_answer, decrease_number](const absl::Status& status) {
+                        if (status.ok()) state.unconfirmed_decreases.erase(decrease_number);
                         if (!status.ok() && state.phase == Phase::kSending) {
                           RecordFailure(MakeLostNodeFailure(state.node, status));
                           AbandonNode(state);
@@ -148,6 +151,14 @@ void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> 
                       });
   }
   count_answer();
+}
+
+void PlanExecution::LimitUnconfirmedSenders(const LeaseLimit& limit) {
+  for (TaskState& state : tasks_) {
+    for (auto& [number, limits] : state.unconfirmed_decreases) {
+      limits.push_back(channel_.directory().LimitLease(state.node, limit));
+    }
+  }
 }
 
 void PlanExecution::GrantMinRates(const LinkLedger& ledger) {
@@ -260,6 +271,7 @@ void PlanExecution::UpdateGrants(TaskState& state) const {
 
 void PlanExecution::ReleaseFlows(TaskState& state) {
   if (std::exchange(state.has_released_flows, true)) return;
+  state.unconfirmed_decreases.clear();
   TraceCapacityRelease(state.node, task_id_);
   for (size_t index = 0; index < flows_.size(); ++index) {
     if (flows_[index].flow.source == state.node) on_flow_end_(index);

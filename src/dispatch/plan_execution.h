@@ -37,6 +37,10 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // unless the run has failed or ended by then.
   void ChangeRates(const RateChange& change, std::function<void()> confirm_decrease);
 
+  // Applies `limit` to each sender until it has confirmed the decreases sent so far, or has
+  // stopped.
+  void LimitUnconfirmedSenders(const LeaseLimit& limit);
+
   // Gives a minimum rate, until they end, to the flows that `ledger` now finds behind uploads.
   void GrantMinRates(const LinkLedger& ledger);
 
@@ -53,6 +57,9 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
     NodeSession session;
     Phase phase = Phase::kUnsent;
     bool has_released_flows = false;
+    uint64_t decrease_count = 0;
+    // The limits that each unconfirmed decrease holds, by its sequence number.
+    std::map<uint64_t, std::vector<LeaseLimitHandle>> unconfirmed_decreases;
   };
 
   Task<void> RunTasks();

@@ -4,6 +4,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
+#include "scheduling/control_reserve.h"
+
 namespace stripeline {
 namespace {
 
@@ -27,7 +30,13 @@ absl::StatusOr<std::vector<std::string>> ListScopes(const proto::SetShareRequest
   std::vector<std::string> scopes;
   for (const char* direction : {"", ".in", ".out"}) {
     const std::string name = request.link() + direction;
-    if (topology.FindLink(name)) scopes.push_back(std::string(kLinkPrefix) + name);
+    const auto link = topology.FindLink(name);
+    if (!link) continue;
+    if (GetLinkKind(*link) == LinkKind::kDisk && !request.reset()) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "SetShare: not a network link: link=%s; set [archive] disk_share instead", name));
+    }
+    scopes.push_back(std::string(kLinkPrefix) + name);
   }
   if (scopes.empty()) {
     return absl::InvalidArgumentError(absl::StrFormat(
@@ -35,6 +44,28 @@ absl::StatusOr<std::vector<std::string>> ListScopes(const proto::SetShareRequest
         request.link()));
   }
   return scopes;
+}
+
+// `topology` has the shares before `overrides`.
+absl::Status CheckLoweredCaps(const ShareOverrides& overrides, const Topology& topology) {
+  Topology updated = topology;
+  RETURN_IF_ERROR(ApplyShareOverrides(overrides, updated));
+  std::vector<LinkId> links = topology.links();
+  std::erase_if(links, [&](LinkId link) {
+    return updated.link_cap(link) >=
+           std::min(topology.link_cap(link), GetMinArchivalCap(topology, link));
+  });
+  if (links.empty()) return absl::OkStatus();
+  const auto get_min_share = [&](LinkId link) {
+    return GetMinArchivalCap(topology, link) / topology.link_rate(link);
+  };
+  const LinkId link = std::ranges::max(links, {}, get_min_share);
+  constexpr double kRoundingFactor = 1.005;  // The printed share is never below the minimum.
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "SetShare: control traffic alone can exceed this cap: link=%s cap=%s min_share=%.3g; "
+      "`archive pause` stops a job",
+      topology.GetLinkName(link), FormatRate(updated.link_cap(link)),
+      kRoundingFactor * get_min_share(link)));
 }
 
 }  // namespace
@@ -73,6 +104,7 @@ absl::StatusOr<ShareOverrides> UpdateShareOverrides(ShareOverrides overrides,
       overrides[scope] = request.share();
     }
   }
+  if (!request.reset()) RETURN_IF_ERROR(CheckLoweredCaps(overrides, topology));
   return overrides;
 }
 
@@ -88,7 +120,9 @@ absl::Status ApplyShareOverrides(const ShareOverrides& overrides, Topology& topo
   }
   for (const auto& [scope, share] : overrides) {
     if (!scope.starts_with(kLinkPrefix)) continue;
-    if (const auto link = topology.FindLink(scope.substr(kLinkPrefix.size()))) {
+    // Releases up to 0.2.0 stored overrides for disks, which no node applies.
+    const auto link = topology.FindLink(scope.substr(kLinkPrefix.size()));
+    if (link && GetLinkKind(*link) != LinkKind::kDisk) {
       RETURN_IF_ERROR(topology.SetLinkShare(*link, share));
     }
   }

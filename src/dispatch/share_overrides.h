@@ -28,8 +28,8 @@ void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology);
 // Archival shares that an operator has set, by scope: "cluster", "rack:r3" or "link:r3.uplink.out".
 using ShareOverrides = std::map<std::string, double>;
 
-// Returns `overrides` with `request` applied. Returns InvalidArgument for a share outside (0, 1] or
-// a rack or link that `topology` lacks.
+// Returns `overrides` with `request` applied. Returns InvalidArgument for a share outside (0, 1],
+// one that lowers a cap below GetMinArchivalCap(), or a rack or network link that `topology` lacks.
 absl::StatusOr<ShareOverrides> UpdateShareOverrides(ShareOverrides overrides,
                                                     const proto::SetShareRequest& request,
                                                     const Topology& topology);

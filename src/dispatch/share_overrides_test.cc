@@ -32,5 +32,30 @@ TEST(ShareOverridesTest, ShareOutsideTheUnitIntervalIsRefused) {
   }
 }
 
+TEST(ShareOverridesTest, ShareBelowTheControlTrafficIsRefusedWithTheMinimum) {
+  const Topology topology =
+      *BuildTopology({{.count = 2, .nodes_per_rack = 10, .node_rate = 1e6, .uplink_rate = 3e5}});
+  proto::SetShareRequest request;
+  request.set_share(0.001);
+  const absl::Status status = UpdateShareOverrides({}, request, topology).status();
+  EXPECT_NE(status.message().find("min_share=0.0335"), std::string::npos) << status;
+  request.set_share(0.0335);
+  EXPECT_TRUE(UpdateShareOverrides({}, request, topology).ok());
+}
+
+TEST(ShareOverridesTest, DiskOverrideIsRefusedAndAStoredOneIsIgnoredAndCanBeReset) {
+  Topology topology = MakeTopology();
+  proto::SetShareRequest request;
+  request.set_share(1);
+  request.set_link("r0n0.disk");
+  EXPECT_TRUE(absl::IsInvalidArgument(UpdateShareOverrides({}, request, topology).status()));
+
+  const ShareOverrides stored = {{"link:r0n0.disk", 1}};
+  ASSERT_TRUE(ApplyShareOverrides(stored, topology).ok());
+  EXPECT_EQ(topology.link_share(GetDiskLink(0)), kDefaultDiskShare);
+  request.set_reset(true);
+  EXPECT_TRUE(UpdateShareOverrides(stored, request, topology).value().empty());
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -9,7 +9,7 @@ namespace stripeline {
 
 absl::StatusOr<proto::RenewLeaseResponse> LeaseIssuer::RenewLease(
     const proto::RenewLeaseRequest& request, TimePoint now, TimePoint leadership_end) {
-  const int64_t duration_ms = ToMilliseconds(std::min(kNodeLeaseDuration, leadership_end - now));
+  int64_t duration_ms = ToMilliseconds(std::min(kNodeLeaseDuration, leadership_end - now));
   if (duration_ms <= 0) {
     return absl::UnavailableError(
         absl::StrCat("RenewLease: leadership has lapsed: epoch=", epoch_));
@@ -21,9 +21,14 @@ absl::StatusOr<proto::RenewLeaseResponse> LeaseIssuer::RenewLease(
         request.node_id(), request.incarnation(), lease.current.incarnation));
   }
   const NodeSession presented{.session = request.session(), .incarnation = request.incarnation()};
+  const TimePoint session_end =
+      std::min({leadership_end, FindEarliestEnd(cluster_limits_, presented.session),
+                FindEarliestEnd(node_limits_[request.node_id()], presented.session)});
+  const int64_t remaining_ms = ToMilliseconds(session_end - now);
   if (request.epoch() == epoch_ && presented.session != 0 && presented == lease.current &&
-      !lease.is_abandoned && now < lease.expiry) {
+      !lease.is_abandoned && now < lease.expiry && remaining_ms > 0) {
     lease.is_echoed = true;
+    duration_ms = std::min(duration_ms, remaining_ms);
   } else {
     lease = {.current = {.session = ++last_session_, .incarnation = request.incarnation()},
              .earlier_sessions_expiry = std::max(lease.expiry, lease.earlier_sessions_expiry)};
@@ -55,6 +60,29 @@ Duration LeaseIssuer::GetMedianTaskLoopDelay(TimePoint now) const {
   const auto median = delays.begin() + (std::ssize(delays) / 2);
   std::ranges::nth_element(delays, median);
   return *median;
+}
+
+LeaseLimitHandle LeaseIssuer::LimitAllLeases(TimePoint now) {
+  auto handle = std::make_shared<const LeaseLimit>(
+      LeaseLimit{.end = now + kNodeLeaseDuration, .last_session = last_session_});
+  cluster_limits_.push_back(handle);
+  return handle;
+}
+
+LeaseLimitHandle LeaseIssuer::LimitLease(NodeId node, const LeaseLimit& limit) {
+  auto handle = std::make_shared<const LeaseLimit>(limit);
+  node_limits_[node].push_back(handle);
+  return handle;
+}
+
+TimePoint LeaseIssuer::FindEarliestEnd(LeaseLimits& limits, uint64_t session) {
+  TimePoint end = TimePoint::max();
+  std::erase_if(limits, [&](const auto& entry) {
+    const LeaseLimitHandle limit = entry.lock();
+    if (limit && session <= limit->last_session) end = std::min(end, limit->end);
+    return limit == nullptr;
+  });
+  return end;
 }
 
 TimePoint LeaseIssuer::AbandonSession(NodeId node, uint64_t session) {

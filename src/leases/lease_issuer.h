@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -19,6 +21,13 @@ struct NodeSession {
 
   bool operator==(const NodeSession&) const = default;
 };
+
+// While a handle exists, the sessions up to `last_session` are not renewed beyond `end`.
+struct LeaseLimit {
+  TimePoint end;
+  uint64_t last_session = 0;
+};
+using LeaseLimitHandle = std::shared_ptr<const LeaseLimit>;
 
 // The leader's side of the node leases. Its memory is constant per node.
 //
@@ -41,12 +50,19 @@ class LeaseIssuer {
   // Never renews `session` again. Returns the time from which none of its traffic is on any link.
   TimePoint AbandonSession(NodeId node, uint64_t session);
 
+  // Limits every current session to one lease duration from `now`.
+  LeaseLimitHandle LimitAllLeases(TimePoint now);
+  // Returns a copy of `limit` that applies only to `node`.
+  LeaseLimitHandle LimitLease(NodeId node, const LeaseLimit& limit);
+
   // Of the nodes that hold a lease; zero if there are none.
   Duration GetMedianTaskLoopDelay(TimePoint now) const;
 
   uint64_t epoch() const { return epoch_; }
 
  private:
+  using LeaseLimits = std::vector<std::weak_ptr<const LeaseLimit>>;
+
   struct NodeLease {
     NodeSession current;
     Duration task_loop_delay{};
@@ -56,9 +72,14 @@ class LeaseIssuer {
     TimePoint earlier_sessions_expiry;
   };
 
+  // Returns the earliest end among the `limits` of `session`, and removes those without a handle.
+  static TimePoint FindEarliestEnd(LeaseLimits& limits, uint64_t session);
+
   uint64_t epoch_;
   uint64_t last_session_ = 0;
   absl::flat_hash_map<NodeId, NodeLease> leases_;
+  LeaseLimits cluster_limits_;
+  absl::flat_hash_map<NodeId, LeaseLimits> node_limits_;
 };
 
 }  // namespace stripeline

@@ -126,5 +126,43 @@ TEST_F(LeaseIssuerTest, RestartEndsTheSessionAndTheOldIncarnationIsRefused) {
   EXPECT_TRUE(absl::IsFailedPrecondition(Renew(kStart, 1).status()));
 }
 
+// Renews the lease that `request` presents, stores the new one in it and returns its duration.
+uint32_t RenewAndEcho(LeaseIssuer& issuer, proto::RenewLeaseRequest& request, TimePoint now) {
+  const auto response = issuer.RenewLease(request, now, kLeadershipEnd).value();
+  request.set_epoch(response.epoch());
+  request.set_session(response.session());
+  return response.duration_ms();
+}
+
+TEST(LeaseLimitTest, ALimitEndsEarlierSessionsAndLeavesLaterOnes) {
+  LeaseIssuer issuer(kEpoch);
+  proto::RenewLeaseRequest request;
+  RenewAndEcho(issuer, request, kStart);
+  const uint64_t session = request.session();
+  const LeaseLimitHandle limit = issuer.LimitAllLeases(kStart);
+
+  EXPECT_EQ(RenewAndEcho(issuer, request, kStart + 1500ms), 500);
+  EXPECT_EQ(request.session(), session);
+  RenewAndEcho(issuer, request, kStart + 2s);
+  EXPECT_EQ(RenewAndEcho(issuer, request, kStart + 3s), 2000);
+  EXPECT_EQ(request.session(), session + 1);
+}
+
+TEST(LeaseLimitTest, ANodesLimitAppliesOnlyToItAndOnlyWhileItsHandleExists) {
+  LeaseIssuer issuer(kEpoch);
+  proto::RenewLeaseRequest limited;
+  limited.set_node_id(kNode);
+  proto::RenewLeaseRequest other;
+  RenewAndEcho(issuer, limited, kStart);
+  RenewAndEcho(issuer, other, kStart);
+  LeaseLimitHandle limit = issuer.LimitLease(kNode, *issuer.LimitAllLeases(kStart));
+
+  EXPECT_EQ(RenewAndEcho(issuer, other, kStart + 1s), 2000);
+  EXPECT_EQ(RenewAndEcho(issuer, limited, kStart + 1s), 1000);
+  limit.reset();
+  EXPECT_EQ(RenewAndEcho(issuer, limited, kStart + 1500ms), 2000);
+  EXPECT_EQ(limited.session(), 1);
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -48,13 +48,22 @@ void ControlPacer::Charge(NodeId node, ControlBytes bytes, TimePoint now) {
   }
 }
 
-std::array<ControlPacer::LinkCharge, 4> ControlPacer::ListCharges(NodeId node,
-                                                                  ControlBytes bytes) const {
+ControlPacer::LinkCharges ControlPacer::ListCharges(NodeId node, ControlBytes bytes) const {
+  LinkCharges charges;
+  const auto add_charges = [&](LinkId request_link) {
+    charges.push_back({.link = request_link, .bytes = bytes.to_node});
+    charges.push_back({.link = GetReverseLink(request_link), .bytes = bytes.from_node});
+  };
+  const NodeId archiver_node = ledger_.archiver_node();
+  if (node == archiver_node) return charges;
+  add_charges(GetNodeInLink(node));
+  if (archiver_node != kNoNode) add_charges(GetNodeOutLink(archiver_node));
   const RackId rack = topology_.rack_of(node);
-  return {{{.link = GetUplinkIn(rack), .bytes = bytes.to_node},
-           {.link = GetUplinkOut(rack), .bytes = bytes.from_node},
-           {.link = GetNodeInLink(node), .bytes = bytes.to_node},
-           {.link = GetNodeOutLink(node), .bytes = bytes.from_node}}};
+  const RackId archiver_rack = ledger_.archiver_rack();
+  if (rack == archiver_rack) return charges;
+  add_charges(GetUplinkIn(rack));
+  if (archiver_rack != kNoRack) add_charges(GetUplinkOut(archiver_rack));
+  return charges;
 }
 
 ControlPacer::Window& ControlPacer::AdvanceWindow(LinkId link, TimePoint now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -10,7 +12,7 @@
 
 namespace stripeline {
 
-// The wire bytes of one exchange between the archiver, which is on the core, and a node.
+// The wire bytes of one exchange between the archiver and a node.
 struct ControlBytes {
   double to_node = 0;
   double from_node = 0;
@@ -48,7 +50,7 @@ class ControlPacer {
   // unless urgent ones were delayed.
   TimePoint reserves_settled_at() const { return reserves_settled_at_; }
 
-  // Charges `bytes` and returns true if they fit on the node's link and on its rack's uplink.
+  // Charges `bytes` and returns true if they fit on each link between the archiver and `node`.
   // The message has been queued for `wait_time`.
   bool TryCharge(NodeId node, ControlBytes bytes, ControlPriority priority, TimePoint now,
                  Duration wait_time = {});
@@ -73,7 +75,9 @@ class ControlPacer {
     double bytes;
   };
 
-  std::array<LinkCharge, 4> ListCharges(NodeId node, ControlBytes bytes) const;
+  using LinkCharges = absl::InlinedVector<LinkCharge, 8>;
+
+  LinkCharges ListCharges(NodeId node, ControlBytes bytes) const;
   Window& AdvanceWindow(LinkId link, TimePoint now);
 
   const Topology& topology_;

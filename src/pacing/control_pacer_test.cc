@@ -85,5 +85,24 @@ TEST_F(ControlPacerTest, LateResponsesDelayRequestsAndAnOversizedRequestWaitsFor
   EXPECT_TRUE(pacer_.TryCharge(1, oversized, ControlPriority::kUrgent, kStart + 2s));
 }
 
+TEST(ControlPacerArchiverTest, MessagesToAllRacksShareTheReservesOfTheArchiversLinks) {
+  const Topology topology =
+      *BuildTopology({{.count = 40, .nodes_per_rack = 5, .node_rate = 1e6, .uplink_rate = 625e3}});
+  for (const char* node_name : {"", "r0n0"}) {
+    const LinkLedger ledger(topology, {.archiver = {.rack_name = "r0", .node_name = node_name}});
+    ControlPacer pacer(topology, ledger);
+    double sent_bytes = 0;
+    for (NodeId node = kOtherRackNode; node < topology.node_count(); ++node) {
+      while (pacer.TryCharge(node, {.to_node = 100}, ControlPriority::kUrgent, kStart)) {
+        sent_bytes += 100;
+      }
+    }
+    const LinkId uplink = GetUplinkOut(0);
+    EXPECT_LE(sent_bytes + ledger.GetBudget(uplink), topology.link_cap(uplink));
+    EXPECT_GT(sent_bytes, 5 * ledger.GetControlRate(GetUplinkOut(1)));
+    EXPECT_TRUE(pacer.TryCharge(1, {.to_node = 100}, ControlPriority::kUrgent, kStart));
+  }
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -83,15 +83,17 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
 
 Decisions BatchEngine::Poll(TimePoint now) {
   std::vector<AttemptId> admitted_ids;
+  Decisions decisions;
   if (now >= transfers_.next_round_time()) {
     RunRound(now, admitted_ids);
+    decisions.starved_attempts = FindStarvedAttempts();
   } else if (is_pool_filling_ && !is_paused_) {
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
     pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
   }
   next_poll_time_ = is_pool_filling_ && !is_paused_ ? now : transfers_.next_round_time();
   queue_.SkipRemainder();
-  Decisions decisions{.rate_changes = transfers_.Poll(now)};
+  decisions.rate_changes = transfers_.Poll(now);
   for (const AttemptId id : admitted_ids) decisions.admissions.push_back(MakeAdmission(id));
   return decisions;
 }
@@ -141,6 +143,7 @@ void BatchEngine::UpdateTopology(const Topology& topology) {
   topology_ = topology;
   nodes_.ReadReportedStates();
   transfers_.RefreshBudgets();
+  pool_.DropOversizedCandidates();
   completed_bytes_.resize(topology_.link_id_limit());
 }
 
@@ -224,6 +227,18 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   transfers_.EndRound();
   progress_.max_stripes_in_flight =
       std::max<uint64_t>(progress_.max_stripes_in_flight, attempts_.size());
+}
+
+std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
+  std::vector<AttemptId> ids;
+  const uint64_t revision = transfers_.budget_revision();
+  if (std::exchange(checked_budget_revision_, revision) == revision) return ids;
+  for (const auto& [id, attempt] : attempts_) {
+    const Transfer* transfer = transfers_.Find(id);
+    if (transfer != nullptr && transfers_.IsStarved(*transfer)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 // Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again

@@ -123,6 +123,8 @@ class BatchEngine {
   BatchContext GetContext();
   void RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids);
   void RegroupIfUnbalanced();
+  // Returns none unless a budget has changed since the last call.
+  std::vector<AttemptId> FindStarvedAttempts();
   std::optional<AttemptId> StartAttempt(Candidate& candidate, TimePoint now);
   Admission MakeAdmission(AttemptId id) const;
   std::optional<Attempt> FinishAttempt(AttemptId id);
@@ -141,6 +143,7 @@ class BatchEngine {
   size_t regrouping_stripe_count_ = 0;   // RegroupIfUnbalanced() waits until so few are left.
   // The failed attempts when regrouping last gained nothing. It waits for a further one.
   std::optional<uint64_t> futile_regrouping_failure_count_;
+  uint64_t checked_budget_revision_ = 0;  // By FindStarvedAttempts().
   bool is_paused_ = false;
   bool is_pool_filling_ = true;
   TimePoint next_poll_time_;

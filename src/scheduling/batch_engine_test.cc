@@ -132,6 +132,10 @@ class EngineDriver {
     for (const RateChange& change : decisions.rate_changes) {
       change.is_decrease ? decreases_.push_back(change) : ApplyRateChange(change);
     }
+    for (const AttemptId attempt : decisions.starved_attempts) {
+      running_.erase(attempt);
+      engine->FailAttempt(attempt, {.cause = "starved", .counts_toward_limit = false}, now);
+    }
   }
 
   Sample TakeSample() const {
@@ -301,6 +305,27 @@ TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {
   driver.SetShare(0.0001);
   driver.RunFor(5s);
   EXPECT_TRUE(driver.admissions.empty());
+  EXPECT_THAT(driver.engine->GetProgress().stall_cause, HasSubstr("raise its share"));
+}
+
+TEST(BatchEngineTest, FinishesAfterTheCapsFallBelowThePlannedFrames) {
+  EngineDriver driver(600);
+  driver.SetShare(1);
+  driver.RunFor(500ms);
+  for (const LinkId link : driver.topology.links()) {
+    if (GetLinkKind(link) == LinkKind::kDisk) continue;
+    ASSERT_TRUE(driver.topology.SetLinkShare(link, 100e3 / driver.topology.link_rate(link)).ok());
+  }
+  driver.engine->UpdateTopology(driver.topology);
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.archived_blocks.size(), 600);
+}
+
+TEST(BatchEngineTest, NamesTheLinkWhoseShareFellTooLowDuringAttempts) {
+  EngineDriver driver(3000);
+  driver.RunFor(1s);
+  driver.SetShare(0.0001);
+  driver.RunFor(30s);
   EXPECT_THAT(driver.engine->GetProgress().stall_cause, HasSubstr("raise its share"));
 }
 

@@ -32,6 +32,8 @@ struct Admission {
 struct Decisions {
   std::vector<Admission> admissions;
   std::vector<RateChange> rate_changes;
+  // Attempts to abort, since they were planned for higher caps. See TransferScheduler::IsStarved().
+  std::vector<AttemptId> starved_attempts;
 };
 
 struct AttemptFailure {

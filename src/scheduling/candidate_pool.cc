@@ -115,6 +115,15 @@ void CandidatePool::DropStripe(StripeIndex stripe) {
   context_.queue->Requeue(stripe);
 }
 
+void CandidatePool::DropOversizedCandidates() {
+  for (auto& [link, list] : wait_lists_) {
+    for (size_t index = list.size(); index-- > 0;) {
+      if (!context_.transfers->HasOversizedFrames(list[index]->transfer)) continue;
+      context_.queue->Requeue(Extract(list, index)->stripe);
+    }
+  }
+}
+
 std::string CandidatePool::DescribeInsufficientBudget() const {
   for (const auto& [link, list] : wait_lists_) {
     if (list.empty()) continue;

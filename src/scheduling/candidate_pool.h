@@ -38,6 +38,8 @@ class CandidatePool {
   void AdmitCandidates(AdmitFunction admit);
   // Returns `stripe` to the queue if it is a candidate.
   void DropStripe(StripeIndex stripe);
+  // The same for each candidate whose frames were sized for higher caps.
+  void DropOversizedCandidates();
 
   size_t size() const { return dominant_links_.size(); }
   // Names a link whose budget is too low for a candidate even when idle; empty if there is none.

@@ -22,6 +22,11 @@ constexpr double kSlowCapFraction = 0.009;
 constexpr double kFastBaseRate = 40'000;
 constexpr double kFastCapFraction = 0.001;
 
+constexpr double kMaxArchiverCapFraction = 0.5;
+// Repair and deletes have no batch. On the archiver's links they get room for blocks of this size.
+constexpr double kMaxArchiverMeanBlockBytes = 64e6;
+
+constexpr double kMinArchivalCap = 5000;
 constexpr double kMinArchivalReserveRate = 4000;
 constexpr double kMaxArchivalReserveFraction = 0.9;
 
@@ -35,13 +40,17 @@ double GetUplinkSlowdown(const Topology& topology, LinkId link) {
          static_cast<double>(topology.node_count());
 }
 
+double GetRackFactor(const Topology& topology, LinkId link) {
+  const size_t node_count = IsUplink(link) ? topology.nodes_in_rack(GetLinkOwner(link)).size() : 1;
+  return std::max(1.0, static_cast<double>(node_count) / kBaseRackNodeCount);
+}
+
 }  // namespace
 
 double GetControlReserve(const Topology& topology, LinkId link, double cap,
                          double mean_block_bytes) {
   if (GetLinkKind(link) == LinkKind::kDisk) return 0;
-  const size_t node_count = IsUplink(link) ? topology.nodes_in_rack(GetLinkOwner(link)).size() : 1;
-  const double rack_factor = std::max(1.0, static_cast<double>(node_count) / kBaseRackNodeCount);
+  const double rack_factor = GetRackFactor(topology, link);
   const double min_rate = std::min(rack_factor * (kBaseRate + (kSlowCapFraction * cap)),
                                    kFastBaseRate + (kFastCapFraction * cap));
   const double payload_rate =
@@ -49,6 +58,23 @@ double GetControlReserve(const Topology& topology, LinkId link, double cap,
   const double batch_rate = std::min(rack_factor, kMaxBatchRackFactor) *
                             (kBaseRate + (kBytesPerBlock * payload_rate / mean_block_bytes));
   return std::min(kMaxCapFraction * cap, std::max(min_rate, batch_rate));
+}
+
+double GetArchiverControlReserve(const Topology& topology, LinkId link, double cap,
+                                 double mean_block_bytes) {
+  // Uses only the share of `link`, for the reason given at GetUplinkSlowdown.
+  const double payload_rate =
+      topology.total_rate(LinkKind::kUplinkOut) * cap / topology.link_rate(link);
+  const double block_rate = payload_rate / std::min(mean_block_bytes, kMaxArchiverMeanBlockBytes);
+  const double cluster_rate =
+      kMaxBatchRackFactor *
+      ((kBaseRate * static_cast<double>(topology.rack_count())) + (kBytesPerBlock * block_rate));
+  return std::min(kMaxArchiverCapFraction * cap,
+                  GetControlReserve(topology, link, cap, mean_block_bytes) + cluster_rate);
+}
+
+double GetMinArchivalCap(const Topology& topology, LinkId link) {
+  return kMinArchivalCap * GetRackFactor(topology, link);
 }
 
 double GetMinArchivalReserve(double cap) {

@@ -24,6 +24,8 @@ LinkLedger::LinkLedger(const Topology& topology, const LedgerOptions& options)
 }
 
 void LinkLedger::RefreshBudgets() {
+  archiver_rack_ = topology_->FindRack(options_.archiver.rack_name).value_or(kNoRack);
+  archiver_node_ = topology_->FindNode(options_.archiver.node_name).value_or(kNoNode);
   const size_t limit = topology_->link_id_limit();
   links_.resize(limit);
   customer_rates_.resize(limit);
@@ -159,6 +161,10 @@ double LinkLedger::GetCap(LinkId link) const {
 }
 
 double LinkLedger::GetControlRate(LinkId link) const {
+  if (GetLinkKind(link) != LinkKind::kDisk &&
+      GetLinkOwner(link) == (IsUplink(link) ? archiver_rack_ : archiver_node_)) {
+    return GetArchiverControlReserve(*topology_, link, GetCap(link), options_.mean_block_bytes);
+  }
   return GetControlReserve(*topology_, link, GetCap(link), options_.mean_block_bytes);
 }
 

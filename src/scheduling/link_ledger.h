@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <limits>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -42,6 +43,12 @@ struct LinkDemand {
   float allowance_bytes = 0;
 };
 
+// Where control messages originate. Both names are empty for an archiver outside the racks.
+struct ArchiverLocation {
+  std::string rack_name;
+  std::string node_name;  // Of the node whose host the archiver shares, if any.
+};
+
 struct LedgerOptions {
   // If above zero, replaces the topology's share on every link: the repair share.
   double share_override = 0;
@@ -49,6 +56,7 @@ struct LedgerOptions {
   double headroom_fraction = 0.8;
   // Smaller blocks need more control messages for each byte, and so a larger control reserve.
   double mean_block_bytes = std::numeric_limits<double>::infinity();
+  ArchiverLocation archiver;
 };
 
 // Accounts for the rates granted on every link of one traffic class. On each direction of each
@@ -115,6 +123,11 @@ class LinkLedger {
   bool IsBehindUploads(NodeId source, NodeId destination) const;
   // The wire bytes that control messages may put on `link` in any 1 s window.
   double GetControlRate(LinkId link) const;
+  // LedgerOptions::archiver as of RefreshBudgets(); kNoRack and kNoNode if it names none.
+  RackId archiver_rack() const { return archiver_rack_; }
+  NodeId archiver_node() const { return archiver_node_; }
+  // The budget without customer load.
+  double GetCapBudget(LinkId link) const;
   // Whether rates on `link` must be lowered.
   bool IsOverloaded(LinkId link) const {
     return links_[link].rate + links_[link].allowance > links_[link].budget;
@@ -147,13 +160,14 @@ class LinkLedger {
     uint32_t demand_index = 0;    // Scratch space of AddDemand().
   };
 
-  double GetCapBudget(LinkId link) const;
   void RefreshBudget(LinkId link);
   void SetChargedRate(FlowGrant& flow, double rate);
   void AddDemand(LinkId link, double wire_bytes, double paced_bytes, double allowance_bytes);
 
   const Topology* topology_;
   LedgerOptions options_;
+  RackId archiver_rack_ = kNoRack;
+  NodeId archiver_node_ = kNoNode;
   std::vector<LinkState> links_;
   std::vector<double> customer_rates_;
   std::vector<LinkDemand> demand_;  // Scratch space.

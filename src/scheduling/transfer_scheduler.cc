@@ -21,6 +21,7 @@ constexpr double kTransfersPerDisk = 8;
 constexpr float kLateDiskFraction = 0.25;
 // It takes more if its flows' allowances would otherwise exceed this part of its rates.
 constexpr double kMaxAllowanceFraction = 0.04;
+constexpr double kStarvingAllowanceFraction = 0.75;
 // A shorter transfer would lose too large a part of its grant to its start and end.
 constexpr Duration kMinTargetDuration = 1300ms;
 constexpr double kMaxOversubscription = 0.15;
@@ -122,6 +123,22 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
     plans_per_s = std::min(plans_per_s, (charge - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(plans_per_s, 0.0) / concurrency_factor_;
+}
+
+bool TransferScheduler::HasOversizedFrames(const Transfer& transfer) const {
+  return !std::ranges::equal(transfer.grant.flows, ledger_.CreateGrant(transfer.flows).flows,
+                             [](const FlowGrant& planned, const FlowGrant& current) {
+                               return planned.is_released ||
+                                      planned.cost.frame_segments <= current.cost.frame_segments;
+                             });
+}
+
+bool TransferScheduler::IsStarved(const Transfer& transfer) const {
+  return std::ranges::any_of(transfer.demand, [&](const LinkDemand& entry) {
+    return entry.allowance_bytes > kStarvingAllowanceFraction * ledger_.GetBudget(entry.link) &&
+           (entry.allowance_bytes >= ledger_.GetCapBudget(entry.link) ||
+            HasOversizedFrames(transfer));
+  });
 }
 
 void TransferScheduler::BeginRound(TimePoint now) {

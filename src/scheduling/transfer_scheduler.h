@@ -39,6 +39,11 @@ class TransferScheduler {
   // Returns the speed at which `transfer` takes a fair part of its busiest link, or zero if a
   // budget is too low for it.
   double GetTargetSpeed(const Transfer& transfer) const;
+  // Returns whether a flow of `transfer` has longer frames than the current caps would give it.
+  bool HasOversizedFrames(const Transfer& transfer) const;
+  // Returns whether the allowances of `transfer` exceed what a cap leaves to flows, or take most of
+  // a budget because its frames are oversized. A node cannot resize the frames of a running flow.
+  bool IsStarved(const Transfer& transfer) const;
 
   TimePoint next_round_time() const { return next_round_time_; }
   // Makes rounds, and with them rate changes, less frequent than they would be.

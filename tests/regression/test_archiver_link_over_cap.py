@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BLOCK_SIZE, run_job, upload_blocks
 from support.archival_traffic import TrafficCapture
 from support.monitoring import wait_for_leases
@@ -12,9 +10,6 @@ from support.namespace_cluster import NamespaceCluster
 CAPS_BYTES_PER_S = {"link": 0.3 * 100e6 / 8, "uplink": 0.3 * 8e6 / 8}
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the leader's plans and deletes add to a full cap on its own uplink"
-)
 def test_cap_holds_on_links_of_archiver(
     start_namespace_cluster: Callable[..., NamespaceCluster]
 ) -> None:

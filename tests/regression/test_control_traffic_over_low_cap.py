@@ -2,13 +2,10 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.namespace_cluster import NamespaceCluster
 from support.share_change import verify_lower_share
 
 
-@pytest.mark.xfail(strict=False, reason="control traffic alone exceeds a very low cap")
 def test_tiny_share_is_refused_or_holds(
     start_namespace_cluster: Callable[..., NamespaceCluster]
 ) -> None:

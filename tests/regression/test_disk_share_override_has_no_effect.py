@@ -5,15 +5,12 @@ Under `disk_share` the job takes minutes, and under the overrides about a second
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BLOCK_SIZE, start_job, upload_blocks
 from support.cluster import Cluster
 from support.job_progress import poll_job_end
 from support.monitoring import list_names, wait_for_leases
 
 
-@pytest.mark.xfail(strict=True, reason="the job ignores an accepted override of a disk's share")
 def test_job_follows_disk_overrides(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4,

@@ -7,8 +7,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from stripeline_lab.linux import call_libc
 from support.namespace_cluster import NamespaceCluster
 from support.share_change import verify_lower_share
@@ -26,9 +24,6 @@ def stall_main_thread(cluster: NamespaceCluster, leader: str) -> None:
     tracer.shutdown(wait=False)  # The kernel resumes the tracee when the tracing thread exits.
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the nodes keep the old share for as long as the leader stalls"
-)
 def test_lower_share_holds_during_leader_stall(
     start_namespace_cluster: Callable[..., NamespaceCluster]
 ) -> None:

@@ -5,8 +5,6 @@ The leases of those nodes, and their flows to other nodes, keep working.
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival_traffic import ARCHIVAL_PORT_OFFSET
 from support.monitoring import list_names
 from support.namespace_cluster import NamespaceCluster
@@ -22,9 +20,6 @@ def drop_control_packets(cluster: NamespaceCluster, leader: str) -> None:
             )
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nodes that miss the new rates keep sending at the old share"
-)
 def test_lower_share_holds_without_control_port(
     start_namespace_cluster: Callable[..., NamespaceCluster]
 ) -> None:

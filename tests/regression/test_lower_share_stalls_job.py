@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BLOCK_SIZE, ENDED_STATES, get_job_status, start_job, upload_blocks
 from support.cluster import DEFAULT_TIMEOUT_S, Cluster
 from support.job_progress import poll_job_end
@@ -11,7 +9,6 @@ from support.job_progress import poll_job_end
 LOW_SHARE = "0.1%"  # 125 KB/s on the uplinks.
 
 
-@pytest.mark.xfail(strict=False, reason="stripes that were planned for the old share never start")
 def test_job_finishes_at_lower_share(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4, nodes_per_rack=4, pack_objects=False, node_link="25Gbit/s", uplink="1Gbit/s"
