@@ -40,6 +40,16 @@ constexpr size_t kReportedBottleneckCount = 5;
 
 bool IsTransient(const SkipSummary& summary) { return IsTransientSkipReason(summary.reason); }
 
+// Replaces the entry of `summaries` for the reason of `minimum` if it has fewer blocks.
+void RaiseSkipSummary(const SkipSummary& minimum, std::vector<SkipSummary>& summaries) {
+  const auto summary = std::ranges::find(summaries, minimum.reason, &SkipSummary::reason);
+  if (summary == summaries.end()) {
+    summaries.push_back(minimum);
+  } else if (summary->block_count < minimum.block_count) {
+    *summary = minimum;
+  }
+}
+
 }  // namespace
 
 ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
@@ -50,6 +60,12 @@ ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord reco
       selection_(record_.selection()),
       counters_(std::move(counters)) {
   record_.mutable_selection()->clear_stripes();
+  for (const proto::SkippedBlocks& stored : record_.skipped()) {
+    skipped_.push_back({.reason = stored.reason(),
+                        .detail = stored.detail(),
+                        .block_count = stored.blocks(),
+                        .bytes = stored.bytes()});
+  }
   if (has_ended()) has_ended_.Set();
 }
 
@@ -57,7 +73,10 @@ Task<void> ArchiveJob::Run() {
   if (has_ended()) co_return;
   Event has_monitor_ended;
   Spawn(services_.executor, [&]() -> Task<void> {
-    co_await MonitorProgress();
+    std::vector<Task<void>> monitors;
+    monitors.push_back(MonitorProgress());
+    monitors.push_back(MonitorDeadline());
+    co_await WhenAll(std::move(monitors));
     has_monitor_ended.Set();
   });
   const absl::Status outcome = co_await ArchiveSelection();
@@ -109,7 +128,8 @@ proto::JobStatus ArchiveJob::GetStatus() const {
 
 Task<absl::Status> ArchiveJob::ArchiveSelection() {
   SetPhase(proto::JOB_STATE_SELECTING);
-  for (int pass = 1;; ++pass) {
+  StopIfWindowEnded();
+  for (int pass = 1; !is_stopping_.is_set(); ++pass) {
     CO_ASSIGN_OR_RETURN(const bool may_archive_more, co_await RunPass());
     if (!may_archive_more || pass == kMaxPassCount || is_stopping_.is_set()) break;
     if (std::ranges::any_of(skipped_, IsTransient) &&
@@ -122,9 +142,7 @@ Task<absl::Status> ArchiveJob::ArchiveSelection() {
 
 Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
   co_await RefreshCounters();
-  pass_selected_blocks_ = counters_.stripe_count() * kStripeBlockCount;
-  pass_selected_bytes_ = counters_.archived_bytes();
-  skipped_.clear();
+  ResetPassCounts();
   SelectionLoader loader(services_.meta, selection_, record_.started_ms(),
                          record_.last_write_sequence(), SelectionLoader::Purpose::kJob);
   PreparedRun next;
@@ -145,8 +163,21 @@ Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
     loader.SetMinBlockCount(kFirstSegmentBlocks);
     co_await next.is_ready.Wait();
   }
+  previously_skipped_.clear();
   // The remainders of several segments may add up to further stripes.
   co_return has_several_segments || std::ranges::any_of(skipped_, IsTransient);
+}
+
+void ArchiveJob::ResetPassCounts() {
+  pass_selected_blocks_ = counters_.stripe_count() * kStripeBlockCount;
+  pass_selected_bytes_ = counters_.archived_bytes();
+  previously_skipped_ = skipped_;
+  // The pass lists all other skipped blocks again.
+  std::erase_if(skipped_, [](const SkipSummary& summary) { return summary.reason != "deleted"; });
+  for (const SkipSummary& summary : skipped_) {
+    pass_selected_blocks_ += summary.block_count;
+    pass_selected_bytes_ += summary.bytes;
+  }
 }
 
 Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_count,
@@ -194,10 +225,15 @@ Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
   const size_t stripe_count = run->segment().table.block_count() / kStripeBlockCount;
   co_await services_.attempts.ResizePool(std::min(
       {stripe_count, 2 * services_.directory.topology().node_count(), kMaxReservedAttempts}));
+  StopIfWindowEnded();
   if (is_stopping_.is_set()) co_return;
   spdlog::info("Archiving: job_id={} block_count={}", id_.ToHex(),
                run->segment().table.block_count());
   run_ = std::move(run);
+  // These blocks may now be archived.
+  std::erase_if(previously_skipped_, [](const SkipSummary& summary) {
+    return IsTransient(summary) || summary.reason == GetSkipReasonName(SkipReason::kRemainder);
+  });
   SetPhase(proto::JOB_STATE_RUNNING);
   run_->SetPaused(record_.state() == proto::JOB_STATE_PAUSED);
   co_await run_->Run();
@@ -233,7 +269,6 @@ Task<void> ArchiveJob::MonitorProgress() {
   const Duration persist_interval = FromSeconds(selection_bytes / kPersistBytesPerSecond);
   TimePoint next_persist_at;
   while (!co_await has_ended_.WaitFor(kProgressInterval)) {
-    if (record_.deadline_ms() != 0 && GetUnixMilliseconds() >= record_.deadline_ms()) Stop();
     co_await RefreshCounters();
     UpdateMeter();
     if (Clock::now() < next_persist_at) continue;
@@ -242,6 +277,20 @@ Task<void> ArchiveJob::MonitorProgress() {
       spdlog::error("Storing the job's progress failed: {}", status.ToString());
     }
   }
+}
+
+Task<void> ArchiveJob::MonitorDeadline() {
+  while (record_.deadline_ms() != 0 && !is_stopping_.is_set()) {
+    const Duration remaining_time =
+        std::chrono::milliseconds(record_.deadline_ms() - GetUnixMilliseconds());
+    // The wall clock may be stepped meanwhile.
+    if (co_await has_ended_.WaitFor(std::min(remaining_time, kProgressInterval))) co_return;
+    StopIfWindowEnded();
+  }
+}
+
+void ArchiveJob::StopIfWindowEnded() {
+  if (record_.deadline_ms() != 0 && GetUnixMilliseconds() >= record_.deadline_ms()) Stop();
 }
 
 void ArchiveJob::UpdateMeter() {
@@ -311,6 +360,7 @@ proto::JobRecord ArchiveJob::GetCurrentRecord() const {
     AddAttemptCounts(progress, record);
     for (const SkipSummary& summary : progress.skipped) AddSkipSummary(summary, skipped);
   }
+  for (const SkipSummary& summary : previously_skipped_) RaiseSkipSummary(summary, skipped);
   SetSkippedBlocks(skipped, *record.mutable_skipped());
   return record;
 }

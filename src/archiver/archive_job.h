@@ -56,11 +56,15 @@ class ArchiveJob {
   Task<absl::Status> ArchiveSelection();
   // Returns whether another pass may archive more.
   Task<absl::StatusOr<bool>> RunPass();
+  void ResetPassCounts();
   Task<void> PrepareRun(SelectionLoader& loader, size_t min_block_count, PreparedRun& prepared);
   Task<absl::Status> WaitUntilClusterFits();
   Task<void> ExecuteRun(std::unique_ptr<BatchRun> run);
   Task<void> WaitForReclaim();
   Task<void> MonitorProgress();
+  // Does not wait for the metadata service, unlike MonitorProgress.
+  Task<void> MonitorDeadline();
+  void StopIfWindowEnded();
   void UpdateMeter();
   std::string GetStallCause(const std::string& admission_cause) const;
   Task<void> RefreshCounters();
@@ -84,6 +88,8 @@ class ArchiveJob {
   uint64_t pass_selected_blocks_ = 0;
   uint64_t pass_selected_bytes_ = 0;
   std::vector<SkipSummary> skipped_;
+  // What the previous pass or leader skipped. Reported until this pass has examined its blocks.
+  std::vector<SkipSummary> previously_skipped_;
   std::string stall_cause_;
   ProgressMeter meter_;
   double metered_total_cap_ = 0;

@@ -83,6 +83,9 @@ Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::CreateJob(
   }
   co_await is_idle_.Wait();
 
+  CO_ASSIGN_OR_RETURN(const uint64_t last_write_sequence,
+                      co_await FetchLastWriteSequence(services_.meta));
+  record.set_last_write_sequence(last_write_sequence);
   record.set_job_id(id.ToBytes());
   record.set_state(proto::JOB_STATE_SELECTING);
   record.set_started_ms(GetUnixMilliseconds());

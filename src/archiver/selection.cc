@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <limits>
 #include <string>
 #include <utility>
 
 #include "archival/job_state.h"
 #include "archiver/meta_retry.h"
+#include "client/read_report_timing.h"
 #include "metadata/block_copies.h"
 #include "metadata/limits.h"
 #include "planning/strategy.h"
@@ -91,6 +93,13 @@ absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelecti
   return selection;
 }
 
+Task<absl::StatusOr<uint64_t>> FetchLastWriteSequence(MetaClient& meta) {
+  proto::SelectColdBlocksRequest request;
+  request.set_after_write_sequence(std::numeric_limits<uint64_t>::max());
+  CO_ASSIGN_OR_RETURN(const auto page, co_await CallUntilAnswered(meta, std::move(request)));
+  co_return page.last_write_sequence();
+}
+
 EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const Segment& segment,
                                 const ClusterConfig& config, uint64_t seed) {
   return {.batch = {.strategy = ParseStrategy(selection.strategy()).value(),
@@ -103,8 +112,14 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
 
 SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection,
                                  int64_t started_ms, uint64_t last_write_sequence, Purpose purpose)
-    : meta_(meta), selection_(std::move(selection)), purpose_(purpose) {
+    : meta_(meta),
+      selection_(std::move(selection)),
+      purpose_(purpose),
+      reads_reported_at_(Clock::now() + kMaxReadReportDelay) {
   request_.set_written_before_unix_ms(GetCutoff(started_ms, selection_.older_than_ms()));
+  if (purpose == Purpose::kJob && last_write_sequence == 0 && selection_.older_than_ms() == 0) {
+    request_.set_written_before_unix_ms(started_ms);
+  }
   request_.set_last_read_before_unix_ms(GetCutoff(started_ms, selection_.unread_for_ms()));
   request_.set_bucket(selection_.bucket());
   request_.set_prefix(selection_.prefix());
@@ -114,6 +129,7 @@ SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selec
 
 Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_count) {
   min_block_count_ = min_block_count;
+  if (selection_.unread_for_ms() > 0) co_await SleepUntil(reads_reported_at_);
   Segment segment;
   for (const proto::ListedStripe& stripe : selection_.stripes()) {
     CO_RETURN_IF_ERROR(co_await LoadListedStripe(stripe, segment));
@@ -168,20 +184,14 @@ Task<absl::Status> SelectionLoader::SealOpenBlocks(std::vector<proto::BlockRecor
 
 Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
   CO_ASSIGN_OR_RETURN(auto page, co_await CallUntilAnswered(meta_, request_));
+  CO_ASSIGN_OR_RETURN(const SkipSummary recently_read, co_await CountRecentlyRead(page));
+  if (recently_read.block_count > 0) SkipBlocks(recently_read, segment);
   std::vector<proto::BlockRecord*> records;
   for (proto::ColdBlock& cold : *page.mutable_blocks()) records.push_back(cold.mutable_block());
   CO_RETURN_IF_ERROR(co_await SealOpenBlocks(std::move(records)));
   for (const proto::ColdBlock& cold : page.blocks()) {
     if (!IsSelected(cold.block())) continue;
     CO_RETURN_IF_ERROR(AppendBlock(cold.block(), cold.read_bytes_per_second(), segment));
-  }
-  if (page.recently_read_block_count() > 0) {
-    const Duration unread_for = std::chrono::milliseconds(selection_.unread_for_ms());
-    SkipBlocks({.reason = "recently-read",
-                .detail = "the block was read in the last " + FormatDuration(unread_for),
-                .block_count = page.recently_read_block_count(),
-                .bytes = page.recently_read_bytes()},
-               segment);
   }
   if (request_.through_write_sequence() == 0) {
     request_.set_through_write_sequence(page.last_write_sequence());
@@ -191,16 +201,48 @@ Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
   co_return absl::OkStatus();
 }
 
+Task<absl::StatusOr<SkipSummary>> SelectionLoader::CountRecentlyRead(
+    const proto::SelectColdBlocksResponse& page) {
+  const Duration unread_for = std::chrono::milliseconds(selection_.unread_for_ms());
+  SkipSummary summary{.reason = "recently-read",
+                      .detail = "the block was read in the last " + FormatDuration(unread_for)};
+  if (!prefix_block_ids_ || page.recently_read_block_count() == 0) {
+    summary.block_count = page.recently_read_block_count();
+    summary.bytes = page.recently_read_bytes();
+    co_return summary;
+  }
+  // The page's totals include the packed blocks of other prefixes, so its range is listed in full.
+  proto::SelectColdBlocksRequest request = request_;
+  request.clear_last_read_before_unix_ms();
+  request.set_through_write_sequence(page.next_after_write_sequence());
+  CO_ASSIGN_OR_RETURN(const auto full_page, co_await CallUntilAnswered(meta_, std::move(request)));
+  absl::flat_hash_set<uint64_t> unread_sequences;
+  for (const proto::ColdBlock& cold : page.blocks()) {
+    unread_sequences.insert(cold.block().write_sequence());
+  }
+  for (const proto::ColdBlock& cold : full_page.blocks()) {
+    const proto::BlockRecord& block = cold.block();
+    if (!IsSelected(block) || unread_sequences.contains(block.write_sequence())) continue;
+    ++summary.block_count;
+    summary.bytes += block.length();
+  }
+  co_return summary;
+}
+
 Task<absl::Status> SelectionLoader::LoadListedStripe(const proto::ListedStripe& stripe,
                                                      Segment& segment) {
   proto::LookupBlocksRequest request;
   *request.mutable_block_ids() = stripe.block_ids();
+  request.set_follow_forwarding(true);
   CO_ASSIGN_OR_RETURN(auto found, co_await CallUntilAnswered(meta_, std::move(request)));
   auto& records = *found.mutable_blocks();
   CO_RETURN_IF_ERROR(
       co_await SealOpenBlocks(std::vector(records.pointer_begin(), records.pointer_end())));
 
-  const auto is_cold = [&](const proto::BlockRecord& record) { return IsSelected(record); };
+  // A shortened block can be listed under its own ID and under its original's.
+  const auto is_cold = [&](const proto::BlockRecord& record) {
+    return IsSelected(record) && listed_block_ids_.insert(record.block_id()).second;
+  };
   if (std::ranges::count_if(found.blocks(), is_cold) == kStripeBlockCount) {
     auto& members = segment.listed_stripes.emplace_back();
     for (size_t index = 0; const proto::BlockRecord& record : found.blocks()) {

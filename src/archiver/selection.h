@@ -25,6 +25,9 @@ inline constexpr int kMaxListedStripes = 10'000;
 absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelection selection,
                                                            const ClusterConfig& config);
 
+// Returns the position of the cluster's newest block in write order, or 0 if it never had one.
+Task<absl::StatusOr<uint64_t>> FetchLastWriteSequence(MetaClient& meta);
+
 // Consecutive blocks of a selection, in write order.
 struct Segment {
   BlockTable table;
@@ -49,7 +52,7 @@ class SelectionLoader {
   enum class Purpose : uint8_t { kJob, kForecast };
 
   // Ages count back from `started_ms`. No block newer than `last_write_sequence` is listed; 0
-  // stands for the newest block at the time of the first request.
+  // stands for the newest block: at `started_ms` for a job, at the first request for a forecast.
   SelectionLoader(MetaClient& meta, proto::ArchiveSelection selection, int64_t started_ms,
                   uint64_t last_write_sequence, Purpose purpose);
 
@@ -68,6 +71,8 @@ class SelectionLoader {
   // gone.
   Task<absl::Status> SealOpenBlocks(std::vector<proto::BlockRecord*> records);
   Task<absl::Status> LoadPage(Segment& segment);
+  // Counts the blocks of the selection that `page`, the response to `request_`, left out as read.
+  Task<absl::StatusOr<SkipSummary>> CountRecentlyRead(const proto::SelectColdBlocksResponse& page);
   Task<absl::Status> LoadListedStripe(const proto::ListedStripe& stripe, Segment& segment);
 
   MetaClient& meta_;
@@ -76,6 +81,9 @@ class SelectionLoader {
   proto::SelectColdBlocksRequest request_;
   // With a prefix: the packed blocks that hold one of its objects.
   std::optional<absl::flat_hash_set<std::string>> prefix_block_ids_;
+  absl::flat_hash_set<std::string> listed_block_ids_;
+  // When the reads before the loader's creation are in the metadata.
+  TimePoint reads_reported_at_;
   size_t min_block_count_ = 0;
   bool is_finished_ = false;
 };

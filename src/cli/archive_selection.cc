@@ -10,6 +10,7 @@
 
 #include "client/meta_client.h"
 #include "config/files.h"
+#include "packing/block_origin.h"
 #include "striping/stripe_list.h"
 
 namespace stripeline {
@@ -63,8 +64,9 @@ Task<absl::StatusOr<BlockIds>> ResolveBlockName(MetaClient& meta, const std::str
   if (const auto block_id = BlockId::FromHex(name); block_id.ok()) {
     proto::LookupBlocksRequest request;
     request.add_block_ids(block_id->ToBytes());
+    request.set_follow_forwarding(true);
     CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
-    if (!found.blocks().empty()) co_return BlockIds{block_id->ToBytes()};
+    if (!found.blocks().empty()) co_return BlockIds{GetOriginalId(found.blocks(0))};
   }
   co_return absl::NotFoundError("no such object or block");
 }

@@ -20,6 +20,7 @@ namespace stripeline::gateway {
 namespace {
 
 constexpr Duration kStartPollInterval = 20ms;
+constexpr Duration kFlushPollInterval = 1ms;
 constexpr Duration kMetaProbeInterval = 1s;
 // Longer than a failover, so that a load balancer does not drop every gateway during one.
 constexpr Duration kMaxMetaSilence = 10s;
@@ -50,6 +51,15 @@ class Worker {
   TimePoint meta_answer_time() const { return meta_answer_time_; }
   int connection_count() const { return connection_count_; }
 
+  bool are_reads_reported() const { return are_reads_reported_; }
+
+  void CloseReadReporter() {
+    Spawn(loop_.executor(), [this]() -> Task<void> {
+      co_await backend_.reporter().Close();
+      are_reads_reported_ = true;
+    });
+  }
+
   void Adopt(Socket socket, asio::ip::tcp protocol) {
     ++connection_count_;
     Spawn(loop_.executor(), Serve(protocol, socket.release()));
@@ -78,6 +88,7 @@ class Worker {
   S3Service service_;
   HttpServer server_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> are_reads_reported_ = false;
   std::atomic<TimePoint> meta_answer_time_;
   std::atomic<int> connection_count_ = 0;
   std::thread thread_;
@@ -126,6 +137,11 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     if (silence <= kMaxMetaSilence) return absl::OkStatus();
     return absl::UnavailableError("has had no answer from the metadata for " +
                                   FormatDuration(silence));
+  };
+  context.flush_reports = [&]() -> Task<void> {
+    for (Worker& worker : workers) worker.CloseReadReporter();
+    while (!std::ranges::all_of(workers, &Worker::are_reads_reported))
+      co_await Sleep(kFlushPollInterval);
   };
   context.update_metrics = [&] {
     shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));

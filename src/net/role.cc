@@ -21,6 +21,8 @@
 namespace stripeline {
 namespace {
 
+constexpr Duration kFlushTimeout = 2s;
+
 absl::Status RaiseOpenFileLimit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeErrnoStatus("getrlimit");
@@ -66,6 +68,11 @@ Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
   std::_Exit(EXIT_FAILURE);
 }
 
+Task<void> ExitAfter(Task<void> task) {
+  co_await std::move(task);
+  std::_Exit(EXIT_SUCCESS);
+}
+
 }  // namespace
 
 absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
@@ -101,9 +108,11 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
       .Set(1);
   spdlog::info("starting: version={}", kVersion);
   asio::signal_set signals(loop.executor(), SIGTERM, SIGINT);
-  signals.async_wait([](const boost::system::error_code&, int number) {
+  signals.async_wait([&context](const boost::system::error_code&, int number) {
     spdlog::info("stopping on signal {}", number);
-    std::_Exit(EXIT_SUCCESS);
+    if (!context.flush_reports) std::_Exit(EXIT_SUCCESS);
+    Spawn(context.executor, ExitAfter(context.flush_reports()));
+    Spawn(context.executor, ExitAfter(Sleep(kFlushTimeout)));
   });
   const bool runs_etcd = role == Role::kMeta && context.process.is_voter;
   Spawn(loop.executor(),

@@ -18,7 +18,7 @@ inline constexpr const char* kVersionHeader = "Stripeline-Version";
 // What a server role gets from its process. It lives until the process exits.
 //
 // Roles are crash-only: on SIGTERM or SIGINT the process exits without running destructors, so
-// stopping takes the same recovery path as a crash and no role has shutdown code.
+// stopping takes the same recovery path as a crash.
 struct RoleContext {
   ClusterConfig config;
   ProcessConfig process;
@@ -32,6 +32,8 @@ struct RoleContext {
   std::function<std::string()> describe_problems = [] { return ""; };
   // Runs on `executor` before each scrape, so that a role can refresh its gauges.
   std::function<void()> update_metrics = [] {};
+  // If set, runs on `executor` after SIGTERM or SIGINT, and delays the exit by at most 2 s.
+  std::function<Task<void>()> flush_reports;
 };
 
 // A role's entry point. It returns only on a fatal error.

@@ -6,8 +6,6 @@ The archivers restart with the default `link_share`, so that a stripe takes litt
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import ENDED_STATES, create_slow_topology, upload_blocks
 from support.cluster import Cluster
 from support.job_progress import poll_job_end, poll_job_status
@@ -19,9 +17,6 @@ ARCHIVERS = ("archiver0", "archiver1")
 WINDOW_S = 15
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a recovered job commits stripes for a second after its window"
-)
 def test_no_stripe_commits_after_window(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(**CLUSTER_SHAPE)
     cluster.stop(*ARCHIVERS)

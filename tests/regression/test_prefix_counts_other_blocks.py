@@ -2,17 +2,12 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET, run_job, upload_blocks
 from support.cluster import Cluster
 from support.objects import verify_objects
 from support.polling import poll_until
 
 
-@pytest.mark.xfail(
-    strict=True, reason="recently read blocks of other prefixes count as selected and skipped"
-)
 def test_prefix_without_objects_selects_nothing(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=4, nodes_per_rack=4)
     objects = upload_blocks(cluster, [20_000] * 60, prefix="hot/")

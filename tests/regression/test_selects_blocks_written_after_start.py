@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET, create_slow_topology, start_job, upload_blocks
 from support.cluster import Cluster
 from support.job_progress import poll_job_end
@@ -13,9 +11,6 @@ ARCHIVERS = ("archiver0", "archiver1")
 OLD_BLOCK_COUNT = 30
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a job that is recovered in its first second selects newer blocks"
-)
 def test_recovered_job_keeps_its_selection(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4, nodes_per_rack=4, pack_objects=False, **create_slow_topology(100e3)

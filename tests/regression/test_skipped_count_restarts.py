@@ -3,8 +3,6 @@
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import (
     BLOCK_SIZE,
     BUCKET,
@@ -19,7 +17,6 @@ from support.job_progress import poll_job_status
 from support.s3 import delete_objects
 
 
-@pytest.mark.xfail(strict=True, reason="the new leader counts the skipped blocks from zero")
 def test_takeover_keeps_skipped_count(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4, nodes_per_rack=4, pack_objects=False, **create_slow_topology(50e3)

@@ -4,15 +4,12 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, start_job
 from support.cluster import Cluster, wait_until
 from support.job_progress import poll_job_end
 from support.storage import list_blocks
 
 
-@pytest.mark.xfail(strict=True, reason="the job skips the stripe with the shortened block")
 def test_listed_stripe_is_committed(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=4, nodes_per_rack=4, settings='[maintenance]\ncompaction_interval = "1s"'

@@ -14,9 +14,6 @@ from support.processes import is_running, restart_processes
 from support.s3 import KIB
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a job misses the reads that the gateway has not yet reported"
-)
 @pytest.mark.parametrize("restarts_gateway", [False, True])
 def test_read_blocks_are_not_archived(
     start_cluster: Callable[..., Cluster], restarts_gateway: bool

@@ -85,6 +85,8 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
   const proto::Extent& extent = GetCurrentExtent();
   if (!locations_.contains(extent.block_id())) CO_RETURN_IF_ERROR(co_await LookUpBlocks());
   const uint64_t length = GetNextSliceLength();
+  CO_RETURN_IF_ERROR(backend_.reporter().RecordRead(
+      locations_.at(extent.block_id())->location->block.block_id(), length));
   const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
   slice->slot = std::move(slot);
   Spawn(backend_.executor(),
@@ -94,8 +96,6 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
           slice->bytes = co_await std::move(read);
           slice->finished.Set();
         });
-  backend_.reporter().RecordRead(locations_.at(extent.block_id())->location->block.block_id(),
-                                 length);
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));
   offset_in_extent_ += length;
   unrequested_bytes_ -= length;

@@ -4,13 +4,18 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
+#include "client/read_report_timing.h"
 #include "metadata/copy_messages.h"
+#include "net/rpc_status.h"
 
 namespace stripeline::gateway {
 namespace {
 
-constexpr Duration kReadReportInterval = 3s;
+constexpr Duration kReadRetryInterval = 200ms;
+// Bounds the memory during an outage of `meta`.
+constexpr size_t kMaxPendingBlockCount = 200'000;
 constexpr size_t kMaxReportedBlockCount = 10000;
 constexpr Duration kBadCopyReportInterval = 200ms;
 constexpr int kMaxReportedCopyCount = 256;
@@ -26,10 +31,12 @@ void ReadReporter::Start(const Executor& executor) {
   Spawn(executor, SendBadCopies());
 }
 
-void ReadReporter::RecordRead(const std::string& block_id, uint64_t byte_count) {
-  if (read_bytes_by_block_.size() >= kMaxReportedBlockCount) return;
+absl::Status ReadReporter::RecordRead(const std::string& block_id, uint64_t byte_count) {
+  if (is_closed_) return absl::UnavailableError("the gateway is stopping");
+  if (read_bytes_by_block_.size() >= kMaxPendingBlockCount) return absl::OkStatus();
   read_bytes_by_block_[block_id] += byte_count;
   if (read_bytes_by_block_.size() >= kMaxReportedBlockCount / 2) reads_full_.Set();
+  return absl::OkStatus();
 }
 
 void ReadReporter::RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause) {
@@ -47,13 +54,34 @@ Task<void> ReadReporter::SendReads() {
   while (true) {
     co_await reads_full_.WaitFor(kReadReportInterval);
     reads_full_.Reset();
-    proto::ReportReadsRequest request;
-    for (const auto& [block_id, byte_count] : std::exchange(read_bytes_by_block_, {})) {
-      proto::ReportReadsRequest::Read& read = *request.add_reads();
-      read.set_block_id(block_id);
-      read.set_read_bytes(byte_count);
+    co_await FlushReads();
+  }
+}
+
+Task<void> ReadReporter::Close() {
+  is_closed_ = true;
+  co_await FlushReads();
+}
+
+Task<void> ReadReporter::FlushReads() {
+  const Semaphore::Permit lock = co_await flush_lock_.Acquire();
+  std::vector<proto::ReportReadsRequest> requests;
+  for (size_t index = 0;
+       const auto& [block_id, byte_count] : std::exchange(read_bytes_by_block_, {})) {
+    if (index++ % kMaxReportedBlockCount == 0) requests.emplace_back();
+    proto::ReportReadsRequest::Read& read = *requests.back().add_reads();
+    read.set_block_id(block_id);
+    read.set_read_bytes(byte_count);
+  }
+  for (const proto::ReportReadsRequest& request : requests) {
+    while (true) {
+      const absl::Status status = (co_await meta_.Call(request)).status();
+      if (!IsRetryable(status)) {
+        LogFailure(status);
+        break;
+      }
+      co_await Sleep(kReadRetryInterval);
     }
-    if (!request.reads().empty()) LogFailure((co_await meta_.Call(std::move(request))).status());
   }
 }
 

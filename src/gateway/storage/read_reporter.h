@@ -11,7 +11,8 @@
 namespace stripeline::gateway {
 
 // Tells `meta` in the background which blocks are read, for the cold rule and the choice of kept
-// replicas, and which copies are bad, for repair. Reports are batched, bounded and best-effort.
+// replicas, and which copies are bad, for repair. Reports are batched and bounded. Those of
+// reads are repeated until `meta` answers.
 class ReadReporter {
  public:
   explicit ReadReporter(MetaClient& meta) : meta_(meta) {}
@@ -19,16 +20,24 @@ class ReadReporter {
   // The reporter must outlive the event loop.
   void Start(const Executor& executor);
 
-  void RecordRead(const std::string& block_id, uint64_t byte_count);
+  // Returns Unavailable after Close. The read must then not be answered.
+  absl::Status RecordRead(const std::string& block_id, uint64_t byte_count);
   void RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause);
 
+  // Refuses further reads, and returns once the recorded ones are reported.
+  Task<void> Close();
+
  private:
+  // Returns once the reads that were recorded before the call are reported.
+  Task<void> FlushReads();
   Task<void> SendReads();
   Task<void> SendBadCopies();
 
   MetaClient& meta_;
   absl::flat_hash_map<std::string, uint64_t> read_bytes_by_block_;
   Event reads_full_;
+  Semaphore flush_lock_{1};
+  bool is_closed_ = false;
   proto::ReportBadCopiesRequest bad_copies_;
   Event has_bad_copies_;
 };
