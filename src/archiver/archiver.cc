@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "archiver/isolation_detector.h"
 #include "archiver/leader.h"
 #include "archiver/process_restart.h"
 #include "client/cluster_view.h"
@@ -54,6 +55,11 @@ class Archiver {
       CO_RETURN_IF_ERROR(leadership_.fatal_error);
       CO_RETURN_IF_ERROR(start_status_);
       if (leadership_.state == LeaderElection::State::kLeader && !leader_) BecomeLeader();
+      if (leader_ && context_.config.archivers.size() > 1 &&
+          isolation_.IsIsolated(watcher_.topology(), *leadership_.node_leases, Clock::now())) {
+        spdlog::error("Most live nodes have no lease from this leader; restarting as a standby");
+        co_return co_await RestartProcess();
+      }
       co_await Sleep(kLeadershipPollInterval);
       leadership_ = lease_service->PollStatus();
     }
@@ -96,6 +102,7 @@ class Archiver {
   ClusterViewWatcher watcher_;
   RpcServer server_;
   LeadershipStatus leadership_;
+  IsolationDetector isolation_;
   std::unique_ptr<Leader> leader_;
   absl::Status start_status_;
 };

@@ -70,13 +70,19 @@ Task<absl::StatusOr<proto::JobStatus>> WaitForJob(ArchiverClient& client, proto:
   co_return status;
 }
 
-// Prints the job's final status. Returns an error unless it is done.
+// Prints the job's final status. Returns an error unless it is done, or if every stripe failed.
 Task<absl::Status> FollowJob(ClientContext& context, ArchiverClient& client,
                              proto::JobStatus status) {
   CO_ASSIGN_OR_RETURN(status, co_await WaitForJob(client, std::move(status)));
   PrintJobStatus(context, status);
   const proto::JobRecord& record = status.record();
-  if (record.state() == proto::JOB_STATE_DONE) co_return absl::OkStatus();
+  if (record.state() == proto::JOB_STATE_DONE) {
+    const auto failed = std::ranges::find(record.skipped(), std::string_view("failed"),
+                                          &proto::SkippedBlocks::reason);
+    if (status.archived_blocks() > 0 || failed == record.skipped().end())
+      co_return absl::OkStatus();
+    co_return absl::AbortedError("every stripe of the job failed: " + failed->detail());
+  }
   co_return absl::AbortedError(record.state() == proto::JOB_STATE_CANCELLED
                                    ? "the job was cancelled"
                                    : "the job failed: " + record.error());

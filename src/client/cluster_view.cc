@@ -40,8 +40,8 @@ void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
     state.in_maintenance = !state.draining && status.maintenance_remaining_ms() > 0;
     state.draining |= state.in_maintenance;
     for (int index = 0; index < node.disks_size(); ++index) {
-      state.unavailable_disks[index] = node.disks(index).mode() == proto::DISK_RETIRED ||
-                                       GetDiskState(status.load(), index) != proto::DISK_SERVING;
+      state.unavailable_disks[index] =
+          node.disks(index).mode() == proto::DISK_RETIRED || !ServesReads(status.load(), index);
     }
     if (status.reported()) {
       state.free_bytes = status.load().free_bytes();

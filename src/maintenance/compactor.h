@@ -26,7 +26,7 @@ class Compactor {
   // Stripes whose blocks are regrouped together.
   using Window = std::vector<ProtectionGroup>;
 
-  const Topology& topology() const { return services_.runner.directory().topology(); }
+  const Topology& topology() const { return *repairer_.GetPlanningContext().topology; }
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
   const CompactionPolicy& policy() const { return services_.options.compaction; }
   int64_t stripe_count() const { return services_.cluster.view().space().stripe_count(); }

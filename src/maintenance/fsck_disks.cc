@@ -86,8 +86,8 @@ class NodeCheck {
   }
 
   bool IsDiskReadable(DiskIndex index) const {
-    const proto::DiskState state = GetDiskState(context_.cluster.status(node_).load(), index);
-    return state == proto::DISK_SERVING || state == proto::DISK_OPENING;
+    const proto::NodeLoad& load = context_.cluster.status(node_).load();
+    return ServesReads(load, index) || GetDiskState(load, index) == proto::DISK_OPENING;
   }
 
   Task<absl::StatusOr<DiskMask>> FetchServingDisks() {

@@ -68,9 +68,9 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
   const RepairContext context = MakeContext(group, {});
   const std::optional<RepairStep> step = StepChooser(group, context).MoveCopy(source, destination);
   if (!step) co_return false;
-  std::vector<NodeId> excluded_nodes;
+  FailureHistory failures;
   const std::optional<absl::Status> status =
-      co_await RunTransfer(*step, std::numeric_limits<int>::max(), excluded_nodes);
+      co_await RunTransfer(*step, std::numeric_limits<int>::max(), failures);
   if (!status) co_return false;
   metrics_.steps.Add({{"step", "rebalance"}, {"result", status->ok() ? "done" : "failed"}})
       .Increment();
@@ -112,14 +112,19 @@ Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
 }
 
 Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
-  std::vector<NodeId> excluded_nodes;
+  FailureHistory failures;
   const auto lookup_groups = entry.is_stripe ? LookupStripeGroups : LookupBlockGroups;
   for (int failure_count = 0;;) {
     CO_ASSIGN_OR_RETURN(const auto groups, co_await lookup_groups(services_.meta, {entry.id}));
     // A block that has joined a stripe is found again under the stripe's ID.
     if (groups.empty() || groups.front().id() != entry.id) co_return absl::OkStatus();
     const ProtectionGroup& group = groups.front();
-    const auto step = ChooseStep(group, excluded_nodes);
+    const auto step = ChooseStep(group, failures);
+    if (!step.ok() && !failures.excluded_nodes.empty()) {
+      // The only possible destination may have been blamed for its source's fault.
+      failures.excluded_nodes.clear();
+      continue;
+    }
     if (!step.ok()) {
       metrics_.steps.Add({{"step", "plan"}, {"result", "failed"}}).Increment();
       if (absl::IsResourceExhausted(step.status()) && group.stripe && group.stripe->compacting()) {
@@ -132,7 +137,7 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
 
     const char* name = GetStepName((*step)->kind);
     const int loss_margin = GetLossMargin(group, topology());
-    const std::optional<absl::Status> result = co_await RunStep(group, **step, excluded_nodes);
+    const std::optional<absl::Status> result = co_await RunStep(group, **step, failures);
     if (!result) continue;
     const absl::Status& status = *result;
     metrics_.steps.Add({{"step", name}, {"result", status.ok() ? "done" : "failed"}}).Increment();
@@ -144,28 +149,41 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
 }
 
 PlanningContext Repairer::GetPlanningContext() {
-  const uint64_t revision = services_.runner.directory().topology_revision();
-  if (std::exchange(topology_revision_, revision) != revision) {
-    placer_ = std::make_unique<ReplicaPlacer>(topology(), services_.options.placement);
+  const NodeDirectory& directory = services_.runner.directory();
+  if (topology_revision_ != directory.topology_revision()) {
+    topology_revision_ = directory.topology_revision();
+    state_revision_.reset();
+    space_.SetTopology(topology());
+    placer_ =
+        std::make_unique<ReplicaPlacer>(space_.repair_topology(), services_.options.placement);
+    compaction_placer_ =
+        std::make_unique<ReplicaPlacer>(space_.compaction_topology(), services_.options.placement);
     prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
     plan_counts_.resize(prices_.size());
   }
-  return {.topology = &topology(),
+  if (state_revision_ != directory.state_revision()) {
+    state_revision_ = directory.state_revision();
+    space_.UpdateStates(topology(), services_.cluster.view(), Clock::now());
+  }
+  return {.topology = &space_.compaction_topology(),
           .prices = prices_,
           .max_pieces_per_rack = services_.options.max_pieces_per_rack};
 }
 
-absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(
-    const ProtectionGroup& group, const std::vector<NodeId>& excluded_nodes) {
-  return ChooseRepairStep(group, MakeContext(group, excluded_nodes));
+absl::StatusOr<std::optional<RepairStep>> Repairer::ChooseStep(const ProtectionGroup& group,
+                                                               const FailureHistory& failures) {
+  return ChooseRepairStep(group, MakeContext(group, failures));
 }
 
-RepairContext Repairer::MakeContext(const ProtectionGroup& group,
-                                    const std::vector<NodeId>& excluded_nodes) {
-  return {.planning = GetPlanningContext(),
-          .placer = placer_.get(),
+RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureHistory& failures) {
+  PlanningContext planning = GetPlanningContext();
+  const bool is_compaction = group.stripe && group.stripe->compacting();
+  if (!is_compaction) planning.topology = &space_.repair_topology();
+  return {.planning = planning,
+          .placer = is_compaction ? compaction_placer_.get() : placer_.get(),
           .lost_nodes = outages_.ListLeavingNodes(group, topology()),
-          .excluded_nodes = excluded_nodes,
+          .excluded_nodes = failures.excluded_nodes,
+          .suspect_nodes = failures.suspect_nodes,
           .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 
@@ -180,11 +198,11 @@ void Repairer::CountPlan(const Plan& plan, int count) {
 
 Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group,
                                                     const RepairStep& step,
-                                                    std::vector<NodeId>& excluded_nodes) {
+                                                    FailureHistory& failures) {
   switch (step.kind) {
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode:
-      co_return co_await RunTransfer(step, GetLossMargin(group, topology()), excluded_nodes);
+      co_return co_await RunTransfer(step, GetLossMargin(group, topology()), failures);
     case RepairStep::Kind::kAdopt:
       co_return co_await AdoptCopy(step);
     case RepairStep::Kind::kDrop:
@@ -198,19 +216,22 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
 }
 
 Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, int loss_margin,
-                                                        std::vector<NodeId>& excluded_nodes) {
+                                                        FailureHistory& failures) {
   CountPlan(step.plan, 1);
+  space_.ReserveOutputs(step.plan);
   const std::optional<TransferId> grant =
       co_await services_.runner.AcquireGrant(step.plan, loss_margin, kRecheckInterval);
   if (!grant) {
     CountPlan(step.plan, -1);
+    space_.ReleaseOutputs(step.plan, /*are_written=*/false, Clock::now());
     co_return std::nullopt;
   }
   absl::StatusOr<PlanResult> result = co_await RunPlan(step, *grant);
   services_.runner.ReleaseGrant(*grant);
   CountPlan(step.plan, -1);
   absl::Status status = result.status();
-  if (result.ok()) status = co_await FinishPlan(step, *std::move(result), excluded_nodes);
+  if (result.ok()) status = co_await FinishPlan(step, *std::move(result), failures);
+  space_.ReleaseOutputs(step.plan, /*are_written=*/status.ok(), Clock::now());
   if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
   co_return status;
 }
@@ -239,7 +260,7 @@ Task<void> Repairer::CancelWhenStale(std::weak_ptr<PlanExecution> execution,
 }
 
 Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult result,
-                                        std::vector<NodeId>& excluded_nodes) {
+                                        FailureHistory& failures) {
   if (result.failure) {
     const std::string cause(result.failure->status.message());
     for (const proto::CopyLocation& copy : result.bad_copies) {
@@ -247,7 +268,13 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
           co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
     }
     if (result.failure->GetFailedNode() != kNoNode) {
-      excluded_nodes.push_back(result.failure->GetFailedNode());
+      failures.excluded_nodes.push_back(result.failure->GetFailedNode());
+      failures.suspect_nodes.push_back(result.failure->GetFailedNode());
+    }
+    // Any sender may be the cause, above all one whose flow to the blamed node broke.
+    for (const Flow& flow : ListFlows(step.plan)) {
+      failures.suspect_nodes.insert(failures.suspect_nodes.end(),
+                                    flow.destination == result.failure->node ? 2 : 1, flow.source);
     }
     co_return result.failure->status;
   }

@@ -10,6 +10,7 @@
 #include "repair/outage_table.h"
 #include "repair/repair_queue.h"
 #include "repair/repair_step.h"
+#include "repair/space_budget.h"
 
 namespace stripeline {
 
@@ -37,30 +38,35 @@ class Repairer {
   const OutageTable& outages() const { return outages_; }
 
  private:
+  // What the failed steps of one turn of a group have shown. See RepairContext.
+  struct FailureHistory {
+    std::vector<NodeId> excluded_nodes;
+    std::vector<NodeId> suspect_nodes;
+  };
+
   const Topology& topology() const { return services_.runner.directory().topology(); }
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
 
   size_t GetConcurrencyLimit() const;
   Task<void> ProcessEntry(RepairQueue::Entry entry);
   Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
-  RepairContext MakeContext(const ProtectionGroup& group,
-                            const std::vector<NodeId>& excluded_nodes);
+  RepairContext MakeContext(const ProtectionGroup& group, const FailureHistory& failures);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
-                                                       const std::vector<NodeId>& excluded_nodes);
+                                                       const FailureHistory& failures);
   // Raises (count = 1) or lowers (count = -1) the prices of the links that `plan` uses.
   void CountPlan(const Plan& plan, int count);
-  // Adds a node that caused a failure to `excluded_nodes`. Returns nothing if the step did not
+  // Adds the nodes of a failed transfer to `failures`. Returns nothing if the step did not
   // start because its links had no capacity.
   Task<std::optional<absl::Status>> RunStep(const ProtectionGroup& group, const RepairStep& step,
-                                            std::vector<NodeId>& excluded_nodes);
+                                            FailureHistory& failures);
   Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, int loss_margin,
-                                                std::vector<NodeId>& excluded_nodes);
+                                                FailureHistory& failures);
   Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant);
   // Cancels `execution` once a block has changed, so that `commit` would be refused.
   Task<void> CancelWhenStale(std::weak_ptr<PlanExecution> execution,
                              proto::CommitRepairRequest commit);
   Task<absl::Status> FinishPlan(const RepairStep& step, PlanResult result,
-                                std::vector<NodeId>& excluded_nodes);
+                                FailureHistory& failures);
   Task<absl::Status> AdoptCopy(const RepairStep& step);
   Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
   Task<absl::Status> SetCompacting(std::string stripe_id, bool is_compacting);
@@ -72,7 +78,10 @@ class Repairer {
   OutageTable outages_;
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;
+  std::optional<uint64_t> state_revision_;
+  SpaceBudget space_;
   std::unique_ptr<ReplicaPlacer> placer_;
+  std::unique_ptr<ReplicaPlacer> compaction_placer_;
   LinkPrices idle_prices_;
   // By LinkId: the plans that use the link, running or waiting, and the prices that follow.
   std::vector<int> plan_counts_;

@@ -93,23 +93,39 @@ Task<size_t> Scrubber::WaitForBatch(NodeId node, std::span<const ExpectedCopy> c
 Task<absl::Status> Scrubber::ScrubPage(proto::ListNodeCopiesRequest& request) {
   const NodeId node = request.node_id();
   CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(request));
-  CO_ASSIGN_OR_RETURN(const std::vector<ExpectedCopy> copies,
+  CO_ASSIGN_OR_RETURN(std::vector<ExpectedCopy> copies,
                       co_await LookupExpectedCopies(services_.meta, page));
+  std::erase_if(copies, [&](const ExpectedCopy& copy) {
+    return services_.runner.directory()
+        .topology()
+        .node_state(node)
+        .unavailable_disks[copy.source.disk_index()];
+  });
   // A page that keeps failing must not stop the pass.
   request.set_page_token(page.next_page_token());
-  for (std::span remaining(copies); !remaining.empty();) {
+  absl::Status status;
+  for (std::span<const ExpectedCopy> remaining(copies); CanScrub(node) && !remaining.empty();) {
     const size_t count = co_await WaitForBatch(node, remaining);
-    CO_RETURN_IF_ERROR(co_await ScrubBatch(node, remaining.first(count)));
+    status.Update(co_await ScrubBatch(node, remaining.first(count)));
     nodes_[node].expedited_copy_count -= std::min(count, nodes_[node].expedited_copy_count);
     remaining = remaining.subspan(count);
   }
-  co_return absl::OkStatus();
+  co_return status;
 }
 
 Task<absl::Status> Scrubber::ScrubBatch(NodeId node, std::span<const ExpectedCopy> copies) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await VerifyCopies(services_.runner.channel(), node,
                                                                  MakeVerifyRequest(copies)));
-  CO_ASSIGN_OR_RETURN(std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
+  absl::StatusOr<std::vector<BadCopy>> findings = FindBadCopies(copies, response);
+  if (!findings.ok() && copies.size() > 1) {
+    // A copy that the node could not check must not hide the findings on the others.
+    absl::Status status;
+    for (const ExpectedCopy& copy : copies) {
+      status.Update(co_await ScrubBatch(node, std::span(&copy, 1)));
+    }
+    co_return status;
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<BadCopy> bad_copies, std::move(findings));
   for (const ExpectedCopy& copy : copies) {
     metrics_.scrubbed_bytes.Increment(static_cast<double>(copy.source.length()));
   }

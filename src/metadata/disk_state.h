@@ -3,9 +3,11 @@
 // Reads the state of a disk from the cluster view.
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <string>
+#include <system_error>
 #include <utility>
 
 #include "base/ids.h"
@@ -19,6 +21,18 @@ inline proto::DiskState GetDiskState(const proto::NodeLoad& load, DiskIndex inde
   if (load.disks().empty()) return proto::DISK_SERVING;
   if (std::cmp_greater_equal(index, load.disks_size())) return proto::DISK_OPENING;
   return load.disks(static_cast<int>(index)).state();
+}
+
+// Returns whether the disk's copies can be read: it serves, or failed only by turning read-only.
+// Nodes of every release report the text of the errno in the cause.
+inline bool ServesReads(const proto::NodeLoad& load, DiskIndex index) {
+  const proto::DiskState state = GetDiskState(load, index);
+  if (state != proto::DISK_FAILED) return state == proto::DISK_SERVING;
+  const proto::DiskLoad& disk = load.disks(static_cast<int>(index));
+  const bool is_open = disk.capacity_bytes() > 0;
+  return is_open &&
+         absl::StrContains(disk.cause(),
+                           std::make_error_code(std::errc::read_only_file_system).message());
 }
 
 // Returns whether a disk in this mode may hold copies that count.

@@ -283,6 +283,11 @@ proto::DiskLoad DiskManager::GetDiskLoad(DiskIndex index) const {
   if (load.state() == proto::DISK_ABSENT && !finder_.GetError(record.path()).empty()) {
     cause = finder_.GetError(record.path());
   }
+  // ServesReads must not hold for a read-only disk that has since stalled.
+  if (load.state() == proto::DISK_FAILED && monitor->disk()) {
+    const absl::Status stall = monitor->disk()->queue().CheckAvailable();
+    if (!stall.ok()) cause = std::string(stall.message());
+  }
   load.set_cause(absl::CHexEscape(cause.substr(0, kMaxCauseBytes)));
   if (monitor == nullptr || !monitor->disk()) return load;
   const StoreUsage usage = monitor->disk()->store().GetUsage();

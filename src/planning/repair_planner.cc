@@ -40,7 +40,7 @@ absl::StatusOr<std::vector<uint8_t>> ChooseInputPieces(const StripePieces& piece
   PieceOccupancy readable(topology);
   std::vector<uint8_t> indexes;
   for (size_t index = 0; index < pieces.size(); ++index) {
-    if (!IsLiveHolder(topology, pieces[index].node)) continue;
+    if (!pieces[index].is_source || !IsLiveHolder(topology, pieces[index].node)) continue;
     readable.AddPiece(pieces[index].node, false);
     indexes.push_back(static_cast<uint8_t>(index));
   }

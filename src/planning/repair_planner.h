@@ -15,6 +15,7 @@ namespace stripeline {
 struct StripePiece {
   uint64_t length = 0;
   NodeId node = kNoNode;  // kNoNode if the piece is lost or corrupt.
+  bool is_source = true;  // If false, the piece occupies its node but is not read.
 };
 using StripePieces = std::array<StripePiece, kStripePieceCount>;
 

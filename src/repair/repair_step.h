@@ -26,6 +26,9 @@ struct RepairContext {
   std::set<NodeId> lost_nodes;
   // Nodes that must not receive copies, such as those on which an earlier step failed.
   std::vector<NodeId> excluded_nodes;
+  // Each node once for each time that a failed step implicated it. Sources with fewer entries are
+  // preferred.
+  std::vector<NodeId> suspect_nodes;
   bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
   // Also the source of seeds.
   std::function<RawId()> generate_id = RawId::Generate;

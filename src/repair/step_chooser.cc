@@ -17,11 +17,12 @@ namespace {
 
 bool IsParity(const proto::BlockRecord& block) { return block.piece_index() >= kDataPieceCount; }
 
-InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders) {
+InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders,
+                       const Topology& topology) {
   InputBinding binding{.block_id = *BlockId::FromBytes(block.block_id()), .crc32c = block.crc32c()};
   for (size_t index = 0; index < holders.size(); ++index) {
     for (const proto::BlockCopy& copy : block.copies()) {
-      if (copy.node_id() != holders[index] || copy.state() == proto::COPY_DAMAGED) continue;
+      if (copy.node_id() != holders[index] || !IsReadable(copy, topology)) continue;
       binding.copy_ids[index] = *CopyId::FromBytes(copy.copy_id());
       binding.disk_indexes[index] = copy.disk_index();
     }
@@ -36,6 +37,17 @@ std::string MakeTrailer(const ProtectionGroup& group, const proto::BlockRecord& 
 }
 
 }  // namespace
+
+template <typename Function>
+auto StepChooser::PlanWithinRackLimit(Function plan) const {
+  for (PlanningContext planning = context_.planning;; ++planning.max_pieces_per_rack) {
+    auto result = plan(planning);
+    if (!absl::IsResourceExhausted(result.status()) ||
+        planning.max_pieces_per_rack >= GetRackLimit()) {
+      return result;
+    }
+  }
+}
 
 StepChooser::Choice StepChooser::Choose() const {
   if (!group_.stripe) return RepairReplicas(group_.blocks.front());
@@ -137,7 +149,9 @@ bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
       CountNodesInRack(topology_, peers, topology_.rack_of(source))) {
     return false;
   }
-  if (group_.stripe) return FitsInStripe(block.piece_index(), destination);
+  if (group_.stripe) {
+    return FitsInStripe(block.piece_index(), destination, context_.planning.max_pieces_per_rack);
+  }
   // A replica behind a slower link would slow down reads and archival.
   return topology_.GetReadRate(destination) >= topology_.GetReadRate(source);
 }
@@ -161,6 +175,11 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   }
   for (const uint8_t& index : unreadable_indexes) {
     if (step = DecodePieces({&index, 1}); step.ok()) return step;
+  }
+  // A node cannot copy to itself, but it can receive its piece on another disk from a decode.
+  for (const uint8_t& index : missing_indexes) {
+    if (absl::c_linear_search(unreadable_indexes, index)) continue;
+    if (auto decode = DecodePieces({&index, 1}); decode.ok()) return decode;
   }
   if (CanCompactInsteadOfRepair()) return Compact();
   if (!absl::IsUnavailable(step.status())) return step.status();
@@ -189,8 +208,8 @@ bool StepChooser::CanCompactInsteadOfRepair() const {
 }
 
 bool StepChooser::IsUndecodable() const {
-  return std::ranges::count_if(group_.blocks, [](const proto::BlockRecord& piece) {
-           return CountBlockCopies(piece, proto::COPY_DAMAGED) == piece.copies_size();
+  return std::ranges::count_if(group_.blocks, [&](const proto::BlockRecord& piece) {
+           return ListRetainedNodes(piece).empty() && !HasReadableCopy(piece);
          }) > kParityPieceCount;
 }
 
@@ -227,12 +246,15 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
 
 std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block,
                                                  proto::CopyState state) const {
+  // A spare in a rack that is at the limit can be copied instead.
+  const int rack_limit =
+      state == proto::COPY_SPARE ? context_.planning.max_pieces_per_rack : GetRackLimit();
   Copies candidates;
   for (const proto::BlockCopy& copy : block.copies()) {
     const NodeState& node = topology_.node_state(copy.node_id());
     if (copy.state() != state || !topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
     if (state == proto::COPY_SPARE && node.draining) continue;
-    if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id())) continue;
+    if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id(), rack_limit)) continue;
     candidates.push_back(&copy);
   }
   if (candidates.empty()) return std::nullopt;
@@ -280,26 +302,30 @@ absl::StatusOr<RepairStep> StepChooser::AddReplicas(const proto::BlockRecord& bl
 
 absl::StatusOr<RepairStep> StepChooser::MovePiece(uint8_t piece_index) const {
   const proto::BlockRecord& piece = group_.blocks[piece_index];
-  ASSIGN_OR_RETURN(const NodeId node,
-                   ChoosePieceNode(GetStripePieces({&piece_index, 1}), piece_index,
-                                   ListExcludedNodes(piece), context_.planning, DrawSeed()));
+  const auto choose_node = [&](const PlanningContext& planning) {
+    return ChoosePieceNode(GetStripePieces({&piece_index, 1}), piece_index,
+                           ListExcludedNodes(piece), planning, DrawSeed());
+  };
+  ASSIGN_OR_RETURN(const NodeId node, PlanWithinRackLimit(choose_node));
   return CopyBlock(piece, {&node, 1});
 }
 
 absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& block,
                                                   std::span<const NodeId> destinations) const {
   Block source{.length = static_cast<uint32_t>(block.length())};
-  size_t holder_count = 0;
+  std::vector<NodeId> holders;
   for (const proto::BlockCopy& copy : block.copies()) {
-    if (IsReadable(copy, topology_) && holder_count < source.holders.size() &&
-        !absl::c_linear_search(source.holders, copy.node_id()) &&
+    if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id()) &&
         !absl::c_linear_search(destinations, copy.node_id())) {
-      source.holders[holder_count++] = copy.node_id();
+      holders.push_back(copy.node_id());
     }
   }
+  holders = SelectSources(std::move(holders), 1);
+  holders.resize(source.holders.size(), kNoNode);
+  std::ranges::copy(holders, source.holders.begin());
   RepairStep step = MakeStep(RepairStep::Kind::kCopy);
   ASSIGN_OR_RETURN(step.plan, PlanCopy(source, destinations, context_.planning));
-  step.bindings.inputs.push_back(BindInput(block, step.plan.inputs.front().holders));
+  step.bindings.inputs.push_back(BindInput(block, step.plan.inputs.front().holders, topology_));
   for (size_t index = 0; index < destinations.size(); ++index) {
     step.bindings.outputs.push_back(BindOutput(block));
   }
@@ -309,11 +335,20 @@ absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& bloc
 
 absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> piece_indexes) const {
   RepairStep step = MakeStep(RepairStep::Kind::kDecode);
-  ASSIGN_OR_RETURN(step.plan,
-                   PlanPieceRepair(GetStripePieces(piece_indexes), piece_indexes,
-                                   context_.excluded_nodes, context_.planning, DrawSeed()));
+  StripePieces pieces = GetStripePieces(piece_indexes);
+  std::vector<NodeId> sources;
+  for (const StripePiece& piece : pieces) {
+    if (piece.node != kNoNode && piece.is_source) sources.push_back(piece.node);
+  }
+  sources = SelectSources(std::move(sources), kDataPieceCount);
+  for (StripePiece& piece : pieces) piece.is_source = absl::c_linear_search(sources, piece.node);
+  const auto plan_decode = [&](const PlanningContext& planning) {
+    return PlanPieceRepair(pieces, piece_indexes, context_.excluded_nodes, planning, DrawSeed());
+  };
+  ASSIGN_OR_RETURN(step.plan, PlanWithinRackLimit(plan_decode));
   for (const PlanInput& input : step.plan.inputs) {
-    step.bindings.inputs.push_back(BindInput(group_.blocks[input.piece_index], input.holders));
+    step.bindings.inputs.push_back(
+        BindInput(group_.blocks[input.piece_index], input.holders, topology_));
   }
   for (const PlanOutput& output : step.plan.outputs) {
     step.bindings.outputs.push_back(BindOutput(group_.blocks[output.piece_index]));
@@ -364,17 +399,19 @@ std::vector<NodeId> StepChooser::ListRetainedNodes(const proto::BlockRecord& blo
 
 std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& block) const {
   std::vector<NodeId> nodes = context_.excluded_nodes;
-  const bool has_retained_source = std::ranges::any_of(block.copies(), [&](const auto& copy) {
-    return IsRetained(copy) && IsReadable(copy, topology_);
-  });
+  std::vector<NodeId> sources;
   for (const proto::BlockCopy& copy : block.copies()) {
-    // A node that loses a copy with one disk may take its replacement on another, unless it is
-    // needed as the source.
-    if (copy.state() == proto::COPY_SPARE || IsRetained(copy) ||
-        (!has_retained_source && IsReadable(copy, topology_))) {
-      nodes.push_back(copy.node_id());
-    }
+    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) nodes.push_back(copy.node_id());
+    if (IsReadable(copy, topology_)) sources.push_back(copy.node_id());
   }
+  // A node that loses a copy with one disk may take its replacement on another, provided that some
+  // other node remains as the source.
+  sources = SelectSources(std::move(sources), 1);
+  const auto can_receive = [&](NodeId node) {
+    return topology_.CanStore(node, block.length()) && !absl::c_linear_search(nodes, node);
+  };
+  if (!sources.empty() && std::ranges::all_of(sources, can_receive))
+    nodes.push_back(sources.front());
   return nodes;
 }
 
@@ -390,26 +427,53 @@ StripePieces StepChooser::GetStripePieces(std::span<const uint8_t> replaced_inde
     piece.length = block.length();
     if (absl::c_linear_search(replaced_indexes, block.piece_index())) continue;
     for (const proto::BlockCopy& copy : block.copies()) {
-      if (copy.state() == proto::COPY_LIVE) piece.node = copy.node_id();
+      if (copy.state() != proto::COPY_LIVE) continue;
+      piece.node = copy.node_id();
+      piece.is_source = IsReadable(copy, topology_);
     }
   }
   return pieces;
 }
 
-bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node) const {
+// A broken flow does not tell which end is at fault. Ties are broken at random, so that repeated
+// attempts try every source.
+std::vector<NodeId> StepChooser::SelectSources(std::vector<NodeId> nodes, size_t count) const {
+  if (context_.suspect_nodes.empty() || nodes.size() <= count) return nodes;
+  SeededRandom(DrawSeed()).Shuffle(nodes);
+  std::ranges::sort(nodes, {},
+                    [&](NodeId node) { return std::ranges::count(context_.suspect_nodes, node); });
+  nodes.resize(count);
+  return nodes;
+}
+
+int StepChooser::GetRackLimit() const {
+  std::vector<NodeId> nodes;
+  for (const proto::BlockRecord& piece : group_.blocks) {
+    for (const proto::CopyState state : {proto::COPY_LIVE, proto::COPY_DAMAGED}) {
+      const auto copy = std::ranges::find(piece.copies(), state, &proto::BlockCopy::state);
+      if (copy == piece.copies().end()) continue;
+      nodes.push_back(copy->node_id());
+      break;
+    }
+  }
+  return std::clamp<int>(static_cast<int>(CountMaxNodesInRack(topology_, nodes)),
+                         context_.planning.max_pieces_per_rack, kParityPieceCount);
+}
+
+bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node, int rack_limit) const {
   int rack_piece_count = 1;
   for (const StripePiece& piece : GetStripePieces({&piece_index, 1})) {
     if (piece.node == kNoNode) continue;
     if (piece.node == node) return false;
     if (topology_.rack_of(piece.node) == topology_.rack_of(node)) ++rack_piece_count;
   }
-  return rack_piece_count <= context_.planning.max_pieces_per_rack;
+  return rack_piece_count <= rack_limit;
 }
 
 RepairStep StepChooser::MakeStep(RepairStep::Kind kind) const {
   RepairStep step{.kind = kind};
   step.commit.set_attempt_id(context_.generate_id().ToBytes());
-  step.commit.set_max_pieces_per_rack(context_.planning.max_pieces_per_rack);
+  step.commit.set_max_pieces_per_rack(GetRackLimit());
   return step;
 }
 

@@ -38,7 +38,15 @@ class StepChooser {
   bool HasReadableCopy(const proto::BlockRecord& block) const;
   // The nodes of the live copies, without those of the pieces `replaced_indexes`.
   StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
-  bool FitsInStripe(uint8_t piece_index, NodeId node) const;
+  // Returns the best `count` of the source `nodes` if a step has failed, and otherwise all of them.
+  std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count) const;
+  // Returns max_pieces_per_rack, or the stripe's largest count in one rack if it was placed under a
+  // higher limit.
+  int GetRackLimit() const;
+  // Calls `plan` with a PlanningContext, under the lowest rack limit that leaves a destination.
+  template <typename Function>
+  auto PlanWithinRackLimit(Function plan) const;
+  bool FitsInStripe(uint8_t piece_index, NodeId node, int rack_limit) const;
   bool KeepsSpread(const proto::BlockRecord& block, NodeId source, NodeId destination) const;
 
   Choice RepairReplicas(const proto::BlockRecord& block) const;
@@ -46,7 +54,7 @@ class StepChooser {
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
   // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
   bool CanCompactInsteadOfRepair() const;
-  // True if more than four pieces have only damaged copies, which no returning node changes.
+  // True if more than four pieces have no copy that is readable or waited for.
   bool IsUndecodable() const;
   Choice Compact() const;
   // Adds spares to one readable data block that is on fewer than three nodes, if there is one.

@@ -39,23 +39,38 @@ class RepairTest : public MetadataTest {
   absl::StatusOr<std::vector<Kind>> RunSteps(const std::string& id) {
     const ReplicaPlacer placer(topology_, {});
     const LinkPrices prices = ComputeIdlePrices(topology_, topology_.GetLinkCaps());
-    const RepairContext context{.planning = {.topology = &topology_, .prices = prices},
-                                .placer = &placer,
-                                .lost_nodes = lost_nodes_,
-                                .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
+    RepairContext context{.planning = {.topology = &topology_,
+                                       .prices = prices,
+                                       .max_pieces_per_rack = max_pieces_per_rack_},
+                          .placer = &placer,
+                          .lost_nodes = lost_nodes_,
+                          .suspect_nodes = suspect_nodes_,
+                          .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
     std::vector<Kind> kinds;
     while (const std::optional<ProtectionGroup> group = FindGroup(id)) {
       ASSIGN_OR_RETURN(const auto step, ChooseRepairStep(*group, context));
       if (!step || HasFailure()) break;
       kinds.push_back(step->kind);
+      last_plan_ = step->plan;
       RunStep(id, *step);
+      // A new copy is on a serving disk.
+      for (const PlanOutput& output : step->plan.outputs) context.lost_nodes.erase(output.node);
     }
     return kinds;
+  }
+
+  bool IsReadByLastPlan(NodeId node) const {
+    return std::ranges::any_of(last_plan_.inputs, [&](const PlanInput& input) {
+      return std::ranges::count(input.holders, node) > 0;
+    });
   }
 
   Topology topology_ =
       *BuildTopology({{.count = 6, .nodes_per_rack = 4, .node_rate = 1e8, .uplink_rate = 1e8}});
   std::set<NodeId> lost_nodes_;
+  std::vector<NodeId> suspect_nodes_;
+  int max_pieces_per_rack_ = 4;
+  Plan last_plan_;
 
  private:
   std::optional<ProtectionGroup> FindGroup(const std::string& id) const {
@@ -162,6 +177,60 @@ TEST_F(RepairTest, AnUndecodableStripeIsRetiredOnceItsLostObjectIsDeleted) {
   DeleteObject("0");
   EXPECT_EQ(RunSteps(stripe_id)->back(), Kind::kRetireStripe);
   EXPECT_EQ(GetSpace().replicated_block_count(), 9);
+}
+
+TEST_F(RepairTest, DecodeAvoidsUnavailableDisksAndSuspectNodes) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({20});
+  topology_.SetNodeState(0, {.unavailable_disks = ~DiskMask()});
+  suspect_nodes_ = {1, 2};
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+  for (const NodeId node : {0, 1, 2}) EXPECT_FALSE(IsReadByLastPlan(node)) << node;
+}
+
+TEST_F(RepairTest, CopyReadsTheLeastSuspectHolder) {
+  const std::string block_id = PutObject("key").block_id();
+  LoseNodes({8});
+  suspect_nodes_ = {0, 0, 4};
+  EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy));
+  EXPECT_FALSE(IsReadByLastPlan(0));
+}
+
+TEST_F(RepairTest, SurvivorsOfFiveLostNodesAreReplicated) {
+  const std::string stripe_id = CommitStripe();
+  LoseNodes({0, 10, 12, 16, 20});
+  EXPECT_TRUE(absl::IsUnavailable(RunSteps(stripe_id).status()));
+  EXPECT_EQ(GetSpace().spare_copy_count(), 18);
+}
+
+TEST_F(RepairTest, StripeIsRepairedAfterTheRackLimitIsLowered) {
+  const std::string stripe_id = CommitStripe();
+  max_pieces_per_rack_ = 2;
+  LoseNodes({0});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+  EXPECT_GE(topology_.rack_of(last_plan_.outputs.front().node), 3);
+  max_pieces_per_rack_ = 1;  // Every rack is at or above it.
+  LoseNodes({0, 4});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+}
+
+TEST_F(RepairTest, PieceLeavesItsDiskWithoutAnotherNode) {
+  const std::string stripe_id = CommitStripe();
+  for (NodeId node = 1; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  lost_nodes_ = {0};
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+  EXPECT_EQ(last_plan_.outputs.front().node, 0);
+}
+
+TEST_F(RepairTest, AllReplicasLeaveTheirDisksWithoutAnotherNode) {
+  const std::string block_id = PutObject("key").block_id();
+  lost_nodes_ = {0, 4, 8};
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    if (!lost_nodes_.contains(node)) topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy, Kind::kCopy));
 }
 
 TEST_F(RepairTest, AParitySharesARackWithAnotherIfOnlyThatHasRoom) {

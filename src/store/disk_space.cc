@@ -4,22 +4,19 @@
 
 #include "base/saturating.h"
 #include "base/units.h"
+#include "base/disk_reserve.h"
 
 namespace stripeline {
 namespace {
 
-// The reserve is a fraction of the capacity, up to a limit.
-constexpr uint64_t kReserveDivisor = 10;
-constexpr uint64_t kMaxReserveBytes = 4 * kGiB;
-// No copy takes the end of a file system, which a voter, the logs and directories may need.
+// Customer writes leave the end of a file system, which a voter, the logs and directories may need.
 constexpr uint64_t kUnusedSpaceDivisor = 20;
 constexpr uint64_t kMaxUnusedSpaceBytes = kGiB;
+// Maintenance leaves only this part of that end, so that it can free space on a file system that
+// other files have filled.
+constexpr uint64_t kMaintenanceUnusedSpaceDivisor = 5;
 // Inodes have a reserve too, since a stripe needs four new files before it frees twenty.
 constexpr uint64_t kMaxReserveInodeCount = 1000;
-
-uint64_t GetReserveBytes(uint64_t capacity_bytes) {
-  return std::min(capacity_bytes / kReserveDivisor, kMaxReserveBytes);
-}
 
 // A file system that allocates inodes on demand reports a total of zero.
 bool HasFreeInodes(const struct statvfs& file_system, SpaceClass space_class) {
@@ -35,13 +32,16 @@ StoreUsage DiskSpace::GetUsage() const {
   const uint64_t file_system_bytes = file_system.f_blocks * file_system.f_frsize;
   const uint64_t capacity = capacity_bytes.value_or(file_system_bytes);
   const uint64_t capacity_left = SubtractSaturating(capacity, used_bytes + incoming_bytes);
-  const uint64_t file_system_left = SubtractSaturating(
-      file_system.f_bavail * file_system.f_frsize,
-      std::min(file_system_bytes / kUnusedSpaceDivisor, kMaxUnusedSpaceBytes) + incoming_bytes);
-  uint64_t available_bytes = std::min(capacity_left, file_system_left);
-  uint64_t free_bytes =
-      std::min(SubtractSaturating(capacity_left, GetReserveBytes(capacity)),
-               SubtractSaturating(file_system_left, GetReserveBytes(file_system_bytes)));
+  const uint64_t file_system_left =
+      SubtractSaturating(file_system.f_bavail * file_system.f_frsize, incoming_bytes);
+  const uint64_t unused_bytes =
+      std::min(file_system_bytes / kUnusedSpaceDivisor, kMaxUnusedSpaceBytes);
+  uint64_t available_bytes =
+      std::min(capacity_left,
+               SubtractSaturating(file_system_left, unused_bytes / kMaintenanceUnusedSpaceDivisor));
+  uint64_t free_bytes = std::min(
+      SubtractSaturating(capacity_left, GetReserveBytes(capacity)),
+      SubtractSaturating(file_system_left, unused_bytes + GetReserveBytes(file_system_bytes)));
   if (!HasFreeInodes(file_system, SpaceClass::kCustomer)) free_bytes = 0;
   if (!HasFreeInodes(file_system, SpaceClass::kMaintenance)) available_bytes = 0;
   return {.capacity_bytes = capacity,

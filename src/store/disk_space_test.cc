@@ -24,6 +24,15 @@ TEST(DiskSpaceTest, LastInodesAreReservedForMaintenance) {
   EXPECT_GT(GetUsageOfEmptyDisk(1000, 101).free_bytes, 0);
 }
 
+TEST(DiskSpaceTest, MaintenanceLeavesOnlyTheLastPercent) {
+  DiskSpace space;
+  space.file_system.f_frsize = 4096;
+  space.file_system.f_blocks = 10'000;
+  space.file_system.f_bavail = 400;
+  EXPECT_EQ(space.GetUsage().free_bytes, 0);
+  EXPECT_EQ(space.GetUsage().reserve_bytes, 300 * 4096);
+}
+
 TEST(DiskSpaceTest, FileSystemWithoutInodeLimitHasFreeSpace) {
   EXPECT_GT(GetUsageOfEmptyDisk(0, 0).free_bytes, 0);
 }

@@ -4,8 +4,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_paths
@@ -15,7 +13,6 @@ from support.processes import run_with_timeout
 NODES = ("r0n0", "r1n0", "r2n0")
 
 
-@pytest.mark.xfail(strict=True, reason="disk drains that start together never end")
 def test_concurrent_drains_end(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     disks = get_disk_paths(tmp_path, NODES, 2)
     cluster = start_cluster(pack_objects=False, node_disks=disks)

@@ -5,8 +5,6 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BLOCK_SIZE, run_job, upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_paths, unplug_disk
@@ -14,9 +12,6 @@ from support.polling import poll_until
 from support.storage import get_space, list_stripes, run_fsck, wait_until_settled
 
 
-@pytest.mark.xfail(
-    strict=True, reason="repair keeps decoding from the absent disk, and never succeeds"
-)
 def test_piece_is_repaired_beside_absent_disk(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import run_job, upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_paths, list_disk_files
@@ -13,7 +11,6 @@ from support.polling import poll_until
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(strict=True, reason="a drained disk's pieces can move only to a fifteenth node")
 def test_pieces_move_within_node(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     disks = get_disk_paths(tmp_path, [NODE], 3)
     cluster = start_cluster(rack_count=7, nodes_per_rack=2, pack_objects=False, node_disks=disks)

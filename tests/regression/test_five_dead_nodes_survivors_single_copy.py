@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BLOCK_SIZE, run_job, upload_blocks
 from support.cluster import Cluster
 from support.monitoring import wait_for_node_state
@@ -12,7 +10,6 @@ from support.readability import list_unreadable_keys
 from support.storage import list_blocks, list_stripes, run_fsck, wait_until_settled
 
 
-@pytest.mark.xfail(strict=True, reason="the survivors of an undecodable stripe keep a single copy")
 def test_surviving_blocks_are_replicated(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=5, nodes_per_rack=4, settings='[maintenance]\nrepair_delay = "2s"'

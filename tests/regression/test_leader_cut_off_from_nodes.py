@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.disks import list_holders
 from support.monitoring import list_names, wait_for_leases
@@ -14,9 +12,6 @@ from support.s3 import KIB
 DEAD_NODE = "r4n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a leader that reaches no node keeps its role, so nothing is repaired"
-)
 def test_standby_repairs_blocks(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster(
         rack_count=5, pack_objects=False, settings='[maintenance]\nrepair_delay = "2s"'

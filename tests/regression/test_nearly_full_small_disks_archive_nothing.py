@@ -6,8 +6,6 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import start_job, upload_blocks
 from support.cluster import Cluster
 from support.job_progress import poll_job_status
@@ -20,9 +18,6 @@ NODES = [f"r{rack}n{index}" for rack in range(8) for index in range(2)]
 USED_FRACTION = 0.96
 
 
-@pytest.mark.xfail(
-    strict=True, reason="archival may not use the last 5% of a file system, and does nothing"
-)
 def test_nearly_full_disks_archive(
     tmp_path: Path, cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster]
 ) -> None:

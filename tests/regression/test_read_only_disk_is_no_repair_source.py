@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from stripeline_lab.emulated_disk import EmulatedDisk
 from support.archival import upload_blocks
 from support.cluster import Cluster, wait_until
@@ -15,7 +13,6 @@ from support.readability import list_unreadable_keys
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(strict=True, reason="repair never copies a last replica from a read-only disk")
 def test_last_replica_on_read_only_disk_is_copied(
     create_disk: Callable[..., EmulatedDisk], start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -3,8 +3,6 @@
 import os
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET, start_job
 from support.cluster import Cluster, wait_until
 from support.job_progress import poll_job_status
@@ -26,9 +24,6 @@ def fill_cluster(client: RawS3Client) -> int:
     return object_count
 
 
-@pytest.mark.xfail(
-    strict=False, reason="repair fills the reserve, so no node has room for a parity"
-)
 def test_full_cluster_archives_after_repair(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=6,

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.disks import list_holders
 from support.monitoring import list_names, wait_for_leases
@@ -13,7 +11,6 @@ from support.s3 import KIB
 from support.storage import list_blocks
 
 
-@pytest.mark.xfail(strict=False, reason="repair keeps choosing the source that cannot send")
 def test_repair_uses_reachable_source(
     start_namespace_cluster: Callable[..., NamespaceCluster]
 ) -> None:

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_paths, list_disk_files, unplug_disk
@@ -14,7 +12,6 @@ from support.storage import flip_byte, list_blocks
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(strict=True, reason="one absent disk ends each scrub of its node")
 def test_scrub_finds_corruption_beside_absent_disk(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -37,6 +37,14 @@ constexpr Duration kDecodeLimitRetryDelay = 50ms;
 // The read fails once this has passed and no request is pending that is still on time.
 constexpr Duration kReadTimeout = 15s;
 
+// Returns the length up to the middle chunk boundary within the range, if there is one.
+std::optional<uint64_t> FindChunkSplit(uint64_t offset, uint64_t length) {
+  const uint64_t first_chunk = offset / kChunkBytes;
+  const uint64_t end_chunk = (offset + length + kChunkBytes - 1) / kChunkBytes;
+  if (end_chunk - first_chunk < 2) return std::nullopt;
+  return ((first_chunk + end_chunk) / 2 * kChunkBytes) - offset;
+}
+
 // A request that could be sent to one copy of a piece.
 struct Source {
   const proto::BlockRecord* piece = nullptr;
@@ -71,6 +79,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       TimePoint wake_time = GetLateTime();
       if (wake_time <= now) {
         if (now - start_time_ > kReadTimeout) co_return MakeTimeoutError();
+        if (NeedsShorterRange(now)) co_return absl::DataLossError(DescribeRead());
         wake_time = std::min(StartAlternative(now), now + kMaxRefreshInterval);
       }
       if (wake_time > now) co_await changed_.WaitUntil(wake_time);
@@ -95,6 +104,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   std::string DescribeRead() const {
     return absl::StrCat("ReadSlice: block_id=", EncodeHex(block().block_id()), " offset=", offset_,
                         " length=", length_);
+  }
+
+  // A copy refuses a whole range for one corrupt chunk, and may still serve parts of it.
+  bool NeedsShorterRange(TimePoint now) const {
+    return has_corrupt_source_ && FindChunkSplit(offset_, length_) && !ChooseCopy(block(), now) &&
+           (block().stripe_id().empty() || (location_->stripe && !PlanDecode(now)));
   }
 
   absl::Status MakeTimeoutError() const {
@@ -294,6 +309,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (!result.ok()) {
       self->last_error_ = result.status();
       self->failed_copy_ids_.insert(copy_id);
+      self->has_corrupt_source_ |= absl::IsDataLoss(result.status());
     } else if (result->bytes) {
       self->failed_copy_ids_.erase(copy_id);
       if (self->decode_memory_ || request.block_id == self->block().block_id()) {
@@ -363,6 +379,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   absl::Status last_error_ = absl::UnavailableError("no holder has answered");
   Condition changed_;
   bool is_released_ = false;
+  bool has_corrupt_source_ = false;
 
   bool is_refreshing_ = false;
   bool is_block_deleted_ = false;
@@ -394,10 +411,15 @@ Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
                                             uint64_t offset, uint64_t length) {
   backend.decode_limiter().RecordRead();
-  const auto read = std::make_shared<SliceRead>(backend, std::move(location), offset, length);
+  const auto read = std::make_shared<SliceRead>(backend, location, offset, length);
   absl::StatusOr<std::string> bytes = co_await read->Run();
   read->Release();
-  co_return bytes;
+  const std::optional<uint64_t> split = FindChunkSplit(offset, length);
+  if (!absl::IsDataLoss(bytes.status()) || !split) co_return bytes;
+  CO_ASSIGN_OR_RETURN(std::string head, co_await ReadWhole(backend, location, offset, *split));
+  CO_ASSIGN_OR_RETURN(const std::string tail,
+                      co_await ReadWhole(backend, location, offset + *split, length - *split));
+  co_return std::move(head) + tail;
 }
 
 // The second half chooses its copy when the first is already pending, and so avoids that rack.
