@@ -1,8 +1,8 @@
 #include "repair/space_budget.h"
 
+#include "base/disk_reserve.h"
 #include "base/saturating.h"
 #include "metadata/disk_state.h"
-#include "base/disk_reserve.h"
 
 namespace stripeline {
 namespace {

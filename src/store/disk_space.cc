@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/disk_reserve.h"
 #include "base/saturating.h"
 #include "base/units.h"
-#include "base/disk_reserve.h"
 
 namespace stripeline {
 namespace {

@@ -1,5 +1,6 @@
 """Archival with corrupt or absent replicas, unwritable targets and nearly full disks."""
 
+import os
 import re
 import shutil
 from pathlib import Path
@@ -16,9 +17,11 @@ from support.archival import (
     upload_blocks,
     verify_archived_cluster,
 )
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.objects import verify_objects
 from support.storage import list_stripes
+
+UNWRITABLE_NODES = {"r0n0", "r1n0", "r2n0", "r3n0", "r4n0"}
 
 
 def find_replicas(cluster: Cluster, objects: dict[str, bytes]) -> dict[str, list[Path]]:
@@ -77,17 +80,26 @@ def test_unreadable_block_is_reported_and_the_others_finish(cluster) -> None:
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
-@pytest.mark.parametrize("is_replaced_by_file", [False, True])
+def list_incoming_paths(cluster: Cluster) -> list[Path]:
+    return [
+        Path(cluster.get_process(name)["data_directory"]) / "incoming" for name in UNWRITABLE_NODES
+    ]
+
+
 def test_attempt_with_an_unwritable_parity_target_is_repeated_elsewhere(
-    cluster, is_replaced_by_file: bool
+    cluster: Cluster, tmp_path: Path, request: pytest.FixtureRequest
 ) -> None:
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 100)
-    unwritable_nodes = {"r0n0", "r1n0", "r2n0", "r3n0", "r4n0"}
-    for name in unwritable_nodes:
-        incoming_path = Path(cluster.get_process(name)["data_directory"]) / "incoming"
+    # A removed directory that is still open passes the node's checks, and takes no file.
+    (tmp_path / "removed").mkdir()
+    descriptor = os.open(tmp_path / "removed", os.O_DIRECTORY)
+    request.addfinalizer(lambda: os.close(descriptor))
+    (tmp_path / "removed").rmdir()
+    cluster.pause(*UNWRITABLE_NODES)
+    for incoming_path in list_incoming_paths(cluster):
         shutil.rmtree(incoming_path)
-        if is_replaced_by_file:
-            incoming_path.touch()
+        incoming_path.symlink_to(f"/proc/{os.getpid()}/fd/{descriptor}")
+    cluster.resume(*UNWRITABLE_NODES)
 
     status = run_job(cluster)
 
@@ -95,7 +107,25 @@ def test_attempt_with_an_unwritable_parity_target_is_repeated_elsewhere(
     parity_nodes = {
         piece["node"] for stripe in list_stripes(cluster) for piece in stripe["pieces"][10:]
     }
-    assert not parity_nodes & unwritable_nodes
+    assert not parity_nodes & UNWRITABLE_NODES
+    verify_archived_cluster(cluster, objects)
+
+
+@pytest.mark.parametrize("is_replaced_by_file", [False, True])
+def test_job_finishes_while_nodes_recreate_their_incoming_directory(
+    cluster: Cluster, is_replaced_by_file: bool
+) -> None:
+    objects = upload_blocks(cluster, [BLOCK_SIZE] * 100)
+    cluster.pause(*UNWRITABLE_NODES)
+    for incoming_path in list_incoming_paths(cluster):
+        shutil.rmtree(incoming_path)
+        if is_replaced_by_file:
+            incoming_path.touch()
+    cluster.resume(*UNWRITABLE_NODES)
+
+    assert run_job(cluster)["archived_blocks"] == 100
+
+    wait_until(lambda: all(map(Path.is_dir, list_incoming_paths(cluster))), "the directories")
     verify_archived_cluster(cluster, objects)
 
 

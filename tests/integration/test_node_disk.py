@@ -60,7 +60,12 @@ def shared_cluster(create_module_cluster: ClusterFactory) -> LoadedCluster:
 
 @pytest.fixture
 def loaded(shared_cluster: LoadedCluster) -> Iterator[LoadedCluster]:
-    """Yields the cluster with NODE stopped, and checks afterwards that it becomes whole again."""
+    """Yields the cluster with NODE stopped, and checks afterwards that it becomes whole again.
+
+    The archivers are stopped too, or repair could move every copy off NODE during a slow test.
+    """
+    shared_cluster.cluster.stop("archiver0", "archiver1")
+    shared_cluster.fill_node()
     shared_cluster.cluster.stop(NODE)
     yield shared_cluster
     shared_cluster.cluster.start()

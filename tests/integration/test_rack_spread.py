@@ -69,6 +69,9 @@ def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(create_clus
         in "".join(cluster.read_log(name) for name in ("archiver0", "archiver1")),
         "the refused third copy",
     )
+    # Repair would rightly copy to the first nodes that return, if the others took longer.
+    cluster.stop("archiver0", "archiver1")
+    cluster.start(*list_rack_nodes("r1", "r2"))
     cluster.start()
     wait_until_spread(cluster, objects)
     assert set(list_piece_files(cluster, "r[12]n*")) == expected_files
