@@ -5,6 +5,7 @@ Stripeline must be installed on every host. Roles that already run are left runn
 """
 
 import argparse
+import itertools
 import json
 import re
 import shlex
@@ -19,6 +20,9 @@ from typing import Any
 PARALLEL_HOST_COUNT = 32
 # The packaged systemd units read their configuration from here.
 SERVICE_DIRECTORY = "/var/lib/stripeline"
+
+# The data directories of each systemd unit.
+Units = dict[str, list[Path]]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,39 +44,63 @@ def format_mount_unit(path: str) -> str:
     return escaped.decode().replace("/", "-") + ".mount"
 
 
-def create_mount_dependencies(process: dict[str, Any], directory: Path) -> str:
-    """Returns a drop-in that makes the unit of `process` wait for its file systems."""
-    paths = process.get("disks", [process["data_directory"]])
+def list_remote_paths(process: dict[str, Any], directory: Path) -> list[Path]:
+    """Returns the data directories of `process` as its unit sees them."""
+    return [
+        SERVICE_DIRECTORY / path.relative_to(directory) if path.is_relative_to(directory) else path
+        for path in map(Path, process.get("disks", [process["data_directory"]]))
+    ]
+
+
+def list_with_parents(paths: list[Path]) -> list[Path]:
+    return sorted({entry for path in paths for entry in [path, *path.parents] if entry.name})
+
+
+def create_mount_dependencies(paths: list[Path]) -> str:
+    """Returns a drop-in that makes a unit wait for the file systems of `paths`."""
     if len(paths) > 1:
-        # One disk that fails to mount, or is unmounted, must not stop the others.
-        names = " ".join(map(format_mount_unit, paths))
+        # One disk that fails to mount, or is unmounted, must not stop the others. Any parent may
+        # be the mount point, and systemd ignores a wanted unit that does not exist.
+        names = " ".join(format_mount_unit(str(path)) for path in list_with_parents(paths))
         return f"[Unit]\nWants={names}\nAfter={names}\n"
-    path = Path(paths[0])
-    if path.is_relative_to(directory):
-        path = SERVICE_DIRECTORY / path.relative_to(directory)
-    quoted_path = json.dumps(str(path).replace("%", "%%"), ensure_ascii=False)
+    quoted_path = json.dumps(str(paths[0]).replace("%", "%%"), ensure_ascii=False)
     return f"[Unit]\nRequiresMountsFor={quoted_path}\n"
 
 
-def list_units_by_host(directory: Path) -> dict[str, dict[str, str]]:
-    """Returns the mount dependencies of each unit of each host."""
-    units: dict[str, dict[str, str]] = defaultdict(dict)
+def list_units_by_host(directory: Path) -> dict[str, Units]:
+    units: dict[str, Units] = defaultdict(dict)
     for process in json.loads((directory / "cluster.json").read_text())["processes"]:
         name = f"stripeline-{process['role']}@{process['name']}"
-        units[process["host"]][name] = create_mount_dependencies(process, directory.resolve())
+        units[process["host"]][name] = list_remote_paths(process, directory.resolve())
     return units
 
 
-def create_remote_script(host: str, units: dict[str, str], detached_directory: str | None) -> str:
+def create_chown_command(paths: list[Path]) -> list[str]:
+    """Returns a command that gives the service those `paths` that exist in its directory.
+
+    It does not recurse: a running node creates and removes files in its data directories.
+    """
+    script = 'for path; do [ ! -e "$path" ] || chown stripeline: "$path" || exit; done'
+    owned_paths = [
+        str(path) for path in list_with_parents(paths) if path.is_relative_to(SERVICE_DIRECTORY)
+    ]
+    return ["sh", "-c", script, "chown", *owned_paths]
+
+
+def create_remote_script(
+    host: str, units: Units, exported_paths: list[Path], detached_directory: str | None
+) -> str:
     directory = detached_directory or SERVICE_DIRECTORY
     commands = [["mkdir", "-p", directory], ["tar", "-x", "--no-same-owner", "-C", directory]]
     if detached_directory:
         selection = ["--dir", directory, "--host", host]
         commands.append(["stripeline", "cluster", "up", *selection, "--timeout", "0s"])
     else:
-        commands.append(["chown", "-R", "stripeline:", directory])
-        for name, dependencies in units.items():
+        files = [SERVICE_DIRECTORY / path for path in exported_paths]
+        commands.append(create_chown_command([*files, *itertools.chain(*units.values())]))
+        for name, paths in units.items():
             drop_in_directory = f"/etc/systemd/system/{name}.service.d"
+            dependencies = create_mount_dependencies(paths)
             commands.append(["mkdir", "-p", drop_in_directory])
             commands.append(
                 ["sh", "-c", 'printf %s "$1" > "$0"/mounts.conf', drop_in_directory, dependencies]
@@ -82,7 +110,7 @@ def create_remote_script(host: str, units: dict[str, str], detached_directory: s
     return " && ".join(map(shlex.join, commands))
 
 
-def deploy_host(arguments: argparse.Namespace, host: str, units: dict[str, str]) -> bool:
+def deploy_host(arguments: argparse.Namespace, host: str, units: Units) -> bool:
     """Prints the outcome and returns whether it was a success."""
 
     def run(*command: str | Path, input_bytes: bytes = b"") -> bytes:
@@ -93,7 +121,10 @@ def deploy_host(arguments: argparse.Namespace, host: str, units: dict[str, str])
             selection = ["--dir", arguments.directory, "--host", host]
             run("stripeline", "cluster", "export", *selection, "--output", staging_directory)
             archive = run("tar", "-c", "-C", staging_directory, ".")
-        script = create_remote_script(host, units, arguments.detached)
+            paths = [
+                path.relative_to(staging_directory) for path in Path(staging_directory).rglob("*")
+            ]
+        script = create_remote_script(host, units, paths, arguments.detached)
         run(*shlex.split(arguments.remote_shell), host, script, input_bytes=archive)
     except subprocess.CalledProcessError as error:
         print(f"{host}: {error.stderr.decode(errors='replace').strip()}", file=sys.stderr)

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <iostream>
 
 #include "base/argument_vector.h"
 #include "cli/cluster_files.h"
@@ -23,14 +24,14 @@ namespace {
 
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kHealthCheckTimeout = 2s;
+// Hosts that are started at about the same time wait for each other.
+constexpr Duration kOtherHostTimeout = 5s;
 constexpr Duration kStopTimeout = 60s;
 
-Task<absl::Status> CheckHealth(const ProcessConfig& process) {
-  CO_ASSIGN_OR_RETURN(const PageResponse response,
-                      co_await FetchPage(process.address.WithPortOffset(kMetricsPortOffset),
-                                         "/health", kHealthCheckTimeout));
-  if (response.status_code == 200) co_return absl::OkStatus();
-  co_return absl::UnavailableError(absl::StripAsciiWhitespace(response.body));
+// Fails only if `process` does not answer.
+Task<absl::StatusOr<PageResponse>> FetchHealth(const ProcessConfig& process) {
+  co_return co_await FetchPage(process.address.WithPortOffset(kMetricsPortOffset), "/health",
+                               kHealthCheckTimeout);
 }
 
 std::string ReadLastLine(const std::filesystem::path& path) {
@@ -43,8 +44,10 @@ std::string ReadLastLine(const std::filesystem::path& path) {
 // Starts processes and remembers them, so that it can notice their exit or undo a failed start.
 class Launcher {
  public:
-  Launcher(const ClusterConfig& config, Duration timeout)
-      : config_(config), timeout_(timeout), deadline_(Clock::now() + timeout) {}
+  Launcher(const ClusterConfig& config, ProcessList remote_voters, Duration timeout)
+      : config_(config), remote_voters_(std::move(remote_voters)), timeout_(timeout) {}
+
+  const ProcessConfig* missing_voter() const { return missing_voter_; }
 
   Task<absl::Status> Launch(ProcessList processes) {
     CO_RETURN_IF_ERROR(CreateDirectories(config_.directory / "logs"));
@@ -105,24 +108,41 @@ class Launcher {
                                                log_path.string(), "): ", ReadLastLine(log_path)));
   }
 
+  Task<void> FindMissingVoter() {
+    if (Clock::now() - start_time_ < std::min(kOtherHostTimeout, timeout_)) co_return;
+    for (const ProcessConfig* voter : remote_voters_) {
+      if (missing_voter_ != nullptr) break;
+      if (!(co_await FetchHealth(*voter)).ok()) missing_voter_ = voter;
+    }
+  }
+
+  // While a voter of another host is missing, it suffices that `process` runs.
   Task<absl::Status> WaitUntilHealthy(const ProcessConfig& process) {
     while (true) {
-      const absl::Status health = co_await CheckHealth(process);
+      const bool is_late = Clock::now() - start_time_ > timeout_;
+      const absl::StatusOr<PageResponse> health = co_await FetchHealth(process);
       // The lock shows that the answer came from this process, not from another on its port.
-      if (health.ok() && FindKnownProcess(process)) co_return health;
+      if (health.ok() && FindKnownProcess(process)) {
+        if (health->status_code == 200) co_return absl::OkStatus();
+        co_await FindMissingVoter();
+        if (missing_voter_ != nullptr) co_return absl::OkStatus();
+      }
       CO_RETURN_IF_ERROR(CheckChildren());
-      if (Clock::now() > deadline_) {
-        co_return absl::DeadlineExceededError(absl::StrCat(process.name, " is not ready after ",
-                                                           FormatDuration(timeout_), ": ",
-                                                           health.message()));
+      if (is_late) {
+        co_return absl::DeadlineExceededError(absl::StrCat(
+            process.name, " is not ready after ", FormatDuration(timeout_), ": ",
+            health.ok() ? absl::StripAsciiWhitespace(health->body) : health.status().message(),
+            "; the started processes keep running"));
       }
       co_await Sleep(kPollInterval);
     }
   }
 
   const ClusterConfig& config_;
+  ProcessList remote_voters_;
+  const ProcessConfig* missing_voter_ = nullptr;
   Duration timeout_;
-  TimePoint deadline_;
+  TimePoint start_time_ = Clock::now();
   absl::flat_hash_map<pid_t, const ProcessConfig*> children_;
 };
 
@@ -130,14 +150,28 @@ class Launcher {
 
 Task<absl::Status> StartProcesses(const ClusterConfig& config, ProcessList processes,
                                   Duration timeout) {
+  ProcessList remote_voters = config.ListProcesses();
+  std::erase_if(remote_voters, [&](const ProcessConfig* other) {
+    return other->role != Role::kMeta || !other->is_voter ||
+           std::ranges::any_of(processes, [&](const ProcessConfig* process) {
+             return process->address.host == other->address.host;
+           });
+  });
   // Gateways and archivers start last, so that their first view of the cluster has every node.
   const auto clients = std::ranges::partition(processes, [](const ProcessConfig* process) {
     return process->role == Role::kMeta || process->role == Role::kNode;
   });
-  Launcher launcher(config, timeout);
+  Launcher launcher(config, std::move(remote_voters), timeout);
   absl::Status status = co_await launcher.Launch({processes.begin(), clients.begin()});
-  if (status.ok()) status = co_await launcher.Launch({clients.begin(), clients.end()});
-  if (!status.ok()) launcher.KillChildren();
+  if (status.ok() || absl::IsDeadlineExceeded(status)) {
+    status.Update(co_await launcher.Launch({clients.begin(), clients.end()}));
+  }
+  // A process that is not ready may be waiting for the operator, as a restored voter does.
+  if (!status.ok() && !absl::IsDeadlineExceeded(status)) launcher.KillChildren();
+  if (const ProcessConfig* voter = launcher.missing_voter(); voter != nullptr && status.ok()) {
+    std::cerr << "Note: the processes are not ready yet, and the voter " << voter->name << " on "
+              << voter->address.host << " does not answer.\n";
+  }
   co_return status;
 }
 

@@ -12,8 +12,8 @@ namespace stripeline {
 using ProcessList = std::vector<const ProcessConfig*>;
 
 // Starts each of `processes` that is not running, detached and logging to DIR/logs/NAME.log. Then,
-// unless `timeout` is zero, waits until all of them are healthy. On failure, stops those that it
-// started and returns the cause that the failed process gave.
+// unless `timeout` is zero, waits until all of them are healthy, or run but lack a voter of another
+// host. If one exits, stops those that it started and returns the cause that it gave.
 Task<absl::Status> StartProcesses(const ClusterConfig& config, ProcessList processes,
                                   Duration timeout);
 

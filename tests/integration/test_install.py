@@ -47,7 +47,7 @@ def test_deployed_units_depend_on_their_mounts(
     script = (tmp_path / "script").read_text()
     assert 'RequiresMountsFor="/srv/disk-0"' in script
     assert 'RequiresMountsFor="/var/lib/stripeline/meta0"' in script
-    assert "After=srv-disk\\x2d0.mount srv-disk1.mount" in script
+    assert "After=srv.mount srv-disk\\x2d0.mount srv-disk1.mount" in script
 
 
 def test_deployed_package_runs_the_main_job(

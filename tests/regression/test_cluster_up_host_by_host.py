@@ -6,16 +6,11 @@ import re
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.cluster import Cluster
 from support.polling import poll_until
 from support.topology_file import edit_topology
 
 
-@pytest.mark.xfail(
-    strict=True, reason="each `cluster up` waits for a quorum, times out and kills its processes"
-)
 def test_hosts_start_one_after_another(
     tmp_path: Path, create_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
 ) -> None:
@@ -31,7 +26,5 @@ def test_hosts_start_one_after_another(
             "cluster", "export", "--host", host, "--dir", cluster.directory, "--output", directory
         )
         cleanup.callback(cluster.run, "cluster", "down", "--dir", directory)
-        cluster.run(
-            "cluster", "up", "--host", host, "--dir", directory, "--timeout=3s", check=False
-        )
+        cluster.run("cluster", "up", "--host", host, "--dir", directory)
     assert poll_until(lambda: cluster.run("metadata", "status", check=False).returncode == 0, 20)

@@ -1,17 +1,15 @@
 """stripeline-deploy runs no `chown` on a node's temporary files, whose removal makes it fail."""
 
 import os
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Cluster
 
 
-@pytest.mark.xfail(strict=True, reason="`chown -R` traverses the data directories")
 def test_chown_skips_temporary_files(
     tmp_path: Path, create_cluster: Callable[..., Cluster]
 ) -> None:
@@ -27,14 +25,18 @@ def test_chown_skips_temporary_files(
     )
     shell = tmp_path / "shell.sh"  # Runs the remote script locally, in tmp_path.
     shell.write_text(
-        "systemctl() { :; }\n"
-        f'chown() {{ command chown --verbose "$@" >> {log_path}; }}\n'
-        f"""eval "$(printf %s "$2" | sed '{substitutions}')"\n"""
+        "systemctl() { :; }\n" f"""eval "$(printf %s "$2" | sed '{substitutions}')"\n"""
     )
+    chown = tmp_path / "bin/chown"
+    chown.parent.mkdir()
+    chown.write_text(f'#!/bin/sh\nexec {shutil.which("chown")} --verbose "$@" >> {log_path}\n')
+    chown.chmod(0o700)
     command = [sys.executable, str(REPOSITORY_DIRECTORY / "tools/deploy.py")]
     subprocess.run(
         [*command, cluster.directory, "--remote-shell", f"sh {shell}"],
-        env=os.environ | {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}"},
+        env=os.environ | {"PATH": f"{chown.parent}:{BINARY_DIRECTORY}:{os.environ['PATH']}"},
         check=True,
     )
     assert str(temporary_file) not in log_path.read_text()
+    for name in ("stripeline.toml", "certs", "certs/r0n0.key", "r0n0"):
+        assert f"service/{name}'" in log_path.read_text()

@@ -6,14 +6,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from support.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, create_topology, run_stripeline
 
 DISKS = [Path(f"/srv/d{index}/stripeline") for index in range(2)]
 
 
-@pytest.mark.xfail(strict=True, reason="the unit names mount units that do not exist")
 def test_node_is_ordered_after_mounts(tmp_path: Path) -> None:
     directory = tmp_path / "cluster"
     topology_path = tmp_path / "topology.toml"

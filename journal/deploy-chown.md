@@ -1,0 +1,13 @@
+# The deployment failed beside a busy node
+
+**Found by:** an independent tester (a model), operator tools.
+
+**How it showed:** One of 170 deployments ended with `chown: ... incoming/ID: No such file or directory`.
+
+**Cause:** `chown -R` traversed the live data directories.
+
+**Fix:** It names the exported files and the data directories, and does not recurse.
+
+**Cost:** Not measured.
+
+**Tests:** `tests/regression/test_deploy_chown_fails_under_load.py`.
