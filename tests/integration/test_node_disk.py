@@ -97,6 +97,7 @@ def test_removes_garbage_through_the_logged_delete_path(loaded: LoadedCluster) -
     unfinished_path.write_bytes(b"garbage")
     loaded.cluster.start(NODE)
     assert not unfinished_path.exists()
+    loaded.cluster.start()
     wait_until(lambda: not unknown_path.exists(), "the unknown file is deleted")
     assert f"deleting copy: copy_id={unknown_path.name}" in loaded.cluster.read_log(NODE)
 

@@ -1,0 +1,17 @@
+# Three tests raced with the product's recovery
+
+**Found by:** CI, and test runs under load.
+
+**How it showed:** `test_archive_bad_disks.py` saw no failed attempt; `test_node_disk.py` and `test_rack_spread.py` each
+failed once.
+
+**Cause:** A node recreates a removed `incoming/` within a second, sometimes before the job's first attempt. Repair
+moved all copies off a node that a slow test had stopped. In the third, by reading, repair copied to the first nodes
+that returned.
+
+**Fix:** The unwritable directory is now one that a node cannot notice or recreate, and the removed one has a test of
+its own. The other two stop the archivers while their precondition must hold. No assertion on the result was dropped.
+
+**Cost:** None.
+
+**Tests:** Those three files.
