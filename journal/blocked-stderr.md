@@ -6,7 +6,8 @@
 
 **Cause:** Every role wrote its log with blocking writes on its event loops.
 
-**Fix:** A line is written at once if stderr has room, and otherwise buffered, up to 16 MiB. spdlog's asynchronous
+**Fix:** A thread writes the log. While its reader is stalled, lines are buffered, up to 16 MiB. A first version, which
+polled for room instead, [lost lines](delete-log-lost-at-stop.md) and [hung on a terminal](stalled-terminal.md). spdlog's asynchronous
 logger was rejected, because the roles exit without cleanup and would lose their last lines. A voter's etcd still writes
 to stderr itself.
 

@@ -1,5 +1,6 @@
 #include "net/connection_table.h"
 
+#include <algorithm>
 #include <map>
 #include <string_view>
 #include <utility>
@@ -8,7 +9,8 @@
 namespace stripeline {
 namespace {
 
-// A younger connection may be about to send its request.
+// A younger connection may be about to send its request, so a few of them are spared.
+constexpr size_t kMaxSparedIdleCount = 32;
 constexpr Duration kMinIdleTime = 1s;
 constexpr Duration kProgressCheckInterval = 1s;
 
@@ -66,7 +68,11 @@ size_t ConnectionTable::GetConnectionCount() const {
 ConnectionTable::Entry* ConnectionTable::ChooseEvictedEntry() const {
   const TimePoint now = Clock::now();
   Entry* oldest_idle = idle_entries_.empty() ? nullptr : idle_entries_.front();
-  if (oldest_idle != nullptr && now - oldest_idle->idle_time_ >= kMinIdleTime) return oldest_idle;
+  if (oldest_idle != nullptr &&
+      (now - oldest_idle->idle_time_ >= kMinIdleTime ||
+       idle_entries_.size() >= std::min(max_connections_ / 16, kMaxSparedIdleCount))) {
+    return oldest_idle;
+  }
 
   std::map<std::string_view, std::vector<Entry*>> stalled_by_owner;
   for (Entry* entry : busy_entries_) {

@@ -1,17 +1,18 @@
 #include "net/logging.h"
 
 #include <absl/strings/str_cat.h>
-#include <poll.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <algorithm>
-#include <climits>
+#include <condition_variable>
+#include <cstdio>
 #include <mutex>
+#include <thread>
+#include <tuple>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/units.h"
 
 namespace stripeline {
@@ -19,24 +20,60 @@ namespace {
 
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 
-struct StderrBuffer {
-  std::mutex mutex;
-  std::string text;
-  size_t dropped_line_count = 0;
+constexpr Duration kWriteTimeout = 250ms;
+constexpr Duration kFinalWriteTimeout = 5s;
+
+// Writes on a thread of its own, for which a caller waits unless the reader is stalled.
+class StderrWriter {
+ public:
+  StderrWriter() { std::thread(&StderrWriter::WriteForever, this).detach(); }
+
+  void Write(std::string_view text, bool is_final) {
+    std::unique_lock lock(mutex_);
+    if (buffer_.size() >= kMaxBufferedBytes) {
+      ++dropped_line_count_;
+      return;
+    }
+    if (const size_t line_count = std::exchange(dropped_line_count_, 0); line_count > 0) {
+      absl::StrAppend(&buffer_, "stderr was stalled: dropped_line_count=", line_count, "\n");
+    }
+    buffer_ += text;
+    const uint64_t line_number = ++queued_line_count_;
+    line_queued_.notify_one();
+    if (is_stalled_ && !is_final) return;
+    is_stalled_ |= !line_written_.wait_for(lock, is_final ? kFinalWriteTimeout : kWriteTimeout,
+                                           [&] { return written_line_count_ >= line_number; });
+  }
+
+ private:
+  void WriteForever() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      line_queued_.wait(lock, [&] { return queued_line_count_ > written_line_count_; });
+      const std::string text = std::exchange(buffer_, {});
+      const uint64_t line_count = queued_line_count_;
+      lock.unlock();
+      std::ignore = std::fwrite(text.data(), 1, text.size(), stderr);
+      lock.lock();
+      written_line_count_ = line_count;
+      is_stalled_ &= !buffer_.empty();
+      line_written_.notify_all();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable line_queued_;
+  std::condition_variable line_written_;
+  std::string buffer_;
+  uint64_t queued_line_count_ = 0;
+  uint64_t written_line_count_ = 0;
+  size_t dropped_line_count_ = 0;
+  bool is_stalled_ = false;
 };
 
-// Returns the number of bytes written. O_NONBLOCK would also affect the processes that share
-// stderr.
-size_t WriteWithoutBlocking(std::string_view text) {
-  size_t offset = 0;
-  pollfd descriptor{.fd = STDERR_FILENO, .events = POLLOUT};
-  while (offset < text.size() && poll(&descriptor, 1, 0) > 0) {
-    const ssize_t byte_count =
-        write(STDERR_FILENO, &text[offset], std::min<size_t>(text.size() - offset, PIPE_BUF));
-    if (byte_count <= 0) break;
-    offset += byte_count;
-  }
-  return offset;
+void WriteToStderr(std::string_view text, bool is_final) {
+  static StderrWriter& writer = *new StderrWriter;
+  writer.Write(text, is_final);
 }
 
 // spdlog's asynchronous logger would lose the last lines before every crash or exit.
@@ -45,31 +82,19 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    WriteToStderr({line.data(), line.size()});
+    WriteToStderr({line.data(), line.size()},
+                  /*is_final=*/message.level == spdlog::level::critical);
   }
-  void flush_() override { WriteToStderr({}); }
+  void flush_() override {}
 };
 
 }  // namespace
 
-void WriteToStderr(std::string_view text) {
-  static StderrBuffer& buffer = *new StderrBuffer;
-  const std::scoped_lock lock(buffer.mutex);
-  if (buffer.text.size() >= kMaxBufferedBytes) {
-    if (!text.empty()) ++buffer.dropped_line_count;
-  } else {
-    if (const size_t line_count = std::exchange(buffer.dropped_line_count, 0); line_count > 0) {
-      absl::StrAppend(&buffer.text, "stderr was stalled: dropped_line_count=", line_count, "\n");
-    }
-    buffer.text += text;
-  }
-  buffer.text.erase(0, WriteWithoutBlocking(buffer.text));
-}
+void WriteFinalMessage(std::string_view text) { WriteToStderr(text, /*is_final=*/true); }
 
 void ConfigureLogging(const std::string& name) {
   spdlog::set_default_logger(spdlog::create<StderrSink>(name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
-  spdlog::flush_every(std::chrono::seconds(1));
   spdlog::cfg::load_env_levels();
 }
 

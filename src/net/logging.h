@@ -5,11 +5,11 @@
 
 namespace stripeline {
 
-// Writes `text` at once if stderr has room. While its reader is stalled, text is buffered up to a
-// limit and then dropped, so that the caller does not wait. Thread-safe.
-void WriteToStderr(std::string_view text);
+// Writes `text` to stderr before an exit. Waits a few seconds at most for a stalled reader.
+void WriteFinalMessage(std::string_view text);
 
-// Sends the log of the process `name` to WriteToStderr.
+// Sends the log of the process `name` to stderr. While its reader is stalled, lines are buffered up
+// to a limit and then dropped, so that the process keeps serving.
 void ConfigureLogging(const std::string& name);
 
 }  // namespace stripeline

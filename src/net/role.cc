@@ -64,7 +64,7 @@ Task<absl::Status> WaitUntilCaIsInvalid(std::string ca_certificate, bool runs_et
 // Exits inside the event loop, while the role's other tasks are still intact.
 Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
   const absl::Status status = co_await std::move(task);
-  WriteToStderr(absl::StrCat("stripeline: ", process_name, ": ", status.message(), "\n"));
+  WriteFinalMessage(absl::StrCat("stripeline: ", process_name, ": ", status.message(), "\n"));
   std::_Exit(EXIT_FAILURE);
 }
 

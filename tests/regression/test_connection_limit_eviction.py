@@ -14,10 +14,13 @@ from support.s3 import KIB, MIB, get_gateway_metric
 MAX_CONNECTIONS = 16
 SETTINGS = f'[gateway]\nmax_connections = {MAX_CONNECTIONS}\ntransfer_timeout = "100s"\nthreads = 1'
 TARGET = f"/{BUCKET}/video"
+FULL_GATEWAY = pytest.param(
+    MAX_CONNECTIONS,
+    marks=pytest.mark.xfail(strict=False, reason="a slow reader looks stalled in its first wait"),
+)
 
 
-@pytest.mark.parametrize("reader_count", [MAX_CONNECTIONS - 2, MAX_CONNECTIONS])
-@pytest.mark.xfail(strict=False, reason="a slow reader looks stalled in its first wait")
+@pytest.mark.parametrize("reader_count", [MAX_CONNECTIONS - 2, FULL_GATEWAY])
 def test_silent_connections_evict_no_steady_reader(
     cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster], reader_count: int
 ) -> None:
@@ -37,7 +40,6 @@ def test_silent_connections_evict_no_steady_reader(
     assert min(len(stream.read()) for stream in streams) > 4 * MIB - 41 * KIB
 
 
-@pytest.mark.xfail(strict=False, reason="an upload's first bytes defer its stall for minutes")
 def test_uploads_that_stall_after_some_bytes_give_way(
     cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster]
 ) -> None:
@@ -49,7 +51,6 @@ def test_uploads_that_stall_after_some_bytes_give_way(
     wait_until(lambda: client.send_request("GET", "/").status_code == 200, "a GET is served", 30)
 
 
-@pytest.mark.xfail(strict=False, reason="the deletes continue and hold the connection")
 def test_conditional_deletes_end_when_their_client_leaves(
     start_cluster: Callable[..., Cluster]
 ) -> None:

@@ -25,3 +25,8 @@ def test_bucket_list_spans_pages(module_cluster: Cluster) -> None:
     RawS3Client(module_cluster).send_requests([("PUT", f"/{name}/") for name in names])
     buckets = module_cluster.create_s3_client().list_buckets()["Buckets"]
     assert [entry["Name"] for entry in buckets] == [*names, BUCKET]
+    client = RawS3Client(module_cluster)
+    with client.open_connection() as connection:
+        connection.sendall(client.format_request("GET", "/").replace(b"HTTP/1.1", b"HTTP/1.0"))
+        response = connection.makefile("rb").read()
+    assert b"chunked" not in response and response.endswith(b"</ListAllMyBucketsResult>")

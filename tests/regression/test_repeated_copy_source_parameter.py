@@ -1,13 +1,10 @@
 """A copy whose source names two versions is refused."""
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(strict=True, reason="the second versionId is ignored")
 def test_repeated_version_id_is_refused(module_cluster: Cluster) -> None:
     client = RawS3Client(module_cluster)
     client.send_checked("PUT", f"/{BUCKET}/photo", b"pixels")

@@ -15,19 +15,22 @@ from support.s3 import RawRequest
 PAYLOAD = b"0123456789" * 1000
 WRONG_MD5 = urllib.parse.quote(base64.b64encode(hashlib.md5(b"other").digest()), safe="")
 CHUNKS = encode_chunked(PAYLOAD, trailer="x-amz-checksum-crc32:AAAAAQ==")
+
+
+def create_aws_trailer_case(chunks: bytes) -> tuple[str, dict[str, str], str, bytes]:
+    headers = {
+        "Content-Encoding": "aws-chunked",
+        "Content-Length": str(len(chunks)),
+        "x-amz-decoded-content-length": str(len(PAYLOAD)),
+        "x-amz-sdk-checksum-algorithm": "CRC32",
+    }
+    return "", headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER", chunks
+
+
 # Query, headers, payload hash and body.
 CASES = {
-    "undeclared-aws-trailer": (
-        "",
-        {
-            "Content-Encoding": "aws-chunked",
-            "Content-Length": str(len(CHUNKS)),
-            "x-amz-decoded-content-length": str(len(PAYLOAD)),
-            "x-amz-sdk-checksum-algorithm": "CRC32",
-        },
-        "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
-        CHUNKS,
-    ),
+    "undeclared-aws-trailer": create_aws_trailer_case(CHUNKS),
+    "indented-aws-trailer": create_aws_trailer_case(CHUNKS.replace(b"x-amz", b" x-amz")),
     "declared-http-trailer": (
         "",
         {"Transfer-Encoding": "chunked", "Trailer": "x-amz-checksum-crc32"},

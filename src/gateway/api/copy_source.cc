@@ -18,6 +18,9 @@ absl::StatusOr<Target> ParseSourceTarget(const FieldMap& headers) {
   if (!target.ok() || target->key.empty() || !ValidateBucketName(target->bucket).ok()) {
     return MakeS3Error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY, percent-encoded");
   }
+  if (!target->repeated_parameters.empty()) {
+    return MakeS3Error(kInvalidArgument, "x-amz-copy-source repeats a query parameter");
+  }
   for (const auto& [name, value] : target->query) {
     if (name != "versionId" || value != "null") {
       return MakeS3Error(kNotImplemented, "x-amz-copy-source supports only ?versionId=null");

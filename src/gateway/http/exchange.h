@@ -36,6 +36,7 @@ class HttpExchange {
   // Sends the next part of the response body. An empty part ends a chunked one.
   virtual Task<absl::Status> WriteBody(absl::string_view bytes) = 0;
 
+  virtual bool IsAbandoned() = 0;  // Whether the client has closed its connection.
   virtual bool has_sent_response() const = 0;
 };
 

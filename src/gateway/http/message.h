@@ -55,6 +55,7 @@ struct HttpRequest {
   std::string target;  // Path and query, still percent-encoded.
   FieldMap headers;    // Names are lower-case.
   std::optional<uint64_t> content_length;
+  bool accepts_chunks = true;  // False for HTTP/1.0.
 };
 
 struct HttpResponse {

@@ -23,10 +23,11 @@ void RequestParser::CountSectionBytes(size_t byte_count, ErrorCode& error) {
   if (section_bytes_ > kMaxHeaderBytes) error = http::error::header_limit;
 }
 
-void RequestParser::on_request_impl(http::verb /*verb*/, View method, View target, int /*version*/,
+void RequestParser::on_request_impl(http::verb /*verb*/, View method, View target, int version,
                                     ErrorCode& error) {
   request_.method = method;
   request_.target = target;
+  request_.accepts_chunks = version >= 11;
   CountSectionBytes(method.size() + target.size(), error);
 }
 

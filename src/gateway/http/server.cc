@@ -39,7 +39,7 @@ constexpr Duration kLingerTimeout = 2s;
 
 auto CaptureError(ErrorCode& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
-std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
+std::string FormatHeader(const HttpResponse& response, bool keep_alive, bool accepts_chunks) {
   const auto status = static_cast<http::status>(response.status_code);
   std::string header =
       absl::StrCat("HTTP/1.1 ", response.status_code, " ",
@@ -51,7 +51,7 @@ std::string FormatHeader(const HttpResponse& response, bool keep_alive) {
                     "\r\n");
   }
   if (response.is_chunked) {
-    header += "Transfer-Encoding: chunked\r\n";
+    if (accepts_chunks) header += "Transfer-Encoding: chunked\r\n";
   } else if (status != http::status::no_content && status != http::status::not_modified) {
     absl::StrAppend(&header,
                     "Content-Length: ", response.content_length.value_or(response.body.size()),
@@ -83,10 +83,6 @@ bool IsSending(int descriptor) {
          info.tcpi_last_data_sent < kMaxSendIntervalMs;
 }
 
-std::string FormatChunk(absl::string_view bytes) {
-  return absl::StrCat(absl::Hex(bytes.size()), "\r\n", bytes, "\r\n");
-}
-
 // One client connection. `Stream` is a plain or a TLS stream.
 template <typename Stream>
 class Connection final : public HttpExchange {
@@ -107,6 +103,7 @@ class Connection final : public HttpExchange {
 
   const HttpRequest& request() const override { return parser_->request(); }
   const FieldMap& trailer() const override { return parser_->trailer(); }
+  bool IsAbandoned() override { return HasClientLeft(GetTcpStream().socket()); }
   bool has_sent_response() const override { return has_sent_response_; }
 
   Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) override {
@@ -126,13 +123,15 @@ class Connection final : public HttpExchange {
   }
 
   Task<absl::Status> SendResponse(HttpResponse response) override {
-    if (slot_) admission_.RecordOutcome(HasClientLeft(GetTcpStream().socket()));
+    if (slot_) admission_.RecordOutcome(IsAbandoned());
     slot_.reset();
     // botocore misparses the next response unless an empty body also gets its 100 Continue.
     if (parser_->is_done()) CO_RETURN_IF_ERROR(co_await SendContinue());
     has_sent_response_ = true;
     keep_alive_ = keep_alive_ && parser_->is_done();
-    const std::string header = FormatHeader(response, keep_alive_);
+    // Without chunks, the end of the connection ends the body.
+    if (response.is_chunked && !request().accepts_chunks) keep_alive_ = false;
+    const std::string header = FormatHeader(response, keep_alive_, request().accepts_chunks);
     if (request().method == "HEAD") co_return co_await Write(header, {});
     has_open_chunks_ = response.is_chunked;
     if (has_open_chunks_) co_return co_await Write(header, FormatChunk(response.body));
@@ -153,12 +152,11 @@ class Connection final : public HttpExchange {
   Task<bool> Admit(std::string access_key) override {
     entry_.MarkBusy(std::move(access_key));
     if (!entry_.IsAdmitted()) co_return false;
-    if (HasClientLeft(GetTcpStream().socket())) {
+    if (IsAbandoned()) {
       admission_.RecordOutcome(/*was_abandoned=*/true);
       co_return false;
     }
-    if (co_await slot_.emplace(admission_).Acquire())
-      co_return !HasClientLeft(GetTcpStream().socket());
+    if (co_await slot_.emplace(admission_).Acquire()) co_return !IsAbandoned();
     slot_.reset();
     (co_await SendResponse(
          MakeErrorResponse(503, "SlowDown", "the gateway is overloaded; retry later")))
@@ -194,6 +192,11 @@ class Connection final : public HttpExchange {
                           absl::StrCat("invalid HTTP header: ", error.message(),
                                        " (max_header_bytes=", kMaxHeaderBytes, ")"));
     (co_await SendResponse(std::move(response))).IgnoreError();
+  }
+
+  std::string FormatChunk(absl::string_view bytes) const {
+    if (!request().accepts_chunks) return std::string(bytes);
+    return absl::StrCat(absl::Hex(bytes.size()), "\r\n", bytes, "\r\n");
   }
 
   Task<absl::Status> WriteChunk(absl::string_view bytes) {

@@ -23,6 +23,8 @@ class TransferAllowance {
   void RecordReceived(size_t byte_count, Duration elapsed) {
     Record(byte_count, elapsed, 0);
     RecordProgress(byte_count, elapsed);
+    // An upload has no receive window to wait for.
+    time_until_stalled_ = std::min(time_until_stalled_, kMaxUploadStallTime);
   }
   void RecordSent(size_t byte_count, Duration elapsed) {
     Record(byte_count, elapsed, kMaxClientBufferBytes);
@@ -38,6 +40,8 @@ class TransferAllowance {
   // Twice the largest write, so that a steady client has slack.
   static constexpr size_t kMaxProgressBytes = 512 * kKiB;
   static constexpr Duration kInitialStallTime = 1s;
+  // A TLS record takes 4 s at the default minimum rate.
+  static constexpr Duration kMaxUploadStallTime = 5s;
 
   Duration GetTransferTime(size_t byte_count) const {
     return FromSeconds(static_cast<double>(byte_count) / limits_->min_bytes_per_s);

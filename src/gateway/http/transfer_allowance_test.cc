@@ -12,6 +12,7 @@ TEST(TransferAllowanceTest, StalledUploadGetsOnlyTheTransferTimeout) {
   TransferAllowance allowance(kDefaultLimits);
   allowance.RecordReceived(100 * kMiB, 1s);
   EXPECT_EQ(allowance.remaining(), 20s);
+  EXPECT_EQ(allowance.time_until_stalled(), 5s);
 }
 
 TEST(TransferAllowanceTest, StalledDownloadAlsoGetsTheReadTimeOfItsAcceptedBytes) {

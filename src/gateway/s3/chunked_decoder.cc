@@ -94,7 +94,7 @@ absl::Status ChunkedDecoder::AddTrailerField(absl::string_view line) {
   if (line.empty()) return absl::OkStatus();
   const size_t colon_index = line.find(':');
   if (colon_index == absl::string_view::npos) return MakeFramingError("a trailer has no colon");
-  std::string name = absl::AsciiStrToLower(line.substr(0, colon_index));
+  std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(line.substr(0, colon_index)));
   std::string value(absl::StripAsciiWhitespace(line.substr(colon_index + 1)));
   if (name == "x-amz-trailer-signature") {
     trailer_signature_ = std::move(value);
