@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "planning/planner.h"
 #include "topology/topology.h"
@@ -67,12 +68,15 @@ class CostModel {
 
   double GetReadRate(NodeId node) const { return link_aware_ ? topology().GetReadRate(node) : 1; }
 
-  // Returns the fraction of the node's disk that is in use.
+  // Returns the fraction of the node's disk that is in use, in whole percents, so that a few bytes
+  // do not decide between plans.
   double GetDiskUsage(NodeId node) const {
     const NodeState& state = topology().node_state(node);
     if (state.capacity_bytes == 0 || state.capacity_bytes == kUnlimitedBytes) return 0;
     const uint64_t free_bytes = std::min(state.free_bytes, state.capacity_bytes);
-    return 1 - (static_cast<double>(free_bytes) / static_cast<double>(state.capacity_bytes));
+    const double free_fraction =
+        static_cast<double>(free_bytes) / static_cast<double>(state.capacity_bytes);
+    return 1 - (std::round(100 * free_fraction) / 100);
   }
 
   // Returns the price that every uplink would have if all were bottlenecks, or every disk if that

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "sim/forecast.h"
 #include "sim/workload.h"
@@ -204,6 +205,23 @@ placement = "any-node"
                                 .value();
   const double central_priced_s = Simulate(scenario, Strategy::kCentralPriced)["elapsed_s"];
   EXPECT_LT(Simulate(scenario)["elapsed_s"], 1.05 * central_priced_s);
+}
+
+TEST(ForecastTest, DoesNotDependOnSmallChangesOfFreeSpace) {
+  Scenario scenario = MakeScenario();
+  scenario.data.cold_bytes = 40 * kMiB;
+  const Workload workload = GenerateWorkload(scenario).value();
+  ForecastRequest request = {.topology = workload.topology, .blocks = workload.cold_blocks};
+  std::set<Duration> durations;
+  for (uint64_t round = 1; round <= 10; ++round) {
+    for (NodeId node = 0; node < request.topology.node_count(); ++node) {
+      const uint64_t free_bytes = (500 * kGiB) + (node * round % 11 * kMiB);
+      request.topology.SetNodeState(node,
+                                    {.capacity_bytes = 1000 * kGiB, .free_bytes = free_bytes});
+    }
+    durations.insert(ComputeForecast(request).value().elapsed);
+  }
+  EXPECT_EQ(durations.size(), 1);
 }
 
 TEST(ForecastTest, NamesTheSharesThatMeetAMissedWindow) {
