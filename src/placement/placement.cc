@@ -27,6 +27,27 @@ bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId 
   return CountNodesInRack(topology, nodes, topology.rack_of(node)) > 0;
 }
 
+bool HasActiveNode(const Topology& topology, RackId rack) {
+  return std::ranges::any_of(topology.nodes_in_rack(rack), [&](NodeId node) {
+    const NodeState& state = topology.node_state(node);
+    return !state.draining || state.in_maintenance;
+  });
+}
+
+// Counts up to kReplicaCount. The record of a rack outlives its nodes, and a declared rack may have
+// no registered node yet.
+size_t CountActiveRacks(const Topology& topology, std::span<const std::string> declared_names) {
+  size_t registered_count = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    if (HasActiveNode(topology, rack) && ++registered_count == kReplicaCount) return kReplicaCount;
+  }
+  const size_t declared_count = std::ranges::count_if(declared_names, [&](const std::string& name) {
+    const std::optional<RackId> rack = topology.FindRack(name);
+    return !rack || topology.nodes_in_rack(*rack).empty() || HasActiveNode(topology, *rack);
+  });
+  return std::min(std::max(registered_count, declared_count), kReplicaCount);
+}
+
 void AppendWeight(std::vector<double>& cumulative_weights, double weight) {
   cumulative_weights.push_back(weight +
                                (cumulative_weights.empty() ? 0 : cumulative_weights.back()));
@@ -45,12 +66,7 @@ absl::StatusOr<PlacementPolicy> ParsePlacementPolicy(std::string_view name) {
 }
 
 size_t GetReplicasPerRack(const Topology& topology, const PlacementOptions& options) {
-  // The record of a rack outlives its nodes.
-  size_t occupied_rack_count = 0;
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    if (!topology.nodes_in_rack(rack).empty()) ++occupied_rack_count;
-  }
-  const size_t rack_count = std::max(options.declared_rack_count, occupied_rack_count);
+  const size_t rack_count = CountActiveRacks(topology, options.declared_rack_names);
   if (options.policy == PlacementPolicy::kAnyNode || rack_count < 2) return kReplicaCount;
   return options.policy == PlacementPolicy::kTwoRack || rack_count == 2 ? 2 : 1;
 }
@@ -70,7 +86,6 @@ size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nod
 ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
     : topology_(&topology),
       options_(options),
-      replicas_per_rack_(GetReplicasPerRack(topology, options)),
       rack_nodes_(topology.rack_count()),
       is_slow_rack_(topology.rack_count()) {
   std::vector<NodeId> nodes(topology.node_count());

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -35,11 +36,12 @@ struct PlacementOptions {
   // that of the median replica. Each rack still receives its weight.
   bool is_link_aware = false;
   // Racks that the configuration declares. The topology lacks those whose nodes never registered.
-  size_t declared_rack_count = 0;
+  std::vector<std::string> declared_rack_names;
 };
 
 // Returns how many replicas of a block one rack holds under the policy. A block with more is
-// *misplaced*, and repair moves a replica. A cluster of one or two racks has a higher limit.
+// *misplaced*, and repair moves a replica. A cluster of one or two racks has a higher limit. A rack
+// whose nodes are all drained or draining is no part of the cluster; one that is down or full is.
 size_t GetReplicasPerRack(const Topology& topology, const PlacementOptions& options);
 
 // Returns how many of `nodes` are in `rack`.
@@ -71,9 +73,9 @@ class ReplicaPlacer {
                                            std::span<const NodeId> excluded = {}) const;
 
   // See GetReplicasPerRack().
-  size_t replicas_per_rack() const { return replicas_per_rack_; }
+  size_t replicas_per_rack() const { return GetReplicasPerRack(*topology_, options_); }
   // The limit that holds even when no other rack has an eligible node.
-  size_t max_replicas_per_rack() const { return std::max(replicas_per_rack_, kReplicaCount - 1); }
+  size_t max_replicas_per_rack() const { return std::max(replicas_per_rack(), kReplicaCount - 1); }
 
  private:
   struct Request {
@@ -103,7 +105,6 @@ class ReplicaPlacer {
 
   const Topology* topology_;
   PlacementOptions options_;
-  size_t replicas_per_rack_;
   WeightedNodes all_nodes_;
   std::vector<WeightedNodes> rack_nodes_;
   std::vector<bool> is_slow_rack_;

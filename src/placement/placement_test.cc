@@ -95,8 +95,36 @@ TEST(PlacementTest, NeverPutsAllReplicasInOneRack) {
 
 TEST(PlacementTest, CountsRacksWhoseNodesHaveNotRegistered) {
   const Topology topology = MakeTopology(1);
-  EXPECT_TRUE(ReplicaPlacer(topology, {.declared_rack_count = 1}).ChooseReplicas(1, 1).ok());
-  EXPECT_FALSE(ReplicaPlacer(topology, {.declared_rack_count = 3}).ChooseReplicas(1, 1).ok());
+  EXPECT_TRUE(ReplicaPlacer(topology, {.declared_rack_names = {"r0"}}).ChooseReplicas(1, 1).ok());
+  EXPECT_FALSE(ReplicaPlacer(topology, {.declared_rack_names = {"r0", "r1", "r2"}})
+                   .ChooseReplicas(1, 1)
+                   .ok());
+}
+
+void SetRackState(Topology& topology, RackId rack, const NodeState& state) {
+  for (const NodeId node : topology.nodes_in_rack(rack)) topology.SetNodeState(node, state);
+}
+
+TEST(PlacementTest, ADrainedRackDoesNotCount) {
+  Topology topology = MakeTopology(3);
+  const ReplicaPlacer placer(topology, {.declared_rack_names = {"r0", "r1", "r2"}});
+  SetRackState(topology, 2, {.draining = true});
+  EXPECT_EQ(placer.replicas_per_rack(), 2);
+  SetRackState(topology, 1, {.alive = false, .draining = true});
+  EXPECT_TRUE(placer.ChooseReplicas(1, 1).ok());
+  EXPECT_TRUE(placer.ChooseReplacement(1, 1, std::array{0U, 1U}).ok());
+  // "r3" has no registered node, and the drained racks are no longer declared.
+  EXPECT_EQ(GetReplicasPerRack(topology, {.declared_rack_names = {"r0", "r3"}}), 2);
+}
+
+TEST(PlacementTest, ARackThatIsDownOrInMaintenanceCounts) {
+  Topology topology = MakeTopology(2);
+  const ReplicaPlacer placer(topology, {});
+  SetRackState(topology, 1, {.draining = true, .in_maintenance = true});
+  EXPECT_FALSE(placer.ChooseReplicas(1, 1).ok());
+  SetRackState(topology, 1, {.draining = true});
+  topology.SetNodeState(topology.nodes_in_rack(1).back(), {.alive = false});
+  EXPECT_FALSE(placer.ChooseReplicas(1, 1).ok());
 }
 
 TEST(PlacementTest, LinkAwareKeepsAReplicaOutsideSlowRacksAndFillsRacksEvenly) {
