@@ -8,8 +8,7 @@ during a failover in 9 of 20.
 **Cause:** The gateway looked for the completed object only if ListParts found no upload, not if the commit
 found none.
 
-**Fix:** It looks in both cases. Once the object has been replaced or deleted, a retry still gets
-`NoSuchUpload`, as in the serial order of those requests.
+**Fix:** It looks in both cases.
 
 **Cost:** Unmeasured.
 

@@ -1,3 +1,4 @@
+#include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/metadata_test_support.h"
 
@@ -65,6 +66,30 @@ TEST_F(ClosedUploadsTest, CompletionRefusesTooManyBlocksAndQueuesUnlistedParts) 
   EXPECT_EQ(RunBounded(CompleteUpload, request)->outcome(), proto::OBJECT_OK);
   EXPECT_FALSE(state().Contains(MakeKey(Table::kPart, request.upload_id(), 60U)));
   ExpectCollectionRemovesAll();
+}
+
+TEST_F(ClosedUploadsTest, ACompletionIsRecordedUntilItExpires) {
+  auto complete = MakeRequest<proto::CompleteUploadRequest>(AddUpload(1, 0));
+  complete.add_parts()->set_part_number(1);
+  complete.set_etag("multipart");
+  AdvanceTime(kCompletionRetention);
+  Call(complete);
+  PutObject("key");
+  proto::LookupObjectRequest lookup;
+  lookup.set_bucket(kBucket);
+  lookup.set_key("key");
+  lookup.set_completed_upload_id(complete.upload_id());
+  AdvanceTime(kCompletionRetention - 1s);
+  CollectAllGarbage();
+  EXPECT_EQ(Call(lookup).object().etag(), "multipart");
+  EXPECT_FALSE(FindCompletion(state(), "other", "key", complete.upload_id()));
+  EXPECT_FALSE(FindCompletion(state(), kBucket, "other", complete.upload_id()));
+
+  AdvanceTime(2s);
+  CollectAllGarbage();
+  EXPECT_EQ(Call(lookup).object().upload_id(), "");
+  const std::string queue = MakeKey(Table::kCompletionQueue);
+  EXPECT_THAT(state().ListKeys(queue, GetPrefixEnd(queue), 1), testing::IsEmpty());
 }
 
 TEST_F(ClosedUploadsTest, ANewBucketNeverHasTheUploadsOfADeletedOne) {

@@ -3,6 +3,7 @@
 
 #include "metadata/blocks.h"
 #include "metadata/closed_uploads.h"
+#include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
 #include "metadata/quarantine.h"
@@ -83,8 +84,9 @@ absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
-                        !ForgetResults(state) && !CollectClosedUploads(state) &&
-                        !ReleaseQueuedExtents(state) && !EndQuarantines(state));
+                        !ForgetResults(state) && !ExpireCompletions(state) &&
+                        !CollectClosedUploads(state) && !ReleaseQueuedExtents(state) &&
+                        !EndQuarantines(state));
   return response;
 }
 

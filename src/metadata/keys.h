@@ -22,6 +22,8 @@ enum class Table : char {
   kPart = 'P',             // upload ID, part number -> PartRecord
   kRelease = 'z',          // first block ID, offset if packed -> ReleaseRecord
   kClosedUpload = 'Z',     // upload ID -> nothing
+  kCompletion = 'C',       // upload ID, bucket -> ObjectRecord, without extents and headers
+  kCompletionQueue = 'E',  // Unix time, upload ID, bucket -> nothing
   kDeletedBucket = 'D',    // bucket -> nothing
   kBlock = 'b',            // block ID -> BlockRecord
   kBlockReads = 'r',       // block ID -> BlockReadRecord

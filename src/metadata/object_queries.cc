@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/block_copies.h"
+#include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
@@ -150,13 +151,18 @@ absl::StatusOr<proto::ListBucketsResponse> ListBuckets(const Reader& state,
 
 absl::StatusOr<proto::LookupObjectResponse> LookupObject(
     const Reader& state, const proto::LookupObjectRequest& request) {
+  proto::LookupObjectResponse response;
+  if (auto completion =
+          FindCompletion(state, request.bucket(), request.key(), request.completed_upload_id())) {
+    *response.mutable_object() = *std::move(completion);
+    return response;
+  }
   std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), request.key());
   if (!object) {
     return MakeResponse<proto::LookupObjectResponse>(state.HasBucket(request.bucket())
                                                          ? proto::OBJECT_NO_SUCH_KEY
                                                          : proto::OBJECT_NO_SUCH_BUCKET);
   }
-  proto::LookupObjectResponse response;
   *response.mutable_object() = *std::move(object);
   RETURN_IF_ERROR(AddRequestedBlocks(state, request, response));
   const bool has_first_block =

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "metadata/closed_uploads.h"
+#include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
@@ -60,6 +61,7 @@ absl::StatusOr<proto::ObjectOutcome> PublishUpload(Transaction& state,
   for (const proto::ObjectPart& part : object->parts()) {
     state.Delete(MakeKey(Table::kPart, request.upload_id(), part.part_number()));
   }
+  RecordCompletion(state, request.bucket(), *object);
   Extents released;
   ReplaceObject(state, request.bucket(), old_object, *std::move(object), released);
   ReleaseExtents(state, released);

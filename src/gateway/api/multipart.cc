@@ -179,8 +179,9 @@ bool ConsistsOfParts(const proto::ObjectRecord& object,
 Task<absl::Status> RepeatCompleteResult(Call& call, std::string upload_id,
                                         const std::vector<CompletedPart>& listed_parts) {
   CO_RETURN_IF_ERROR(ParsePrecondition(call.headers).status());
-  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.meta().Call(
-                                             call.MakeRequest<proto::LookupObjectRequest>()));
+  auto request = call.MakeRequest<proto::LookupObjectRequest>();
+  request.set_completed_upload_id(upload_id);
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.meta().Call(std::move(request)));
   const proto::ObjectRecord& object = lookup.object();
   if (object.upload_id() != upload_id || !ConsistsOfParts(object, listed_parts)) {
     co_return call.CheckOutcome(proto::OBJECT_NO_SUCH_UPLOAD);
