@@ -39,6 +39,23 @@ void SetExpiry(Transaction& state, proto::OperationRecord& operation, Duration d
   state.PutBytes(MakeKey(Table::kExpiry, operation.expires_at_unix_ms(), operation.operation_id()));
 }
 
+void ReleaseListedCopy(Transaction& state, const std::string& key,
+                       const proto::ListedCopyRecord& listed, bool is_committed) {
+  const std::string copy_id = GetTrailingId(key);
+  state.Delete(key);
+  if (!listed.is_bound()) {
+    state.Delete(MakeKey(Table::kReservation, copy_id));
+    if (!is_committed) AbandonCopy(state, copy_id);
+    return;
+  }
+  state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
+  const auto copy = state.Get<proto::CopyRecord>(MakeKey(Table::kCopy, listed.node_id(), copy_id));
+  if (copy.state() == proto::COPY_PENDING) {
+    state.PutTombstone(MakeUnownedCopy(listed.node_id(), copy_id),
+                       proto::TOMBSTONE_NEVER_COMMITTED);
+  }
+}
+
 void ReleaseListedCopies(Transaction& state, const std::string& operation_id, bool is_committed) {
   std::vector<std::pair<std::string, proto::ListedCopyRecord>> entries;
   state.store().ScanPrefix(MakeKey(Table::kListedCopy, operation_id),
@@ -46,22 +63,7 @@ void ReleaseListedCopies(Transaction& state, const std::string& operation_id, bo
                              entries.emplace_back(key, ParseRecord<proto::ListedCopyRecord>(value));
                              return true;
                            });
-  for (auto& [key, listed] : entries) {
-    const std::string copy_id = GetTrailingId(key);
-    state.Delete(std::move(key));
-    if (!listed.is_bound()) {
-      state.Delete(MakeKey(Table::kReservation, copy_id));
-      if (!is_committed) AbandonCopy(state, copy_id);
-      continue;
-    }
-    state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
-    const auto copy =
-        state.Get<proto::CopyRecord>(MakeKey(Table::kCopy, listed.node_id(), copy_id));
-    if (copy.state() == proto::COPY_PENDING) {
-      state.PutTombstone(MakeUnownedCopy(listed.node_id(), copy_id),
-                         proto::TOMBSTONE_NEVER_COMMITTED);
-    }
-  }
+  for (const auto& [key, listed] : entries) ReleaseListedCopy(state, key, listed, is_committed);
 }
 
 }  // namespace
@@ -113,6 +115,15 @@ absl::Status ReserveCopy(Transaction& state, proto::OperationRecord& operation,
   state.Put(key, proto::ListedCopyRecord());
   state.PutBytes(std::move(reservation_key), operation.operation_id());
   return CountListedCopy(operation);
+}
+
+void DropListedCopy(Transaction& state, proto::OperationRecord& operation,
+                    const std::string& copy_id) {
+  const std::string key = MakeKey(Table::kListedCopy, operation.operation_id(), copy_id);
+  if (const auto listed = state.Find<proto::ListedCopyRecord>(key)) {
+    ReleaseListedCopy(state, key, *listed, /*is_committed=*/false);
+    operation.set_copy_count(operation.copy_count() - 1);
+  }
 }
 
 void StoreOpenOperation(Transaction& state, proto::OperationRecord& operation) {

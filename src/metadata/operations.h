@@ -28,6 +28,11 @@ absl::Status ListCopy(Transaction& state, proto::OperationRecord& operation, Nod
 absl::Status ReserveCopy(Transaction& state, proto::OperationRecord& operation,
                          const std::string& copy_id);
 
+// Removes a copy from an unfinished operation, as an abort does. Idempotent. Follow it with
+// StoreOpenOperation.
+void DropListedCopy(Transaction& state, proto::OperationRecord& operation,
+                    const std::string& copy_id);
+
 // Stores `operation` as OPEN and, for a write, restarts its timeout.
 void StoreOpenOperation(Transaction& state, proto::OperationRecord& operation);
 

@@ -195,6 +195,9 @@ absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
 absl::StatusOr<proto::MetaAck> OpenWrite(Transaction& state,
                                          const proto::OpenWriteRequest& request) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadUnfinishedWrite(state, request.write_id()));
+  for (const std::string& copy_id : request.dropped_copy_ids()) {
+    DropListedCopy(state, write, copy_id);
+  }
   for (const proto::CopyLocation& copy : request.copies()) {
     RETURN_IF_ERROR(ListCopy(state, write, copy.node_id(), copy.copy_id()));
   }

@@ -53,6 +53,13 @@ Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
 }
 
 Task<absl::Status> BlockWriter::WriteBatch(std::vector<SharedBytes> buffers, bool is_last) {
+  const absl::Status status = co_await AppendWithRetries(std::move(buffers), is_last);
+  if (status.ok()) abandoned_.Clear();
+  DropUnusedCopies();
+  co_return status;
+}
+
+Task<absl::Status> BlockWriter::AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last) {
   for (int attempt_count = 1;; ++attempt_count) {
     if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender());
     absl::Status status = co_await CopyAbandonedPrefix(*appender_, buffers.empty());
@@ -73,10 +80,33 @@ Task<absl::Status> BlockWriter::OpenAppender() {
         opened_, co_await OpenBlock(backend_, opened_.write_id, opened_.placement_seed, length_));
   }
   appender_ = std::make_unique<BlockAppender>(backend_, BlockId::Generate(), opened_);
+  for (const auto& copy : opened_.copies) listed_copy_ids_.push_back(copy.copy_id());
   // The next appender gets other copies.
   opened_.copies.clear();
   ++opened_.placement_seed;
   co_return absl::OkStatus();
+}
+
+// `meta` limits the copies of a write, and each replaced block has added three.
+void BlockWriter::DropUnusedCopies() {
+  if (listed_copy_ids_.size() <= kReplicaCount) return;
+  proto::OpenWriteRequest request;
+  request.set_write_id(opened_.write_id.ToBytes());
+  for (std::string& copy_id : std::exchange(listed_copy_ids_, {})) {
+    const auto is_in = [&](const proto::WrittenBlock& block) {
+      return std::ranges::count(block.copies(), copy_id, &proto::SyncedCopy::copy_id) > 0;
+    };
+    if (is_in(finished_block_) || is_in(abandoned_) || (appender_ && is_in(appender_->synced()))) {
+      listed_copy_ids_.push_back(std::move(copy_id));
+    } else {
+      request.add_dropped_copy_ids(std::move(copy_id));
+    }
+  }
+  if (request.dropped_copy_ids().empty()) return;
+  // After an error, the end of the write drops them.
+  Spawn(backend_.executor(), [&meta = backend_.meta(), request]() -> Task<void> {
+    (co_await meta.Call(request)).IgnoreError();
+  });
 }
 
 Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block) {

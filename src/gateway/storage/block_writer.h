@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -38,12 +39,15 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   const proto::WrittenBlock& finished_block() const { return finished_block_; }
 
   // Replaces finished_block() by a new block with the same bytes. An error leaves it unchanged.
+  // The replaced copies are deleted, so no commit that names them may be in progress.
   Task<absl::Status> Rewrite();
 
  private:
   static Task<void> Drain(std::shared_ptr<BlockWriter> self);
   Task<absl::Status> WriteBatch(std::vector<SharedBytes> buffers, bool is_last);
+  Task<absl::Status> AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last);
   Task<absl::Status> OpenAppender();
+  void DropUnusedCopies();
   Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block);
 
   Backend& backend_;
@@ -53,8 +57,9 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   std::unique_ptr<BlockAppender> appender_;
   proto::WrittenBlock abandoned_;  // The longest prefix in a block whose append has failed.
   proto::WrittenBlock finished_block_;
-  int failure_count_ = 0;    // Raises the lag that appends tolerate.
-  std::deque<Slice> queue_;  // Drain is running if and only if this is not empty.
+  std::vector<std::string> listed_copy_ids_;  // Of every appender so far, unless dropped.
+  int failure_count_ = 0;                     // Raises the lag that appends tolerate.
+  std::deque<Slice> queue_;                   // Drain is running if and only if this is not empty.
   Condition drained_;
 };
 

@@ -13,7 +13,7 @@ namespace {
 
 // Each repetition takes another fault of a node or disk.
 constexpr int kMaxCommitCount = 4;
-// If no block can be rewritten, its holders get the time of one heartbeat to return.
+// If no block had to be rewritten, the holders get the time of one heartbeat to settle.
 constexpr Duration kCommitRetryDelay = 1s;
 
 // FNV-1a, which unlike std::hash is the same in every build.
@@ -109,7 +109,10 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const std::string& md5) {
-  if (write_) CO_RETURN_IF_ERROR(co_await write_->FillCommit(commit_));
+  Semaphore::Permit rewrite_lock;
+  if (write_) {
+    CO_ASSIGN_OR_RETURN(rewrite_lock, co_await write_->FillCommit(commit_));
+  }
   co_return co_await (remainder_ != nullptr ? PackRemainder(md5) : backend_.meta().Call(commit_));
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace stripeline::gateway {
@@ -10,6 +11,8 @@ namespace {
 // `meta` aborts a write that has not been touched for ten minutes.
 constexpr Duration kRenewInterval = 1min;
 constexpr Duration kRepairInterval = 1s;
+// As long as a read waits for them.
+constexpr Duration kHolderReturnTimeout = 15s;
 
 }  // namespace
 
@@ -24,19 +27,34 @@ void OpenWrite::StartBlock(OpenedBlock opened, uint64_t length) {
   blocks_.push_back(std::make_shared<BlockWriter>(backend_, std::move(opened), length, status_));
 }
 
-Task<absl::Status> OpenWrite::FillCommit(proto::CommitWriteRequest& commit) {
+Task<absl::StatusOr<Semaphore::Permit>> OpenWrite::FillCommit(proto::CommitWriteRequest& commit) {
+  for (const auto& block : blocks_) CO_RETURN_IF_ERROR(co_await block->Finish());
+  Semaphore::Permit lock = co_await rewrite_lock_.Acquire();
   commit.set_write_id(write_id_.ToBytes());
   commit.clear_blocks();
-  for (const std::shared_ptr<BlockWriter>& block : blocks_) {
-    CO_RETURN_IF_ERROR(co_await block->Finish());
-    *commit.add_blocks() = block->finished_block();
+  for (const auto& block : blocks_) *commit.add_blocks() = block->finished_block();
+  co_return lock;
+}
+
+Task<absl::Status> OpenWrite::WaitForAvailableCopies() {
+  const TimePoint deadline = Clock::now() + kHolderReturnTimeout;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
+    const auto unavailable = std::ranges::find_if(
+        blocks_, [&](const auto& block) { return !HasAvailableCopy(block->finished_block()); });
+    if (unavailable == blocks_.end()) co_return absl::OkStatus();
+    if (Clock::now() >= deadline) {
+      co_return absl::UnavailableError(absl::StrCat(
+          "every copy of block_id=", EncodeHex((*unavailable)->finished_block().block_id()),
+          " is on a node or disk that is down"));
+    }
+    co_await Sleep(kRepairInterval);
   }
-  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<bool>> OpenWrite::RewriteStaleBlocks() {
+  CO_RETURN_IF_ERROR(co_await WaitForAvailableCopies());
   const Semaphore::Permit lock = co_await rewrite_lock_.Acquire();
-  CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
   bool is_rewritten = false;
   for (const std::shared_ptr<BlockWriter>& writer : blocks_) {
     const proto::WrittenBlock& block = writer->finished_block();

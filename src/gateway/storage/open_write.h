@@ -27,11 +27,12 @@ class OpenWrite {
   void StartBlock(OpenedBlock opened, uint64_t length);
   void AppendSlice(BlockWriter::Slice slice) { blocks_.back()->AppendSlice(std::move(slice)); }
 
-  // Waits until every block is synced, and sets the write ID and the blocks of `commit`.
-  Task<absl::Status> FillCommit(proto::CommitWriteRequest& commit);
+  // Waits until every block is synced, and sets the write ID and the blocks of `commit`. No
+  // block is rewritten while the result exists, so keep it until `meta` has answered.
+  Task<absl::StatusOr<Semaphore::Permit>> FillCommit(proto::CommitWriteRequest& commit);
 
-  // After `meta` has refused a commit: replaces the blocks that have a stale copy. Returns whether
-  // it replaced one.
+  // After `meta` has refused a commit: replaces the blocks that have a stale copy, once each block
+  // has a copy on a live node. Returns whether it replaced one.
   Task<absl::StatusOr<bool>> RewriteStaleBlocks();
 
   void MarkCommitted() { is_closed_.Set(); }
@@ -41,6 +42,7 @@ class OpenWrite {
  private:
   static Task<void> RenewUntilClosed(std::shared_ptr<OpenWrite> self);
   static Task<void> RepairUntilClosed(std::shared_ptr<OpenWrite> self);
+  Task<absl::Status> WaitForAvailableCopies();
   bool HasAvailableCopy(const proto::WrittenBlock& block) const;
 
   Backend& backend_;
