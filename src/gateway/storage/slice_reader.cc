@@ -32,9 +32,9 @@ constexpr Duration kRedirectCost = 1ms;
 constexpr Duration kMaxCostWithoutDecode = 1s;
 constexpr Duration kMinRefreshInterval = 20ms;
 constexpr Duration kMaxRefreshInterval = 1s;
-constexpr Duration kDecodeMemoryRetryDelay = 5ms;
 constexpr Duration kDecodeLimitRetryDelay = 50ms;
-// The read fails once this has passed and no request is pending that is still on time.
+// The read fails once this has passed and no request is pending that is still on time. Time in
+// the queue for decode memory does not count.
 constexpr Duration kReadTimeout = 15s;
 
 // Returns the length up to the middle chunk boundary within the range, if there is one.
@@ -78,7 +78,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       const TimePoint now = Clock::now();
       TimePoint wake_time = GetLateTime();
       if (wake_time <= now) {
-        if (now - start_time_ > kReadTimeout) co_return MakeTimeoutError();
+        if (!is_queued_ && now > deadline_) co_return MakeTimeoutError();
         if (NeedsShorterRange(now)) co_return absl::DataLossError(DescribeRead());
         wake_time = std::min(StartAlternative(now), now + kMaxRefreshInterval);
       }
@@ -251,6 +251,21 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return speculation_permit_.has_value();
   }
 
+  uint64_t GetDecodeBytes() const { return kStripePieceCount * length_; }
+
+  // Reads get decode memory in the order of their arrival.
+  static Task<void> AwaitDecodeMemory(std::shared_ptr<SliceRead> self) {
+    const TimePoint queue_time = Clock::now();
+    Semaphore::Permit memory =
+        co_await self->backend_.decode_budget().Acquire(self->GetDecodeBytes());
+    self->is_queued_ = false;
+    const TimePoint now = Clock::now();
+    self->deadline_ += now - queue_time;
+    if (self->is_released_ || self->GetLateTime() > now) co_return;
+    self->decode_memory_ = std::move(memory);
+    self->changed_.NotifyAll();
+  }
+
   void ReleaseDecodeMemory() {
     received_.clear();
     decode_memory_.reset();
@@ -260,7 +275,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Sends more requests if they are due, and returns when to decide again.
   TimePoint StartAlternative(TimePoint now) {
     if (decode_memory_ && !AdmitDecode()) ReleaseDecodeMemory();
-    const std::optional<Alternative> alternative = ChooseAlternative(now);
+    std::optional<Alternative> alternative = ChooseAlternative(now);
     const bool is_hedge =
         std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.is_pending; });
     if (!alternative && !is_hedge) ReleaseDecodeMemory();
@@ -277,12 +292,22 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     const TimePoint due_time = start_time_ + alternative->cost;
     if (is_hedge && now < due_time) return due_time;
     if (alternative->is_decode && !decode_memory_) {
-      if (!AdmitDecode()) {
+      const std::optional<Source> direct = ChooseCopy(block(), now);
+      const bool is_admitted = AdmitDecode();
+      if (is_admitted) decode_memory_ = backend_.decode_budget().TryAcquire(GetDecodeBytes());
+      if (decode_memory_) {
+        if (IsDecodeOptional(direct, now)) backend_.decode_limiter().RecordDecode();
+      } else if (direct && backend_.CanRead(*direct->copy)) {
+        speculation_permit_.reset();
+        alternative->sources = {*direct};
+      } else if (!is_admitted) {
         return std::min(StartRefresh(now, /*with_block=*/true), now + kDecodeLimitRetryDelay);
+      } else {
+        if (!std::exchange(is_queued_, true)) {
+          Spawn(backend_.executor(), AwaitDecodeMemory(shared_from_this()));
+        }
+        return TimePoint::max();
       }
-      decode_memory_ = backend_.decode_budget().TryAcquire(kStripePieceCount * length_);
-      if (!decode_memory_) return now + kDecodeMemoryRetryDelay;
-      if (IsDecodeOptional(ChooseCopy(block(), now), now)) backend_.decode_limiter().RecordDecode();
     }
     if (is_hedge) backend_.metrics().hedged_reads.Increment();
     for (const Source& source : alternative->sources) StartRequest(source, now);
@@ -369,6 +394,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   const uint64_t offset_;
   const uint64_t length_;
   const TimePoint start_time_ = Clock::now();
+  TimePoint deadline_ = start_time_ + kReadTimeout;
 
   absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
   absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
@@ -378,6 +404,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   std::optional<Semaphore::Permit> speculation_permit_;
   absl::Status last_error_ = absl::UnavailableError("no holder has answered");
   Condition changed_;
+  bool is_queued_ = false;  // For decode memory.
   bool is_released_ = false;
   bool has_corrupt_source_ = false;
 
