@@ -30,7 +30,7 @@ groups:
         annotations:
           summary: Data has lacked redundancy for six hours. See `stripeline status`.
       - alert: StripelineMetadataVoterMissing
-        expr: max(stripeline_metadata_members) < 5 or sum(stripeline_metadata_ready) < 5
+        expr: max(stripeline_metadata_members) < 5 or sum(stripeline_metadata_voter_ready) < 5
         for: 5m
         labels: {severity: critical}
         annotations:

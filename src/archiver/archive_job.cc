@@ -305,10 +305,12 @@ void ArchiveJob::UpdateMeter() {
   meter_.AddSample(Clock::now(), counters_.archived_bytes());
 }
 
+bool ArchiveJob::AreCountersStale() const { return Clock::now() - counters_time_ > kMaxCounterAge; }
+
 std::string ArchiveJob::GetStallCause(const std::string& admission_cause) const {
-  const TimePoint now = Clock::now();
-  if (now - counters_time_ > kMaxCounterAge) {
-    return "the metadata service has not answered for " + FormatDuration(now - counters_time_);
+  if (AreCountersStale()) {
+    return "the metadata service has not answered for " +
+           FormatDuration(Clock::now() - counters_time_);
   }
   const Duration idle_time = meter_.GetIdleTime();
   if (!admission_cause.empty() || idle_time < kMaxCommitInterval) return admission_cause;
@@ -367,6 +369,7 @@ proto::JobRecord ArchiveJob::GetCurrentRecord() const {
 
 void ArchiveJob::AddProgressFields(proto::JobStatus& status) const {
   status.set_stall_cause(GetStallCause(stall_cause_));
+  if (AreCountersStale()) return;
   status.set_rate_bytes_s(meter_.GetRate());
   if (!run_) return;
   const BatchEngine& engine = run_->engine();

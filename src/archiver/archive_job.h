@@ -44,8 +44,8 @@ class ArchiveJob {
   JobId id() const { return id_; }
   bool has_stripe_list() const { return !selection_.stripes().empty(); }
   bool has_ended() const { return HasEnded(record_.state()); }
-  // Null unless stripes are being archived.
-  const BatchRun* current_run() const { return run_.get(); }
+  // Null unless stripes are being archived, which they are not without the metadata service.
+  const BatchRun* current_run() const { return AreCountersStale() ? nullptr : run_.get(); }
 
  private:
   struct PreparedRun {
@@ -66,6 +66,7 @@ class ArchiveJob {
   Task<void> MonitorDeadline();
   void StopIfWindowEnded();
   void UpdateMeter();
+  bool AreCountersStale() const;
   std::string GetStallCause(const std::string& admission_cause) const;
   Task<void> RefreshCounters();
   void SetPhase(proto::JobState phase);

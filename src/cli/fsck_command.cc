@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cli/meta_connection.h"
 #include "client/placement_options.h"
@@ -17,6 +18,7 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kReconcileTimeout = 30s;
+constexpr Duration kProgressInterval = 10s;
 
 struct FsckArguments {
   bool is_quick = false;
@@ -120,6 +122,34 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
   co_return (co_await context.meta.Call(std::move(request))).status();
 }
 
+Task<void> PrintProgress(const FsckReport& report, Event& has_finished) {
+  while (!co_await has_finished.WaitFor(kProgressInterval)) {
+    uint64_t problem_count = 0;
+    for (const auto& [kind, count] : report.problem_counts) problem_count += count;
+    absl::FPrintF(
+        stderr,
+        "Checking: %d copies (%s read), %d blocks, %d stripes, %d objects; %d problems so "
+        "far\n",
+        report.copy_count, FormatByteSize(report.verified_bytes), report.block_count,
+        report.stripe_count, report.object_count, problem_count);
+  }
+}
+
+Task<absl::Status> CheckClusterWithProgress(FsckContext& context, const ClusterConfig& config,
+                                            const FsckArguments& arguments) {
+  absl::Status status;
+  Event has_finished;
+  const auto check = [&]() -> Task<void> {
+    status = co_await CheckCluster(context, config, arguments);
+    has_finished.Set();
+  };
+  std::vector<Task<void>> tasks;
+  tasks.push_back(check());
+  tasks.push_back(PrintProgress(context.report, has_finished));
+  co_await WhenAll(std::move(tasks));
+  co_return status;
+}
+
 Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   MetaConnection connection(client);
   RpcClient rpc(client.executor, client.tls, /*is_low_priority=*/true);
@@ -139,7 +169,7 @@ Task<absl::Status> RunFsck(ClientContext& client, FsckArguments arguments) {
   }
   connection.cluster.InvalidateOnRecovery();
   const std::optional<std::string> initial_freeze_id = GetFreezeId(connection.cluster);
-  absl::Status status = co_await CheckCluster(context, client.config, arguments);
+  absl::Status status = co_await CheckClusterWithProgress(context, client.config, arguments);
   if (status.ok()) status = co_await connection.cluster.Refresh();
 
   FsckReport& report = context.report;

@@ -42,16 +42,18 @@ json DescribeNodes(const std::vector<ProcessHealth>& health, const ClusterConfig
       continue;
     }
     const proto::NodeRecord& node = cluster.node(*node_id);
-    const proto::NodeLoad& load = cluster.status(*node_id).load();
-    entry.update(
-        {{"id", node.node_id()},
-         {"rack", node.declaration().rack_name()},
-         {"incarnation", node.incarnation()},
-         {"used_bytes", load.used_bytes()},
-         {"free_bytes", load.free_bytes()},
-         {"copy_count", load.copy_count()},
-         {"maintenance_remaining_s", cluster.status(*node_id).maintenance_remaining_ms() / 1000},
-         {"disks", DescribeDisks(cluster, *node_id)}});
+    const proto::NodeStatus& status = cluster.status(*node_id);
+    // The last report of a node that is down describes space that the cluster does not have.
+    const proto::NodeLoad& load =
+        status.alive() ? status.load() : proto::NodeLoad::default_instance();
+    entry.update({{"id", node.node_id()},
+                  {"rack", node.declaration().rack_name()},
+                  {"incarnation", node.incarnation()},
+                  {"used_bytes", load.used_bytes()},
+                  {"free_bytes", load.free_bytes()},
+                  {"copy_count", load.copy_count()},
+                  {"maintenance_remaining_s", status.maintenance_remaining_ms() / 1000},
+                  {"disks", DescribeDisks(cluster, *node_id)}});
   }
   return nodes;
 }

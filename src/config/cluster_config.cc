@@ -98,7 +98,8 @@ class ProcessReader {
     for (const TomlTable& table : root.GetTables(GetRoleName(role) + "s")) {
       ProcessConfig process = ReadCommonKeys(table, role);
       if (role == Role::kNode) ReadNodeKeys(table, process);
-      if (role == Role::kArchiver && table.Find("rack")) ReadRackKey(table, process);
+      if ((role == Role::kArchiver || role == Role::kMeta) && table.Find("rack"))
+        ReadRackKey(table, process);
       if (role == Role::kMeta) {
         if (auto value = table.Find("voter")) process.is_voter = value->AsBool();
       }

@@ -3,14 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
-#include "base/saturating.h"
 #include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
 #include "meta/response_budget.h"
 #include "metadata/cluster_view_pages.h"
+#include "metadata/maintenance.h"
 #include "metadata/state_machine.h"
 
 namespace stripeline {
@@ -28,14 +27,6 @@ constexpr int kMaxInlineQueryCount = 16;
 constexpr size_t kMaxShortTransactionBytes = 2048;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
-constexpr Duration kMaxClockSkew = 10min;
-
-// A start in the future, which a wrong clock leaves behind, ends the maintenance.
-uint64_t GetMaintenanceRemainingMs(const proto::NodeRecord& node, int64_t now_unix_ms) {
-  const int64_t elapsed_ms = now_unix_ms - node.maintenance_start_unix_ms();
-  if (elapsed_ms < -ToMilliseconds(kMaxClockSkew)) return 0;
-  return SubtractSaturating(node.maintenance_duration_ms(), std::max<int64_t>(0, elapsed_ms));
-}
 
 void LogBadCopies(const proto::MetaRequest& envelope) {
   const auto request = metadata::ParseRequestBody<proto::ReportBadCopiesRequest>(envelope);
@@ -203,7 +194,7 @@ Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& 
     proto::NodeStatus& status = *view.add_statuses() =
         health_.GetStatus(node_id, request.omit_serving_disks() && view.nodes().empty());
     if (const auto node = heartbeats_.GetNode(snapshot, node_id); node.ok()) {
-      status.set_maintenance_remaining_ms(GetMaintenanceRemainingMs(**node, now_unix_ms));
+      status.set_maintenance_remaining_ms(metadata::GetMaintenanceRemainingMs(**node, now_unix_ms));
     }
   }
   view.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);

@@ -38,15 +38,18 @@ absl::Status CheckCopyHolder(const proto::NodeRecord& node, const CopyHolder& ho
   return absl::OkStatus();
 }
 
+absl::Status CheckLivenessIsKnown(const proto::NodeStatus& status, NodeId node_id) {
+  if (IsLivenessKnown(status)) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat("this writer has no heartbeat from node_id=", node_id, " yet"));
+}
+
 absl::Status CheckHolderIsServing(const proto::NodeStatus& status, const proto::SyncedCopy& copy) {
   if (!status.alive()) {
     return absl::AbortedError(
         absl::StrCat("node_id=", copy.node_id(), " is down: silent_ms=", status.silent_ms()));
   }
-  if (!status.reported()) {
-    return absl::UnavailableError(
-        absl::StrCat("this writer has no heartbeat from node_id=", copy.node_id(), " yet"));
-  }
+  RETURN_IF_ERROR(CheckLivenessIsKnown(status, copy.node_id()));
   // A disk takes copies before a heartbeat reports it as serving.
   const proto::DiskState state = GetDiskState(status.load(), copy.disk_index());
   if (state == proto::DISK_SERVING || state == proto::DISK_OPENING) return absl::OkStatus();

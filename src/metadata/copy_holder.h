@@ -31,6 +31,14 @@ absl::Status CheckHolderIsCurrent(const proto::NodeRecord& node, const CopyHolde
 // Also returns Aborted if the node or the disk is drained.
 absl::Status CheckCopyHolder(const proto::NodeRecord& node, const CopyHolder& holder);
 
+// A new writer presumes a node alive until its first heartbeat arrives or is overdue.
+inline bool IsLivenessKnown(const proto::NodeStatus& status) {
+  return status.reported() || !status.alive();
+}
+
+// Returns Unavailable, which clients retry, unless IsLivenessKnown.
+absl::Status CheckLivenessIsKnown(const proto::NodeStatus& status, NodeId node_id);
+
 // Returns Aborted if the node is silent or reports a fault of the disk, and Unavailable if a new
 // writer has not heard from the node yet.
 absl::Status CheckHolderIsServing(const proto::NodeStatus& status, const proto::SyncedCopy& copy);

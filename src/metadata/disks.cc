@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "metadata/block_copies.h"
+#include "metadata/copy_holder.h"
 #include "metadata/disk_state.h"
 #include "metadata/handlers.h"
 #include "metadata/node_declarations.h"
@@ -286,6 +287,8 @@ absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex 
     disk.set_mode(mode);
     return absl::OkStatus();
   }
+  RETURN_IF_ERROR(
+      CheckLivenessIsKnown(state.environment().get_node_status(node.node_id()), node.node_id()));
   // A disk that does not serve is given up as lost, and one that does as empty.
   if (disk.mode() != proto::DISK_RETIRED &&
       state.environment().is_disk_serving(node.node_id(), index)) {

@@ -154,5 +154,15 @@ TEST_F(DisksTest, AServingDiskCannotBeRetired) {
   EXPECT_TRUE(absl::IsAborted(Try(request).status()));
 }
 
+TEST_F(DisksTest, OlderDisksDoNotDisplaceANodeThatMayBeAlive) {
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+  environment_.get_node_status = [](NodeId) {
+    proto::NodeStatus status;
+    status.set_alive(true);
+    return status;
+  };
+  EXPECT_THAT(Register(disks_), ElementsAre(testing::HasSubstr("UNAVAILABLE")));
+}
+
 }  // namespace
 }  // namespace stripeline::metadata

@@ -5,6 +5,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/copy_holder.h"
 #include "metadata/disk_state.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
@@ -45,8 +46,11 @@ absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecor
     *response.add_decisions() = std::move(decision);
   }
   if (!last_incarnation) return absl::FailedPreconditionError(response.decisions(0).refusal());
+  if (*last_incarnation >= node.incarnation()) return absl::OkStatus();
   // A copy of the machine must not displace the process that has used the disks since.
-  if (*last_incarnation < node.incarnation() && state.environment().is_node_alive(node.node_id())) {
+  RETURN_IF_ERROR(
+      CheckLivenessIsKnown(state.environment().get_node_status(node.node_id()), node.node_id()));
+  if (state.environment().is_node_alive(node.node_id())) {
     return absl::AbortedError(absl::StrFormat(
         "another process runs as node %s: incarnation=%d, but these disks have incarnation=%d",
         node.declaration().name(), node.incarnation(), *last_incarnation));

@@ -9,6 +9,7 @@
 #include "metadata/blocks.h"
 #include "metadata/colocated_blocks.h"
 #include "metadata/handlers.h"
+#include "metadata/maintenance.h"
 #include "metadata/operations.h"
 
 namespace stripeline::metadata {
@@ -31,6 +32,10 @@ absl::Status AddCopies(Transaction& state, const std::string& attempt_id,
     RETURN_IF_ERROR(CheckContents(block, copy));
     RETURN_IF_ERROR(CheckReportingNode(state, copy));
     const proto::BlockCopy* known = FindBlockCopy(block, copy.node_id(), copy.copy_id());
+    // A damaged copy that proved to be intact may be the last one.
+    if (known == nullptr || known->state() != proto::COPY_DAMAGED) {
+      RETURN_IF_ERROR(CheckOutsideMaintenance(state, copy.node_id()));
+    }
     if (known == nullptr) {
       RETURN_IF_ERROR(CheckCopyIsListed(state, attempt_id, copy.node_id(), copy.copy_id()));
     } else if (known->state() == proto::COPY_LIVE) {

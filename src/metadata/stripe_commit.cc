@@ -11,6 +11,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/handlers.h"
+#include "metadata/maintenance.h"
 #include "metadata/operations.h"
 
 namespace stripeline::metadata {
@@ -92,6 +93,7 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
   for (int index = 0; index < kStripePieceCount; ++index) {
     const proto::VerifiedCopy& copy = commit.pieces(index);
     RETURN_IF_ERROR(CheckReportingNode(state, copy));
+    RETURN_IF_ERROR(CheckOutsideMaintenance(state, copy.node_id()));
     absl::StatusOr<proto::BlockRecord> piece =
         index < kDataPieceCount ? MakeDataPiece(state, commit, copy, data_blocks[index])
                                 : MakeParityPiece(state, commit, copy, parity_length);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/disk_state.h"
+#include "metadata/maintenance.h"
 
 namespace stripeline::metadata {
 
@@ -26,6 +27,7 @@ bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
   const NodeId node_id = copy.node_id();
   const absl::StatusOr<const proto::NodeRecord*> node = GetCachedNode(node_id);
   return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id) &&
+         GetMaintenanceRemainingMs(**node, now_unix_ms()) == 0 &&
          GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED &&
          environment_.is_disk_serving(node_id, copy.disk_index());
 }

@@ -10,6 +10,7 @@
 #include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
+#include "metadata/maintenance.h"
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
@@ -141,7 +142,7 @@ absl::Status CheckWrittenBlock(Transaction& state, const std::string& write_id,
   }
   if (block.length() == 0) return absl::InvalidArgumentError("length is 0");
   if (state.FindBlock(block.block_id())) return absl::InvalidArgumentError("is already in use");
-  return absl::OkStatus();
+  return CheckCopyOutsideMaintenance(state, block);
 }
 
 void SetBlockContents(const Transaction& state, const proto::WrittenBlock& written,

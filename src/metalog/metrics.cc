@@ -19,6 +19,7 @@ Metrics::Metrics(prometheus::Registry& registry)
 
 Metrics::Metrics(const MetricFactory& factory)
     : ready(factory.AddGauge("ready", "1 if this replica has caught up and knows a writer")),
+      voter_ready(factory.AddGauge("voter_ready", "1 if this replica is a voter and ready")),
       is_writer(factory.AddGauge("is_writer", "1 if this replica is the writer")),
       generation(factory.AddGauge("generation", "Generation of the last synced entry")),
       member_count(factory.AddGauge("members", "Voters in this replica's generation, or 0")),

@@ -9,6 +9,7 @@ struct Metrics {
   explicit Metrics(prometheus::Registry& registry);
 
   prometheus::Gauge& ready;
+  prometheus::Gauge& voter_ready;
   prometheus::Gauge& is_writer;
   prometheus::Gauge& generation;
   prometheus::Gauge& member_count;

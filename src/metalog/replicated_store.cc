@@ -168,6 +168,7 @@ class EtcdStore final : public ReplicatedStore {
     const std::shared_ptr<Membership>& membership = guard_.membership();
     const std::optional<WriterInfo> writer = GetWriter();
     metrics_.ready.Set(IsReady() ? 1 : 0);
+    metrics_.voter_ready.Set(environment_.self.is_voter && IsReady() ? 1 : 0);
     metrics_.is_writer.Set(writer.has_value() && writer->is_local ? 1 : 0);
     metrics_.generation.Set(static_cast<double>(replica_->position().generation()));
     metrics_.member_count.Set(membership != nullptr ? membership->generation().members_size() : 0);

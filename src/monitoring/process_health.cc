@@ -38,7 +38,9 @@ Task<ProcessHealth> ProbeProcess(const ProcessConfig& process, std::string leade
                                  kProbeTimeout);
   const bool is_up = page.ok() && page->status_code == PageResponse().status_code;
   co_return ProcessHealth{.name = process.name,
-                          .state = is_up ? "up" : "down",
+                          .state = is_up       ? "up"
+                                   : page.ok() ? "not-ready"
+                                               : "down",
                           .version = page.ok() ? page->headers[kVersionHeader] : "",
                           .is_leader = is_up && process.name == leader_name};
 }
@@ -59,7 +61,8 @@ std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) 
   if (node.mode() == proto::NODE_DRAINED) return "drained";
   const proto::NodeStatus& status = cluster.status(node_id);
   const bool is_in_maintenance = status.maintenance_remaining_ms() > 0;
-  if (!status.alive() || !status.reported()) return is_in_maintenance ? "maintenance-down" : "down";
+  if (!status.alive()) return is_in_maintenance ? "maintenance-down" : "down";
+  if (!status.reported()) return "unknown";
   if (!node.reconciled()) return "reconciling";
   if (node.mode() == proto::NODE_DRAINING) return "draining";
   return is_in_maintenance ? "maintenance" : "up";

@@ -12,7 +12,9 @@ namespace stripeline {
 
 struct ProcessHealth {
   std::string name;
-  std::string state;    // "up" or "down"; a node has the further states of GetNodeStateName.
+  // "up", "not-ready" if /health answers with an error, or "down" if it does not answer. A node has
+  // the states of GetNodeStateName.
+  std::string state;
   std::string version;  // Empty if unknown.
   bool is_leader = false;
 
@@ -26,7 +28,8 @@ struct RoleHealth {
   std::vector<ProcessHealth> processes;
 };
 
-// Returns "up", "reconciling", "down", "draining", "drained", "maintenance" or "maintenance-down".
+// Returns "up", "reconciling", "down", "draining", "drained", "maintenance", "maintenance-down" or,
+// until a new metadata writer has had time to hear from the node, "unknown".
 std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id);
 
 // Returns "up", "opening", "stalled", "failed", "absent", "draining", "drained", "retired" or, if

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/disk_state.h"
 
@@ -70,6 +71,7 @@ std::set<NodeId> OutageTable::ListLeavingNodes(const ProtectionGroup& group,
   const size_t margin = is_waiting ? 0 : std::max(0, GetLossMargin(group, topology));
   const Duration delay = repair_delays_[std::min(margin, repair_delays_.size() - 1)];
   std::set<NodeId> leaving_nodes;
+  std::vector<NodeId> deferred_nodes;
   for (const proto::BlockRecord& block : group.blocks) {
     for (const proto::BlockCopy& copy : block.copies()) {
       if (copy.state() != proto::COPY_LIVE || copy.node_id() >= nodes_.size()) continue;
@@ -80,8 +82,16 @@ std::set<NodeId> OutageTable::ListLeavingNodes(const ProtectionGroup& group,
       if (outage.draining_disks[copy.disk_index()] ||
           (is_due && (is_waiting || !outage.is_in_maintenance))) {
         leaving_nodes.insert(copy.node_id());
+      } else if (is_due) {
+        deferred_nodes.push_back(copy.node_id());
       }
     }
+  }
+  // Maintenance defers only as many copies as leave a loss margin of 1 once the others are
+  // repaired.
+  const size_t max_deferred_count = (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1) - 1;
+  for (size_t index = max_deferred_count; index < deferred_nodes.size(); ++index) {
+    leaving_nodes.insert(deferred_nodes[index]);
   }
   return leaving_nodes;
 }

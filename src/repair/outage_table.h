@@ -24,7 +24,8 @@ class OutageTable {
   void Update(const proto::ClusterView& view, const Topology& topology, TimePoint now);
 
   // Returns the nodes whose live copies of `group` are to be replaced now: they are on a draining
-  // or failed disk, or have been unavailable for the delay of the group's loss margin.
+  // or failed disk, or have been unavailable for the delay of the group's loss margin. Nodes in
+  // maintenance are exempt, except for those without which the margin would stay at 0.
   std::set<NodeId> ListLeavingNodes(const ProtectionGroup& group, const Topology& topology) const;
 
   // Returns the disks of `node` that may hold such copies.

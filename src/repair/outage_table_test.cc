@@ -85,5 +85,32 @@ TEST_F(OutageTableTest, MaintenanceDefersRepairUnlessSparesWait) {
   EXPECT_THAT(ListLeavingNodesAfter(0s), ElementsAre(0));
 }
 
+TEST_F(OutageTableTest, MaintenanceDoesNotDeferRepairOfALastReplica) {
+  StopNode(0);
+  StopNode(1);
+  view_.mutable_statuses(0)->set_maintenance_remaining_ms(1);
+  EXPECT_THAT(ListLeavingNodesAfter(1h), ElementsAre(1));
+  view_.mutable_statuses(1)->set_maintenance_remaining_ms(1);
+  EXPECT_THAT(ListLeavingNodesAfter(0s), testing::SizeIs(1));
+}
+
+TEST_F(OutageTableTest, MaintenanceDefersAtMostThreePiecesOfAStripe) {
+  topology_ =
+      BuildTopology({{.count = 14, .nodes_per_rack = 1, .node_rate = 1, .uplink_rate = 1}}).value();
+  view_.Clear();
+  group_ = {.stripe = proto::StripeRecord()};
+  for (NodeId node = 0; node < 14; ++node) {
+    proto::BlockCopy& copy = *group_.blocks.emplace_back().add_copies();
+    copy.set_node_id(node);
+    copy.set_state(proto::COPY_LIVE);
+    view_.add_nodes();
+    view_.add_statuses()->set_maintenance_remaining_ms(1);
+  }
+  for (int node = 0; node < 3; ++node) StopNode(node);
+  EXPECT_THAT(ListLeavingNodesAfter(1h), IsEmpty());
+  StopNode(3);
+  EXPECT_THAT(ListLeavingNodesAfter(30s), ElementsAre(3));
+}
+
 }  // namespace
 }  // namespace stripeline

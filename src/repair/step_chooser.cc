@@ -15,6 +15,11 @@
 namespace stripeline {
 namespace {
 
+// As `meta` does, counts no node in maintenance toward the copies that allow a deletion.
+bool IsNodeAvailable(NodeId node, const Topology& topology) {
+  return topology.node_state(node).alive && !topology.node_state(node).in_maintenance;
+}
+
 bool IsParity(const proto::BlockRecord& block) { return block.piece_index() >= kDataPieceCount; }
 
 InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders,
@@ -74,7 +79,7 @@ StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block)
 // Drops a surplus replica, or else moves one out of a rack that holds too many.
 StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
                                                 std::vector<NodeId> holders) const {
-  const auto is_alive = [&](NodeId node) { return topology_.node_state(node).alive; };
+  const auto is_alive = [&](NodeId node) { return IsNodeAvailable(node, topology_); };
   const auto count_in_rack = [&](NodeId node) {
     return CountNodesInRack(topology_, holders, topology_.rack_of(node));
   };
@@ -229,7 +234,8 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
     if (piece.deleted() || !HasReadableCopy(piece)) continue;
     std::vector<NodeId> holders;
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (IsReadable(copy, topology_) && !absl::c_linear_search(holders, copy.node_id()) &&
+      if (IsReadable(copy, topology_) && IsNodeAvailable(copy.node_id(), topology_) &&
+          !absl::c_linear_search(holders, copy.node_id()) &&
           CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
               context_.placer->max_replicas_per_rack()) {
         holders.push_back(copy.node_id());
@@ -274,7 +280,8 @@ std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
   RepairStep step = MakeStep(RepairStep::Kind::kDrop);
   for (const proto::BlockRecord& block : group_.blocks) {
     const auto alive_count = std::ranges::count_if(block.copies(), [&](const auto& copy) {
-      return IsRetained(copy) && IsReadable(copy, topology_);
+      return IsRetained(copy) && IsReadable(copy, topology_) &&
+             IsNodeAvailable(copy.node_id(), topology_);
     });
     if (alive_count >= GetRequiredCopyCount(block) && !ListObsoleteCopies(block).empty()) {
       AddRepair(block, SIZE_MAX, step);

@@ -253,6 +253,21 @@ TEST_F(RepairTest, ADrainingNodeIsCopiedFromAndADamagedSpareIsDropped) {
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kDrop));
 }
 
+TEST_F(RepairTest, CompactionCountsNoCopyInMaintenance) {
+  const std::string stripe_id = CommitStripe();
+  for (int index = 0; index < 9; ++index) DeleteObject(std::to_string(index));
+  proto::SetMaintenanceRequest maintenance;
+  maintenance.add_node_ids(9);
+  maintenance.set_duration_ms(ToMilliseconds(1h));
+  Call(maintenance);
+  topology_.SetNodeState(9, {.draining = true, .in_maintenance = true});
+  Call(MakeCompactingRequest(kEpoch, stripe_id, true));
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kRetireStripe));
+  const proto::BlockRecord block = LookUp("9").blocks(0);
+  EXPECT_EQ(block.copies_size(), 3);
+  for (const proto::BlockCopy& copy : block.copies()) EXPECT_NE(copy.node_id(), 9);
+}
+
 TEST_F(RepairTest, CompactionRetiresAStripeOnlyOnceItsBlocksAreReplicated) {
   const std::string stripe_id = CommitStripe();
   for (int index = 0; index < 4; ++index) DeleteObject(std::to_string(index));

@@ -96,6 +96,7 @@ bool NodeTracker::CanRunPlan(const Plan& plan) const {
   for (const PlanOutput& output : plan.outputs) require_alive(output.node);
   for (const KeptReplica& kept : plan.kept) {
     require_alive(kept.node);
+    can_run &= !topology_->node_state(kept.node).draining;
     if (kept.is_move()) require_alive(kept.move_source);
   }
   for (const PlanStep& step : plan.steps) {

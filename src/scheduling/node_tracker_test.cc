@@ -22,5 +22,17 @@ TEST(NodeTrackerTest, NodeWithSuspendedWritesStaysASourceAndRecovers) {
   EXPECT_TRUE(topology.CanStore(0, 1000));
 }
 
+TEST(NodeTrackerTest, APlanCannotKeepAReplicaOnANodeThatEnteredMaintenance) {
+  Topology topology =
+      *BuildTopology({{.count = 1, .nodes_per_rack = 2, .node_rate = 1e6, .uplink_rate = 1e6}});
+  NodeTracker tracker(topology);
+  Plan plan;
+  plan.inputs.emplace_back();
+  plan.kept.push_back({.node = 0});
+  EXPECT_TRUE(tracker.CanRunPlan(plan));
+  tracker.SetReportedState(0, {.draining = true, .in_maintenance = true});
+  EXPECT_FALSE(tracker.CanRunPlan(plan));
+}
+
 }  // namespace
 }  // namespace stripeline

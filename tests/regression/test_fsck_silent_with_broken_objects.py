@@ -5,8 +5,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from stripeline_lab.linux import run_command
 from support.archival import BUCKET
 from support.monitoring import list_names, wait_for_node_state
@@ -20,9 +18,6 @@ MAX_SILENCE_S = 20
 THROTTLE_COMMAND = "tc qdisc add dev eth0 root tbf rate 80kbit burst 16kb limit 1mb"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fsck confirms one object at a time, and prints nothing meanwhile"
-)
 def test_fsck_is_not_silent(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     cluster = start_namespace_cluster()
     puts = [("PUT", f"/{BUCKET}/{index}", bytes(100)) for index in range(OBJECT_COUNT)]

@@ -6,8 +6,6 @@ Two of four nodes are dead, so a third must not enter maintenance. The fourth se
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
 from support.monitoring import wait_for_node_state, wait_for_writer
@@ -15,9 +13,6 @@ from support.monitoring import wait_for_node_state, wait_for_writer
 COMMANDS = [("maintenance", "start", "r2n0", "--for", "2h"), ("disk", "replace", "r3n0")]
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a new writer knows no node's state, and both commands skip their checks"
-)
 def test_unsafe_commands_are_refused_during_failover(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=4, settings='[maintenance]\nrepair_delay = "10min"')
     upload_blocks(cluster, [100_000] * 40)

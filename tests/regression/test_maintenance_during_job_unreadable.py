@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import (
     create_slow_topology,
     start_job,
@@ -19,9 +17,6 @@ from support.s3 import MIB
 RACKS = ("r0", "r1")
 
 
-@pytest.mark.xfail(
-    strict=False, reason="stripes in flight commit onto racks that are in maintenance"
-)
 def test_objects_are_readable_during_maintenance(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=6, nodes_per_rack=4, pack_objects=False, **create_slow_topology(500e3)

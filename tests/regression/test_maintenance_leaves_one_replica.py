@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
 from support.disks import list_holders
@@ -12,9 +10,6 @@ from support.polling import poll_until
 NODES = {"r0n0", "r1n0"}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="blocks keep a single reachable replica for the whole maintenance"
-)
 def test_no_block_depends_on_one_node(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(
         rack_count=6, pack_objects=False, settings='[maintenance]\nrepair_delay = "1s"'

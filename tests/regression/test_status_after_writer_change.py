@@ -4,15 +4,10 @@ import json
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.cluster import Cluster
 from support.monitoring import list_names, wait_for_node_state, wait_for_writer
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a new writer reports the nodes as down until their next heartbeat"
-)
 def test_running_nodes_are_not_down(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=4, nodes_per_rack=2)
     for _ in range(4):

@@ -31,7 +31,6 @@ def fetch_element(create_module_cluster: Callable[..., Cluster]) -> Callable[[st
     return functools.partial(fetch_element_text, cluster, leader)
 
 
-@pytest.mark.xfail(strict=True, reason="the page lists running voters and archivers as down")
 def test_only_killed_voters_are_down(fetch_element: Callable[[str], str]) -> None:
     def list_down_processes() -> list[str]:
         text = f"{fetch_element('metadata')};{fetch_element('archivers')}"
@@ -40,9 +39,6 @@ def test_only_killed_voters_are_down(fetch_element: Callable[[str], str]) -> Non
     assert poll_until(lambda: list_down_processes() == list(VOTERS[:3]), 5)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the page keeps the rate and the stripes in flight from before the outage"
-)
 def test_stopped_job_shows_no_progress(fetch_element: Callable[[str], str]) -> None:
     def shows_progress() -> bool:
         return any(re.match("[1-9]", fetch_element(name)) for name in ("rate", "in-flight"))

@@ -3,8 +3,6 @@
 import re
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -29,7 +27,6 @@ def evaluate_term(term: str, metrics: str) -> bool:
     return bool(samples) and AGGREGATIONS[match[1]](samples) < int(match[4])
 
 
-@pytest.mark.xfail(strict=True, reason="the alert counts read replicas as voters")
 def test_alert_fires_for_dead_voters(start_cluster: Callable[..., Cluster]) -> None:
     rules = (REPOSITORY_DIRECTORY / "packaging/alerts.yml").read_text()
     (expression,) = re.findall(r"alert: StripelineMetadataVoterMissing\s+expr: (.+)", rules)
