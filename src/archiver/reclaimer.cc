@@ -80,6 +80,7 @@ Task<void> Reclaimer::DispatchBatches() {
 
 Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   proto::DeleteCopiesRequest request;
+  request.set_epoch(directory_.epoch());
   request.set_cause(GetCauseName(batch.cause));
   request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
   request.mutable_disk_indexes()->Assign(batch.disk_indexes.begin(), batch.disk_indexes.end());

@@ -245,9 +245,10 @@ Task<absl::Status> DiskManager::Synchronize() {
   const auto previous_monitors = monitors_;
   // An open disk that restored metadata had forgotten may hold files to adopt.
   const bool has_new_disks = response.node().disks_size() > record_.disks_size();
+  const bool is_same_record = response.node().SerializeAsString() == record_.SerializeAsString();
   ApplyDecisions(offered, response);
   if (has_new_disks) callbacks_.request_reconcile();
-  refused_offer_ = monitors_ == previous_monitors ? std::move(offer) : "";
+  refused_offer_ = is_same_record && monitors_ == previous_monitors ? std::move(offer) : "";
   co_return absl::OkStatus();
 }
 

@@ -127,6 +127,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   last_heartbeat_at_ = sent_at;
   disks_.NoteRecordChecksum(response.record_checksum());
   const proto::LeaseRecord& leader = response.archiver();
+  context_.latest_epoch = leader.epoch();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();
   if (archiver_epoch_ != 0) ScheduleReconcile(AddJitter(kReconcileDelayAfterFailover));
   archiver_epoch_ = leader.epoch();

@@ -37,7 +37,8 @@ struct NodeContext {
   // Assigned by `meta`.
   std::atomic<NodeId> node_id = 0;
   std::atomic<uint64_t> incarnation = 0;
-  GrantHolder grants;  // Task loop only.
+  std::atomic<uint64_t> latest_epoch = 0;  // Of the archivers' lease, whether or not it is held.
+  GrantHolder grants;                      // Task loop only.
   ReadBacklog read_backlog;
 };
 

@@ -197,6 +197,11 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
     IoClass io_class, proto::DeleteCopiesRequest request) {
   CO_RETURN_IF_ERROR(
       CheckLimit("DeleteCopies: copy_count", request.copy_ids_size(), kMaxDeleteCount));
+  if (const uint64_t epoch = context_.latest_epoch;
+      request.epoch() != 0 && request.epoch() != epoch) {
+    co_return absl::FailedPreconditionError(
+        absl::StrCat("DeleteCopies: epoch=", request.epoch(), " is not the latest, ", epoch));
+  }
   std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
   std::vector<CopyId> searched_ids;
   for (int index = 0; index < request.copy_ids_size(); ++index) {

@@ -248,6 +248,17 @@ TEST_F(TaskServiceTest, AnOutputThatIsDeletedMeanwhileNeverAppears) {
   ExpectNothingLeft();
 }
 
+TEST_F(TaskServiceTest, ADeleteOfAnotherEpochIsRefused) {
+  cluster_.context(kReceiver).latest_epoch = 7;
+  proto::DeleteCopiesRequest request;
+  request.add_copy_ids(bindings_.outputs[0].copy_id.ToBytes());
+  for (const uint64_t epoch : {6, 7, 8}) {
+    request.set_epoch(epoch);
+    EXPECT_EQ(cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request)).ok(),
+              epoch == 7);
+  }
+}
+
 TEST_F(TaskServiceTest, ADeleteThatNamesNoDiskIsDeferredForADiskThatIsStillOpening) {
   DiskSet& disks = cluster_.context(kReceiver).disks;
   DiskMonitor monitor(disks, 1, proto::FoundDisk(), [] {});
