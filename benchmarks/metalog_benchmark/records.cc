@@ -166,7 +166,7 @@ proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts) {
 }
 
 absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  ASSIGN_OR_RETURN(const auto locks, LockDataDirectory(process));
   const metalog::DataDirectory directory(process.data_directory, process.name);
   ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/"", /*marker_path=*/""));
   const std::string path = directory.GetDatabasePath(member);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,18 +28,38 @@ struct DiskArguments {
 using RequestBuilder = absl::StatusOr<proto::ChangeDisksRequest> (*)(const proto::NodeRecord&,
                                                                      const DiskArguments&);
 
-absl::StatusOr<proto::ChangeDisksRequest> BuildRemoval(const proto::NodeRecord& node,
-                                                       const DiskArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::vector<DiskIndex> indexes, SelectDisks(node, arguments.disks));
+absl::StatusOr<proto::ChangeDisksRequest> BuildRetirement(const proto::NodeRecord& node,
+                                                          const std::vector<std::string>& names) {
+  ASSIGN_OR_RETURN(const std::vector<DiskIndex> indexes, SelectDisks(node, names));
   proto::ChangeDisksRequest request;
   request.set_mode(proto::DISK_RETIRED);
   request.mutable_disk_indexes()->Assign(indexes.begin(), indexes.end());
   return request;
 }
 
+absl::StatusOr<proto::ChangeDisksRequest> BuildRemoval(const proto::NodeRecord& node,
+                                                       const DiskArguments& arguments) {
+  std::vector<std::string> names;
+  std::set<std::string> withdrawn_paths;
+  for (const std::string& name : arguments.disks) {
+    if (IsOnlyExpected(node, name)) {
+      withdrawn_paths.insert(NormalizeDirectory(name).string());
+    } else {
+      names.push_back(name);
+    }
+  }
+  proto::ChangeDisksRequest request;
+  // An empty `names` would select every disk.
+  if (!names.empty()) {
+    ASSIGN_OR_RETURN(request, BuildRetirement(node, names));
+  }
+  request.mutable_withdrawn_paths()->Assign(withdrawn_paths.begin(), withdrawn_paths.end());
+  return request;
+}
+
 absl::StatusOr<proto::ChangeDisksRequest> BuildReplacement(const proto::NodeRecord& node,
                                                            const DiskArguments& arguments) {
-  ASSIGN_OR_RETURN(proto::ChangeDisksRequest request, BuildRemoval(node, arguments));
+  ASSIGN_OR_RETURN(proto::ChangeDisksRequest request, BuildRetirement(node, arguments.disks));
   for (const DiskIndex index : request.disk_indexes()) {
     proto::ExpectedDisk& expected = *request.add_expected_disks();
     expected.set_path(node.disks(static_cast<int>(index)).path());
@@ -77,17 +98,29 @@ Task<absl::Status> ChangeDisks(ClientContext& context, DiskArguments arguments,
     status = (co_await connection.meta.Call(request)).status();
   }
   CO_RETURN_IF_ERROR(status);
+  if (!request.withdrawn_paths().empty()) {
+    // A writer of an earlier release ignores `withdrawn_paths`.
+    CO_ASSIGN_OR_RETURN(const proto::NodeRecord changed, co_await connection.meta.Call(query));
+    if (IsOnlyExpected(changed, request.withdrawn_paths(0))) {
+      co_return absl::UnimplementedError(absl::StrCat(
+          request.withdrawn_paths(0), " is still expected; upgrade the metas and try again"));
+    }
+  }
 
   std::vector<std::string> expected_paths;
   for (const auto& disk : request.expected_disks()) expected_paths.push_back(disk.path());
   if (context.is_json) {
     PrintJson({{"node", arguments.node_name},
                {"retired_disks", request.disk_indexes()},
-               {"expected_paths", expected_paths}});
+               {"expected_paths", expected_paths},
+               {"withdrawn_paths", request.withdrawn_paths()}});
     co_return absl::OkStatus();
   }
   for (const DiskIndex index : request.disk_indexes()) {
     absl::PrintF("%s no longer uses disk %d\n", arguments.node_name, index);
+  }
+  for (const std::string& path : request.withdrawn_paths()) {
+    absl::PrintF("%s no longer expects a disk at %s\n", arguments.node_name, path);
   }
   for (const std::string& path : expected_paths) {
     absl::PrintF("%s accepts a disk at %s\n", arguments.node_name, path);
@@ -153,7 +186,7 @@ void DefineDisk(CLI::App& root) {
       ->required();
   AddChangeCommand(disk, "replace", "Give disks up, and accept empty ones at their paths",
                    "Paths or indexes; default: all, for a new machine", BuildReplacement);
-  AddChangeCommand(disk, "remove", "Give drained or failed disks up", "Paths or indexes",
+  AddChangeCommand(disk, "remove", "Give drained, failed or expected disks up", "Paths or indexes",
                    BuildRemoval)
       .get_option("disks")
       ->required();

@@ -4,6 +4,7 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -24,6 +25,8 @@ namespace {
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kProgressInterval = 5s;
+// A check may read the node's whole copy index, so the next waits this many times its duration.
+constexpr int kCheckIdleFactor = 10;
 
 struct DrainArguments {
   std::string name;
@@ -59,18 +62,32 @@ Task<absl::Status> SetDraining(MetaClient& meta, DrainTarget target, bool is_dra
   co_return (co_await meta.Call(request)).status();
 }
 
+// Returns the IDs of the target's first kGroupPageSize blocks. The index is by node, so a disk's
+// copies may begin on any page.
+Task<absl::StatusOr<std::vector<std::string>>> ListFirstBlockIds(MetaClient& meta,
+                                                                 DrainTarget target) {
+  const DiskMask disks = target.disk == kAnyDisk ? ~DiskMask() : DiskMask().set(target.disk);
+  proto::ListNodeCopiesRequest request;
+  request.set_node_id(target.node);
+  request.set_limit(kGroupPageSize);
+  std::vector<std::string> block_ids;
+  do {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(request));
+    std::ranges::move(ListBlockIds(page, disks), std::back_inserter(block_ids));
+    request.set_page_token(page.next_page_token());
+  } while (block_ids.size() < kGroupPageSize && !request.page_token().empty());
+  block_ids.resize(std::min<size_t>(block_ids.size(), kGroupPageSize));
+  co_return block_ids;
+}
+
 // Plans the moves of the target's first copies as the archiver would. Returns the cause if there is
 // no node for any of them.
 Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnection& connection,
                                          DrainTarget target) {
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions options, ParseMaintenanceOptions(config));
-  proto::ListNodeCopiesRequest request;
-  request.set_node_id(target.node);
-  request.set_limit(kGroupPageSize);
-  CO_ASSIGN_OR_RETURN(const auto page, co_await connection.meta.Call(request));
-  const DiskMask disks = target.disk == kAnyDisk ? ~DiskMask() : DiskMask().set(target.disk);
+  CO_ASSIGN_OR_RETURN(auto block_ids, co_await ListFirstBlockIds(connection.meta, target));
   CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(connection.meta, ListBlockIds(page, disks)));
+                      co_await LookupBlockGroups(connection.meta, std::move(block_ids)));
   const Topology& topology = connection.cluster.topology();
   const ReplicaPlacer placer(topology, options.placement);
   const LinkPrices prices = ComputeIdlePrices(topology, topology.GetLinkCaps());
@@ -120,8 +137,10 @@ Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& conn
     const auto draining = std::ranges::find(targets, proto::NODE_DRAINING, get_mode);
     if (draining == targets.end()) co_return absl::OkStatus();
     if (Clock::now() >= next_report_time) {
-      next_report_time = Clock::now() + kProgressInterval;
+      const TimePoint start_time = Clock::now();
       CO_RETURN_IF_ERROR(co_await CheckDrainCanProgress(context.config, connection, *draining));
+      const Duration idle_time = kCheckIdleFactor * (Clock::now() - start_time);
+      next_report_time = Clock::now() + std::max(kProgressInterval, idle_time);
       if (!context.is_json) PrintProgress(connection.cluster, targets);
     }
     co_await Sleep(kPollInterval);

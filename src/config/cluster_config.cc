@@ -153,6 +153,7 @@ class ProcessReader {
     const std::optional<TomlValue> disks = table.Find("disks");
     if (!disks) {
       node.disks = {NormalizeDirectory(node.data_directory)};
+      node.lock_directory = config_.directory / "node.locks" / node.name;
       return;
     }
     if (table.Find("data_directory")) disks->Fail("expected either disks or data_directory");

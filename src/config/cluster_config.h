@@ -47,6 +47,8 @@ struct ProcessConfig {
   double link_bytes_per_s = 0;               // node
   std::optional<uint64_t> capacity_bytes;    // node; of each disk, or its file system's size
   double placement_weight = 1;               // node
+  // node; for a second process lock, set if `data_directory` is a disk and so may fail
+  std::optional<std::filesystem::path> lock_directory;
 
   bool is_voter = true;  // meta
 };

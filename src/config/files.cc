@@ -82,6 +82,11 @@ absl::Status CreateDirectories(const std::filesystem::path& path) {
   return SyncDirectory(absolute_path.parent_path());
 }
 
+absl::Status MakeDirectoryPrivate(const std::filesystem::path& directory) {
+  if (chmod(directory.c_str(), S_IRWXU) != 0) return MakeFileError("chmod", directory);
+  return absl::OkStatus();
+}
+
 absl::Status SyncDirectory(const std::filesystem::path& directory) {
   const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!file.is_open() || fsync(file.get()) != 0) return MakeFileError("sync", directory);

@@ -27,6 +27,9 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
 // Creates `path` and its parents, and syncs each new directory entry.
 absl::Status CreateDirectories(const std::filesystem::path& path);
 
+// Makes the existing `directory` accessible to its owner only.
+absl::Status MakeDirectoryPrivate(const std::filesystem::path& directory);
+
 // Makes the entries of `directory` durable.
 absl::Status SyncDirectory(const std::filesystem::path& directory);
 

@@ -121,6 +121,7 @@ Task<absl::Status> RepairFinder::ScanLeavingNodes() {
       continue;
     }
     empty_scans_.erase(node);
+    if (!IsDraining(services_.cluster.node(node))) disk_drains_.erase(node);
     if (disks.none()) continue;
     CO_ASSIGN_OR_RETURN(const DiskMask occupied_disks, co_await ScanNode(node, disks));
     CO_RETURN_IF_ERROR(co_await FinishDiskDrains(node, disks & ~occupied_disks));
@@ -157,13 +158,33 @@ Task<absl::Status> RepairFinder::FinishDiskDrains(NodeId node, DiskMask empty_di
   proto::ChangeDisksRequest request;
   request.set_node_id(node);
   request.set_mode(proto::DISK_DRAINED);
+  std::map<DiskIndex, DiskDrain>& drains = disk_drains_[node];
+  std::map<DiskIndex, DiskDrain> previous_drains = std::exchange(drains, {});
   for (int index = 0; index < record.disks_size(); ++index) {
     if (!empty_disks[index] || record.disks(index).mode() != proto::DISK_DRAINING) continue;
     // Waits for reclaim, and for writes in progress, whose commits a drained disk would fail.
     const bool may_have_files =
         status.alive() && GetDiskState(status.load(), index) == proto::DISK_SERVING &&
         (index >= status.load().disks_size() || status.load().disks(index).copy_count() > 0);
-    if (!may_have_files) request.add_disk_indexes(index);
+    if (may_have_files) {
+      drains.insert(previous_drains.extract(index));
+      drains.try_emplace(index, index).first->second.StartScan();
+    } else {
+      request.add_disk_indexes(index);
+    }
+  }
+  if (!drains.empty()) {
+    proto::ListNodeCopiesRequest listing;
+    listing.set_node_id(node);
+    listing.set_limit(kGroupPageSize);
+    CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(listing, [&](const auto& page) {
+      for (const proto::CopyRecord& copy : page.copies()) {
+        for (auto& [index, drain] : drains) drain.AddCopy(copy);
+      }
+    }));
+    for (auto& [index, drain] : drains) {
+      if (!drain.FinishScan()) request.add_disk_indexes(index);
+    }
   }
   if (request.disk_indexes().empty()) co_return absl::OkStatus();
   co_return (co_await services_.meta.Call(std::move(request))).status();

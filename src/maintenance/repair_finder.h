@@ -8,6 +8,7 @@
 #include "maintenance/maintenance.h"
 #include "maintenance/repairer.h"
 #include "maintenance/scrubber.h"
+#include "repair/disk_drain.h"
 
 namespace stripeline {
 
@@ -48,6 +49,8 @@ class RepairFinder {
   absl::flat_hash_set<std::string> damaged_copy_ids_;  // As of the last scan.
   // The leaving disks that held nothing at the last scan of their node, and when to look again.
   std::map<NodeId, std::pair<DiskMask, TimePoint>> empty_scans_;
+  // The draining disks that held files but no block at the last scan of their node.
+  std::map<NodeId, std::map<DiskIndex, DiskDrain>> disk_drains_;
 };
 
 }  // namespace stripeline

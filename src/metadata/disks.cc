@@ -48,6 +48,7 @@ class DiskMatcher {
       }
       if (!is_empty_pass) RecordListedDisks(decisions);
     }
+    ReassignDisplacedDisks();
     return decisions;
   }
 
@@ -66,6 +67,30 @@ class DiskMatcher {
         disk.set_path(listed.path());
         if (const auto index = AddRecord(disk); index.ok()) accepted_indexes_.erase(*index);
       }
+    }
+  }
+
+  // A missing disk whose path another disk has taken gets a path that a disk has left. So a path
+  // denotes one disk, and the node keeps searching a path that only `disk add` has named.
+  void ReassignDisplacedDisks() {
+    const auto count_disks_at = [&](const std::string& path) {
+      return std::ranges::count_if(node_.disks(), [&](const proto::DiskRecord& record) {
+        return record.mode() != proto::DISK_RETIRED && record.path() == path;
+      });
+    };
+    const auto is_vacated = [&](const proto::DiskRecord& previous) {
+      return previous.mode() != proto::DISK_RETIRED && count_disks_at(previous.path()) == 0;
+    };
+    for (int index = 0; index < node_.disks_size(); ++index) {
+      proto::DiskRecord& record = *node_.mutable_disks(index);
+      if (record.mode() == proto::DISK_RETIRED || accepted_indexes_.contains(index) ||
+          count_disks_at(record.path()) == 1) {
+        continue;
+      }
+      const auto vacated = std::ranges::find_if(previous_.disks(), is_vacated);
+      if (vacated == previous_.disks().end()) return;
+      record.set_path(vacated->path());
+      record.set_mount_path(vacated->mount_path());
     }
   }
 
@@ -381,6 +406,12 @@ absl::StatusOr<proto::MetaAck> ChangeDisks(Transaction& state,
   ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(request.node_id()));
   std::map<std::string, proto::ExpectedDisk> expected;
   for (const proto::ExpectedDisk& disk : node.expected_disks()) expected[disk.path()] = disk;
+  for (const std::string& path : request.withdrawn_paths()) {
+    if (expected.erase(path) == 0) {
+      return absl::NotFoundError(
+          absl::StrCat("node ", node.declaration().name(), " expects no disk at ", path));
+    }
+  }
   for (const DiskIndex index : request.disk_indexes()) {
     RETURN_IF_ERROR(SetDiskMode(state, node, index, request.mode()));
     expected.erase(node.disks(static_cast<int>(index)).path());

@@ -81,6 +81,35 @@ TEST_F(DisksTest, SwappedDisksKeepTheirIndexes) {
   EXPECT_EQ(node_.disks(0).path(), "/srv/b");
 }
 
+TEST_F(DisksTest, ADisplacedDiskIsExpectedAtTheVacatedPath) {
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a")}), ElementsAre("1"));
+  EXPECT_EQ(node_.disks(0).path(), "/srv/b");
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a"), MakeEmptyDisk("/srv/b")}),
+              ElementsAre("1", HasSubstr("disk replace server /srv/b")));
+  ReplaceDisk(0);
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a"), MakeEmptyDisk("/srv/b")}),
+              ElementsAre("1", "2"));
+}
+
+TEST_F(DisksTest, AMissingDiskKeepsAPathThatNoOtherHasTaken) {
+  EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/c")}), ElementsAre("1"));
+  EXPECT_EQ(node_.disks(0).path(), "/srv/a");
+}
+
+TEST_F(DisksTest, AnAdditionIsWithdrawnOnlyBeforeItsDiskIsAccepted) {
+  AddDisk("/srv/c");
+  AddDisk("/srv/d");
+  EXPECT_THAT(Register({disks_[0], MakeEmptyDisk("/srv/c")}), ElementsAre("0", "2"));
+  proto::ChangeDisksRequest request;
+  request.set_node_id(node_.node_id());
+  request.add_withdrawn_paths("/srv/c");
+  EXPECT_TRUE(absl::IsNotFound(Try(request).status()));
+  request.set_withdrawn_paths(0, "/srv/d");
+  Call(request);
+  EXPECT_THAT(Register({disks_[0], MakeEmptyDisk("/srv/d")}),
+              ElementsAre("0", HasSubstr("disk add")));
+}
+
 TEST_F(DisksTest, RefusesDuplicateAndForeignDisks) {
   proto::FoundDisk foreign = MakeEmptyDisk("/srv/c");
   foreign.set_cluster_id(disks_[0].cluster_id());

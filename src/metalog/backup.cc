@@ -128,7 +128,7 @@ absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,
   if (backup.position().index() == 0) {
     return absl::DataLossError("restore refused: no log entry in " + backup_directory.string());
   }
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  ASSIGN_OR_RETURN(const auto locks, LockDataDirectory(process));
   const DataDirectory directory(process.data_directory, process.name);
   const fs::path marker_path = GetMarkerPath(config, process.name);
   ASSIGN_OR_RETURN(const std::string cluster_id, ReadMarker(marker_path));

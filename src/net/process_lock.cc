@@ -1,39 +1,82 @@
 #include "net/process_lock.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <cerrno>
+#include <future>
+#include <thread>
+#include <utility>
 
+#include "base/clock.h"
 #include "config/files.h"
 
 namespace stripeline {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr const char* kLockFileName = "process.lock";
 
 // A POSIX record lock, unlike flock, reveals its holder and is not inherited by child processes.
 constexpr struct flock kExclusiveLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
-std::filesystem::path GetLockPath(const ProcessConfig& process) {
-  return process.data_directory / kLockFileName;
+constexpr Duration kDiskTimeout = 10s;
+
+// Returns the result of `function` on `directory`, or DeadlineExceeded if that disk hangs.
+template <typename Result>
+Result CallWithTimeout(Result (*function)(const fs::path&), const fs::path& directory) {
+  std::packaged_task<Result()> task([function, directory] { return function(directory); });
+  std::future<Result> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (result.wait_for(kDiskTimeout) == std::future_status::ready) return result.get();
+  return absl::DeadlineExceededError(directory.string() + " does not answer");
+}
+
+// Returns a closed descriptor if another process has the lock.
+absl::StatusOr<FileDescriptor> LockDirectory(const fs::path& directory) {
+  RETURN_IF_ERROR(CreateDirectories(directory));
+  RETURN_IF_ERROR(MakeDirectoryPrivate(directory));
+  const fs::path path = directory / kLockFileName;
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return MakeErrnoStatus("cannot open " + path.string());
+  if (fcntl(file.get(), F_SETLK, &kExclusiveLock) != 0) return FileDescriptor();
+  return file;
+}
+
+absl::StatusOr<std::optional<pid_t>> FindLockHolder(const fs::path& directory) {
+  const fs::path path = directory / kLockFileName;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno == ENOENT) return std::nullopt;
+  struct flock lock = kExclusiveLock;
+  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0) {
+    return MakeErrnoStatus(path.string());
+  }
+  // A holder in another PID namespace is reported with the ID 0.
+  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
+  return lock.l_pid;
 }
 
 }  // namespace
 
-absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process) {
-  RETURN_IF_ERROR(CreateDirectories(process.data_directory));
-  if (chmod(process.data_directory.c_str(), 0700) != 0) {
-    return MakeErrnoStatus("cannot chmod " + process.data_directory.string());
+absl::StatusOr<std::vector<FileDescriptor>> LockDataDirectory(const ProcessConfig& process) {
+  std::vector<absl::StatusOr<FileDescriptor>> results;
+  if (process.lock_directory) {
+    results.push_back(CallWithTimeout(LockDirectory, process.data_directory));
+    results.push_back(LockDirectory(*process.lock_directory));
+  } else {
+    results.push_back(LockDirectory(process.data_directory));
   }
-  const std::filesystem::path path = GetLockPath(process);
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file.is_open()) return MakeErrnoStatus("cannot open " + path.string());
-  if (fcntl(file.get(), F_SETLK, &kExclusiveLock) != 0) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        "data_directory=", process.data_directory.string(), " is in use by another process"));
+  std::vector<FileDescriptor> locks;
+  for (absl::StatusOr<FileDescriptor>& result : results) {
+    if (!result.ok()) continue;
+    if (!result->is_open()) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "data_directory=", process.data_directory.string(), " is in use by another process"));
+    }
+    locks.push_back(*std::move(result));
   }
-  return file;
+  if (locks.empty()) return results.front().status();
+  return locks;
 }
 
 // Closing any descriptor of the file releases the lock, so each restart keeps one more.
@@ -50,17 +93,14 @@ absl::Status KeepLockAcrossExec() {
 }
 
 absl::StatusOr<std::optional<pid_t>> FindRunningProcess(const ProcessConfig& process) {
-  const std::filesystem::path path = GetLockPath(process);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open() && errno == ENOENT) return std::nullopt;
-  struct flock lock = kExclusiveLock;
-  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0) {
-    return MakeErrnoStatus(
-        absl::StrCat("cannot tell whether ", process.name, " is running: ", path.string()));
+  if (process.lock_directory) {
+    const std::optional<pid_t> pid = FindLockHolder(*process.lock_directory).value_or(std::nullopt);
+    if (pid) return pid;
   }
-  // A holder in another PID namespace is reported with the ID 0.
-  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
-  return lock.l_pid;
+  absl::StatusOr<std::optional<pid_t>> pid =
+      CallWithTimeout(FindLockHolder, process.data_directory);
+  RETURN_IF_ERROR(AddContext(pid.status(), "cannot tell whether " + process.name + " is running"));
+  return pid;
 }
 
 }  // namespace stripeline

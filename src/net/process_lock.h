@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
@@ -11,8 +12,9 @@
 namespace stripeline {
 
 // Creates the process's data directory, readable by its owner only, and locks it until the
-// descriptor is closed or the process ends. Returns FailedPrecondition if another process has it.
-absl::StatusOr<FileDescriptor> LockDataDirectory(const ProcessConfig& process);
+// descriptors are closed or the process ends. Returns FailedPrecondition if another process has it.
+// With a `lock_directory`, either lock suffices, so that a node starts without its first disk.
+absl::StatusOr<std::vector<FileDescriptor>> LockDataDirectory(const ProcessConfig& process);
 
 // Keeps the lock through the next exec. Otherwise `cluster up` and `cluster down` could take the
 // process for stopped.

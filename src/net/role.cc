@@ -90,7 +90,7 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   ASSIGN_OR_RETURN(std::string ca_certificate,
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
   RETURN_IF_ERROR(CheckFailureDomains(config));
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDataDirectory(process));
+  ASSIGN_OR_RETURN(const auto locks, LockDataDirectory(process));
   ASSIGN_OR_RETURN(const FileDescriptor machine_lock, LockMachine(config, process));
 
   EventLoop loop;

@@ -17,8 +17,9 @@ namespace stripeline {
 class DiskFinder {
  public:
   struct Candidate {
-    bool may_create = false;  // The directory, if it does not exist.
-    bool must_be_writable = false;
+    bool may_create = false;        // The directory, if it does not exist.
+    bool must_be_writable = false;  // Unless it is full.
+    bool is_expected = false;       // `disk add` or `disk replace` has named the path.
   };
 
   // Returns the disks at `candidates`, by path. GetError tells why one is left out.
@@ -30,15 +31,25 @@ class DiskFinder {
   // Logs `error` if it is new.
   void SetError(const std::string& path, const std::string& error);
 
-  bool is_probing() const { return !probed_paths_.empty(); }
+  bool is_probing() const { return !pending_probes_.empty(); }
   // The latest among the history marks of the disks found so far.
   const proto::HistoryMark& latest_mark() const { return latest_mark_; }
 
  private:
-  Task<void> ProbePath(std::string path, Candidate candidate,
+  // A probe may never return. Its path is probed again once another disk may be there, which
+  // changes the rest of the key.
+  struct ProbeKey {
+    std::string path;
+    std::vector<std::string> mount_ids;
+    bool is_expected = false;
+
+    auto operator<=>(const ProbeKey&) const = default;
+  };
+
+  Task<void> ProbePath(ProbeKey key, Candidate candidate,
                        std::shared_ptr<std::map<std::string, proto::FoundDisk>> found);
 
-  std::set<std::string> probed_paths_;  // Those whose probe has not returned.
+  std::set<ProbeKey> pending_probes_;
   Condition probe_finished_;
   std::map<std::string, std::string> errors_;
   proto::HistoryMark latest_mark_;

@@ -93,7 +93,7 @@ absl::Status WriteIdentityFile(const fs::path& directory, const proto::FoundDisk
     absl::StrAppendFormat(&text, "cluster_id = \"%s\"\nnode_id = %d\nincarnation = %d\n",
                           EncodeHex(disk.cluster_id()), disk.node_id(), disk.incarnation());
   }
-  return WriteFileAtomically(directory / kFileName, text);
+  return WriteFileAtomically(directory / kFileName, text, FileAccess::kOwnerOnly);
 }
 
 // Returns a path that leads to the open `directory` whatever is mounted or renamed meanwhile, so

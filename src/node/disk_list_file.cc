@@ -43,7 +43,7 @@ DiskPaths LoadDiskList(const std::filesystem::path& directory) {
 absl::Status SaveDiskList(const std::filesystem::path& directory, const DiskPaths& paths) {
   proto::NodeRecord record;
   *record.mutable_disks() = ToDiskRecords(paths);
-  return WriteFileAtomically(directory / kFileName, EncodeRecord(record));
+  return WriteFileAtomically(directory / kFileName, EncodeRecord(record), FileAccess::kOwnerOnly);
 }
 
 }  // namespace stripeline

@@ -24,6 +24,10 @@ bool ContainsPath(const std::vector<proto::FoundDisk>& disks, const std::string&
   return std::ranges::count(disks, path, &proto::FoundDisk::path) > 0;
 }
 
+bool IsExpected(const proto::NodeRecord& node, const std::string& path) {
+  return std::ranges::count(node.expected_disks(), path, &proto::ExpectedDisk::path) > 0;
+}
+
 }  // namespace
 
 DiskManager::DiskManager(const ProcessConfig& process, DiskOptions options, NodeContext& context,
@@ -73,7 +77,8 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
     for (const std::string& path : paths) {
       if (ContainsPath(disks, path)) continue;
       candidates[path] = {.may_create = may_create,
-                          .must_be_writable = failed_paths.contains(path)};
+                          .must_be_writable = failed_paths.contains(path),
+                          .is_expected = IsExpected(record_, path)};
     }
     for (proto::FoundDisk& disk : co_await finder_.FindDisks(std::move(candidates), timeout)) {
       disk.set_generation(last_generation_ + 1);
@@ -82,18 +87,33 @@ Task<std::vector<proto::FoundDisk>> DiskManager::FindDisks(Duration timeout) {
   };
   co_await search({process_.disks.begin(), process_.disks.end()}, context_.incarnation == 0);
   // Disks that `disk add` has named need not be in the configuration.
+  const auto is_configured = [&](const std::filesystem::path& path) {
+    return std::ranges::count(process_.disks, path) > 0;
+  };
+  const auto is_missing = [&](const proto::DiskRecord& disk) {
+    return disk.mode() != proto::DISK_RETIRED &&
+           std::ranges::count(disks, disk.disk_id(), &proto::FoundDisk::disk_id) == 0;
+  };
   std::vector<std::string> paths;
   for (const proto::ExpectedDisk& disk : record_.expected_disks()) paths.push_back(disk.path());
-  for (const proto::DiskRecord& disk : record_.disks()) {
-    if (disk.mode() != proto::DISK_RETIRED &&
-        std::ranges::count(disks, disk.disk_id(), &proto::FoundDisk::disk_id) == 0) {
-      paths.push_back(disk.path());
+  // A missing disk may be at the path of any other.
+  if (std::ranges::any_of(record_.disks(), is_missing)) {
+    for (const proto::DiskRecord& disk : record_.disks()) {
+      if (disk.mode() != proto::DISK_RETIRED) paths.push_back(disk.path());
     }
   }
-  std::erase_if(paths, [&](const std::filesystem::path& path) {
-    return std::ranges::count(process_.disks, path) > 0;
-  });
+  std::erase_if(paths, is_configured);
   co_await search(std::move(paths), /*may_create=*/false);
+  // The empty directory that a disk has left behind is no new disk.
+  std::set<std::string> missing_paths;
+  for (const proto::DiskRecord& disk : record_.disks()) {
+    if (is_missing(disk)) missing_paths.insert(disk.path());
+  }
+  std::erase_if(disks, [&](const proto::FoundDisk& disk) {
+    return disk.cluster_id().empty() && !IsRecorded(disk.disk_id()) &&
+           !is_configured(disk.path()) && !IsExpected(record_, disk.path()) &&
+           !missing_paths.contains(disk.path());
+  });
   if (context_.incarnation == 0) {
     meta_.ResumeFromMark(finder_.latest_mark(), callbacks_.request_reconcile);
   }

@@ -34,6 +34,15 @@ absl::StatusOr<std::shared_ptr<Disk>> OpenDisk(const proto::FoundDisk& identity,
   return disk;
 }
 
+absl::Status WriteProbeFile(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "probe";
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT));
+  absl::Status status = file.WriteAt(0, "probe");
+  if (status.ok()) status = file.Sync();
+  status.Update(RemoveFile(path).status());
+  return status;
+}
+
 // Finds the faults that the errors of requests do not show. Returns NotFound if the disk is gone.
 absl::Status InspectDisk(Disk& disk, const proto::FoundDisk& identity, bool reads_identity) {
   const std::filesystem::path directory = identity.path();
@@ -45,7 +54,7 @@ absl::Status InspectDisk(Disk& disk, const proto::FoundDisk& identity, bool read
   if (!disk.queue().TakeSpaceError() || disk.store().GetUsage().free_bytes == 0) {
     return absl::OkStatus();
   }
-  const absl::Status status = CheckDiskIsWritable(directory);
+  const absl::Status status = WriteProbeFile(directory);
   RETURN_IF_ERROR(disk.store().RefreshUsage());
   if (status.ok() || disk.store().GetUsage().free_bytes == 0) return absl::OkStatus();
   return absl::DataLossError(absl::StrCat("cannot create files: ", status.message()));
@@ -54,12 +63,11 @@ absl::Status InspectDisk(Disk& disk, const proto::FoundDisk& identity, bool read
 }  // namespace
 
 absl::Status CheckDiskIsWritable(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / "probe";
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT));
-  absl::Status status = file.WriteAt(0, "probe");
-  if (status.ok()) status = file.Sync();
-  status.Update(RemoveFile(path).status());
-  return status;
+  absl::Status status = WriteProbeFile(directory);
+  if (!absl::IsResourceExhausted(status)) return status;
+  DiskSpace space;
+  ASSIGN_OR_RETURN(space.file_system, GetFileSystemAttributes(directory));
+  return space.GetUsage().free_bytes == 0 ? absl::OkStatus() : status;
 }
 
 DiskMonitor::DiskMonitor(DiskSet& disks, DiskIndex index, proto::FoundDisk identity,

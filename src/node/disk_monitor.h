@@ -63,7 +63,8 @@ class DiskMonitor : public std::enable_shared_from_this<DiskMonitor> {
   bool is_closed_ = false;
 };
 
-// Creates, syncs and removes a file in `directory`. Blocks.
+// Creates, syncs and removes a file in `directory`. A full file system is no error, since only
+// a disk that serves has its copies deleted. Blocks.
 absl::Status CheckDiskIsWritable(const std::filesystem::path& directory);
 
 }  // namespace stripeline

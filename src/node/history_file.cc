@@ -34,7 +34,7 @@ absl::Status WriteInPlace(const std::filesystem::path& path, const std::string& 
   if (absl::StatusOr<File> file = File::Open(path, O_WRONLY); file.ok()) {
     return file->WriteAt(0, contents);
   }
-  return WriteFileAtomically(path, contents);
+  return WriteFileAtomically(path, contents, FileAccess::kOwnerOnly);
 }
 
 }  // namespace

@@ -43,6 +43,7 @@ absl::StatusOr<proto::ReconcileNodeRequest> ExamineCopies(const PieceStore& stor
                                      : store.ContainsPiece(copy_id).value_or(false);
     if (!is_intact) report.add_missing_copy_ids(copy.copy_id());
   }
+  if (!report.missing_copy_ids().empty()) RETURN_IF_ERROR(store.ConfirmAbsence());
   return report;
 }
 
@@ -106,8 +107,9 @@ class ReconcilePass {
 
   Task<absl::Status> ListFiles(IndexedDisk disk) {
     if (!IsWorking(*disk.disk)) co_return absl::OkStatus();
-    absl::StatusOr<std::vector<CopyId>> copy_ids = co_await RunOnStore(
-        disk.disk, IoClass::kControl, [](const PieceStore& store) { return store.ListPieces(); });
+    absl::StatusOr<std::vector<CopyId>> copy_ids =
+        co_await RunOnStore(disk.disk, IoClass::kControl,
+                            [](PieceStore& store) { return store.ListAndRecountPieces(); });
     if (!copy_ids.ok()) co_return HandleError(disk, copy_ids.status());
     Listing& listing =
         listings_[disk.index] = {.disk = disk.disk, .copy_ids = *std::move(copy_ids)};

@@ -7,7 +7,6 @@
 #include <string>
 #include <utility>
 
-#include "base/saturating.h"
 #include "coding/piece_limits.h"
 #include "config/files.h"
 #include "store/file.h"
@@ -61,8 +60,11 @@ absl::StatusOr<std::unique_ptr<PieceStore>> PieceStore::Open(
     RETURN_IF_ERROR(RemoveFile(directory / "incoming").status());
   }
   std::unique_ptr<PieceStore> store(new PieceStore(directory, capacity_bytes));
-  RETURN_IF_ERROR(CreateDirectories(store->pieces_));
-  RETURN_IF_ERROR(CreateDirectories(store->incoming_));
+  for (const fs::path& path : {store->pieces_, store->incoming_}) {
+    RETURN_IF_ERROR(CreateDirectories(path));
+    // A read-only disk is still read.
+    LogError(MakeDirectoryPrivate(path));
+  }
   ASSIGN_OR_RETURN(store->directory_id_, GetFileId(directory));
   // The previous process may have ended between a mkdir and its sync.
   for (const fs::path& path : {store->pieces_, directory, directory / ".."}) {
@@ -89,9 +91,8 @@ absl::Status PieceStore::Load() {
     for (const CopyId copy_id : copy_ids) {
       const absl::StatusOr<uint64_t> size = GetFileSize(directory / copy_id.ToHex());
       LogError(size.status());
-      space_.used_bytes += GetAllocatedBytes(size.value_or(0));
+      AddUsage(GetSubdirectoryIndex(copy_id), GetAllocatedBytes(size.value_or(0)), 1);
     }
-    space_.piece_count += copy_ids.size();
     return absl::OkStatus();
   };
   may_have_manifest_files_ = !absl::IsNotFound(GetFileSize(manifests_).status());
@@ -141,6 +142,7 @@ absl::StatusOr<PieceReader> PieceStore::OpenReader(CopyId copy_id, const PieceIn
   absl::StatusOr<File> opened = File::Open(GetPiecePath(copy_id), O_RDONLY);
   const bool is_version_1 = absl::IsNotFound(opened.status());
   if (is_version_1) opened = File::Open(pieces_ / copy_id.ToHex(), O_RDONLY);
+  if (absl::IsNotFound(opened.status())) RETURN_IF_ERROR(ConfirmAbsence());
   ASSIGN_OR_RETURN(File file, std::move(opened));
   file.SetCachePolicy(cache_policy);
   if (is_version_1) return PieceReader::OpenVersion1(std::move(file), copy_id);
@@ -161,6 +163,17 @@ absl::StatusOr<std::unique_ptr<PieceWriter>> PieceStore::CreatePiece(CopyId copy
     return file.status();
   }
   return std::make_unique<PieceWriter>(*this, *std::move(file), info, space_class);
+}
+
+void PieceStore::AddUsage(size_t subdirectory_index, int64_t used_bytes, int64_t piece_count) {
+  SubdirectoryUsage& usage = subdirectory_usages_[subdirectory_index];
+  used_bytes = std::max(used_bytes, -usage.used_bytes);
+  piece_count = std::max(piece_count, -usage.piece_count);
+  usage.used_bytes += used_bytes;
+  usage.piece_count += piece_count;
+  ++usage.change_count;
+  space_.used_bytes += used_bytes;
+  space_.piece_count += piece_count;
 }
 
 absl::Status PieceStore::CheckWritable(CopyId copy_id, uint64_t bytes,
@@ -203,7 +216,7 @@ absl::Status PieceStore::ReserveGrowth(const PieceInfo& info, uint64_t added_len
   RETURN_IF_ERROR(RefreshUsage());
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(CheckWritable(info.copy_id, bytes, SpaceClass::kCustomer));
-  space_.used_bytes += bytes;
+  AddUsage(GetSubdirectoryIndex(info.copy_id), bytes, 0);
   return absl::OkStatus();
 }
 
@@ -221,8 +234,7 @@ absl::Status PieceStore::PublishIncoming(CopyId copy_id) {
     const std::scoped_lock lock(mutex_);
     const uint64_t bytes = std::exchange(reservations_.at(copy_id), 0);
     space_.incoming_bytes -= bytes;
-    space_.used_bytes += bytes;
-    ++space_.piece_count;
+    AddUsage(index, bytes, 1);
     // A delete that starts after this check finds the file.
     if (!deleted_.Contains(copy_id)) return absl::OkStatus();
   }
@@ -261,6 +273,7 @@ absl::StatusOr<std::vector<CopyId>> PieceStore::DeletePieces(std::span<const Cop
     if (!existed.value_or(true)) absent_ids.push_back(copy_id);
   }
   status.Update(RefreshUsage());
+  if (!absent_ids.empty()) status.Update(ConfirmAbsence());
   RETURN_IF_ERROR(status);
   return absent_ids;
 }
@@ -279,8 +292,7 @@ absl::StatusOr<bool> PieceStore::DeletePiece(CopyId copy_id, std::string_view ca
   ASSIGN_OR_RETURN(const bool is_removed, RemoveFile(file->path));
   if (is_removed) {
     const std::scoped_lock lock(mutex_);
-    space_.used_bytes = SubtractSaturating(space_.used_bytes, file->allocated_bytes);
-    space_.piece_count = SubtractSaturating(space_.piece_count, 1);
+    AddUsage(GetSubdirectoryIndex(copy_id), -static_cast<int64_t>(file->allocated_bytes), -1);
   }
   return true;
 }
@@ -312,9 +324,32 @@ absl::StatusOr<std::vector<CopyId>> PieceStore::ListPieces(std::optional<CopyId>
     if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
   }
   // Also fails if the whole directory has vanished.
-  RETURN_IF_ERROR(add_files(pieces_));
+  const absl::Status status = add_files(pieces_);
+  RETURN_IF_ERROR(ConfirmAbsence());
+  RETURN_IF_ERROR(status);
   std::ranges::sort(copy_ids);
   copy_ids.resize(std::min(copy_ids.size(), limit));
+  return copy_ids;
+}
+
+absl::StatusOr<std::vector<CopyId>> PieceStore::ListAndRecountPieces() {
+  std::unique_lock lock(mutex_);
+  const auto earlier_usages = subdirectory_usages_;
+  lock.unlock();
+  ASSIGN_OR_RETURN(std::vector<CopyId> copy_ids, ListPieces());
+  for (size_t index = 0; index < kSubdirectoryCount; ++index) {
+    const SubdirectoryUsage& earlier = earlier_usages[index];
+    const auto listed_ids = std::ranges::equal_range(copy_ids, index, {}, GetSubdirectoryIndex);
+    if (!listed_ids.empty() && std::ssize(listed_ids) == earlier.piece_count) continue;
+    int64_t used_bytes = 0;
+    for (const CopyId copy_id : listed_ids) {
+      used_bytes += FindFile(copy_id).value_or(StoredFile()).allocated_bytes;
+    }
+    // A subdirectory that has changed meanwhile is left to the next call.
+    const std::scoped_lock usage_lock(mutex_);
+    if (subdirectory_usages_[index].change_count != earlier.change_count) continue;
+    AddUsage(index, used_bytes - earlier.used_bytes, std::ssize(listed_ids) - earlier.piece_count);
+  }
   return copy_ids;
 }
 
@@ -327,6 +362,11 @@ absl::Status PieceStore::CheckDirectoryIsUnchanged() const {
   ASSIGN_OR_RETURN(const FileId id, GetFileId(directory()));
   if (id == directory_id_) return absl::OkStatus();
   return absl::NotFoundError(directory().string() + " is no longer the directory that was opened");
+}
+
+absl::Status PieceStore::ConfirmAbsence() const {
+  const absl::Status status = CheckDirectoryIsUnchanged();
+  return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
 }
 
 absl::Status PieceStore::RefreshUsage() {

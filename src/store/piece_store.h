@@ -70,11 +70,17 @@ class PieceStore {
       std::optional<CopyId> start_after = std::nullopt,
       size_t limit = std::numeric_limits<size_t>::max()) const;
 
+  // As ListPieces. Also corrects the usage for files that were lost or added outside the store.
+  absl::StatusOr<std::vector<CopyId>> ListAndRecountPieces();
+
   // Other users of the file system are seen as of the last write or RefreshUsage.
   StoreUsage GetUsage() const;
   absl::Status RefreshUsage();
   // Returns NotFound if another directory has been mounted or moved to the store's path.
   absl::Status CheckDirectoryIsUnchanged() const;
+  // As that, but returns Unavailable. Call it after finding a file absent: files are reached by
+  // path, so one of a disk that was unmounted or swapped only looks absent.
+  absl::Status ConfirmAbsence() const;
 
   std::filesystem::path directory() const { return pieces_.parent_path(); }
   // Returns where a copy of the current format is.
@@ -92,6 +98,13 @@ class PieceStore {
     absl::Status damage;  // Why the attributes are unreadable.
   };
 
+  // The part of `space_` of the copies whose IDs belong to one subdirectory.
+  struct SubdirectoryUsage {
+    int64_t used_bytes = 0;
+    int64_t piece_count = 0;
+    uint64_t change_count = 0;
+  };
+
   PieceStore(const std::filesystem::path& directory, std::optional<uint64_t> capacity_bytes);
 
   absl::Status Load();
@@ -103,7 +116,8 @@ class PieceStore {
   absl::StatusOr<bool> DeletePiece(CopyId copy_id, std::string_view cause);
   absl::Status RemoveManifestFile(CopyId copy_id) const;
   absl::Status SyncDirectoryOrStop(const std::filesystem::path& directory) const;
-  // Requires `mutex_`.
+  // Both require `mutex_`. The numbers of AddUsage may be negative.
+  void AddUsage(size_t subdirectory_index, int64_t used_bytes, int64_t piece_count);
   absl::Status CheckWritable(CopyId copy_id, uint64_t bytes, SpaceClass space_class) const;
 
   absl::Status ReserveIncoming(const PieceInfo& info, SpaceClass space_class);
@@ -122,6 +136,7 @@ class PieceStore {
   mutable std::mutex mutex_;
   mutable absl::Status directory_sync_status_;
   DiskSpace space_;
+  std::array<SubdirectoryUsage, kSubdirectoryCount> subdirectory_usages_{};
   // The space that each unfinished copy has reserved.
   absl::flat_hash_map<CopyId, uint64_t> reservations_;
   // A write that arrives later than this memory reaches leaves a file that `meta` does not know,

@@ -64,6 +64,26 @@ class PieceStoreTest : public testing::Test {
   std::string contents_ = MakeRandomBytes(2 * kChunkBytes + 100, 1);
 };
 
+TEST_F(PieceStoreTest, ARecountForgetsLostFiles) {
+  ASSERT_TRUE(WriteAll(CopyId(1, 3)).ok());
+  const StoreUsage expected = store_->GetUsage();
+  ASSERT_TRUE(WriteAll().ok());
+  fs::remove(GetPiecePath());
+  EXPECT_THAT(store_->ListAndRecountPieces().value(), testing::ElementsAre(CopyId(1, 3)));
+  EXPECT_EQ(store_->GetUsage().piece_count, 1);
+  EXPECT_EQ(store_->GetUsage().used_bytes, expected.used_bytes);
+}
+
+TEST_F(PieceStoreTest, NoFileIsAbsentWhileAnotherDiskIsAtThePath) {
+  const fs::path path = directory_.path() / "disk";
+  const auto store = PieceStore::Open(path, kCapacityBytes).value();
+  fs::rename(path, directory_.path() / "unmounted");
+  ASSERT_TRUE(PieceStore::Open(path, kCapacityBytes).ok());
+  EXPECT_TRUE(absl::IsUnavailable(store->DeletePieces({&kCopy, 1}, "test").status()));
+  EXPECT_TRUE(absl::IsUnavailable(store->OpenPiece(kCopy).status()));
+  EXPECT_TRUE(absl::IsUnavailable(store->ListPieces().status()));
+}
+
 TEST_F(PieceStoreTest, FileHasTheDocumentedLayout) {
   contents_ = "123456789";
   ASSERT_TRUE(WriteAll().value());

@@ -8,6 +8,7 @@ from support.cluster import Cluster
 def test_down_reports_each_process_whose_lock_is_unreadable(cluster: Cluster) -> None:
     names = ["r0n0", "r0n1"]
     directories = [Path(cluster.get_process(name)["data_directory"]) for name in names]
+    directories.append(cluster.directory / "node.locks")
     for directory in directories:
         directory.rename(directory.with_suffix(".moved"))
         directory.touch()

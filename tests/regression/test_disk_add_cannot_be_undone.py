@@ -4,8 +4,6 @@ import re
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.cluster import Cluster
 from support.disks import get_disk_state
 from support.monitoring import find_metric
@@ -15,7 +13,6 @@ from support.processes import restart_processes, run_with_timeout
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(strict=True, reason="the mistyped disk stays listed, and its alert never ends")
 def test_mistyped_disk_is_forgotten(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     path = tmp_path / "mistyped"

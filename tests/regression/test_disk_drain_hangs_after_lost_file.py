@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster, wait_until
 from support.disks import get_disk_paths, list_disk_files
@@ -14,9 +12,6 @@ from support.storage import run_fsck
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the node still counts the lost file, so the drain never ends"
-)
 def test_disk_with_lost_file_is_drained(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:
@@ -27,4 +22,10 @@ def test_disk_with_lost_file_is_drained(
     list_disk_files(path)[0].unlink()
     wait_until(lambda: run_fsck(cluster)["ok"], "repair replaces the lost copy")
     assert run_with_timeout(cluster, "drain", NODE, "--disk", path, timeout_s=25).returncode == 0
+
+    def get_usage() -> tuple[int, int]:
+        disk = cluster.run_json("disk", "list", NODE)["disks"][0]
+        return disk["copy_count"], disk["used_bytes"]
+
+    wait_until(lambda: get_usage() == (0, 0), "the disk is listed as empty")
     cluster.run("disk", "remove", NODE, path)

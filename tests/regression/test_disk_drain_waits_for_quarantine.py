@@ -6,8 +6,6 @@ The disk is absent until its copies are rebuilt, and returns with a restart of i
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster, wait_until
 from support.disks import get_disk_paths, unplug_disk, wait_for_disk_state
@@ -16,12 +14,8 @@ from support.processes import run_with_timeout
 from support.storage import get_space, run_fsck
 
 NODE = "r0n0"
-TIMEOUT_EXIT_STATUS = 124
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the drain waits three days for files that were already replaced"
-)
 def test_drain_of_returned_disk_ends(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     disks = get_disk_paths(tmp_path, [NODE], 2)
     path = disks[NODE][1]
@@ -37,4 +31,5 @@ def test_drain_of_returned_disk_ends(tmp_path: Path, start_cluster: Callable[...
     cluster.start(NODE)
     wait_for_disk_state(cluster, NODE, path, "up")
     result = run_with_timeout(cluster, "drain", NODE, "--disk", path, timeout_s=25)
-    assert result.returncode != TIMEOUT_EXIT_STATUS
+    assert result.returncode == 0
+    cluster.run("disk", "remove", NODE, path)

@@ -1,18 +1,15 @@
-"""`drain --disk PATH` empties the disk at PATH or fails, if an absent disk had that path too."""
+"""`drain --disk PATH` empties the disk at PATH, although an absent disk had that path before."""
 
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster
-from support.disks import get_disk_paths, list_disk_files
+from support.disks import get_disk_paths, list_disk_files, wait_for_disk_state
 from support.polling import poll_until
 
 
-@pytest.mark.xfail(strict=True, reason="the path selects the absent disk")
 def test_drain_empties_disk_at_path(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     disks = get_disk_paths(tmp_path, ["r0n0"], 3)
     paths = disks["r0n0"]
@@ -23,5 +20,9 @@ def test_drain_empties_disk_at_path(tmp_path: Path, start_cluster: Callable[...,
     paths[1].rename(paths[0])
     paths[2].rename(paths[1])
     cluster.start("r0n0")
-    result = cluster.run("drain", "r0n0", "--disk", paths[0], check=False)
-    assert result.returncode != 0 or poll_until(lambda: not list_disk_files(paths[0]), 3)
+    cluster.run("drain", "r0n0", "--disk", paths[0])
+    assert poll_until(lambda: not list_disk_files(paths[0]), 3)
+
+    # The dead disk is replaced at the path that the shift has left empty.
+    cluster.run("disk", "replace", "r0n0", paths[2])
+    wait_for_disk_state(cluster, "r0n0", paths[2], "up")

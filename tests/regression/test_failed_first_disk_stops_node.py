@@ -13,9 +13,12 @@ from support.processes import try_start
 from support.topology_file import edit_topology
 
 
-@pytest.mark.xfail(strict=True, reason="the node exits because it cannot lock its data directory")
+@pytest.mark.parametrize("fault", ["read-only", "fail"])
 def test_node_starts_with_added_disk(
-    create_disk: Callable[..., EmulatedDisk], create_cluster: Callable[..., Cluster], tmp_path: Path
+    create_disk: Callable[..., EmulatedDisk],
+    create_cluster: Callable[..., Cluster],
+    tmp_path: Path,
+    fault: str,
 ) -> None:
     first_disk = create_disk("first")
     create_disk("added")
@@ -32,7 +35,7 @@ def test_node_starts_with_added_disk(
     wait_for_disk_state(cluster, "r0n0", added_path, "up")
     upload_blocks(cluster, [100_000] * 10)
     cluster.stop("r0n0")
-    first_disk.set_fault("read-only")
+    first_disk.set_fault(fault)
     is_started = try_start(cluster, "r0n0")
     first_disk.set_fault("none")
     assert is_started, cluster.read_log("r0n0").splitlines()[-1]

@@ -9,18 +9,18 @@ import pytest
 from stripeline_lab.emulated_disk import EmulatedDisk
 from support.archival import upload_blocks
 from support.bind_mount import bind_mount
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.disks import get_disk_paths, get_disk_state, wait_for_disk_state
+from support.monitoring import fetch_monitoring_page
 from support.mounts import mount_tmpfs
 from support.polling import poll_until
 
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the node still waits for the hung disk, and ignores its replacement"
-)
+@pytest.mark.parametrize("is_mounted_first", [True, False])
 def test_replacement_enters_service(
+    is_mounted_first: bool,
     tmp_path: Path,
     create_disk: Callable[..., EmulatedDisk],
     start_cluster: Callable[..., Cluster],
@@ -41,6 +41,13 @@ def test_replacement_enters_service(
         old_device.set_fault("hang")
         cluster.start(NODE)
         wait_for_disk_state(cluster, NODE, path, "absent")
+        if not is_mounted_first:
+            cluster.run("disk", "replace", NODE, path)
+            wait_until(
+                lambda: b"is expected" in fetch_monitoring_page(cluster, NODE, "/health").body,
+                "the node expects the new disk",
+            )
     with bind_mount(new_device, path):
-        cluster.run("disk", "replace", NODE, path)
+        if is_mounted_first:
+            cluster.run("disk", "replace", NODE, path)
         assert poll_until(lambda: get_disk_state(cluster, NODE, path) == "up", 20)

@@ -5,8 +5,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.background import repeat_in_background
 from support.cluster import Cluster, wait_until
@@ -19,7 +17,6 @@ NODE = "r0n0"
 SWAP_INTERVAL_S = 14  # A node reads each disk's identity every 10 s.
 
 
-@pytest.mark.xfail(strict=False, reason="a node acknowledges deletes that missed the swapped disk")
 def test_deleted_files_leave_swapped_disks(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:
