@@ -30,7 +30,4 @@ A request stops counting after a second. Otherwise retries for one unreadable ob
 The retry budget lets 32 queries and 32 transactions of one event loop repeat their request at a time. It was not measured
 by itself. It removes the term that grew with the backlog: every waiting call used to repeat its request every 150 ms.
 
-## What is left
-
-On two cores, under a load average of about 200 from other work, goodput stayed between 0 and 160 a second. The likely
-cause is that accepting and closing 5,400 connections a second takes most of the one gateway thread; that was not confirmed.
+On one or two cores this was not enough; see [retry-overload.md](retry-overload.md).

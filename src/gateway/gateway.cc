@@ -11,6 +11,7 @@
 
 #include "client/placement_options.h"
 #include "gateway/api/service.h"
+#include "gateway/http/connection_backlog.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
 #include "gateway/storage/upload_expiry.h"
@@ -38,18 +39,20 @@ HttpLimits GetWorkerLimits(const GatewayOptions& options) {
 class Worker {
  public:
   Worker(SharedResources& shared, const GatewayOptions& options, const Credentials& credentials,
-         const TlsContext& https, ConnectionTable& connections)
-      : backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
+         const TlsContext& https, ConnectionTable& connections, asio::ip::tcp protocol)
+      : protocol_(protocol),
+        backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
         service_(backend_, credentials),
         server_(GetWorkerLimits(options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
+        backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this)),
         thread_([this] { loop_.Run(Run()); }) {}
 
   // These may be called from any thread.
   Packer& packer() { return backend_.packer(); }
   bool is_ready() const { return is_ready_; }
   TimePoint meta_answer_time() const { return meta_answer_time_; }
-  int connection_count() const { return connection_count_; }
+  size_t connection_count() const { return connection_count_ + backlog_.GetConnectionCount(); }
 
   bool are_reads_reported() const { return are_reads_reported_; }
 
@@ -60,10 +63,7 @@ class Worker {
     });
   }
 
-  void Adopt(Socket socket, asio::ip::tcp protocol) {
-    ++connection_count_;
-    Spawn(loop_.executor(), Serve(protocol, socket.release()));
-  }
+  void Adopt(Socket socket) { backlog_.Add(socket.release()); }
 
  private:
   Task<void> Run() {
@@ -78,19 +78,24 @@ class Worker {
     }
   }
 
-  Task<void> Serve(asio::ip::tcp protocol, int descriptor) {
-    co_await server_.Serve(Socket(loop_.executor(), protocol, descriptor));
+  void StartServing(int descriptor) { SpawnNow(loop_.executor(), Serve(descriptor)); }
+
+  Task<void> Serve(int descriptor) {
+    ++connection_count_;
+    co_await server_.Serve(Socket(loop_.executor(), protocol_, descriptor));
     --connection_count_;
   }
 
+  const asio::ip::tcp protocol_;
   EventLoop loop_;
   Backend backend_;
   S3Service service_;
   HttpServer server_;
+  ConnectionBacklog backlog_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> are_reads_reported_ = false;
   std::atomic<TimePoint> meta_answer_time_;
-  std::atomic<int> connection_count_ = 0;
+  std::atomic<size_t> connection_count_ = 0;
   std::thread thread_;
 };
 
@@ -124,7 +129,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {
-    workers.emplace_back(shared, options, credentials, https, connections);
+    workers.emplace_back(shared, options, credentials, https, connections, protocol);
   }
   for (Worker& worker : workers) shared.packers.push_back(&worker.packer());
   while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
@@ -155,7 +160,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
         Worker& next = workers[next_index++ % workers.size()];
         Worker& least_loaded = *std::ranges::min_element(workers, {}, &Worker::connection_count);
         (least_loaded.connection_count() < next.connection_count() ? least_loaded : next)
-            .Adopt(std::move(socket), protocol);
+            .Adopt(std::move(socket));
         co_return;
       });
   AbortOnFailedCheck("the S3 listener stays open", __FILE__, __LINE__);

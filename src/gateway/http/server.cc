@@ -3,7 +3,6 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +15,7 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 #include <utility>
 
+#include "gateway/http/connection_backlog.h"
 #include "gateway/http/date.h"
 #include "gateway/http/request_parser.h"
 #include "gateway/http/transfer_allowance.h"
@@ -69,10 +69,7 @@ HttpResponse MakeErrorResponse(int status_code, const char* code, const std::str
 }
 
 // A client that has only closed its sending side looks the same, and gets no response either.
-bool HasClientLeft(Socket& socket) {
-  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return poll(&descriptor, 1, 0) > 0;
-}
+bool HasClientLeft(Socket& socket) { return gateway::HasClientLeft(socket.native_handle()); }
 
 // A write to a slow link takes long, while the kernel keeps sending.
 bool IsSending(int descriptor) {
