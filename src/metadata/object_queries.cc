@@ -10,6 +10,7 @@
 #include "metadata/object_codec.h"
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
+#include "metadata/recovery.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -246,6 +247,7 @@ absl::StatusOr<proto::ListPartsResponse> ListParts(const Reader& state,
   *response.mutable_upload() = state.Get<proto::UploadRecord>(
       MakeUploadKey(request.bucket(), request.key(), request.upload_id()));
   if (request.max_parts() == 0) return response;
+  const uint32_t recovery_number = ReadRecoveryNumber(state);
   state.store().Scan(
       MakeKey(Table::kPart, request.upload_id(), request.after_part_number()) + '\0',
       GetPrefixEnd(MakeKey(Table::kPart, request.upload_id())),
@@ -254,7 +256,9 @@ absl::StatusOr<proto::ListPartsResponse> ListParts(const Reader& state,
         if (response.truncated()) return false;
         proto::PartRecord& part = *response.add_parts();
         part = ParseRecord<proto::PartRecord>(value);
-        part.clear_extents();
+        if (!request.with_restored_extents() || part.recovery_number() == recovery_number) {
+          part.clear_extents();
+        }
         return true;
       });
   return response;

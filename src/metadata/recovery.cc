@@ -35,6 +35,10 @@ uint32_t GetRecoveryNumber(const proto::ClusterRecord& cluster) {
   return cluster.topology_version() >> kRecoveryNumberShift;
 }
 
+uint32_t ReadRecoveryNumber(const metadata::Reader& state) {
+  return GetRecoveryNumber(state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey));
+}
+
 uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node) {
   if (GetRecoveryNumber(cluster) == 0) return node.incarnation() + 1;
   // Each registration increases topology_version.

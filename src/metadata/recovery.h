@@ -9,6 +9,7 @@
 #include <string>
 
 #include "metadata/key_value.h"
+#include "metadata/reader.h"
 #include "proto/records.pb.h"
 
 namespace stripeline {
@@ -19,6 +20,7 @@ void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id);
 
 // Returns the upper half of topology_version, which is 0 at first and grows with each recovery.
 uint32_t GetRecoveryNumber(const proto::ClusterRecord& cluster);
+uint32_t ReadRecoveryNumber(const metadata::Reader& state);
 
 // Returns the incarnation with which `node` registers. After a recovery, a stale view can map its
 // ID to another node. No two nodes then get equal incarnations, so a commit refuses such a copy.

@@ -14,6 +14,7 @@
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
+#include "metadata/recovery.h"
 #include "metadata/revocation.h"
 
 namespace stripeline::metadata {
@@ -109,6 +110,7 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
   auto part = StoreData<proto::PartRecord>(state, request);
   part.set_part_number(request.part_number());
   part.set_modified_at_unix_ms(state.now_unix_ms());
+  part.set_recovery_number(ReadRecoveryNumber(state));
   *part.mutable_checksums() = request.attributes().checksums();
   const std::string key = MakeKey(Table::kPart, request.upload_id(), request.part_number());
   released.MergeFrom(state.GetOrDefault<proto::PartRecord>(key).extents());

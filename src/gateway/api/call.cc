@@ -21,7 +21,8 @@ HttpResponse Call::MakeErrorResponse(const S3Error& error) const {
   XmlWriter xml("Error");
   xml.Add("Code", error.code);
   xml.Add("Message", error.message);
-  xml.Add("Resource", EncodeUriPath(target.path));
+  // The JavaScript SDK overlooks an error after a 200 if its document exceeds 3,000 bytes.
+  if (!exchange.has_sent_response()) xml.Add("Resource", EncodeUriPath(target.path));
   xml.Add("RequestId", request_id);
   HttpResponse response = xml.Finish(error.status_code);
   if (error.code == kNoSuchKey.code) response.headers.Set("x-amz-delete-marker", "false");

@@ -8,6 +8,7 @@
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/request_body.h"
+#include "gateway/api/restored_parts.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
 #include "gateway/s3/xml_parser.h"
@@ -132,8 +133,7 @@ absl::Status VerifyObject(const FieldMap& headers, size_t part_count, uint64_t s
 
 absl::StatusOr<proto::CompleteUploadRequest> MakeCompleteRequest(
     const Call& call, const std::vector<CompletedPart>& listed_parts,
-    const proto::ListPartsResponse& stored) {
-  ASSIGN_OR_RETURN(const Parts parts, MatchParts(listed_parts, stored));
+    const proto::ListPartsResponse& stored, const Parts& parts) {
   auto request = call.MakeRequest<proto::CompleteUploadRequest>();
   request.set_upload_id(stored.upload().upload_id());
   request.set_etag(ComputeMultipartEtag(listed_parts));
@@ -235,12 +235,15 @@ Task<absl::Status> CompleteMultipartUpload(Call& call) {
   auto list = call.MakeRequest<proto::ListPartsRequest>();
   CO_ASSIGN_OR_RETURN(*list.mutable_upload_id(), call.GetUploadId());
   list.set_max_parts(kMaxPartCount);
+  list.set_with_restored_extents(true);
   CO_ASSIGN_OR_RETURN(const auto stored, co_await call.backend.meta().Call(list));
   if (stored.outcome() == proto::OBJECT_NO_SUCH_UPLOAD) {
     co_return co_await RepeatCompleteResult(call, list.upload_id(), listed_parts);
   }
   CO_RETURN_IF_ERROR(call.CheckOutcome(stored.outcome()));
-  CO_ASSIGN_OR_RETURN(const auto request, MakeCompleteRequest(call, listed_parts, stored));
+  CO_ASSIGN_OR_RETURN(const Parts parts, MatchParts(listed_parts, stored));
+  CO_ASSIGN_OR_RETURN(const auto request, MakeCompleteRequest(call, listed_parts, stored, parts));
+  CO_RETURN_IF_ERROR(co_await VerifyRestoredParts(call.backend, parts));
   const auto response = co_await call.backend.meta().Call(request);
   // The size of the object's record is the only limit that the gateway has not checked.
   if (absl::IsInvalidArgument(response.status())) {
