@@ -8,7 +8,7 @@
 
 **Fix:** A voter reports the names and addresses of its five, and counts only those that report the same. A new
 configuration takes a restart, which ends a voter's verified state, so a new set starts only as after a cold start.
-Voters of earlier releases report no set and still count, so a change during an upgrade is not protected.
+Voters of earlier releases report no set; see [the change during an upgrade](voter-change-during-upgrade.md).
 
 **Cost:** Such a change pauses service from the old set's loss of its quorum until all five run the new file;
 unmeasured. A replacement with the same name and address pauses nothing more than a rejoin.

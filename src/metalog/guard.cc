@@ -63,7 +63,9 @@ Guard::Guard(Environment& environment, const Follower& follower, const TlsContex
   server.Register<pb::PromiseRequest>(
       [this](pb::PromiseRequest request) { return HandlePromise(std::move(request)); });
   server.Register<pb::DrainWriterRequest>(
-      [this](const pb::DrainWriterRequest& /*request*/) { return HandleDrain(); });
+      [this](const pb::DrainWriterRequest& /*request*/, ServerCall& call) {
+        return HandleDrain(call.peer->name);
+      });
   server.Register<pb::StartGenerationRequest>(
       [this](pb::StartGenerationRequest request) { return HandleStart(std::move(request)); });
   server.Register<pb::ForceRecoveryRequest>(
@@ -204,6 +206,14 @@ Task<void> Guard::ProbeAndPropose() {
     LogThrottledWarning(CheckVoterEligibility(voter, voter_set_));
   }
   voters = SelectEligibleVoters(std::move(voters), voter_set_);
+  const size_t eligible_count = voters.size();
+  voters = ExcludeUnconfirmedVoters(std::move(voters));
+  if (voters.size() < eligible_count && !environment_.replica.has_joined()) {
+    LogThrottledWarning(absl::FailedPreconditionError(
+        "this voter started empty, and joins once no voter runs version 0.2.0 or earlier"));
+    co_await Sleep(kReplacementProbeInterval);
+    co_return;
+  }
   const RecoveryMode mode = GetRecoveryMode(voters);
   const bool is_retry =
       ShouldRetryProposal() && std::ranges::none_of(voters, [&](const pb::MemberStatus& voter) {
@@ -315,12 +325,23 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
   co_return generation;
 }
 
-Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain() {
+Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string proposer_name) {
+  // A replaced voter of a release up to 0.2.0 keeps proposing.
+  if (environment_.config.FindProcess(proposer_name) == nullptr) {
+    co_return absl::FailedPreconditionError("not a configured voter: name=" + proposer_name);
+  }
   if (const std::shared_ptr<Writer> writer = GetLocalWriter()) co_await writer->Drain();
   co_return pb::DrainWriterResponse();
 }
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
+  // A proposer of a release up to 0.2.0 has not compared its voters with this one's.
+  if (request.voter_set() != voter_set_) {
+    const absl::Status status =
+        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_));
+    LogThrottledWarning(status);
+    CO_RETURN_IF_ERROR(status);
+  }
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   CO_RETURN_IF_ERROR(
       CheckClusterId("the proposal", request.cluster_id(), environment_.replica.cluster_id()));
@@ -371,8 +392,8 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
 Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest request) {
   const std::optional<Semaphore::Permit> lock = rejoin_mutex_.TryAcquire();
   if (!lock) co_return absl::FailedPreconditionError("Rejoin: another one is in progress");
-  std::vector<pb::MemberStatus> voters =
-      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_);
+  std::vector<pb::MemberStatus> voters = ExcludeUnconfirmedVoters(
+      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_));
   const std::shared_ptr<Writer> writer = GetLocalWriter();
   const auto requester = std::ranges::find(voters, request.name(), &pb::MemberStatus::name);
   const bool is_waiting = requester != voters.end() && !requester->is_active();

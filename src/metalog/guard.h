@@ -52,7 +52,7 @@ class Guard {
   Task<absl::StatusOr<pb::Generation>> Propose(std::vector<pb::MemberStatus> voters,
                                                RecoveryMode mode);
 
-  Task<absl::StatusOr<pb::DrainWriterResponse>> HandleDrain();
+  Task<absl::StatusOr<pb::DrainWriterResponse>> HandleDrain(std::string proposer_name);
   Task<absl::StatusOr<pb::MemberStatus>> HandlePromise(pb::PromiseRequest request);
   Task<absl::StatusOr<pb::StartGenerationResponse>> HandleStart(pb::StartGenerationRequest request);
   Task<absl::StatusOr<pb::Generation>> HandleForceRecovery();

@@ -52,6 +52,27 @@ std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus>
   return voters;
 }
 
+std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters) {
+  const auto has_unknown_set = [](const pb::MemberStatus& voter) {
+    return voter.voter_set().empty() && voter.has_joined();
+  };
+  if (std::ranges::any_of(voters, has_unknown_set)) {
+    std::erase_if(voters, [](const pb::MemberStatus& voter) { return !voter.has_joined(); });
+  }
+  return voters;
+}
+
+absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
+                                 const std::vector<pb::MemberStatus>& voters) {
+  const auto is_voter = [&](const std::string& incarnation) {
+    return std::ranges::count(voters, incarnation, &pb::MemberStatus::incarnation) > 0;
+  };
+  if (std::ranges::all_of(request.incarnations(), is_voter)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the proposal of generation=", request.generation(),
+                   " includes a process that does not answer as a voter of this configuration"));
+}
+
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {
   if (const auto common_id = GetCommonClusterId(voters); !common_id.ok()) {
     return absl::UnavailableError(absl::StrCat(

@@ -35,6 +35,14 @@ absl::Status CheckVoterEligibility(const pb::MemberStatus& voter, const std::str
 std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus> voters,
                                                    const std::string& voter_set);
 
+// A voter of a release up to 0.2.0 does not report its set, so it may count processes that empty
+// voters have replaced in this one. Returns `voters` without the empty ones while it has data.
+std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters);
+
+// Returns FailedPrecondition unless each process that `request` names is one of `voters`.
+absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
+                                 const std::vector<pb::MemberStatus>& voters);
+
 // Returns OK if `voters` may start a generation, otherwise Unavailable with the reason.
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode);
 

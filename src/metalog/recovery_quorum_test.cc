@@ -47,6 +47,29 @@ TEST(RecoveryQuorumTest, RefusesToForceWithoutAnyLog) {
   }
 }
 
+TEST(RecoveryQuorumTest, ExcludesEmptyVotersWhileOneWithDataReportsNoSet) {
+  std::vector<pb::MemberStatus> voters(3);
+  voters[1].set_voter_set("set");
+  voters[2].set_voter_set("set");
+  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 3);  // A new cluster.
+  voters[0].set_has_joined(true);
+  voters[1].set_has_joined(true);
+  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 2);
+  voters[0].set_voter_set("set");
+  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 3);
+}
+
+TEST(RecoveryQuorumTest, RefusesMemberThatIsAnotherProcessOfTheSameName) {
+  std::vector<pb::MemberStatus> voters(1);
+  voters[0].set_name("meta0");
+  voters[0].set_incarnation("old address");
+  pb::PromiseRequest request;
+  request.add_incarnations("old address");
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
+  voters[0].set_incarnation("new address");
+  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
+}
+
 std::vector<pb::MemberStatus> MakeJoinedVoters(std::string_view cluster_ids) {
   std::vector<pb::MemberStatus> voters;
   for (const char cluster_id : cluster_ids) {

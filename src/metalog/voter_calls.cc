@@ -70,6 +70,7 @@ Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config,
                                                     uint64_t number) {
   pb::PromiseRequest request;
   request.set_generation(number);
+  request.set_voter_set(FormatVoterSet(config));
   request.set_cluster_id(GetCommonClusterId(voters).value_or(""));
   std::vector<Address> addresses;
   addresses.reserve(voters.size());
