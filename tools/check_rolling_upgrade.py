@@ -51,6 +51,12 @@ def upgrade_backend(cluster: Cluster) -> None:
         restart_processes(cluster, *(node["name"] for node in nodes if node["rack"] == rack))
 
 
+def try_job(cluster: Cluster) -> None:
+    result = cluster.run("archive", "run", "--older-than", "0s", check=False)
+    # The metas refuse the jobs of version 0.1.0.
+    assert result.returncode == 0 or "only with upgraded archivers" in result.stderr, result.stderr
+
+
 def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     def run_previous(*arguments: str | Path) -> None:
         command = [previous_binary, *arguments]
@@ -81,12 +87,13 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     # A load balancer takes each gateway out while it restarts.
     for name in gateways:
         others = [gateway for other, gateway in gateways.items() if other != name]
-        with repeat_in_background([*create_load(others, name), lambda: run_job(cluster)]):
+        with repeat_in_background([*create_load(others, name), lambda: try_job(cluster)]):
             restart_processes(cluster, name)
     with repeat_in_background(create_load(list(gateways.values()), "archivers")):
         for archiver in cluster.list_processes("archiver"):
             restart_processes(cluster, archiver["name"])
 
+    wait_until(lambda: "Upgrade" not in cluster.run("status").stdout, "the end of the upgrade")
     run_job(cluster)
     send_for_each_key(client, client.get_object)
     wait_until(lambda: "Redundancy full" in cluster.run("status").stdout, "full redundancy")

@@ -11,6 +11,7 @@
 #include "archiver/process_restart.h"
 #include "client/cluster_view.h"
 #include "client/meta_client.h"
+#include "maintenance/manifest_backfill.h"
 #include "monitoring/archiver_metrics.h"
 #include "monitoring/status_html.h"
 #include "monitoring/status_page.h"
@@ -20,6 +21,8 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kLeadershipPollInterval = 20ms;
+// A small cluster then has its manifests once the first upgraded archiver is healthy.
+constexpr Duration kManifestWaitTimeout = 10s;
 
 class Archiver {
  public:
@@ -28,6 +31,7 @@ class Archiver {
         nightly_(std::move(nightly)),
         meta_(context.executor, context.tls, context.config),
         watcher_(context.executor, meta_),
+        manifest_backfill_(context.executor, context.tls, meta_, watcher_),
         server_(context.executor, context.tls) {}
 
   Task<absl::Status> Run() {
@@ -44,7 +48,11 @@ class Archiver {
     watcher_.InvalidateOnRecovery();
     watcher_.Start();
     co_await watcher_.WaitUntilLoaded();
-    context_.check_health = [this] { return leadership_.health; };
+    manifest_backfill_.Start();
+    Spawn(context_.executor, [this]() -> Task<void> {
+      co_await manifest_backfill_.WaitUntilIdle(kManifestWaitTimeout);
+      context_.check_health = [this] { return leadership_.health; };
+    });
 
     const std::shared_ptr<LeaseService> lease_service = LeaseService::Start(context_);
     while (leadership_.state != LeaderElection::State::kDeposed) {
@@ -100,6 +108,7 @@ class Archiver {
   std::optional<NightlySchedule> nightly_;
   MetaClient meta_;
   ClusterViewWatcher watcher_;
+  ManifestBackfill manifest_backfill_;
   RpcServer server_;
   LeadershipStatus leadership_;
   IsolationDetector isolation_;

@@ -9,6 +9,7 @@
 #include "cli/role_sections.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
+#include "config/hidden_settings.h"
 #include "net/certificates.h"
 #include "net/privileges.h"
 #include "net/process_lock.h"
@@ -119,7 +120,10 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
   ASSIGN_OR_RETURN(ClusterConfig config, ParseClusterConfig(topology_text, config_path));
   RETURN_IF_ERROR(WriteCertificates(config));
   RETURN_IF_ERROR(WriteCredentials(config));
-  RETURN_IF_ERROR(WriteFileAtomically(config_path, topology_text));
+  const absl::StatusOr<std::string> previous_text = ReadWholeFile(config_path, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(WriteFileAtomically(
+      config_path,
+      previous_text.ok() ? HideNewSettings(topology_text, *previous_text) : topology_text));
   return config;
 }
 

@@ -10,6 +10,7 @@
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "client/archiver_client.h"
+#include "metadata/upgrade.h"
 #include "monitoring/redundancy_monitor.h"
 
 namespace stripeline {
@@ -80,6 +81,14 @@ json DescribeSpace(const proto::SpaceCounters& space) {
   return counters;
 }
 
+// Returns what remains of an upgrade from version 0.1.0, or null.
+json DescribeUpgrade(const proto::ClusterView& view) {
+  const auto node_count = std::ranges::count_if(view.nodes(), AwaitsManifests);
+  if (node_count == 0 && !HasInitialFormat(view.cluster())) return nullptr;
+  return {{"awaits_processes", HasInitialFormat(view.cluster())},
+          {"nodes_awaiting_manifests", node_count}};
+}
+
 bool HasLeader(const RoleHealth& role) {
   return std::ranges::any_of(role.processes, &ProcessHealth::is_leader);
 }
@@ -111,6 +120,11 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
   for (const RoleHealth& role : roles)
     absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
   absl::PrintF("Versions   %s\n", SummarizeVersions(roles));
+  if (const json& upgrade = status["upgrade"]; !upgrade.is_null()) {
+    absl::PrintF("Upgrade    unfinished: %sparity manifests are pending on %d nodes\n",
+                 upgrade["awaits_processes"].get<bool>() ? "a process may still run 0.1.0; " : "",
+                 upgrade["nodes_awaiting_manifests"].get<int64_t>());
+  }
   absl::PrintF("Disks      %s used, %s free; %s\n", FormatByteSize(used_bytes),
                FormatByteSize(free_bytes), SummarizeStates(disks));
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
@@ -142,6 +156,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
       {"ready",
        HasLeader(archivers) && std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
       {"deletes_frozen", view.cluster().deletes_frozen()},
+      {"upgrade", DescribeUpgrade(view)},
       {"archiver_epoch", view.archiver().epoch()},
       {"redundancy", DescribeRedundancyCounts(redundancy)},
       {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},

@@ -9,6 +9,7 @@
 #include "metadata/disk_state.h"
 #include "metadata/node_declarations.h"
 #include "metadata/recovery.h"
+#include "metadata/upgrade.h"
 
 namespace stripeline {
 namespace {
@@ -50,6 +51,15 @@ void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
                                  ? status.load().capacity_bytes()
                                  : status.load().free_bytes() + status.load().used_bytes();
     }
+    topology.SetNodeState(node.node_id(), state);
+  }
+}
+
+void MarkInitialReleaseNodesDraining(const proto::ClusterView& view, Topology& topology) {
+  for (const proto::NodeRecord& node : view.nodes()) {
+    if (!RunsInitialRelease(node)) continue;
+    NodeState state = topology.node_state(node.node_id());
+    state.draining = true;
     topology.SetNodeState(node.node_id(), state);
   }
 }
@@ -164,6 +174,9 @@ absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
     return absl::InternalError("the node count changed without a new topology_version");
   }
   view_ = std::move(update);
+  if (avoids_initial_release_ && HasInitialFormat(view_.cluster())) {
+    MarkInitialReleaseNodesDraining(view_, topology_);
+  }
   return absl::OkStatus();
 }
 

@@ -12,6 +12,8 @@
 #include <set>
 
 #include "base/ids.h"
+#include "config/files.h"
+#include "config/hidden_settings.h"
 
 namespace stripeline {
 namespace {
@@ -270,13 +272,14 @@ std::vector<const ProcessConfig*> ClusterConfig::ListProcesses() const {
 }
 
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const TomlTable root, TomlTable::Load(path));
-  return ReadClusterConfig(root, path);
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path, kMaxTomlFileBytes));
+  return ParseClusterConfig(text, path);
 }
 
 absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const TomlTable root, TomlTable::Parse(text, path.string()));
+  ASSIGN_OR_RETURN(const TomlTable root,
+                   TomlTable::Parse(RevealHiddenSettings(text), path.string()));
   return ReadClusterConfig(root, path);
 }
 

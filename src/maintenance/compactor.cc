@@ -11,6 +11,7 @@
 #include "client/meta_listings.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
+#include "metadata/upgrade.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {
@@ -55,7 +56,10 @@ Task<void> Compactor::RunForever() {
 }
 
 Task<absl::Status> Compactor::RunPass() {
-  if (services_.cluster.view().cluster().deletes_frozen()) co_return absl::OkStatus();
+  if (const proto::ClusterRecord& cluster = services_.cluster.view().cluster();
+      cluster.deletes_frozen() || HasInitialFormat(cluster)) {
+    co_return absl::OkStatus();
+  }
   attempt_slots_ = Semaphore(GetConcurrency());
   due_stripe_ids_.clear();
   window_status_ = absl::OkStatus();

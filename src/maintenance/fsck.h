@@ -63,6 +63,8 @@ struct FsckContext {
   std::map<NodeId, DiskMask> checked_disks;
   // The blocks that forgotten stripes hold, but for those that RebuildLostBlocks found undecodable.
   std::set<std::string> protected_block_ids;
+  // The blocks of unindexed files of version 0.1.0 without a manifest. Any may be a parity.
+  std::vector<std::string> possible_parity_block_ids;
 };
 
 // Compares every node's files with the copy index and with the recorded checksums, and has the

@@ -70,6 +70,9 @@ class NodeCheck {
       for (const proto::AdoptFilesResponse::File& file : response.files()) {
         AddUnlistedFile(file);
         context_.forgotten_stripes.AddParity(file.block_id(), file.manifest());
+        if (file.is_version_1() && !file.has_manifest()) {
+          context_.possible_parity_block_ids.push_back(file.block_id());
+        }
       }
     }
     CO_RETURN_IF_ERROR(co_await ReportOrphans());

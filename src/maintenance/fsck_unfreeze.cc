@@ -79,6 +79,23 @@ Refusal FindRetiredStorage(const FsckContext& context) {
          absl::StrJoin(names, ", ");
 }
 
+// The file of a block that the metadata knows is no parity of a forgotten stripe.
+Task<absl::StatusOr<Refusal>> FindPossibleParity(FsckContext& context) {
+  const std::vector<std::string>& block_ids = context.possible_parity_block_ids;
+  for (auto next = block_ids.begin(); next != block_ids.end();) {
+    proto::LookupBlocksRequest request;
+    while (next != block_ids.end() && std::cmp_less(request.block_ids_size(), kGroupPageSize)) {
+      request.add_block_ids(*next++);
+    }
+    CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(request));
+    if (found.blocks_size() == request.block_ids_size()) continue;
+    co_return "objects are unreadable, and orphans that version 0.1.0 wrote may be their parities, "
+              "which have no manifests; restore a later backup, start the lost nodes, delete the "
+              "objects, or add --accept-data-loss";
+  }
+  co_return std::nullopt;
+}
+
 // Blocks that would not survive the loss of two nodes.
 struct EndangeredBlocks {
   std::set<std::string> ids;
@@ -165,6 +182,7 @@ Task<absl::StatusOr<Refusal>> FindUnfreezeRefusal(FsckContext& context, const Cl
   if (!refusal) refusal = FindUncheckedStorage(context, config);
   if (!refusal && context.report.problem_counts.contains(kUnreadableObject)) {
     refusal = FindRetiredStorage(context);
+    if (!refusal) co_return co_await FindPossibleParity(context);
   }
   co_return refusal;
 }

@@ -75,14 +75,12 @@ absl::StatusOr<std::vector<BadCopy>> FindBadCopies(std::span<const ExpectedCopy>
   return bad_copies;
 }
 
-Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManifests(
-    MetaClient& meta, std::span<const ExpectedCopy> copies,
-    const proto::VerifyCopiesResponse& response) {
+Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupManifests(
+    MetaClient& meta, std::span<const ExpectedCopy> copies) {
   absl::flat_hash_map<std::string, const proto::SourceCopy*> parities;  // By block ID.
   std::vector<std::string> block_ids;
-  for (int index = 0; index < response.results_size(); ++index) {
-    if (!response.results(index).lacks_manifest()) continue;
-    parities[block_ids.emplace_back(copies[index].source.block_id())] = &copies[index].source;
+  for (const ExpectedCopy& copy : copies) {
+    parities[block_ids.emplace_back(copy.source.block_id())] = &copy.source;
   }
   CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(meta, std::move(block_ids)));
   std::vector<proto::AddManifestRequest> requests;
@@ -95,6 +93,16 @@ Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManife
     }
   }
   co_return requests;
+}
+
+Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManifests(
+    MetaClient& meta, std::span<const ExpectedCopy> copies,
+    const proto::VerifyCopiesResponse& response) {
+  std::vector<ExpectedCopy> parities;
+  for (int index = 0; index < response.results_size(); ++index) {
+    if (response.results(index).lacks_manifest()) parities.push_back(copies[index]);
+  }
+  co_return co_await LookupManifests(meta, parities);
 }
 
 Task<absl::Status> RemoveDeletedCopies(MetaClient& meta, NodeId node,

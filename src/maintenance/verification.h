@@ -33,6 +33,10 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(ControlChannel& c
 absl::StatusOr<std::vector<BadCopy>> FindBadCopies(std::span<const ExpectedCopy> copies,
                                                    const proto::VerifyCopiesResponse& response);
 
+// Returns a request for each of `copies`, which are parities, whose stripe still exists.
+Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupManifests(
+    MetaClient& meta, std::span<const ExpectedCopy> copies);
+
 // Returns a request for each parity that `response` reports to lack its manifest. FindBadCopies
 // must have accepted `response`.
 Task<absl::StatusOr<std::vector<proto::AddManifestRequest>>> LookupMissingManifests(

@@ -10,6 +10,7 @@
 #include "meta/meta_service.h"
 #include "meta/request_forwarder.h"
 #include "meta/response_budget.h"
+#include "meta/upgrade_gate.h"
 #include "metadata/state_machine.h"
 #include "metalog/options.h"
 #include "metalog/replicated_store.h"
@@ -97,10 +98,17 @@ Task<absl::Status> RunMeta(RoleContext& context) {
                ? service.Handle(std::move(request))
                : service.HandleFromNode(call.peer->name, std::move(request));
   };
+  UpgradeGate upgrade_gate(context, *store);
+  const auto handle_for_writer =
+      [&](proto::MetaRequest request,
+          const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+    CO_RETURN_IF_ERROR(upgrade_gate.AdmitRequest(call.peer->name, request));
+    co_return co_await handle(std::move(request), call);
+  };
   server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
     request_counters.Increment(request.method());
     const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
-    if (!kind || !IsReadOnly(*kind)) return handle(std::move(request), call);
+    if (!kind || !IsReadOnly(*kind)) return handle_for_writer(std::move(request), call);
     return RunWithinResponseBudget(
         call, [&handle, &call, request = std::move(request)] { return handle(request, call); });
   });
@@ -119,6 +127,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, forwarder.WatchWriterForever());
+  Spawn(context.executor, upgrade_gate.RaiseFormatWhenUpgraded());
   SetTimeSlice(kReadPathTimeSlice);
   co_return co_await store->Run();
 }

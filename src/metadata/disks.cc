@@ -11,6 +11,7 @@
 #include "metadata/disk_state.h"
 #include "metadata/handlers.h"
 #include "metadata/node_declarations.h"
+#include "metadata/recovery.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -120,8 +121,10 @@ class DiskMatcher {
   // Returns whether the node that the identity of `disk` names has a record of it.
   bool IsRecordedForOwner(const proto::FoundDisk& disk) const {
     const absl::StatusOr<proto::NodeRecord> owner = state_.GetNode(disk.node_id());
-    return !disk.disk_id().empty() && owner.ok() &&
-           std::ranges::count(owner->disks(), disk.disk_id(), &proto::DiskRecord::disk_id) > 0;
+    return owner.ok() && std::ranges::any_of(owner->disks(), [&](const proto::DiskRecord& record) {
+             return record.disk_id() == disk.disk_id() &&
+                    disk.incarnation() >= record.first_incarnation();
+           });
   }
 
   // Every file of a foreign disk would be deleted as unknown.
@@ -257,6 +260,7 @@ class DiskMatcher {
     }
     proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(index));
     record.set_disk_id(disk.disk_id());
+    record.clear_first_incarnation();
     record.set_mode(proto::DISK_ACTIVE);
     return UpdateRecord(index, disk);
   }
@@ -275,6 +279,10 @@ class DiskMatcher {
     proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(index));
     record.set_path(disk.path());
     record.set_mount_path(disk.mount_path());
+    // Only the incarnation tells it from the disk that had this node ID before the restore.
+    if (disk.disk_id().empty() && !disk.cluster_id().empty() && disk.node_id() != node_.node_id()) {
+      record.set_first_incarnation(GetNextIncarnation(cluster_, node_));
+    }
     // A delayed request must not make earlier reports valid again.
     record.set_generation(std::max(record.generation(), disk.generation()));
     accepted_indexes_.insert(index);

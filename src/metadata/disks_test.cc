@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/metadata_test_support.h"
+#include "metadata/recovery.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -108,6 +109,26 @@ TEST_F(DisksTest, AnAdditionIsWithdrawnOnlyBeforeItsDiskIsAccepted) {
   Call(request);
   EXPECT_THAT(Register({disks_[0], MakeEmptyDisk("/srv/d")}),
               ElementsAre("0", HasSubstr("disk add")));
+}
+
+TEST_F(DisksTest, FrozenClusterTellsDisksWithoutIdByTheirOwners) {
+  BeginRecovery(store_, "freeze");
+  const auto register_node = [&](const std::string& name, NodeId stored_node_id,
+                                 uint64_t incarnation) {
+    proto::FoundDisk disk = disks_[0];
+    disk.clear_disk_id();
+    disk.set_node_id(stored_node_id);
+    disk.set_incarnation(incarnation);
+    registration_.mutable_declaration()->set_name(name);
+    return Register({disk}).front();
+  };
+  EXPECT_THAT(register_node("other", 0, 0), HasSubstr("belongs to node_id=0"));
+
+  // Two nodes that the backup predates register in the opposite order, and so swap their IDs.
+  const NodeId next_id = node_.node_id() + 1;
+  EXPECT_EQ(register_node("second", next_id + 1, 1), "0");
+  EXPECT_THAT(register_node("other", next_id, node_.incarnation()), HasSubstr("belongs to"));
+  EXPECT_EQ(register_node("first", next_id, 1), "0");
 }
 
 TEST_F(DisksTest, RefusesDuplicateAndForeignDisks) {

@@ -60,6 +60,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(AttachDisks,       RegisterNodeResponse,     kTransaction) \
   X(ChangeDisks,       MetaAck,                  kRecorded)    \
   X(SetMaintenance,    MetaAck,                  kRecorded)    \
+  X(ConfirmManifests,  MetaAck,                  kTransaction) \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \

@@ -207,6 +207,15 @@ absl::StatusOr<proto::MetaAck> SetMaintenance(Transaction& state,
   return proto::MetaAck();
 }
 
+absl::StatusOr<proto::MetaAck> ConfirmManifests(Transaction& state,
+                                                const proto::ConfirmManifestsRequest& request) {
+  ASSIGN_OR_RETURN(proto::NodeRecord node,
+                   GetCurrentNode(state, request.node_id(), request.incarnation()));
+  node.set_has_parity_manifests(true);
+  StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  return proto::MetaAck();
+}
+
 absl::StatusOr<proto::MetaAck> ReportBadCopies(Transaction& state,
                                                const proto::ReportBadCopiesRequest& request) {
   RETURN_IF_ERROR(CheckCount("copies", request.copies_size(), kMaxReportedCopies));

@@ -43,6 +43,7 @@ class Adoption {
       entry.set_copy_id(file->copy.copy_id());
       entry.set_block_id(file->copy.block_id());
       entry.set_disk_index(disk_index_);
+      entry.set_is_version_1(file->is_version_1);
       if (file->manifest) *entry.mutable_manifest() = *file->manifest;
     }
     if (offer.files().empty()) co_return std::move(result_);
@@ -58,6 +59,7 @@ class Adoption {
     proto::VerifiedCopy copy;
     std::optional<proto::BlockOrigin> origin;
     std::optional<proto::ParityManifest> manifest;
+    bool is_version_1 = false;
   };
 
   absl::StatusOr<DescribedFile> DescribeFile(CopyId copy_id) const {
@@ -68,7 +70,7 @@ class Adoption {
     file.set_copy_id(copy_id.ToBytes());
     file.set_block_id(reader.info().block_id.ToBytes());
     file.set_length(reader.info().length);
-    DescribedFile described{.copy = std::move(file)};
+    DescribedFile described{.copy = std::move(file), .is_version_1 = reader.is_version_1()};
     ASSIGN_OR_RETURN(described.origin, ReadBlockOrigin(reader));
     ASSIGN_OR_RETURN(described.manifest, ReadParityManifest(disk_.store(), reader));
     return described;

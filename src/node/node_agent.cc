@@ -11,6 +11,7 @@
 #include "leases/lease_timing.h"
 #include "net/rpc_status.h"
 #include "node/history_file.h"
+#include "node/initial_release_writer.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
 
@@ -54,11 +55,13 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   proto::RegisterNodeRequest request;
   *request.mutable_declaration() = DeclareNode(role_.config, role_.process);
   request.mutable_disks()->Assign(disks.begin(), disks.end());
-  const absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
+  AddInitialDiskIdentity(request);
+  absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
+  CO_RETURN_IF_ERROR(AddInitialDiskDecisions(request, *response));
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
-  disks_.ApplyDecisions(disks, *response);
+  disks_.ApplyDecisions({request.disks().begin(), request.disks().end()}, *response);
   co_return absl::OkStatus();
 }
 
@@ -125,7 +128,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;
-  disks_.NoteRecordChecksum(response.record_checksum());
+  if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
   const proto::LeaseRecord& leader = response.archiver();
   context_.latest_epoch = leader.epoch();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();

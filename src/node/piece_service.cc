@@ -183,6 +183,9 @@ Task<absl::StatusOr<proto::AddManifestResponse>> PieceService::AddManifest(
     proto::AddManifestRequest request) {
   std::string manifest = request.manifest().SerializeAsString();
   CO_RETURN_IF_ERROR(CheckLimit("AddManifest: size", manifest.size(), kMaxPieceTrailerBytes));
+  if (!(co_await LacksManifest(context_.disks, request.copy())).value_or(true)) {
+    co_return proto::AddManifestResponse();
+  }
   CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy().copy_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk,
                       context_.disks.FindDisk(request.copy().disk_index()));

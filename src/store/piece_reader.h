@@ -30,6 +30,7 @@ class PieceReader {
 
   // The length may exceed the block's, since bytes are appended before they are committed.
   const PieceInfo& info() const { return info_; }
+  bool is_version_1() const { return is_version_1_; }
 
   // Reads the chunks that overlap the range, in one access, without verifying them. The last one
   // may end anywhere after the range. Returns DataLoss if the piece ends before the range.

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from integration.test_stored_formats import TOPOLOGY, start_fixture
 from support.backups import create_backup, restore_backup
 from support.cluster import Cluster
@@ -12,9 +10,6 @@ from support.processes import try_start
 OLD_NODE, NEW_NODE = "r0n0", "r5n0"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a new node runs on another node's disk and rewrites its identity"
-)
 def test_new_node_refuses_foreign_disk(create_cluster: Callable[..., Cluster]) -> None:
     cluster = start_fixture(create_cluster, "format-1")
     restore_backup(cluster, create_backup(cluster, "new-backup"))

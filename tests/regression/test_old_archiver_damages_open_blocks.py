@@ -8,8 +8,6 @@ import uuid
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.background import repeat_in_background
 from support.cluster import Cluster
@@ -19,9 +17,6 @@ from support.polling import poll_until
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a 0.1.0 archiver reads growing blocks, whose copies are reported bad"
-)
 def test_no_copy_is_reported_bad(old_binary: Path, create_cluster: Callable[..., Cluster]) -> None:
     cluster = create_cluster(start=False, rack_count=5, nodes_per_rack=4)
     start_old_release(old_binary, cluster)
@@ -38,6 +33,6 @@ def test_no_copy_is_reported_bad(old_binary: Path, create_cluster: Callable[...,
     with repeat_in_background(put_small_objects, interval_s=0.005):
         for index in range(12):
             upload_blocks(cluster, [70_000] * 9, prefix=f"round-{index}-")
-            # Refused while the previous job is unfinished.
-            cluster.run("archive", "run", "--older-than", "0s", "--detach", check=False)
+            result = cluster.run("archive", "run", "--older-than", "0s", "--detach", check=False)
             assert not poll_until(list_reports, 2), list_reports()
+    assert "only with upgraded archivers" in result.stderr

@@ -4,8 +4,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster
 from support.old_release import start_old_release, upgrade_roles
@@ -15,9 +13,6 @@ from support.s3 import delete_objects
 from support.topology_file import edit_topology
 
 
-@pytest.mark.xfail(
-    strict=False, reason="compaction writes forward records, which 0.1.0 does not follow"
-)
 def test_old_gateway_reads_after_deletes(
     old_binary: Path, create_cluster: Callable[..., Cluster]
 ) -> None:

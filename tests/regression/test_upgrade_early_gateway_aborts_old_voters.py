@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
@@ -14,9 +12,6 @@ from support.processes import restart_processes
 from support.raw_s3 import RawS3Client
 
 
-@pytest.mark.xfail(
-    strict=False, reason="0.1.0 voters abort on object records of format 2 if meta0 is the writer"
-)
 def test_old_voters_do_not_abort(old_binary: Path, create_cluster: Callable[..., Cluster]) -> None:
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
     start_old_release(old_binary, cluster)

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import upload_blocks
 from support.cluster import Cluster, wait_until
 from support.monitoring import list_names
@@ -13,9 +11,6 @@ from support.polling import poll_until
 from support.processes import is_running
 
 
-@pytest.mark.xfail(
-    strict=True, reason="0.1.0 rejects the key, so its backup fails and a deposed archiver exits"
-)
 def test_old_release_runs_with_new_configuration(
     tmp_path: Path, old_binary: Path, create_cluster: Callable[..., Cluster]
 ) -> None:

@@ -6,6 +6,7 @@
 #include "client/node_client.h"
 #include "metadata/copy_holder.h"
 #include "metadata/copy_messages.h"
+#include "metadata/upgrade.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -40,6 +41,7 @@ Backend::Backend(const Executor& executor, SharedResources& shared, uint64_t buf
       decode_budget_(buffer_memory_bytes / kDecodeMemoryDivisor) {}
 
 Task<void> Backend::Start() {
+  cluster_.AvoidInitialReleaseNodes();
   cluster_.Start();
   co_await cluster_.WaitUntilLoaded();
   const TimePoint deadline = Clock::now() + kNodeStartTimeout;
@@ -125,6 +127,15 @@ Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64
   }
 }
 
+bool Backend::AwaitsUpgradedNodes() {
+  const auto is_awaited = [&](const proto::NodeRecord& node) {
+    return RunsInitialRelease(node) && cluster_.topology().node_state(node.node_id()).alive;
+  };
+  return HasInitialFormat(cluster_.view().cluster()) &&
+         std::ranges::any_of(cluster_.view().nodes(), is_awaited) &&
+         !GetPlacer().ChooseReplicas(/*seed=*/0, /*length=*/1).ok();
+}
+
 int Backend::CountUnavailableCopies(const proto::WrittenBlock& block) const {
   return static_cast<int>(std::ranges::count_if(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
@@ -150,9 +161,11 @@ Duration Backend::GetTransferTime(NodeId node, uint64_t byte_count) const {
 
 BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
   const proto::SpaceCounters& space = cluster_.view().space();
-  return stripeline::ChooseBlockSizes(
-      space.replicated_bytes() + space.archived_bytes() + added_bytes, config().max_block_size,
-      config().pack_objects);
+  BlockSizes sizes =
+      stripeline::ChooseBlockSizes(space.replicated_bytes() + space.archived_bytes() + added_bytes,
+                                   config().max_block_size, config().pack_objects);
+  if (HasInitialFormat(cluster_.view().cluster())) sizes.packing_threshold_bytes = 0;
+  return sizes;
 }
 
 Packer& Backend::GetUploadPacker(const std::string& upload_id) {

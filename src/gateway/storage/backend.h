@@ -89,6 +89,9 @@ class Backend {
   // Counts as such a failure.
   void AvoidNode(NodeId node) { write_failure_times_[node] = Clock::now(); }
 
+  // Returns whether no block can be placed until more nodes are upgraded from version 0.1.0.
+  bool AwaitsUpgradedNodes();
+
   // Returns whether `meta` may refuse a copy of `block`, as of the last poll of the cluster view.
   bool HasStaleCopy(const proto::WrittenBlock& block) const;
   // Returns how many copies of `block` are on dead nodes or failed disks, as of the same poll.
