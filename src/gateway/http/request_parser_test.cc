@@ -15,9 +15,10 @@ constexpr const char* kChunkedPrefix =
 boost::beast::error_code ParseText(const std::string& text, RequestParser& parser) {
   std::string body(3, '\0');
   parser.SetBodyBuffer(body);
-  parser.eager(true);
   boost::beast::error_code error;
-  parser.put(boost::asio::buffer(text), error);
+  for (auto input = boost::asio::buffer(text); !error && !parser.is_done();) {
+    input += parser.put(input, error);
+  }
   return error;
 }
 

@@ -111,6 +111,7 @@ class Connection final : public HttpExchange {
       const size_t previous_size = parser_->unfilled_bytes();
       const TimePoint start = StartTransfer();
       ErrorCode error;
+      // An eager parser would wait for further chunks, under the deadline of the first.
       co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
       if (error == http::error::need_buffer) error = {};
       allowance_.RecordReceived(previous_size - parser_->unfilled_bytes(), Clock::now() - start);
@@ -173,7 +174,6 @@ class Connection final : public HttpExchange {
       co_await RejectHeader(error);
       co_return false;
     }
-    parser_->eager(true);
     keep_alive_ = parser_->keep_alive();
     expects_continue_ = absl::EqualsIgnoreCase(request().headers.Get("expect"), "100-continue");
     co_return true;
