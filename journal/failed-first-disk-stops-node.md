@@ -7,10 +7,10 @@
 **Cause:** The process lock was on that disk, and the deployed unit required its mount.
 
 **Fix:** Such a node also locks `node.locks/NAME` beside its configuration, and either lock suffices; a disk that hangs is
-given up after 10 s. The first lock stays, so that commands of either release find processes of the other. A node's unit only
-wants its mounts. `test_cluster_control.py` now makes both locks unreadable.
+given up after 10 s. The first lock stays, so that commands of either release find processes of the other. `test_cluster_control.py` now makes both locks unreadable.
 
-**Cost:** A hung first disk delays the start by 10 s. A new node whose only mount fails at its first start takes the mount
-point for its disk, as a node with several disks does if all fail.
+**Cost:** A hung first disk delays the start by 10 s.
+The unit of a node with one configured disk still requires its mount. Merely wanting it was tried and undone: a new node
+whose mount failed would take the empty mount point for its disk.
 
-**Tests:** `tests/regression/test_failed_first_disk_stops_node.py`; `tests/integration/test_install.py`.
+**Tests:** `tests/regression/test_failed_first_disk_stops_node.py`.

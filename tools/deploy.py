@@ -56,12 +56,11 @@ def list_with_parents(paths: list[Path]) -> list[Path]:
     return sorted({entry for path in paths for entry in [path, *path.parents] if entry.name})
 
 
-def create_mount_dependencies(unit_name: str, paths: list[Path]) -> str:
-    """Returns a drop-in that makes the unit wait for the file systems of `paths`."""
-    if unit_name.startswith("stripeline-node@"):
-        # One disk that fails to mount, or is unmounted, must not stop the others, which include
-        # those of `disk add`. Any parent may be the mount point, and systemd ignores a wanted unit
-        # that does not exist.
+def create_mount_dependencies(paths: list[Path]) -> str:
+    """Returns a drop-in that makes a unit wait for the file systems of `paths`."""
+    if len(paths) > 1:
+        # One disk that fails to mount, or is unmounted, must not stop the others. Any parent may
+        # be the mount point, and systemd ignores a wanted unit that does not exist.
         names = " ".join(format_mount_unit(str(path)) for path in list_with_parents(paths))
         return f"[Unit]\nWants={names}\nAfter={names}\n"
     quoted_path = json.dumps(str(paths[0]).replace("%", "%%"), ensure_ascii=False)
@@ -101,7 +100,7 @@ def create_remote_script(
         commands.append(create_chown_command([*files, *itertools.chain(*units.values())]))
         for name, paths in units.items():
             drop_in_directory = f"/etc/systemd/system/{name}.service.d"
-            dependencies = create_mount_dependencies(name, paths)
+            dependencies = create_mount_dependencies(paths)
             commands.append(["mkdir", "-p", drop_in_directory])
             commands.append(
                 ["sh", "-c", 'printf %s "$1" > "$0"/mounts.conf', drop_in_directory, dependencies]

@@ -45,8 +45,7 @@ def test_deployed_units_depend_on_their_mounts(
         check=True,
     )
     script = (tmp_path / "script").read_text()
-    assert "After=srv.mount srv-disk\\x2d0.mount\n" in script
-    assert 'RequiresMountsFor="/srv/disk-0"' not in script
+    assert 'RequiresMountsFor="/srv/disk-0"' in script
     assert 'RequiresMountsFor="/var/lib/stripeline/meta0"' in script
     assert "After=srv.mount srv-disk\\x2d0.mount srv-disk1.mount" in script
 
