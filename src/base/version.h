@@ -3,6 +3,6 @@
 namespace stripeline {
 
 // CMakeLists.txt reads the package's version from this line.
-inline constexpr const char* kVersion = "0.2.0";
+inline constexpr const char* kVersion = "0.2.1";
 
 }  // namespace stripeline
