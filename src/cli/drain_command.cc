@@ -191,6 +191,7 @@ Task<absl::Status> RegisterForgottenNodes(const ClusterConfig& config, MetaConne
     if (absl::IsNotFound(status)) {
       proto::RegisterNodeRequest request;
       *request.mutable_declaration() = DeclareNode(config, node);
+      request.set_is_placeholder(true);
       status = (co_await connection.meta.Call(request)).status();
     }
     CO_RETURN_IF_ERROR(status);

@@ -139,7 +139,8 @@ class DiskMatcher {
     // frozen after a restore, so fsck reports its files before any is deleted.
     const NodeId node_id = node_.node_id();
     if (disk.node_id() == node_id || (!disk.disk_id().empty() && FindIndex(disk)) ||
-        (state_.AreDeletesFrozen() && !HoldsBlocks(state_, node_id) && !IsRecordedForOwner(disk)) ||
+        ((state_.AreDeletesFrozen() || previous_.is_placeholder()) &&
+         !HoldsBlocks(state_, node_id) && !IsRecordedForOwner(disk)) ||
         (node_id == cluster_.node_count() && disk.node_id() >= cluster_.node_count())) {
       return absl::OkStatus();
     }

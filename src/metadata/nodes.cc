@@ -126,7 +126,9 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   node.set_rack_id(rack_id);
   *node.mutable_declaration() = declaration;
   for (proto::DiskRecord& disk : *node.mutable_disks()) disk.clear_generation();
+  if (node.is_placeholder()) node.clear_disks();
   RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
+  node.set_is_placeholder(request.is_placeholder() && !known_id);
   if (!known_id) cluster.set_node_count(node_id + 1);
   // A rack's record outlives its nodes, and one empty node must not fill the cluster view.
   if (cluster.rack_count() > previous_rack_count) {

@@ -131,6 +131,7 @@ Task<absl::StatusOr<std::vector<proto::FoundDisk>>> DiskManager::ListDisksToRegi
     // checks the certificate.
     if (!absl::IsNotFound(record.status()) && !absl::IsPermissionDenied(record.status())) {
       CO_ASSIGN_OR_RETURN(record_, record);
+      if (record_.is_placeholder()) record_.clear_disks();
     }
   }
   std::vector<proto::FoundDisk> disks = co_await FindDisks(kStartProbeTimeout);
