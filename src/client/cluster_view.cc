@@ -59,6 +59,8 @@ void MarkInitialReleaseNodesDraining(const proto::ClusterView& view, Topology& t
   for (const proto::NodeRecord& node : view.nodes()) {
     if (!RunsInitialRelease(node)) continue;
     NodeState state = topology.node_state(node.node_id());
+    // Unlike a drain, this leaves the node's rack among those that replicas must spread over.
+    state.in_maintenance |= !state.draining;
     state.draining = true;
     topology.SetNodeState(node.node_id(), state);
   }
