@@ -196,7 +196,10 @@ inline start_generation() {
 #define MAY_ACKNOWLEDGE (member_of == generation)
 #endif
 
-/* Copies the generation's log, by entries or as a checkpoint. Only a member acknowledges it. */
+/*
+ * Copies the generation's log, by entries or as a checkpoint. Only a member acknowledges it. A member
+ * of a higher generation that copies its base (Follower::FetchBase) takes this step too.
+ */
 inline sync_log() {
   entries = proposal.base | ENTRY(generation);
   if

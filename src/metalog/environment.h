@@ -10,6 +10,8 @@ namespace stripeline::metalog {
 
 // A writer without a NoteAlive call for this long no longer counts as known.
 inline constexpr Duration kWriterTimeout = 1s;
+// The response to a fetch takes no further entry beyond this size.
+inline constexpr uint64_t kFetchBytes = 2 * kMiB;
 
 // Tracks the newest writer that this process has heard of.
 class WriterTracker {

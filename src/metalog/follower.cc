@@ -17,6 +17,12 @@ constexpr Duration kIdleInterval = 200ms;
 constexpr Duration kCheckpointRetryDelay = 1s;
 constexpr Duration kCaughtUpDuration = 2s;
 constexpr Duration kNoQuorumTimeout = 2s;
+// A source with a working etcd usually becomes the writer sooner.
+constexpr Duration kBaseFetchDelay = 1s;
+
+std::vector<std::string> TakeEntries(google::protobuf::RepeatedPtrField<std::string>& entries) {
+  return {std::move_iterator(entries.begin()), std::move_iterator(entries.end())};
+}
 
 }  // namespace
 
@@ -24,13 +30,22 @@ Task<void> Follower::Run() {
   WriterTracker& tracker = environment_.tracker;
   while (true) {
     const ProcessConfig* writer = tracker.FindLiveWriter();
-    if (writer == nullptr || writer->name == environment_.self.name) {
+    const ProcessConfig* source = writer != nullptr ? writer : FindBaseSource();
+    if (source == nullptr || source->name == environment_.self.name) {
       co_await tracker.WaitForChange(kIdleInterval);
-    } else if (const absl::Status status = co_await Fetch(*writer); !status.ok()) {
-      spdlog::debug("fetch from {} failed: {}", writer->name, status.ToString());
+      continue;
+    }
+    const absl::Status status = co_await (writer != nullptr ? Fetch(*source) : FetchBase(*source));
+    if (!status.ok()) {
+      spdlog::debug("fetch from {} failed: {}", source->name, status.ToString());
       co_await tracker.WaitForChange(kRetryDelay);
     }
   }
+}
+
+void Follower::NoteJoined(const pb::Generation& generation) {
+  joined_generation_ = generation;
+  join_time_ = Clock::now();
 }
 
 bool Follower::IsWriterServing(uint64_t generation) const {
@@ -74,21 +89,58 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
   replica.NoteCommitted(MakeLogIndex(generation, response.commit_index()));
 
   if (!response.entries().empty()) {
-    auto& entries = *response.mutable_entries();
-    const absl::Status applied = environment_.CheckReplicaStatus(co_await replica.Apply(
-        generation, {std::move_iterator(entries.begin()), std::move_iterator(entries.end())}));
-    // The position also changes when this process takes over in the meantime.
-    if (absl::IsFailedPrecondition(applied) &&
-        IsSamePosition(request.position(), replica.position())) {
-      co_return co_await CopyCheckpoint(writer, generation, /*is_diverged=*/true);
-    }
-    CO_RETURN_IF_ERROR(applied);
+    CO_RETURN_IF_ERROR(co_await ApplyEntries(writer, request.position(),
+                                             TakeEntries(*response.mutable_entries()), generation,
+                                             generation));
   }
   if (replica.position().generation() == generation &&
       replica.position().index() >= response.commit_index()) {
     caught_up_until_ = Clock::now() + kCaughtUpDuration;
   }
   co_return absl::OkStatus();
+}
+
+// Returns null unless the replica is a member that should fetch its generation's base.
+const ProcessConfig* Follower::FindBaseSource() const {
+  const Replica& replica = environment_.replica;
+  const bool is_due = replica.member_generation() == joined_generation_.number() &&
+                      IsBefore(replica.position(), joined_generation_.base()) &&
+                      Clock::now() - join_time_ >= kBaseFetchDelay;
+  return is_due ? environment_.config.FindProcess(joined_generation_.source()) : nullptr;
+}
+
+// The base ends in an earlier generation, so syncing it acknowledges and commits nothing.
+Task<absl::Status> Follower::FetchBase(const ProcessConfig& source) {
+  const uint64_t generation = joined_generation_.number();
+  pb::FetchBaseRequest request;
+  *request.mutable_position() = environment_.replica.position();
+  *request.mutable_base() = joined_generation_.base();
+  CO_ASSIGN_OR_RETURN(pb::FetchBaseResponse response,
+                      co_await client_.Call<pb::FetchBaseResponse>(source.address, request,
+                                                                   {.timeout = kFetchTimeout}));
+  const pb::Position& base = request.base();
+  if (response.entries().empty()) {
+    co_return co_await CopyCheckpoint(source, base.generation(),
+                                      request.position().index() >= base.index());
+  }
+  co_return co_await ApplyEntries(source, request.position(),
+                                  TakeEntries(*response.mutable_entries()), generation,
+                                  base.generation());
+}
+
+// Applies the `entries` that `source` has after the index of `position`, fenced by `generation`. If
+// the logs diverge, copies a checkpoint that ends in `checkpoint_generation` instead.
+Task<absl::Status> Follower::ApplyEntries(const ProcessConfig& source, pb::Position position,
+                                          std::vector<std::string> entries, uint64_t generation,
+                                          uint64_t checkpoint_generation) {
+  Replica& replica = environment_.replica;
+  const absl::Status applied =
+      environment_.CheckReplicaStatus(co_await replica.Apply(generation, std::move(entries)));
+  // The position also changes when this process takes over in the meantime.
+  if (absl::IsFailedPrecondition(applied) && IsSamePosition(position, replica.position())) {
+    co_return co_await CopyCheckpoint(source, checkpoint_generation, /*is_diverged=*/true);
+  }
+  co_return applied;
 }
 
 // Returns the voter with the fewest failed transfers, preferably the writer. Every log that ends in
@@ -137,6 +189,25 @@ Task<absl::Status> Follower::CopyCheckpoint(const ProcessConfig& writer, uint64_
     co_await Sleep(kCheckpointRetryDelay);
   }
   co_return status;
+}
+
+Task<absl::StatusOr<pb::FetchBaseResponse>> ServeBase(Environment& environment,
+                                                      pb::FetchBaseRequest request) {
+  if (!IsSamePosition(environment.replica.position(), request.base())) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("FetchBase: base=%s position=%s", FormatPosition(request.base()),
+                        FormatPosition(environment.replica.position())));
+  }
+  const std::shared_ptr<Database> database = environment.replica.database();
+  uint64_t index = request.position().index();
+  std::vector<std::string> entries =
+      co_await environment.pool.Run([&] { return database->ReadLog(index + 1, kFetchBytes); });
+  pb::FetchBaseResponse response;
+  for (std::string& entry : entries) {
+    if (++index > request.base().index()) break;  // The log has grown during the read.
+    response.add_entries(std::move(entry));
+  }
+  co_return response;
 }
 
 }  // namespace stripeline::metalog

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "metalog/environment.h"
 
@@ -9,6 +10,9 @@ namespace stripeline::metalog {
 
 // Copies the writer's log into the replica, or a checkpoint where the log does not suffice. Voters
 // and read replicas run the same loop; it idles while this process is the writer.
+//
+// In a generation without a writer, a member copies the base from the source instead. Only a holder
+// of the base can take over, and the source may be unable to use etcd.
 class Follower {
  public:
   // `client` is the tracker's. Checkpoints use connections of their own, which survive a change of
@@ -18,6 +22,9 @@ class Follower {
 
   // Never returns.
   Task<void> Run();
+
+  // Records that the replica has just become a member of `generation`.
+  void NoteJoined(const pb::Generation& generation);
 
   // True if the replica recently held everything that the writer had acknowledged.
   bool IsCaughtUp() const { return Clock::now() < caught_up_until_; }
@@ -30,6 +37,11 @@ class Follower {
  private:
   void RecordWriterState(const pb::FetchLogResponse& response);
   Task<absl::Status> Fetch(const ProcessConfig& writer);
+  const ProcessConfig* FindBaseSource() const;
+  Task<absl::Status> FetchBase(const ProcessConfig& source);
+  Task<absl::Status> ApplyEntries(const ProcessConfig& source, pb::Position position,
+                                  std::vector<std::string> entries, uint64_t generation,
+                                  uint64_t checkpoint_generation);
   Task<const ProcessConfig*> ChooseCheckpointSource(const ProcessConfig& writer,
                                                     uint64_t generation);
   Task<absl::Status> CopyCheckpoint(const ProcessConfig& writer, uint64_t generation,
@@ -39,6 +51,8 @@ class Follower {
   RpcClient& client_;
   RpcClient checkpoint_client_;
   TimePoint caught_up_until_;
+  pb::Generation joined_generation_;
+  TimePoint join_time_;
   // These describe the responses of the writers of `writer_generation_`.
   uint64_t writer_generation_ = 0;
   TimePoint response_time_;
@@ -46,5 +60,9 @@ class Follower {
   bool is_downloading_ = false;
   std::map<std::string, int> failure_counts_;  // By source, since the last installed checkpoint.
 };
+
+// Handles a FetchBaseRequest. The hash in `request.base` also identifies the cluster.
+Task<absl::StatusOr<pb::FetchBaseResponse>> ServeBase(Environment& environment,
+                                                      pb::FetchBaseRequest request);
 
 }  // namespace stripeline::metalog

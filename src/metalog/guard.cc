@@ -13,8 +13,11 @@ namespace stripeline::metalog {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// How long a promise keeps the log still while the generation starts.
-constexpr Duration kFenceDuration = 5s;
+// A promise takes two syncs, and a quorum may need that of a voter with a slow disk.
+constexpr Duration kMinPromiseTimeout = 2s;
+constexpr Duration kMaxPromiseTimeout = 16s;
+// A promise keeps the log still for the proposer's timeout, and this long for the start.
+constexpr Duration kFenceMargin = 3s;
 // A generation whose head has not changed for this long may be replaced.
 constexpr Duration kGenerationTimeout = 4s;
 // How long a voter leaves the proposal to another that it can reach.
@@ -47,13 +50,13 @@ uint64_t ChooseGenerationNumber(const std::vector<pb::MemberStatus>& voters) {
 
 }  // namespace
 
-Guard::Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
-             RpcServer& server)
+Guard::Guard(Environment& environment, Follower& follower, const TlsContext& tls, RpcServer& server)
     : environment_(environment),
       follower_(follower),
       client_(environment.executor, tls),
       incarnation_(RawId::Generate().ToBytes()),
       voter_set_(FormatVoterSet(environment.config)),
+      promise_timeout_(kMinPromiseTimeout),
       rejoin_backoff_(kMinRejoinBackoff) {
   server.Register<pb::MemberStatusRequest>(
       [this](pb::MemberStatusRequest /*request*/) -> Task<absl::StatusOr<pb::MemberStatus>> {
@@ -83,6 +86,7 @@ Task<void> Guard::Run() {
       co_await ProbeAndPropose();
     } else {
       deferring_since_ = one_absent_since_ = TimePoint::max();
+      promise_timeout_ = kMinPromiseTimeout;
       co_await DetectReplacement();
     }
     co_await Sleep(kTickInterval);
@@ -315,8 +319,12 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
   const uint64_t number = ChooseGenerationNumber(voters);
   spdlog::info("proposing generation {}: voter_count={}", number, voters.size());
   co_await DrainWriters(environment_.config, client_, voters);
-  voters = co_await CollectPromises(environment_.config, client_, voters, number);
+  // A forced recovery is not retried, and loses the entries that only a late voter has.
+  const Duration timeout = mode == RecoveryMode::kForced ? kMaxPromiseTimeout : promise_timeout_;
+  const TimePoint deadline = Clock::now() + timeout;
+  voters = co_await CollectPromises(environment_.config, client_, voters, number, timeout);
   if (const absl::Status quorum = CheckRecoveryQuorum(voters, mode); !quorum.ok()) {
+    if (Clock::now() >= deadline) promise_timeout_ = std::min(timeout * 2, kMaxPromiseTimeout);
     failed_generation_ = number;
     co_return quorum;
   }
@@ -350,8 +358,10 @@ Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest r
         "Promise: this voter restarted after the probe for generation=", request.generation()));
   }
   if (request.generation() > environment_.replica.promised_generation()) Leave();
-  CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(
-      co_await environment_.replica.Promise(request.generation(), Clock::now() + kFenceDuration)));
+  const Duration timeout = std::clamp<Duration>(std::chrono::milliseconds(request.timeout_ms()),
+                                                kMinPromiseTimeout, kMaxPromiseTimeout);
+  CO_RETURN_IF_ERROR(environment_.CheckReplicaStatus(co_await environment_.replica.Promise(
+      request.generation(), Clock::now() + timeout + kFenceMargin)));
   co_return GetStatus();
 }
 
@@ -367,6 +377,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
                      generation.number()));
   }
   CO_RETURN_IF_ERROR(environment_.replica.Join(generation.number()));
+  follower_.NoteJoined(generation);
   spdlog::info("joining generation {}: member_count={} base={} source={} is_forced={}",
                generation.number(), members.size(), FormatPosition(generation.base()),
                generation.source(), generation.is_forced());

@@ -19,8 +19,7 @@ namespace stripeline::metalog {
 // one as soon as CheckRecoveryQuorum allows. A read replica only uses the guard to find the writer.
 class Guard {
  public:
-  Guard(Environment& environment, const Follower& follower, const TlsContext& tls,
-        RpcServer& server);
+  Guard(Environment& environment, Follower& follower, const TlsContext& tls, RpcServer& server);
 
   // Never returns.
   Task<void> Run();
@@ -59,7 +58,7 @@ class Guard {
   Task<absl::StatusOr<pb::Generation>> HandleRejoin(pb::RejoinRequest request);
 
   Environment& environment_;
-  const Follower& follower_;
+  Follower& follower_;
   RpcClient client_;
   std::string incarnation_;
   std::string voter_set_;
@@ -73,6 +72,8 @@ class Guard {
   bool awaits_first_entry_ = false;  // Of the last generation that it joined.
   // Multiplies the timeouts of a start. It doubles with each generation that gets no entry.
   int timeout_factor_ = 1;
+  // Doubles with each proposal that fails by this timeout, until there is a writer.
+  Duration promise_timeout_;
   TimePoint next_rejoin_time_;
   Duration rejoin_backoff_;
   TimePoint deferring_since_ = TimePoint::max();

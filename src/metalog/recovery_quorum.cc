@@ -86,7 +86,11 @@ absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, Re
     return absl::OkStatus();
   }
   if (mode == RecoveryMode::kOneVoterAbsent && joined_count == kMetaVoterCount - 1) {
-    if (!GetMostRecent(voters).lacks_witnessed_entry()) return absl::OkStatus();
+    // A voter that has copied the latest log has not necessarily heard from the client since.
+    const auto is_incomplete = [&latest = GetMostRecent(voters)](const pb::MemberStatus& voter) {
+      return voter.lacks_witnessed_entry() && !IsBefore(voter.position(), latest.position());
+    };
+    if (std::ranges::none_of(voters, is_incomplete)) return absl::OkStatus();
     return absl::UnavailableError(
         "no metadata recovery quorum: a client has seen acknowledged writes that the four "
         "reachable voters lack. Start the fifth voter, or see `stripeline metadata force-recover`");

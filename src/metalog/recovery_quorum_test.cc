@@ -108,6 +108,13 @@ TEST(RecoveryQuorumTest, WaitsForTheFifthVoterIfTheLatestLogLacksAWitnessedEntry
   EXPECT_TRUE(CheckRecoveryQuorum(voters, RecoveryMode::kForced).ok());
 }
 
+TEST(RecoveryQuorumTest, WaitsIfAnyCopyOfTheLatestLogLacksAWitnessedEntry) {
+  std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaaa");
+  *voters.front().mutable_position() = voters.back().position();
+  voters.back().set_lacks_witnessed_entry(true);
+  EXPECT_FALSE(CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok());
+}
+
 TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
   std::vector<pb::MemberStatus> voters;
   for (const auto& [generation, index] : {std::pair(1, 90), std::pair(2, 11), std::pair(2, 10)}) {

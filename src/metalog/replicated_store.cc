@@ -56,6 +56,9 @@ class EtcdStore final : public ReplicatedStore {
           if (writer == nullptr) co_return MakeNotWriterError();
           co_return co_await writer->ServeFetch(std::move(request));
         });
+    server.Register<pb::FetchBaseRequest>([this](pb::FetchBaseRequest request) {
+      return ServeBase(environment_, std::move(request));
+    });
   }
 
   // Functions on the pool use the other members, so they must finish first.

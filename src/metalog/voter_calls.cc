@@ -11,9 +11,8 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDrainTimeout = 1s;
-constexpr Duration kPromiseTimeout = 2s;
 constexpr Duration kStartTimeout = 12s;
-// With kPromiseTimeout, well below the time for which a promise is valid.
+// Well below the time for which a promise outlasts the timeout of CollectPromises.
 constexpr Duration kFirstMemberTimeout = 1500ms;
 
 // Sends `request` to all `addresses` at once and returns the successful answers, in order.
@@ -67,10 +66,11 @@ Task<void> DrainWriters(const ClusterConfig& config, RpcClient& client,
 
 Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config, RpcClient& client,
                                                     const std::vector<pb::MemberStatus>& voters,
-                                                    uint64_t number) {
+                                                    uint64_t number, Duration timeout) {
   pb::PromiseRequest request;
   request.set_generation(number);
   request.set_voter_set(FormatVoterSet(config));
+  request.set_timeout_ms(static_cast<uint32_t>(timeout / 1ms));
   request.set_cluster_id(GetCommonClusterId(voters).value_or(""));
   std::vector<Address> addresses;
   addresses.reserve(voters.size());
@@ -78,7 +78,7 @@ Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config,
     addresses.push_back(config.FindProcess(voter.name())->address);
     request.add_incarnations(voter.incarnation());
   }
-  co_return co_await CollectStatuses(client, std::move(addresses), request, kPromiseTimeout);
+  co_return co_await CollectStatuses(client, std::move(addresses), request, timeout);
 }
 
 Task<absl::Status> StartMembers(const ClusterConfig& config, RpcClient& client,

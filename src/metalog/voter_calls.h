@@ -18,10 +18,11 @@ Task<std::vector<pb::MemberStatus>> ProbeVoters(const ClusterConfig& config, Rpc
 Task<void> DrainWriters(const ClusterConfig& config, RpcClient& client,
                         const std::vector<pb::MemberStatus>& voters);
 
-// Asks the probed `voters` to promise generation `number`, and returns the status of those that do.
+// Asks the probed `voters` to promise generation `number`, and returns the status of those that do
+// within `timeout`.
 Task<std::vector<pb::MemberStatus>> CollectPromises(const ClusterConfig& config, RpcClient& client,
                                                     const std::vector<pb::MemberStatus>& voters,
-                                                    uint64_t number);
+                                                    uint64_t number, Duration timeout);
 
 // Tells the members of `generation` to start it. One that fails to proposes another by itself.
 Task<absl::Status> StartMembers(const ClusterConfig& config, RpcClient& client,

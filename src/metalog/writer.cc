@@ -40,7 +40,6 @@ constexpr uint64_t kMaxUnacknowledgedEntries = 16;
 // One being applied, and one that waits for it.
 constexpr size_t kMaxUnappliedEntries = 2;
 constexpr size_t kMaxWaitingTransactions = 65536;
-constexpr uint64_t kFetchBytes = 2 * kMiB;
 constexpr int64_t kRevisionsPerCompaction = 1000;
 constexpr uint64_t kBytesPerCompaction = 32 * kMiB;
 // Bounds the encoding overhead of a mutation, so that an entry always fits one message.

@@ -1,12 +1,12 @@
 """Shifts the wall clock of a cluster's processes with fake_clock.c."""
 
 import struct
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from support.cluster import REPOSITORY_DIRECTORY, Cluster
+from support.cluster import Cluster
+from support.preload import build_preload_library
 
 
 class FakeClock:
@@ -16,10 +16,7 @@ class FakeClock:
         self._cluster = cluster
         self._path = path
         self._library_path = path.with_suffix(".so")
-        source_path = REPOSITORY_DIRECTORY / "tests/support/fake_clock.c"
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", "-o", self._library_path, source_path], check=True
-        )
+        build_preload_library("fake_clock.c", self._library_path)
         path.write_bytes(struct.pack("q", 0))
 
     def set_offset(self, offset_s: int) -> None:
