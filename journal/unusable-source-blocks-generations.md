@@ -11,6 +11,9 @@ blocked. No request succeeded in 45 s, and `force-recover` was refused.
 checkpoint. The base ends in an earlier generation, so the copy acknowledges nothing; `models/guard.pml` already allowed that
 step. Choosing another base was rejected: the latest log may hold the only copy of an acknowledged write.
 
-**Cost:** One new RPC. A source of 0.2.0 or 0.1.0 lacks it, and still has to become the writer itself.
+That alone left writes paused for 85% of the time, because the faulty voter asked for a new generation after each start. A
+member whose etcd has never answered now waits 5 minutes while there is a writer; it still acknowledges entries.
+
+**Cost:** In the tester's case, the start takes 7 s. One new RPC. A source of 0.2.0 or 0.1.0 lacks it, and still has to become the writer itself.
 
 **Tests:** `tests/regression/test_unusable_source_blocks_generations.py`.

@@ -44,10 +44,16 @@ constexpr size_t kMaxApplyThreadCount = 4;
 
 using Mutations = std::span<const pb::Mutation* const>;
 
-// A failed read must not look like an absent key, so the replica stops.
-void ExitOnReadError(const rocksdb::Status& status) {
+absl::Status WriteDamageFile(const std::filesystem::path& directory, std::string_view cause) {
+  return WriteFileAtomically(directory / kDamageFileName, cause);
+}
+
+// A failed read must not look like an absent key, so the replica stops. With a corrupt table it
+// stays stopped: a start reads no table, so it would rejoin and exit at the next such read.
+void ExitOnReadError(const rocksdb::DB& database, const rocksdb::Status& status) {
   if (status.ok()) return;
   spdlog::critical("metadata database read failed: {}", status.ToString());
+  if (status.IsCorruption()) WriteDamageFile(database.GetName(), status.ToString()).IgnoreError();
   std::_Exit(EXIT_FAILURE);
 }
 
@@ -122,7 +128,7 @@ class FamilyReader final : public KeyValueReader {
     std::string value;
     const rocksdb::Status status = database_.Get(MakeReadOptions(), &family_, key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    ExitOnReadError(status);
+    ExitOnReadError(database_, status);
     return value;
   }
 
@@ -138,7 +144,7 @@ class FamilyReader final : public KeyValueReader {
     for (cursor->Seek(begin); cursor->Valid(); cursor->Next()) {
       if (!visitor(cursor->key().ToStringView(), cursor->value().ToStringView())) break;
     }
-    ExitOnReadError(cursor->status());
+    ExitOnReadError(database_, cursor->status());
   }
 
  private:
@@ -418,7 +424,7 @@ absl::Status Database::CheckCheckpoint(const std::filesystem::path& directory,
 }
 
 absl::Status Database::MarkDamaged(const absl::Status& cause) const {
-  return WriteFileAtomically(directory_ / kDamageFileName, ToStd(cause.message()));
+  return WriteDamageFile(directory_, ToStd(cause.message()));
 }
 
 absl::Status Database::VerifyChecksums() const {

@@ -75,6 +75,7 @@ TEST_F(DatabaseDamageTest, AScanNeverEndsEarlyAtACorruptBlock) {
       FlipBit(table, offset);
       EXPECT_EXIT(scan(), testing::ExitedWithCode(EXIT_FAILURE), "") << table << " " << offset;
       FlipBit(table, offset);
+      EXPECT_TRUE(fs::remove(path_ / "DAMAGED")) << table << " " << offset;
     }
   }
   scan();

@@ -141,9 +141,11 @@ bool Guard::RequestsGeneration() const {
   if (!follower_.IsCaughtUp()) return false;
   if (follower_.IsWriterStalled()) return true;
   // A working etcd member that misses its peers has a network fault, which no generation repairs.
+  // One that has never reached them answers nothing, and would start the same way again.
   const bool is_etcd_working =
       membership_ != nullptr &&
-      Clock::now() - membership_->etcd_response_time() < kGenerationTimeout;
+      Clock::now() - membership_->etcd_response_time() <
+          (membership_->has_etcd_responded() ? kGenerationTimeout : kMaxRejoinBackoff);
   return !is_etcd_working && Clock::now() >= next_rejoin_time_;
 }
 
@@ -246,6 +248,7 @@ Task<void> Guard::ProbeAndPropose() {
 Task<void> Guard::RequestRejoin(std::string writer_name) {
   pb::RejoinRequest request;
   request.set_name(environment_.self.name);
+  request.set_uptime_ms(static_cast<uint64_t>((Clock::now() - start_time_) / 1ms));
   const Duration previous_backoff = rejoin_backoff_;
   ExtendRejoinBackoff();
   const absl::StatusOr<pb::Generation> generation = co_await client_.Call<pb::Generation>(
@@ -378,6 +381,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
   }
   CO_RETURN_IF_ERROR(environment_.replica.Join(generation.number()));
   follower_.NoteJoined(generation);
+  rejoin_throttle_.NoteGeneration(generation, Clock::now());
   spdlog::info("joining generation {}: member_count={} base={} source={} is_forced={}",
                generation.number(), members.size(), FormatPosition(generation.base()),
                generation.source(), generation.is_forced());
@@ -413,6 +417,12 @@ Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest reque
     co_return absl::FailedPreconditionError(absl::StrFormat(
         "Rejoin refused by %s: is_writer=%d is_requester_waiting=%d reachable_voters=%d",
         environment_.self.name, writer != nullptr, is_waiting, voters.size()));
+  }
+  if (const Duration required_uptime = rejoin_throttle_.GetRequiredUptime(*requester, Clock::now());
+      std::cmp_less(request.uptime_ms(), required_uptime / 1ms)) {
+    co_return absl::FailedPreconditionError(
+        absl::StrFormat("Rejoin delayed by %s: %s restarts repeatedly: required_uptime=%s",
+                        environment_.self.name, request.name(), FormatDuration(required_uptime)));
   }
   co_return co_await Propose(std::move(voters), RecoveryMode::kAllVoters);
 }

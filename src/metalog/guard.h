@@ -8,6 +8,7 @@
 #include "metalog/follower.h"
 #include "metalog/membership.h"
 #include "metalog/recovery_quorum.h"
+#include "metalog/rejoin_throttle.h"
 
 namespace stripeline::metalog {
 
@@ -66,6 +67,8 @@ class Guard {
   std::shared_ptr<Membership> membership_;
   Semaphore mutex_{1};  // Serializes changes of membership.
   Semaphore rejoin_mutex_{1};
+  RejoinThrottle rejoin_throttle_;
+  TimePoint start_time_ = Clock::now();
 
   uint64_t failed_generation_ = 0;  // The last proposal that found no quorum of promises.
   int start_failure_count_ = 0;

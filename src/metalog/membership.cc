@@ -54,6 +54,7 @@ Task<void> Membership::RunElection() {
     bool has_responded = tail.ok();
     if (!has_responded) has_responded = (co_await log_->PingMember()).ok();
     if (has_responded) etcd_response_time_ = Clock::now();
+    has_etcd_responded_ |= has_responded;
     if (is_stopped_) break;
     if (tail.ok() && tail->revision != revision) {
       revision = tail->revision;

@@ -31,6 +31,8 @@ class Membership : public std::enable_shared_from_this<Membership> {
   TimePoint GetLastProgressTime() const;
   // When the local etcd member was last known to work, even without its peers.
   TimePoint etcd_response_time() const { return etcd_response_time_; }
+  // False while etcd_response_time() is that of the start.
+  bool has_etcd_responded() const { return has_etcd_responded_; }
 
  private:
   Task<void> RunElection();
@@ -46,6 +48,7 @@ class Membership : public std::enable_shared_from_this<Membership> {
   std::shared_ptr<Writer> writer_;
   TimePoint last_progress_ = Clock::now();
   TimePoint etcd_response_time_;
+  bool has_etcd_responded_ = false;
   bool is_stopped_ = false;
 };
 

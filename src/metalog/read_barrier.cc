@@ -11,25 +11,26 @@ namespace {
 constexpr Duration kHedgeDelay = 10ms;
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kRetryDelay = 10ms;
+// How long a read waits for its index before it looks for a quorum with a lower one.
+constexpr Duration kCommitHedgeDelay = 50ms;
+// How long that round waits for further answers once it has a quorum.
+constexpr Duration kExtraAnswerTimeout = 50ms;
 
 }  // namespace
 
 struct ReadBarrier::Round {
   pb::SyncedIndexRequest request;
   std::vector<const ProcessConfig*> answered;
-  uint64_t lowest_index = UINT64_MAX;
-  uint64_t highest_index = 0;
+  std::vector<uint64_t> indexes;
   size_t failure_count = 0;
-  Condition changed;  // On a failure, or when the quorum is complete.
+  Condition changed;  // On a failure, and on each answer from the third on.
 };
 
 ReadBarrier::ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server)
     : environment_(environment),
       client_(environment.executor, tls),
-      head_query_([this] {
-        return QueryQuorum(MakeLogIndex(environment_.replica.position().generation(), 0));
-      }),
-      commit_query_([this] { return QueryQuorum(required_); }) {
+      head_query_([this] { return QueryHead(kCommitQuorum); }),
+      lowest_head_query_([this] { return QueryHead(voters_.size()); }) {
   for (const ProcessConfig& meta : environment.config.metas) {
     if (meta.is_voter) voters_.push_back(&meta);
   }
@@ -48,18 +49,41 @@ Task<absl::Status> ReadBarrier::Wait(TimePoint deadline) {
 
 Task<absl::Status> ReadBarrier::WaitOnce(TimePoint deadline) {
   Replica& replica = environment_.replica;
-  CO_ASSIGN_OR_RETURN(const pb::LogIndex head, co_await head_query_.Call());
-  if (replica.HasCommitted(head)) co_return absl::OkStatus();
-  if (GetOrder(required_) < GetOrder(head)) required_ = head;
-  CO_RETURN_IF_ERROR((co_await commit_query_.Call()).status());
-  if (co_await replica.WaitForCommitted(head, deadline)) co_return absl::OkStatus();
-  co_return absl::UnavailableError(
-      absl::StrFormat("metadata replica is catching up: index=%d required_index=%d",
-                      replica.position().index(), head.index()));
+  CO_ASSIGN_OR_RETURN(pb::LogIndex head, co_await head_query_.Call());
+  while (!replica.HasCommitted(head)) {
+    if (Clock::now() >= deadline) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("metadata replica is catching up: index=%d required_index=%d",
+                          replica.position().index(), head.index()));
+    }
+    if (GetOrder(required_) < GetOrder(head)) required_ = head;
+    if (!is_confirming_) SpawnNow(environment_.executor, ConfirmRequiredIndex());
+    if (co_await replica.WaitForCommitted(head, Clock::now() + kCommitHedgeDelay)) break;
+    const absl::StatusOr<pb::LogIndex> lowest_head = co_await lowest_head_query_.Call();
+    if (lowest_head.ok() && GetOrder(*lowest_head) < GetOrder(head)) head = *lowest_head;
+  }
+  co_return absl::OkStatus();
 }
 
-// Returns the highest index among three members that have reached `minimum`.
-Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum) {
+// Learns that `required_` is acknowledged sooner than the next fetch from the writer would.
+Task<void> ReadBarrier::ConfirmRequiredIndex() {
+  is_confirming_ = true;
+  pb::LogIndex queried;
+  while (GetOrder(queried) < GetOrder(required_)) {
+    queried = required_;
+    (co_await QueryQuorum(queried, kCommitQuorum)).IgnoreError();  // A waiting read repeats it.
+  }
+  is_confirming_ = false;
+}
+
+Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryHead(size_t answer_count) {
+  return QueryQuorum(MakeLogIndex(environment_.replica.position().generation(), 0), answer_count);
+}
+
+// Asks for up to `answer_count` members that have reached `minimum`. Returns the highest index
+// among the three with the lowest.
+Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum,
+                                                            size_t answer_count) {
   const auto round = std::make_shared<Round>();
   *round->request.mutable_minimum() = minimum;
   std::vector<const ProcessConfig*> voters = voters_;
@@ -68,7 +92,7 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
 
   const TimePoint start = Clock::now();
   size_t queried_count = 0;
-  size_t target_count = kCommitQuorum;
+  size_t target_count = answer_count;
   while (round->answered.size() < kCommitQuorum) {
     if (round->failure_count + kCommitQuorum > voters.size() ||
         Clock::now() >= start + kRoundTimeout) {
@@ -83,11 +107,18 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
         start + (queried_count < voters.size() ? kHedgeDelay : kRoundTimeout));
     target_count = voters.size();
   }
+  const TimePoint extra_deadline = Clock::now() + kExtraAnswerTimeout;
+  while (round->answered.size() + round->failure_count < answer_count &&
+         co_await round->changed.WaitUntil(extra_deadline)) {
+  }
   std::ranges::partition(voters_, [&](const ProcessConfig* voter) {
     return std::ranges::count(round->answered, voter) != 0;
   });
-  environment_.replica.NoteCommitted(MakeLogIndex(minimum.generation(), round->lowest_index));
-  co_return MakeLogIndex(minimum.generation(), round->highest_index);
+  std::vector<uint64_t>& indexes = round->indexes;
+  std::ranges::sort(indexes);
+  environment_.replica.NoteCommitted(
+      MakeLogIndex(minimum.generation(), indexes[indexes.size() - kCommitQuorum]));
+  co_return MakeLogIndex(minimum.generation(), indexes[kCommitQuorum - 1]);
 }
 
 Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter) {
@@ -98,11 +129,10 @@ Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessCo
   if (!synced.ok()) {
     ++round->failure_count;
     round->changed.NotifyAll();
-  } else if (round->answered.size() < kCommitQuorum) {
+  } else {
     round->answered.push_back(voter);
-    round->lowest_index = std::min(round->lowest_index, synced->index());
-    round->highest_index = std::max(round->highest_index, synced->index());
-    if (round->answered.size() == kCommitQuorum) round->changed.NotifyAll();
+    round->indexes.push_back(synced->index());
+    if (round->answered.size() >= kCommitQuorum) round->changed.NotifyAll();
   }
 }
 

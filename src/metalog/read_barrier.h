@@ -16,7 +16,8 @@ namespace stripeline::metalog {
 // holds after they have left the generation, so reads continue while the next one starts.
 //
 // A member needs one round trip to two others, or a second one while an entry is in flight.
-// Concurrent calls share rounds.
+// Concurrent calls share rounds. An entry that only one or two members have may stay in flight for
+// seconds, so a call that waits longer asks all voters and uses the three with the lowest indexes.
 class ReadBarrier {
  public:
   ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server);
@@ -29,7 +30,9 @@ class ReadBarrier {
   struct Round;
 
   Task<absl::Status> WaitOnce(TimePoint deadline);
-  Task<absl::StatusOr<pb::LogIndex>> QueryQuorum(pb::LogIndex minimum);
+  Task<void> ConfirmRequiredIndex();
+  Task<absl::StatusOr<pb::LogIndex>> QueryHead(size_t answer_count);
+  Task<absl::StatusOr<pb::LogIndex>> QueryQuorum(pb::LogIndex minimum, size_t answer_count);
   Task<void> QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter);
   Task<absl::StatusOr<pb::LogIndex>> GetSyncedIndex(pb::SyncedIndexRequest request);
 
@@ -37,8 +40,9 @@ class ReadBarrier {
   RpcClient client_;
   std::vector<const ProcessConfig*> voters_;  // The last to answer come first.
   pb::LogIndex required_;                     // The highest index that a caller waits for.
+  bool is_confirming_ = false;                // ConfirmRequiredIndex is running.
   CallCoalescer<absl::StatusOr<pb::LogIndex>> head_query_;
-  CallCoalescer<absl::StatusOr<pb::LogIndex>> commit_query_;
+  CallCoalescer<absl::StatusOr<pb::LogIndex>> lowest_head_query_;
 };
 
 }  // namespace stripeline::metalog

@@ -1,6 +1,7 @@
 #include "metalog/recovery_quorum.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "config/cluster_config.h"
 #include "metalog/identity.h"
@@ -23,8 +24,11 @@ absl::Status CheckForcedQuorum(const std::vector<pb::MemberStatus>& voters) {
                       voters.size(), kCommitQuorum));
 }
 
+// Among equal logs it prefers a verified voter: one that has just restarted may do so again.
 const pb::MemberStatus& GetMostRecent(const std::vector<pb::MemberStatus>& voters) {
-  return *std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
+  return *std::ranges::max_element(voters, {}, [](const pb::MemberStatus& voter) {
+    return std::pair(GetOrder(voter.position()), voter.is_verified());
+  });
 }
 
 }  // namespace

@@ -115,6 +115,16 @@ TEST(RecoveryQuorumTest, WaitsIfAnyCopyOfTheLatestLogLacksAWitnessedEntry) {
   EXPECT_FALSE(CheckRecoveryQuorum(voters, RecoveryMode::kOneVoterAbsent).ok());
 }
 
+TEST(RecoveryQuorumTest, PrefersAVerifiedSourceOnlyAmongEqualLogs) {
+  std::vector<pb::MemberStatus> voters(2);
+  voters[0].set_name("restarted");
+  voters[1].set_name("verified");
+  voters[1].set_is_verified(true);
+  EXPECT_EQ(MakeGeneration(1, voters, RecoveryMode::kAllVoters).source(), "verified");
+  voters[0].mutable_position()->set_index(1);
+  EXPECT_EQ(MakeGeneration(1, voters, RecoveryMode::kAllVoters).source(), "restarted");
+}
+
 TEST(RecoveryQuorumTest, PrefersALaterGenerationToALongerLog) {
   std::vector<pb::MemberStatus> voters;
   for (const auto& [generation, index] : {std::pair(1, 90), std::pair(2, 11), std::pair(2, 10)}) {

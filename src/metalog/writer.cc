@@ -350,7 +350,13 @@ Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogReques
 
   pb::FetchLogResponse response;
   if (IsBefore(position, head_.position())) {
-    if (request.member_generation() == id().generation()) NoteFollowerProgress();
+    // A follower that has the first unacknowledged entry brings no acknowledgement closer.
+    const pb::LogIndex next_commit =
+        MakeLogIndex(id().generation(), std::max(commit_index_ + 1, id().first_index()));
+    if (request.member_generation() == id().generation() &&
+        GetOrder(position) < GetOrder(next_commit)) {
+      NoteFollowerProgress();
+    }
     for (std::string& entry : co_await ReadEntries(position.index() + 1)) {
       response.add_entries(std::move(entry));
     }
