@@ -8,7 +8,8 @@
 that follower also postponed the writer's resignation.
 
 **Fix:** After 50 ms a read asks all voters and uses the three with the lowest indexes: any three cover every acknowledged
-entry. A fetch counts as progress only if the follower lacks the first unacknowledged entry.
+entry. A fetch counts as progress only if the follower lacks the first unacknowledged entry. A writer that has resigned
+ranks last in the election; it used to win again and double the pause.
 
 **Cost:** A read that has waited 50 ms takes another round, and up to 100 ms more if a voter is silent; unmeasured. Writes still
 pause for the writer's timeout of 3 s and an election.

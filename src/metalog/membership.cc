@@ -64,7 +64,7 @@ Task<void> Membership::RunElection() {
       }
     }
     if (tail.ok() && !environment_.replica.IsDiskStalled() &&
-        Clock::now() - unchanged_since >= GetTakeoverDelay(revision != 0)) {
+        Clock::now() - unchanged_since >= GetTakeoverDelay(*tail)) {
       const absl::Status cause = co_await TakeOver(revision);
       spdlog::info("not the metadata writer: {}", cause.ToString());
       unchanged_since = etcd_response_time_ = Clock::now();
@@ -77,10 +77,12 @@ Task<void> Membership::RunElection() {
   }
 }
 
-Duration Membership::GetTakeoverDelay(bool has_head) const {
+Duration Membership::GetTakeoverDelay(const EtcdLog::Tail& tail) const {
   const std::string& name = environment_.self.name;
-  if (!has_head && generation_.source() == name) return 0s;
+  if (tail.revision == 0 && generation_.source() == name) return 0s;
   const auto& members = generation_.members();
+  // A writer that has resigned goes last, since its followers may be unable to reach it.
+  if (tail.head.writer().name() == name) return kTakeoverDelay + members.size() * kTakeoverStagger;
   const auto rank =
       std::ranges::find(members, name, &pb::Generation::Member::name) - members.begin();
   return kTakeoverDelay + rank * kTakeoverStagger;

@@ -36,7 +36,7 @@ class Membership : public std::enable_shared_from_this<Membership> {
 
  private:
   Task<void> RunElection();
-  Duration GetTakeoverDelay(bool has_head) const;
+  Duration GetTakeoverDelay(const EtcdLog::Tail& tail) const;
   Task<absl::Status> TakeOver(int64_t observed_revision);
   Task<absl::Status> CheckThreeMembersJoined();
   Task<absl::Status> ApplyTail(EtcdLog::Tail& tail);
