@@ -1,6 +1,7 @@
 # A PUT failed when it had to rewrite many blocks
 
-**Found by:** A developer (a model), by reading.
+**Found by:** A developer (a model), by reading, and separately an independent tester (a model), clients, with a PUT of
+4,096 blocks and the loss of one of six nodes.
 
 **Symptom:** A PUT of 3,500 blocks on four nodes failed after one node died: "the operation's copy list has size 16385".
 

@@ -12,19 +12,18 @@ namespace {
 constexpr size_t kMaxRemovedKeys = 1000;
 constexpr size_t kMaxWrittenBytes = 512 * kKiB;
 
-// Calls `remove` for the keys under `prefix` for which the transaction has room. Returns whether
-// that was all; if not, stores `queue_key`.
-bool RemoveOrEnqueue(Transaction& state, const std::string& prefix, std::string queue_key,
+// Calls `remove` for the keys under `prefix` for which the transaction has room. If some remain,
+// stores `queue_key`.
+void RemoveOrEnqueue(Transaction& state, const std::string& prefix, std::string queue_key,
                      absl::FunctionRef<void(const std::string&)> remove) {
   size_t removed_count = 0;
   for (const std::string& key : state.ListKeys(prefix, GetPrefixEnd(prefix), kMaxRemovedKeys + 1)) {
     if (removed_count++ == kMaxRemovedKeys || state.written_bytes() > kMaxWrittenBytes) {
       state.PutBytes(std::move(queue_key));
-      return false;
+      return;
     }
     remove(key);
   }
-  return true;
 }
 
 void ReleaseParts(Transaction& state, std::string_view upload_id) {
@@ -56,10 +55,10 @@ void CloseUpload(Transaction& state, std::string_view bucket, std::string_view k
   RemoveUpload(state, MakeUploadKey(bucket, key, upload_id));
 }
 
-bool CloseUploadsOfBucket(Transaction& state, std::string_view bucket) {
-  return RemoveOrEnqueue(state, MakeKey(Table::kUpload, bucket, kSeparator),
-                         MakeKey(Table::kDeletedBucket, bucket),
-                         [&](const std::string& key) { RemoveUpload(state, key); });
+void CloseUploadsOfBucket(Transaction& state, std::string_view bucket) {
+  RemoveOrEnqueue(state, MakeKey(Table::kUpload, bucket, kSeparator),
+                  MakeKey(Table::kDeletedBucket, bucket),
+                  [&](const std::string& key) { RemoveUpload(state, key); });
 }
 
 bool CollectClosedUploads(Transaction& state) {

@@ -12,8 +12,8 @@ namespace stripeline::metadata {
 void CloseUpload(Transaction& state, std::string_view bucket, std::string_view key,
                  std::string_view upload_id);
 
-// Closes uploads of a bucket that does not exist. Returns false if some remain, which are queued.
-bool CloseUploadsOfBucket(Transaction& state, std::string_view bucket);
+// Closes uploads of a bucket that does not exist. If some remain, queues it in kDeletedBucket.
+void CloseUploadsOfBucket(Transaction& state, std::string_view bucket);
 
 // Continues with one queued bucket or upload. Returns false if there is none.
 bool CollectClosedUploads(Transaction& state);

@@ -102,13 +102,26 @@ TEST_F(ClosedUploadsTest, ANewBucketNeverHasTheUploadsOfADeletedOne) {
   EXPECT_EQ(RunBounded(CreateBucket, create)->outcome(), proto::OBJECT_OK);
 }
 
+TEST_F(ClosedUploadsTest, ARefusedCreateBucketRemovesNothing) {
+  for (int index = 0; index < 3000; ++index) AddUpload(0, 0);
+  Call(MakeRequest<proto::DeleteBucketRequest>());
+  BufferedTransaction buffer(store_);
+  Transaction transaction(buffer, environment_, MakeId());
+  EXPECT_TRUE(absl::IsUnavailable(
+      CreateBucket(transaction, MakeRequest<proto::CreateBucketRequest>()).status()));
+  EXPECT_EQ(transaction.written_bytes(), 0);
+}
+
 TEST_F(ClosedUploadsTest, CollectionKeepsTheUploadsOfARecreatedBucket) {
   for (int index = 0; index < 1001; ++index) AddUpload(0, 0);
   Call(MakeRequest<proto::DeleteBucketRequest>());
-  EXPECT_EQ(Call(MakeRequest<proto::CreateBucketRequest>()).outcome(), proto::OBJECT_OK);
+  // As a writer of an earlier release does, which ignores the queue.
+  proto::BucketRecord bucket;
+  bucket.set_name(kBucket);
+  store_.Put(MakeKey(Table::kBucket, kBucket), bucket.SerializeAsString());
   AddUpload(0, 0);
   CollectAllGarbage();
-  EXPECT_EQ(state().List<proto::UploadRecord>(MakeKey(Table::kUpload)).size(), 1);
+  EXPECT_EQ(state().List<proto::UploadRecord>(MakeKey(Table::kUpload)).size(), 2);
 }
 
 TEST_F(ClosedUploadsTest, ARefusedDeleteBucketKeepsItsUploads) {

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "metadata/reader.h"
+#include "metadata/transaction.h"
 
 namespace stripeline::metadata {
 
@@ -17,10 +17,10 @@ std::string ComputeObjectVersion(const Reader& state, std::string_view bucket,
 
 // Returns whether `request` has a source that was replaced or deleted.
 template <typename Request>
-bool IsSourceChanged(const Reader& state, const Request& request) {
+bool IsSourceChanged(Transaction& state, const Request& request) {
   const proto::SourceVersion& source = request.source();
   return request.has_source() &&
-         ComputeObjectVersion(state, source.bucket(), source.key()) != source.version();
+         state.GetObjectVersion(source.bucket(), source.key()) != source.version();
 }
 
 }  // namespace stripeline::metadata

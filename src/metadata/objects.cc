@@ -84,7 +84,8 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
   }
   RETURN_IF_ERROR(CheckCount("bucket", name.size(), kMaxBucketNameBytes));
   if (state.HasBucket(name)) return MakeChangeResponse(state, proto::OBJECT_BUCKET_EXISTS);
-  if (!CloseUploadsOfBucket(state, name)) {
+  // Waiting clients retry often, so this neither scans nor removes the uploads.
+  if (state.Contains(MakeKey(Table::kDeletedBucket, name))) {
     return absl::UnavailableError(
         absl::StrCat("the uploads of the deleted bucket=", name, " are still being removed"));
   }

@@ -1,6 +1,7 @@
 // The work and the response of one request stay bounded, however large the records that it names.
 
 #include "metadata/metadata_test_support.h"
+#include "metadata/object_version.h"
 #include "metadata/packed_block_test_support.h"
 #include "metadata/releases.h"
 
@@ -91,6 +92,27 @@ TEST_F(RequestBoundsTest, GroupCommitDefersTheWritesAfterALargeRecord) {
   EXPECT_TRUE(response.results(0).has_change());
   EXPECT_EQ(response.results(1).ByteSizeLong(), 0);
   EXPECT_EQ(LookUp("b").outcome(), proto::OBJECT_NO_SUCH_KEY);
+}
+
+TEST_F(RequestBoundsTest, CopiesFromALargeSourceShareAGroupUntilTheSourceChanges) {
+  PutLargeRecord("source");
+  std::vector<std::pair<std::string, std::string>> objects(100, {"copy", "data"});
+  auto request = TestPackedBlock(OpenObject("", {"x"})).Append(objects);
+  const auto set_sources = [&] {
+    for (proto::CommitWriteRequest& write : *request.mutable_writes()) {
+      write.mutable_source()->set_bucket(kBucket);
+      write.mutable_source()->set_key("source");
+      write.mutable_source()->set_version(ComputeObjectVersion(state(), kBucket, "source"));
+    }
+  };
+  set_sources();
+  const auto response = Call(request);
+  for (const auto& result : response.results()) EXPECT_TRUE(result.has_change());
+
+  PutObject("source");
+  request = TestPackedBlock(OpenObject("", {"x"})).Append({{"source", "new"}, {"copy", "old"}});
+  set_sources();
+  EXPECT_EQ(Call(request).results(1).change().outcome(), proto::OBJECT_SOURCE_CHANGED);
 }
 
 TEST_F(RequestBoundsTest, ListingOfLargeRecordsEndsEarlyAndContinues) {

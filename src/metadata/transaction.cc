@@ -4,6 +4,7 @@
 
 #include "metadata/disk_state.h"
 #include "metadata/maintenance.h"
+#include "metadata/object_version.h"
 
 namespace stripeline::metadata {
 
@@ -21,6 +22,12 @@ proto::JobCounters& Transaction::GetJobCounters(const std::string& job_id) {
 absl::StatusOr<const proto::NodeRecord*> Transaction::GetCachedNode(NodeId node_id) {
   if (!std::exchange(is_node_cache_valid_, true)) environment_.node_cache.Validate(*this);
   return environment_.node_cache.GetNode(*this, node_id);
+}
+
+std::string Transaction::GetObjectVersion(std::string_view bucket, std::string_view key) {
+  const auto [entry, is_new] = object_versions_.try_emplace(MakeObjectKey(bucket, key));
+  if (is_new) entry->second = ComputeObjectVersion(*this, bucket, key);
+  return entry->second;
 }
 
 bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {

@@ -60,10 +60,12 @@ class Transaction : public Reader {
   }
   void PutBytes(std::string key, std::string value = {}) {
     written_bytes_ += key.size() + value.size();
+    object_versions_.erase(key);
     store_.Put(std::move(key), std::move(value));
   }
   void Delete(std::string key) {
     written_bytes_ += key.size();
+    object_versions_.erase(key);
     store_.Delete(std::move(key));
   }
   // Counts a key each time that it is written.
@@ -84,6 +86,9 @@ class Transaction : public Reader {
 
   // As GetNode, cached. Not after this transaction has changed a node record.
   absl::StatusOr<const proto::NodeRecord*> GetCachedNode(NodeId node_id);
+
+  // As ComputeObjectVersion, cached until this transaction changes the object.
+  std::string GetObjectVersion(std::string_view bucket, std::string_view key);
 
   // True if the copy's node and disk count toward durability right now.
   bool IsCopyAvailable(const proto::BlockCopy& copy);
@@ -113,6 +118,7 @@ class Transaction : public Reader {
   absl::flat_hash_map<int, int64_t> space_deltas_;
   uint8_t space_shard_index_ = 0;
   std::map<std::string, proto::JobCounters> job_counters_;
+  absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> tombstones_;
 };

@@ -66,7 +66,8 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
   context_.metrics.customer.received_bytes.Increment(static_cast<double>(bytes.size()));
   CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OpenCopy> copy,
-                      FindOrOpenCopy(copy_id, request.offset(), bytes.size()));
+                      FindOrOpenCopy(copy_id, request.offset(),
+                                     std::max<uint64_t>(request.expected_length(), bytes.size())));
   copy->last_append_time = Clock::now();
   const Semaphore::Permit turn = co_await copy->turn.Acquire();
   CO_RETURN_IF_ERROR(copy->status);
@@ -90,7 +91,7 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
 }
 
 absl::StatusOr<std::shared_ptr<AppendService::OpenCopy>> AppendService::FindOrOpenCopy(
-    CopyId copy_id, uint64_t offset, uint64_t byte_count) {
+    CopyId copy_id, uint64_t offset, uint64_t expected_length) {
   if (const auto entry = open_copies_.find(copy_id); entry != open_copies_.end()) {
     return entry->second;
   }
@@ -103,7 +104,7 @@ absl::StatusOr<std::shared_ptr<AppendService::OpenCopy>> AppendService::FindOrOp
   }
   const auto copy = std::make_shared<OpenCopy>();
   ASSIGN_OR_RETURN(copy->disk,
-                   context_.disks.ChooseDisk(copy_id, byte_count, SpaceClass::kCustomer));
+                   context_.disks.ChooseDisk(copy_id, expected_length, SpaceClass::kCustomer));
   copy->appender =
       copy->disk.disk->MakeResident<std::unique_ptr<PieceAppender>>(IoClass::kCustomerWrite);
   return open_copies_[copy_id] = copy;

@@ -36,7 +36,7 @@ class AppendService {
   };
 
   absl::StatusOr<std::shared_ptr<OpenCopy>> FindOrOpenCopy(CopyId copy_id, uint64_t offset,
-                                                           uint64_t byte_count);
+                                                           uint64_t expected_length);
   // Closes the least recently used copies. Their gateways continue in new blocks.
   void EvictOldestCopies();
 

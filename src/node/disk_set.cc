@@ -68,9 +68,9 @@ absl::StatusOr<DiskIndex> DiskSet::DrawDisk(uint64_t length, SpaceClass space_cl
   std::vector<double> weights;
   for (const auto& [index, disk] : candidates) {
     const uint64_t available_bytes = disk->store().GetUsage().GetAvailableBytes(space_class);
-    // If all are full, the store of the chosen one says so.
-    double& weight = weights.emplace_back(
-        available_bytes > length ? static_cast<double>(available_bytes) : kLastResortFactor);
+    double& weight = weights.emplace_back(static_cast<double>(available_bytes) + 1);
+    // If no disk has room, the copy may still end short of `length`, or its store says so.
+    if (available_bytes < length) weight *= kLastResortFactor / static_cast<double>(length);
     const double rate = disk->queue().GetSpeed().bytes_per_s;
     if (rate > 0 && rate * kSlowDiskRatio < best_rate) weight *= rate / best_rate;
     if (disk->queue().GetStallTime() > kSuspectStallTime) weight *= kLastResortFactor;

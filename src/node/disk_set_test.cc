@@ -25,5 +25,15 @@ TEST(DiskSetTest, BackgroundOutputGoesToTheDiskWithTheLeastPlannedBytes) {
   }
 }
 
+TEST(DiskSetTest, ACopyThatFitsNowhereAvoidsAFullDisk) {
+  const TemporaryDirectory directory;
+  DiskSet disks;
+  disks.SetDisk(0, Disk::Open(directory.path() / "full", {.capacity_bytes = 1}).value(), true);
+  disks.SetDisk(1, Disk::Open(directory.path() / "free", {.capacity_bytes = kGiB}).value(), true);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(disks.ChooseDisk(CopyId::Generate(), 2 * kGiB, SpaceClass::kCustomer)->index, 1);
+  }
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -64,3 +64,23 @@ def test_commit_waits_for_paused_holders(start_cluster: Callable[..., Cluster]) 
         cluster.resume(*holders)
     assert response.result().status_code == 200, response.result().get_element("Message")
     verify_objects(cluster.create_s3_client(), BUCKET, {"video": body})
+
+
+def test_unfinished_block_moves_off_lost_holders(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(rack_count=7, pack_objects=False)
+    body = os.urandom(3 * MIB)
+    put = StreamingPut(RawS3Client(cluster), f"/{BUCKET}/video", body)
+    put.send_bytes(MIB + 1)
+    with put.send_in_background():
+        wait_until(lambda: len(list_piece_files(cluster)) >= 3, "the first slice's replicas")
+        time.sleep(1)  # For the nodes' responses to reach the gateway.
+        first_path, *other_paths = wait_until(
+            lambda: paths if len(paths := list_piece_files(cluster)) == 3 else None,
+            "the removal of any abandoned replicas",
+        )
+        cluster.stop(first_path.parents[2].name)
+        wait_until(lambda: not any(map(Path.exists, other_paths)), "the rewrite of the prefix")
+        cluster.stop(*(path.parents[2].name for path in other_paths))
+    response = put.finish_request()
+    assert response.status_code == 200, response.get_element("Message")
+    verify_objects(cluster.create_s3_client(), BUCKET, {"video": body})

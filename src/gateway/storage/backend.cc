@@ -7,6 +7,7 @@
 #include "metadata/copy_holder.h"
 #include "metadata/copy_messages.h"
 #include "metadata/upgrade.h"
+#include "placement/failure_avoidance.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -114,15 +115,25 @@ bool Backend::CanStore(NodeId node, uint64_t length) const {
          !write_failure_times_.contains(node);
 }
 
-Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length) {
-  auto nodes = GetPlacer().ChooseReplicas(seed, length, ListRecentlyFailedNodes());
-  if (nodes.ok()) co_return nodes;
+Task<absl::StatusOr<ReplicaNodes>> Backend::ChooseReplicas(uint64_t seed, uint64_t length,
+                                                           std::set<NodeId> failed_nodes) {
+  const std::vector<NodeId> recent_nodes = ListRecentlyFailedNodes();
+  if (!GetPlacer().ChooseReplicas(seed, length, recent_nodes).ok()) {
+    CO_RETURN_IF_ERROR(co_await WaitForEligibleNodes(seed, length));
+  }
+  co_return ChooseReplicasAvoidingFailures(
+      cluster_.topology(), GetPlacer(), seed, length,
+      {.own_nodes = std::move(failed_nodes),
+       .recent_nodes = {recent_nodes.begin(), recent_nodes.end()}});
+}
+
+Task<absl::Status> Backend::WaitForEligibleNodes(uint64_t seed, uint64_t length) {
   const TimePoint deadline = Clock::now() + kNodeReturnTimeout;
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_.Refresh());
-    nodes = GetPlacer().ChooseReplicas(seed, length);
+    const absl::Status status = GetPlacer().ChooseReplicas(seed, length).status();
     const bool is_any_node_down = CountAliveNodes() < cluster_.topology().node_count();
-    if (nodes.ok() || !is_any_node_down || Clock::now() >= deadline) co_return nodes;
+    if (status.ok() || !is_any_node_down || Clock::now() >= deadline) co_return status;
     co_await Sleep(kNodeReturnPollInterval);
   }
 }
@@ -182,12 +193,9 @@ Task<absl::Status> Backend::OpenCopies(WriteId write_id, std::vector<proto::Copy
 Task<absl::StatusOr<proto::AppendPieceResponse>> Backend::AppendToCopy(
     NodeId node, proto::AppendPieceRequest request, SharedBytes bytes) {
   if (!IsNodeKnown(node)) co_return absl::UnavailableError("the recovered metadata lacks the node");
-  auto response = co_await write_client_.Call<proto::AppendPieceResponse>(
+  co_return co_await write_client_.Call<proto::AppendPieceResponse>(
       cluster_.GetAddress(node), std::move(request),
       {.timeout = kCopyWriteTimeout, .payload = bytes});
-  // FailedPrecondition means that the copy is closed, which says nothing about the node.
-  if (!response.ok() && !absl::IsFailedPrecondition(response.status())) AvoidNode(node);
-  co_return response;
 }
 
 size_t Backend::CountAliveNodes() const {

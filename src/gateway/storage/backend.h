@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -84,8 +85,10 @@ class Backend {
                                                  Duration max_wait = {});
 
   // As Topology and ReplicaPlacer, but avoiding nodes on which a write has recently failed.
+  // `failed_nodes` have failed earlier attempts of this write; see placement/failure_avoidance.h.
   bool CanStore(NodeId node, uint64_t length) const;
-  Task<absl::StatusOr<ReplicaNodes>> ChooseReplicas(uint64_t seed, uint64_t length);
+  Task<absl::StatusOr<ReplicaNodes>> ChooseReplicas(uint64_t seed, uint64_t length,
+                                                    std::set<NodeId> failed_nodes);
   // Counts as such a failure.
   void AvoidNode(NodeId node) { write_failure_times_[node] = Clock::now(); }
 
@@ -118,6 +121,7 @@ class Backend {
  private:
   size_t CountAliveNodes() const;
   const ReplicaPlacer& GetPlacer();
+  Task<absl::Status> WaitForEligibleNodes(uint64_t seed, uint64_t length);
   std::vector<NodeId> ListRecentlyFailedNodes();
   ReadTarget GetReadTarget(const proto::BlockCopy& copy) const;
   Task<absl::StatusOr<PieceBytes>> ReadCopy(ReadCostModel::Ticket ticket, proto::BlockCopy copy,

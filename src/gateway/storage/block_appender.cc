@@ -24,7 +24,13 @@ struct Round {
   std::array<size_t, kReplicaCount> pending_counts{};
   std::array<uint64_t, kReplicaCount> synced_lengths{};
   absl::Status status;
+  std::set<NodeId> failed_nodes;
   Condition changed;
+
+  void RecordFailure(Backend& backend, NodeId node) {
+    failed_nodes.insert(node);
+    backend.AvoidNode(node);
+  }
 
   int CountFinished() const { return static_cast<int>(std::ranges::count(pending_counts, 0)); }
 };
@@ -42,6 +48,9 @@ Task<void> Send(Backend& backend, std::shared_ptr<Round> round, int index,
     round->synced_lengths[index] =
         std::max(round->synced_lengths[index], response->synced_length());
   } else {
+    // FailedPrecondition means that the copy is closed, which says nothing about the node.
+    if (!absl::IsFailedPrecondition(response.status()))
+      round->RecordFailure(backend, copy.node_id());
     round->status.Update(AddContext(response.status(), absl::StrCat("node_id=", copy.node_id())));
   }
   --round->pending_counts[index];
@@ -65,7 +74,7 @@ Task<absl::Status> WaitForReplicas(Backend& backend, Round& round, uint64_t byte
   for (int index = 0; round.status.ok() && index < round.block.copies_size(); ++index) {
     if (round.synced_lengths[index] == round.block.length()) continue;
     const NodeId node = round.block.copies(index).node_id();
-    backend.AvoidNode(node);
+    round.RecordFailure(backend, node);
     status = absl::DeadlineExceededError(absl::StrFormat(
         "node_id=%d has not synced after %d ms", node, ToMilliseconds(Clock::now() - start_time)));
   }
@@ -74,8 +83,9 @@ Task<absl::Status> WaitForReplicas(Backend& backend, Round& round, uint64_t byte
 
 }  // namespace
 
-BlockAppender::BlockAppender(Backend& backend, BlockId block_id, const OpenedBlock& opened)
-    : backend_(backend) {
+BlockAppender::BlockAppender(Backend& backend, BlockId block_id, const OpenedBlock& opened,
+                             uint64_t expected_length)
+    : backend_(backend), expected_length_(expected_length) {
   synced_.set_block_id(block_id.ToBytes());
   for (const proto::CopyLocation& location : opened.copies) {
     proto::SyncedCopy& copy = *synced_.add_copies();
@@ -99,6 +109,7 @@ Task<absl::Status> BlockAppender::Append(std::vector<SharedBytes> buffers, bool 
     proto::AppendPieceRequest request;
     request.set_block_id(synced_.block_id());
     request.set_offset(digester_.length());
+    request.set_expected_length(expected_length_);
     request.set_crc32c(ComputeCrc32c(*bytes));
     request.set_defer_sync(&bytes != &buffers.back());
     request.set_is_last(is_last && !request.defer_sync());
@@ -118,6 +129,7 @@ Task<absl::Status> BlockAppender::Append(std::vector<SharedBytes> buffers, bool 
     synced_ = round->block;
     co_return status;
   }
+  failed_nodes_ = round->failed_nodes;
   const std::string message =
       absl::StrCat("AppendPiece: block_id=", EncodeHex(synced_.block_id()), ": ", status.message());
   // A copy is closed when its block has been deleted, which is routine.

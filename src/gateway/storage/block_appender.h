@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -11,16 +12,21 @@
 
 namespace stripeline::gateway {
 
-// How often the same bytes go to a new block. Enough to get past a rack that fails.
+// How often the same bytes go to a new block. A rack that fails takes at most two attempts.
 inline constexpr int kMaxAppendFailureCount = 10;
 
 // Appends to the three copies of one block. All customer bytes reach the nodes through it.
 class BlockAppender {
  public:
-  BlockAppender(Backend& backend, BlockId block_id, const OpenedBlock& opened);
+  // `expected_length` is the length that the block may reach.
+  BlockAppender(Backend& backend, BlockId block_id, const OpenedBlock& opened,
+                uint64_t expected_length);
 
   // The prefix that all three nodes have synced.
   const proto::WrittenBlock& synced() const { return synced_; }
+
+  // The nodes that made Append fail.
+  const std::set<NodeId>& failed_nodes() const { return failed_nodes_; }
 
   // Whether the three nodes are still fit for `byte_count` more bytes.
   bool CanStore(uint64_t byte_count) const;
@@ -32,6 +38,8 @@ class BlockAppender {
 
  private:
   Backend& backend_;
+  uint64_t expected_length_;
+  std::set<NodeId> failed_nodes_;
   PieceDigester digester_;
   proto::WrittenBlock synced_;
 };

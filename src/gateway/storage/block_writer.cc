@@ -27,20 +27,31 @@ void BlockWriter::AppendSlice(Slice slice) {
 Task<absl::Status> BlockWriter::Finish() {
   while (!queue_.empty()) co_await drained_.Wait();
   CO_RETURN_IF_ERROR(*status_);
+  if (!finished_block_.copies().empty()) co_return absl::OkStatus();
   // A write of unknown size may end without a slice that is marked as the last.
-  if (finished_block_.copies().empty()) finished_block_ = appender_->synced();
+  const Semaphore::Permit lock = co_await append_lock_.Acquire();
+  finished_block_ = GetIdleBlock();
   co_return absl::OkStatus();
 }
 
+const proto::WrittenBlock& BlockWriter::GetIdleBlock() const {
+  if (!finished_block_.copies().empty() || !queue_.empty()) return finished_block_;
+  return appender_ && appender_->synced().length() > abandoned_.length() ? appender_->synced()
+                                                                         : abandoned_;
+}
+
 Task<absl::Status> BlockWriter::Rewrite() {
-  abandoned_ = finished_block_;
-  appender_.reset();
-  return WriteBatch({}, /*is_last=*/true);
+  const Semaphore::Permit lock = co_await append_lock_.Acquire();
+  const bool is_finished = !finished_block_.copies().empty();
+  if (is_finished) abandoned_ = finished_block_;
+  AbandonAppender();
+  co_return co_await WriteBatch({}, is_finished);
 }
 
 Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
   std::deque<Slice>& queue = self->queue_;
   while (!queue.empty() && self->status_->ok()) {
+    const Semaphore::Permit lock = co_await self->append_lock_.Acquire();
     const size_t count = std::min(queue.size(), kMaxBatchSliceCount);
     std::vector<SharedBytes> buffers;
     buffers.reserve(count);
@@ -60,26 +71,36 @@ Task<absl::Status> BlockWriter::WriteBatch(std::vector<SharedBytes> buffers, boo
 }
 
 Task<absl::Status> BlockWriter::AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last) {
+  std::set<NodeId> failed_nodes;
   for (int attempt_count = 1;; ++attempt_count) {
-    if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender());
-    absl::Status status = co_await CopyAbandonedPrefix(*appender_, buffers.empty());
+    if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender(failed_nodes));
+    absl::Status status = co_await CopyAbandonedPrefix(*appender_, is_last && buffers.empty());
     if (status.ok() && !buffers.empty()) {
       status = co_await appender_->Append(buffers, is_last, failure_count_);
     }
     if (status.ok() && is_last) finished_block_ = appender_->synced();
-    if (status.ok() || attempt_count == kMaxAppendFailureCount) co_return status;
+    if (status.ok()) co_return status;
+    failed_nodes.insert(appender_->failed_nodes().begin(), appender_->failed_nodes().end());
+    AbandonAppender();
+    if (attempt_count == kMaxAppendFailureCount) co_return status;
     failure_count_ = std::min(failure_count_ + 1, kMaxAppendFailureCount - 1);
-    if (appender_->synced().length() > abandoned_.length()) abandoned_ = appender_->synced();
-    appender_.reset();
+    // The next attempt may need their space.
+    DropUnusedCopies();
   }
 }
 
-Task<absl::Status> BlockWriter::OpenAppender() {
+void BlockWriter::AbandonAppender() {
+  if (appender_ && appender_->synced().length() > abandoned_.length())
+    abandoned_ = appender_->synced();
+  appender_.reset();
+}
+
+Task<absl::Status> BlockWriter::OpenAppender(const std::set<NodeId>& failed_nodes) {
   if (opened_.copies.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        opened_, co_await OpenBlock(backend_, opened_.write_id, opened_.placement_seed, length_));
+    CO_ASSIGN_OR_RETURN(opened_, co_await OpenBlock(backend_, opened_.write_id,
+                                                    opened_.placement_seed, length_, failed_nodes));
   }
-  appender_ = std::make_unique<BlockAppender>(backend_, BlockId::Generate(), opened_);
+  appender_ = std::make_unique<BlockAppender>(backend_, BlockId::Generate(), opened_, length_);
   for (const auto& copy : opened_.copies) listed_copy_ids_.push_back(copy.copy_id());
   // The next appender gets other copies.
   opened_.copies.clear();
@@ -120,7 +141,10 @@ Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, boo
   for (uint64_t offset = 0; offset < abandoned_.length(); offset += kSliceBytes) {
     absl::StatusOr<std::string> bytes = co_await ReadSlice(
         backend_, location, offset, std::min(kSliceBytes, abandoned_.length() - offset));
-    if (!bytes.ok()) co_return absl::UnavailableError(bytes.status().message());
+    if (!bytes.ok()) {
+      co_return absl::UnavailableError(absl::StrCat(
+          "cannot read any copy of the uncommitted block_id=", EncodeHex(abandoned_.block_id())));
+    }
     const bool is_last = is_whole_block && offset + kSliceBytes >= abandoned_.length();
     CO_RETURN_IF_ERROR(co_await appender.Append({std::make_shared<std::string>(*std::move(bytes))},
                                                 is_last, failure_count_));

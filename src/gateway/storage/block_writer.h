@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,7 +39,11 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   // Has no copies until the last slice is synced.
   const proto::WrittenBlock& finished_block() const { return finished_block_; }
 
-  // Replaces finished_block() by a new block with the same bytes. An error leaves it unchanged.
+  // Returns finished_block(), or else the synced prefix. That has no copies while slices are being
+  // appended, which moves it off a failed node by itself.
+  const proto::WrittenBlock& GetIdleBlock() const;
+
+  // Replaces GetIdleBlock() by a new block with the same bytes. An error leaves it unchanged.
   // The replaced copies are deleted, so no commit that names them may be in progress.
   Task<absl::Status> Rewrite();
 
@@ -46,7 +51,8 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   static Task<void> Drain(std::shared_ptr<BlockWriter> self);
   Task<absl::Status> WriteBatch(std::vector<SharedBytes> buffers, bool is_last);
   Task<absl::Status> AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last);
-  Task<absl::Status> OpenAppender();
+  Task<absl::Status> OpenAppender(const std::set<NodeId>& failed_nodes);
+  void AbandonAppender();
   void DropUnusedCopies();
   Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block);
 
@@ -61,6 +67,7 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   int failure_count_ = 0;                     // Raises the lag that appends tolerate.
   std::deque<Slice> queue_;                   // Drain is running if and only if this is not empty.
   Condition drained_;
+  Semaphore append_lock_{1};  // Held around WriteBatch.
 };
 
 }  // namespace stripeline::gateway

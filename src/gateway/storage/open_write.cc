@@ -86,12 +86,13 @@ Task<void> OpenWrite::RepairUntilClosed(std::shared_ptr<OpenWrite> self) {
     // By index, because `blocks_` grows meanwhile.
     for (size_t index = 0; index < self->blocks_.size() && !self->is_closed_.is_set(); ++index) {
       BlockWriter& writer = *self->blocks_[index];
-      const proto::WrittenBlock& block = writer.finished_block();
+      const proto::WrittenBlock& block = writer.GetIdleBlock();
       if (self->backend_.CountUnavailableCopies(block) == 0 || !self->HasAvailableCopy(block)) {
         continue;
       }
+      const std::string block_id = block.block_id();
       if (const absl::Status status = co_await writer.Rewrite(); !status.ok()) {
-        spdlog::warn("cannot rewrite block_id={} of an open write: {}", EncodeHex(block.block_id()),
+        spdlog::warn("cannot rewrite block_id={} of an open write: {}", EncodeHex(block_id),
                      ToStd(status.message()));
         break;
       }

@@ -21,6 +21,9 @@ constexpr Duration kMaxBlockAge = metadata::kResultRetention - 30s;
 constexpr Duration kUploadIdleTime = 5s;
 // Jobs and deletes seal blocks without any fault, so such retries do not count as failures.
 constexpr Duration kSealRetryTimeout = 30s;
+// `meta` defers the rest of a group after writes that touch large records, and a deferred write is
+// appended again. At most this many are repeated at a time, and one if it was deferred before.
+constexpr uint64_t kMaxDeferredWriteCount = 16;
 
 }  // namespace
 
@@ -30,12 +33,12 @@ struct Packer::PendingWrite {
   std::string_view payload;
   TimePoint start_time = Clock::now();
   int failure_count = 0;
-  absl::StatusOr<proto::ObjectChangeResponse> result = absl::UnknownError("unfinished");
-  Event is_finished;
+  std::optional<absl::StatusOr<proto::ObjectChangeResponse>> result;
+  Condition changed;  // The write has a result, or `meta` has deferred it.
 
   void Finish(absl::StatusOr<proto::ObjectChangeResponse> outcome) {
     result = std::move(outcome);
-    is_finished.Set();
+    changed.NotifyAll();
   }
 };
 
@@ -82,7 +85,9 @@ struct Packer::Batch {
 };
 
 Packer::Packer(Backend& backend)
-    : backend_(backend), committer_(backend.executor(), backend.meta()) {}
+    : backend_(backend),
+      committer_(backend.executor(), backend.meta()),
+      deferred_write_limit_(kMaxDeferredWriteCount) {}
 
 void Packer::Start() { Spawn(executor(), RemoveIdleQueues()); }
 
@@ -93,8 +98,15 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(proto::CommitWri
                                                                 std::string_view payload) {
   PendingWrite write{.commit = std::move(commit), .header = std::move(header), .payload = payload};
   Enqueue(write);
-  co_await write.is_finished.Wait();
-  co_return std::move(write.result);
+  co_await write.changed.Wait();
+  for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
+    const TimePoint wait_start_time = Clock::now();
+    const Semaphore::Permit permit = co_await deferred_write_limit_.Acquire(permit_count);
+    write.start_time += Clock::now() - wait_start_time;
+    Enqueue(write);
+    co_await write.changed.Wait();
+  }
+  co_return *std::move(write.result);
 }
 
 void Packer::Enqueue(PendingWrite& write) {
@@ -118,6 +130,7 @@ Task<void> Packer::Drain(Queue& queue) {
       }
     }
     co_await AppendBatch(*batch);
+    RecordFailedNodes(*batch, queue);
     CommitBatch(queue.bucket, batch);
   }
   queue.is_draining = false;
@@ -165,14 +178,17 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
   }
   if (queue.block == nullptr) {
     const uint64_t capacity = backend_.ChooseBlockSizes(0).packed_bytes;
-    std::optional<OpenedBlock> opened = backend_.write_pool().Take(capacity);
+    std::optional<OpenedBlock> opened;
+    if (queue.failed_nodes.empty()) opened = backend_.write_pool().Take(capacity);
     if (!opened) {
-      CO_ASSIGN_OR_RETURN(opened, co_await OpenBlock(backend_, WriteId::Generate(),
-                                                     RawId::Generate().low, capacity));
+      CO_ASSIGN_OR_RETURN(
+          opened, co_await OpenBlock(backend_, WriteId::Generate(), RawId::Generate().low, capacity,
+                                     queue.failed_nodes));
     }
     const BlockId block_id(opened->write_id.high(), opened->write_id.low());
-    queue.block = std::make_shared<OpenPackedBlock>(PackedBlockBuilder(block_id, capacity),
-                                                    BlockAppender(backend_, block_id, *opened));
+    queue.block =
+        std::make_shared<OpenPackedBlock>(PackedBlockBuilder(block_id, capacity),
+                                          BlockAppender(backend_, block_id, *opened, capacity));
   }
   batch.appends.push_back({.block = queue.block, .previous_length = queue.block->builder.length()});
   co_return absl::OkStatus();
@@ -197,6 +213,16 @@ Task<void> Packer::AppendBatch(Batch& batch) {
   tasks.reserve(batch.appends.size());
   for (Batch::Append& append : batch.appends) tasks.push_back(run(append, batch.failure_count));
   co_await WhenAll(std::move(tasks));
+}
+
+void Packer::RecordFailedNodes(const Batch& batch, Queue& queue) {
+  bool has_failure = false;
+  for (const Batch::Append& append : batch.appends) {
+    const std::set<NodeId>& nodes = append.block->appender.failed_nodes();
+    queue.failed_nodes.insert(nodes.begin(), nodes.end());
+    has_failure |= !append.status.ok();
+  }
+  if (!has_failure) queue.failed_nodes.clear();
 }
 
 void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch) {
@@ -224,10 +250,12 @@ void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>
 
 void Packer::FinishBatch(const Batch& batch,
                          const absl::StatusOr<proto::CommitAppendsResponse>& response) {
-  for (const Batch::Append& append : batch.appends) {
-    append.block->is_abandoned |=
-        !response.ok() || std::ranges::count(response->refused_block_ids(), append.block->id()) > 0;
-  }
+  const auto is_refused = [&](const Batch::Append& append) {
+    return !response.ok() ||
+           std::ranges::count(response->refused_block_ids(), append.block->id()) > 0;
+  };
+  for (const Batch::Append& append : batch.appends)
+    append.block->is_abandoned |= is_refused(append);
   for (int index = 0; PendingWrite * write : batch.writes) {
     if (!response.ok()) {
       // The cause may be another client's write, so this one is worth repeating.
@@ -239,10 +267,17 @@ void Packer::FinishBatch(const Batch& batch,
           absl::Status(static_cast<absl::StatusCode>(result.error_code()), result.error_message()));
     } else if (Clock::now() - write->start_time < kSealRetryTimeout) {
       // `meta` has deleted the new blocks that only this write used, so the retry must avoid them.
+      bool is_deferred = true;
       for (const Batch::Append& append : batch.appends) {
-        append.block->is_abandoned |= append.HoldsFrameOf(*write);
+        if (!append.HoldsFrameOf(*write)) continue;
+        append.block->is_abandoned = true;
+        is_deferred &= !is_refused(append);
       }
-      Enqueue(*write);
+      if (is_deferred) {
+        write->changed.NotifyAll();
+      } else {
+        Enqueue(*write);
+      }
     } else {
       write->Finish(absl::UnavailableError("CommitAppends: every block was sealed or refused"));
     }

@@ -4,11 +4,13 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "base/ids.h"
 #include "gateway/storage/group_committer.h"
 #include "net/async.h"
 #include "packing/frame.h"
@@ -46,6 +48,7 @@ class Packer {
     bool is_for_upload = false;
     std::deque<PendingWrite*> writes;
     std::shared_ptr<OpenPackedBlock> block;
+    std::set<NodeId> failed_nodes;  // Since the last batch whose appends all succeeded.
     bool is_draining = false;
     TimePoint last_use_time;
   };
@@ -55,6 +58,7 @@ class Packer {
   Task<absl::Status> AddFrames(Queue& queue, PendingWrite& write, Batch& batch);
   Task<absl::Status> ProvideBlock(Queue& queue, Batch& batch);
   Task<void> AppendBatch(Batch& batch);
+  static void RecordFailedNodes(const Batch& batch, Queue& queue);
   void CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch);
   void FinishBatch(const Batch& batch,
                    const absl::StatusOr<proto::CommitAppendsResponse>& response);
@@ -63,6 +67,7 @@ class Packer {
 
   Backend& backend_;
   GroupCommitter committer_;
+  Semaphore deferred_write_limit_;
   std::map<std::pair<std::string, std::string>, Queue> queues_;  // By bucket and upload ID.
 };
 

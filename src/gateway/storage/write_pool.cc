@@ -15,9 +15,11 @@ constexpr Duration kEntryLifetime = 1s;
 }  // namespace
 
 Task<absl::StatusOr<OpenedBlock>> OpenBlock(Backend& backend, WriteId write_id,
-                                            uint64_t placement_seed, uint64_t length) {
-  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes,
-                      co_await backend.ChooseReplicas(placement_seed, length));
+                                            uint64_t placement_seed, uint64_t length,
+                                            std::set<NodeId> failed_nodes) {
+  CO_ASSIGN_OR_RETURN(
+      const ReplicaNodes nodes,
+      co_await backend.ChooseReplicas(placement_seed, length, std::move(failed_nodes)));
   OpenedBlock block{.write_id = write_id, .placement_seed = placement_seed};
   for (const NodeId node : nodes) block.copies.push_back(GenerateCopyLocation(node));
   CO_RETURN_IF_ERROR(co_await backend.OpenCopies(write_id, block.copies));
@@ -55,8 +57,8 @@ std::optional<OpenedBlock> WritePool::Take(uint64_t length) {
 }
 
 Task<void> WritePool::Refill(uint64_t length) {
-  absl::StatusOr<OpenedBlock> block =
-      co_await OpenBlock(backend_, WriteId::Generate(), RawId::Generate().low, length);
+  absl::StatusOr<OpenedBlock> block = co_await OpenBlock(
+      backend_, WriteId::Generate(), RawId::Generate().low, length, /*failed_nodes=*/{});
   --opening_count_;
   if (block.ok()) entries_.push_back({.block = *std::move(block), .open_time = Clock::now()});
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -22,8 +23,10 @@ struct OpenedBlock {
 };
 
 // Chooses nodes for a block of `length` bytes and lists their copies in the write `write_id`.
+// `failed_nodes` have failed earlier attempts to write the same bytes.
 Task<absl::StatusOr<OpenedBlock>> OpenBlock(Backend& backend, WriteId write_id,
-                                            uint64_t placement_seed, uint64_t length);
+                                            uint64_t placement_seed, uint64_t length,
+                                            std::set<NodeId> failed_nodes);
 
 // Aborts a write in the background. If that fails, the write expires.
 void StartAbort(Backend& backend, WriteId write_id);
