@@ -20,7 +20,8 @@ struct DeleteBatch {
   NodeId node = 0;
   proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED;
   std::vector<std::string> copy_ids;
-  std::vector<DiskIndex> disk_indexes;  // Parallel to `copy_ids`; kAnyDisk if unknown.
+  std::vector<DiskIndex> disk_indexes;            // Parallel to `copy_ids`; kAnyDisk if unknown.
+  std::vector<std::string> unconfirmed_copy_ids;  // From the node's answer.
 };
 
 // Decides which copies to delete and when. It is the only source of delete requests, and accepts

@@ -1,5 +1,6 @@
 #include "archiver/reclaimer.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -100,6 +101,11 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   }
   ReachStopPoint("copies-deleted");
   deleted_copy_count_ += batch.copy_ids.size();
+  for (const std::string& copy_id : batch.copy_ids) {
+    if (absl::c_linear_search(response->unconfirmed_copy_ids(), copy_id)) {
+      batch.unconfirmed_copy_ids.push_back(copy_id);
+    }
+  }
   deleted_batches_.push_back(std::move(batch));
   has_deleted_batches_.Set();
 }
@@ -115,6 +121,8 @@ Task<void> Reclaimer::PurgeDeletedBatches() {
       for (const std::string& copy_id : batch.copy_ids) {
         *request.add_copies() = MakeCopyLocation(batch.node, copy_id);
       }
+      request.mutable_unconfirmed_copy_ids()->Add(batch.unconfirmed_copy_ids.begin(),
+                                                  batch.unconfirmed_copy_ids.end());
     }
     if (deleted_batches_.empty()) has_deleted_batches_.Reset();
     if (batches.empty()) continue;

@@ -8,6 +8,7 @@
 #include "cli/archive_output.h"
 #include "cli/archive_selection.h"
 #include "cli/command.h"
+#include "cli/policy_replication.h"
 #include "client/archiver_client.h"
 #include "client/meta_client.h"
 #include "client/meta_listings.h"
@@ -175,6 +176,7 @@ Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
   ArchiverClient client = CreateClient(context);
   client.AnnounceShare(request);
   CO_RETURN_IF_ERROR((co_await client.Call<proto::SetShareResponse>(std::move(request))).status());
+  co_await WaitForPolicyReplication(context);
   co_return co_await ShowStatus(context, {});
 }
 

@@ -11,6 +11,7 @@
 
 #include "cli/cluster_files.h"
 #include "cli/command.h"
+#include "cli/policy_replication.h"
 #include "client/access_keys.h"
 #include "gateway/s3/target.h"
 
@@ -97,6 +98,7 @@ Task<absl::Status> RevokeKey(ClientContext& context, const KeyFlags& flags) {
   entry->second.set_revoked(true);
   entry->second.clear_secret_key();
   CO_RETURN_IF_ERROR(co_await PutKey(meta, entry->second));
+  co_await WaitForPolicyReplication(context);
   PrintKeys(context, {*entry});
   co_return absl::OkStatus();
 }

@@ -191,9 +191,10 @@ Task<absl::Status> RepairFinder::FinishDiskDrains(NodeId node, DiskMask empty_di
 }
 
 // The tombstones of a node that is down are purged without a delete: if it ever returns, its
-// reconcile finds the files again.
+// reconcile finds the files again, and they are tombstoned without a quarantine.
 Task<absl::Status> RepairFinder::PurgeTombstones(const proto::ListCopiesResponse& page) {
   proto::PurgeCopiesRequest request;
+  request.set_is_node_down(true);
   for (const proto::CopyRecord& copy : page.copies()) {
     if (copy.state() != proto::COPY_TOMBSTONED) continue;
     *request.add_copies() = MakeCopyLocation(copy.node_id(), copy.copy_id());

@@ -9,7 +9,9 @@ absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadS
   const metadata::Reader state(*snapshot);
   if (snapshot_.lock() != snapshot) {
     snapshot_ = snapshot;
-    nodes_.Validate(state);
+    cluster_ = state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
+    nodes_.Validate(cluster_);
+    response_.set_policy_digest(cluster_.policy_digest());
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
   return nodes_.GetNode(state, node_id);
@@ -20,6 +22,7 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
   const absl::StatusOr<const proto::NodeRecord*> node = GetNode(snapshot, request.node_id());
   if (node.ok() && (*node)->incarnation() == request.incarnation()) {
     response_.set_record_checksum(ComputeRecordChecksum(**node));
+    response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
     return response_.SerializeAsString();
   }
   return absl::FailedPreconditionError(

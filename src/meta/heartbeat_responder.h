@@ -22,6 +22,7 @@ class HeartbeatResponder {
 
  private:
   std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
+  proto::ClusterRecord cluster_;
   metadata::NodeCache nodes_;
   proto::NodeHeartbeatResponse response_;
 };

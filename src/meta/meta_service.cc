@@ -10,6 +10,7 @@
 #include "meta/response_budget.h"
 #include "metadata/cluster_view_pages.h"
 #include "metadata/maintenance.h"
+#include "metadata/policy.h"
 #include "metadata/state_machine.h"
 
 namespace stripeline {
@@ -151,6 +152,9 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   const auto call = std::make_shared<Call>(Call{.request = request});
   const auto run = [this, call](KeyValueTransaction& transaction) {
     environment_.now_unix_ms = GetUnixMilliseconds();
+    if (IsMethod<proto::CollectGarbageRequest>(call->request)) {
+      metadata::CreatePolicySecret(transaction);
+    }
     ASSIGN_OR_RETURN(call->response,
                      metadata::RunTransaction(transaction, environment_, call->request));
     return absl::OkStatus();

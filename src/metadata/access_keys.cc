@@ -1,6 +1,7 @@
 // The S3 access keys that were created or revoked after `stripeline init`.
 
 #include "metadata/handlers.h"
+#include "metadata/policy.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -22,12 +23,18 @@ absl::StatusOr<proto::MetaAck> PutAccessKey(Transaction& state,
     return absl::AlreadyExistsError("the access key exists: access_key=" + record.access_key());
   }
   state.Put(key, record);
+  if (record.revoked()) {
+    proto::PolicyRecord revocation;
+    revocation.set_revoked_access_key(record.access_key());
+    AddPolicyRecord(state, std::move(revocation));
+  }
   return proto::MetaAck();
 }
 
 absl::StatusOr<proto::ListAccessKeysResponse> ListAccessKeys(
     const Reader& state, const proto::ListAccessKeysRequest& request) {
   RETURN_IF_ERROR(CheckCount("access_keys", request.access_keys_size(), kMaxAccessKeyLookups));
+  RETURN_IF_ERROR(CheckPolicyIsCurrent(state));
   proto::ListAccessKeysResponse response;
   if (request.access_keys().empty()) {
     response.set_next_page_token(

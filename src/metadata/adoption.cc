@@ -53,7 +53,7 @@ absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
   const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
   if (entry && entry->state() == proto::COPY_PENDING) {
     ASSIGN_OR_RETURN(proto::OperationRecord operation, LoadOperation(state, entry->operation_id()));
-    FinishOperation(state, operation, proto::OPERATION_ABORTED);
+    AbortOrphanedOperation(state, operation);
   }
   // Only while deletes are frozen, so no node is acting on the tombstone.
   state.EraseTombstone(file.node_id(), file.copy_id());

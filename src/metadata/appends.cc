@@ -66,10 +66,17 @@ bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
   return true;
 }
 
-absl::Status SealOrAbort(Transaction& state, const std::string& block_id) {
-  if (SealBlock(state, block_id)) return absl::OkStatus();
+// `is_abandoned`: the block's files may hold an append that was not committed.
+absl::Status SealOrAbort(Transaction& state, const std::string& block_id, bool is_abandoned) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, block_id));
-  if (write.archiver_epoch() == 0) FinishOperation(state, write, proto::OPERATION_ABORTED);
+  if (!SealBlock(state, block_id)) {
+    if (write.archiver_epoch() == 0) FinishOperation(state, write, proto::OPERATION_ABORTED);
+  } else if (is_abandoned) {
+    MarkUncommittedTail(state, block_id, state.now_unix_ms());
+  } else if (IsFinished(write)) {
+    write.set_is_block_closed(true);
+    state.Put(MakeKey(Table::kOperation, block_id), write);
+  }
   return absl::OkStatus();
 }
 
@@ -134,6 +141,8 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   RETURN_IF_ERROR(CheckCount("writes", request.writes_size(), kMaxGroupCommitCount));
   RETURN_IF_ERROR(
       CheckCount("sealed_block_ids", request.sealed_block_ids_size(), kMaxGroupCommitCount));
+  RETURN_IF_ERROR(CheckCount("abandoned_block_ids", request.abandoned_block_ids_size(),
+                             request.sealed_block_ids_size()));
   state.SpreadSpaceCounters();
   proto::CommitAppendsResponse response;
   AppendedRanges ranges;
@@ -151,7 +160,7 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       ranges[block_id].append = &append;
     } else {
       response.add_refused_block_ids(block_id);
-      RETURN_IF_ERROR(SealOrAbort(state, block_id));
+      RETURN_IF_ERROR(SealOrAbort(state, block_id, /*is_abandoned=*/true));
     }
   }
   Extents released;
@@ -168,7 +177,8 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);
   for (const std::string& block_id : request.sealed_block_ids()) {
-    RETURN_IF_ERROR(SealOrAbort(state, block_id));
+    RETURN_IF_ERROR(SealOrAbort(state, block_id,
+                                std::ranges::count(request.abandoned_block_ids(), block_id) > 0));
   }
   return response;
 }

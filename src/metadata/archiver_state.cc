@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "metadata/handlers.h"
 #include "metadata/job_order.h"
+#include "metadata/policy.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -96,14 +97,13 @@ absl::StatusOr<proto::ListJobsResponse> ListJobs(const Reader& state,
 absl::StatusOr<proto::MetaAck> SetShareOverrides(Transaction& state,
                                                  const proto::SetShareOverridesRequest& request) {
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
-  for (const proto::ShareOverride& entry : request.overrides()) {
-    if (entry.share() > 0 && entry.share() <= 1) continue;
-    return absl::InvalidArgumentError(
-        absl::StrFormat("share=%g of scope=%s is not in (0, 1]", entry.share(), entry.scope()));
-  }
+  RETURN_IF_ERROR(CheckShareOverrides(request.overrides()));
   auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
   *cluster.mutable_share_overrides() = request.overrides();
   state.Put(kClusterKey, cluster);
+  proto::PolicyRecord record;
+  *record.mutable_share_overrides() = request.overrides();
+  AddPolicyRecord(state, std::move(record));
   return proto::MetaAck();
 }
 

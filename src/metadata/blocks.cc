@@ -93,10 +93,24 @@ void UpdateSparseIndex(Transaction& state, const proto::BlockRecord& before,
   const auto is_sparse = [](const proto::BlockRecord& block) {
     return block.deleted_bytes() > 0 && !block.is_open() && IsArchivable(block);
   };
-  if (is_sparse(after) && !is_sparse(before)) {
-    state.PutBytes(MakeKey(Table::kSparseBlock, after.block_id()));
-  } else if (is_sparse(before) && !is_sparse(after)) {
-    state.Delete(MakeKey(Table::kSparseBlock, before.block_id()));
+  const auto update_table = [&](Table table, const auto& is_listed) {
+    if (is_listed(after) && !is_listed(before)) {
+      state.PutBytes(MakeKey(table, after.block_id()));
+    } else if (is_listed(before) && !is_listed(after)) {
+      state.Delete(MakeKey(table, before.block_id()));
+    }
+  };
+  update_table(Table::kSparseBlock, is_sparse);
+  update_table(Table::kTailBlock, HasOnlyUncommittedTail);
+}
+
+// Moves the time of the first delete of a block or stripe back to `unix_ms`.
+template <typename Record>
+void NoteDeleteTime(Record& record, int64_t unix_ms) {
+  // Version 0.1.0 did not record the time, which then counts as older.
+  const bool is_first = record.first_deleted_at_unix_ms() == 0 && record.deleted_bytes() == 0;
+  if (is_first || unix_ms < record.first_deleted_at_unix_ms()) {
+    record.set_first_deleted_at_unix_ms(unix_ms);
   }
 }
 
@@ -133,7 +147,7 @@ void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::Blo
 
 void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64_t length) {
   auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
-  if (stripe.deleted_bytes() == 0) stripe.set_first_deleted_at_unix_ms(state.now_unix_ms());
+  NoteDeleteTime(stripe, state.now_unix_ms());
   stripe.set_deleted_bytes(stripe.deleted_bytes() + length);
   // Blocks are never empty, so equal byte counts mean that all ten are deleted.
   if (stripe.deleted_bytes() < stripe.data_bytes()) {
@@ -174,6 +188,23 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
   return block;
 }
 
+void MarkUncommittedTail(Transaction& state, std::string_view block_id, int64_t unix_ms) {
+  const std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+  if (!block || !block->is_packed() || block->deleted()) return;
+  proto::BlockRecord after = *block;
+  NoteDeleteTime(after, unix_ms);
+  StoreBlock(state, *block, after);
+  if (!IsStriped(after)) return;
+  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, after.stripe_id()));
+  NoteDeleteTime(stripe, unix_ms);
+  PutStripe(state, stripe);
+}
+
+bool HasOnlyUncommittedTail(const proto::BlockRecord& block) {
+  return block.first_deleted_at_unix_ms() != 0 && block.deleted_bytes() == 0 && !block.is_open() &&
+         IsArchivable(block);
+}
+
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause) {
   proto::BlockRecord absent;
   UpdateIndexes(state, block, absent, cause);
@@ -182,7 +213,9 @@ void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::Tomb
 
 void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
   state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
-  if (stripe.deleted_bytes() > 0) state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+  if (stripe.deleted_bytes() > 0 || stripe.first_deleted_at_unix_ms() != 0) {
+    state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+  }
 }
 
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {
@@ -229,12 +262,12 @@ void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t 
       MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}});
   if (holes.empty()) return;
   proto::BlockRecord after = block;
+  NoteDeleteTime(after, state.now_unix_ms());
   after.set_deleted_bytes(GetDeletedBytes(block) + SumLengths(holes));
   if (after.deleted_bytes() >= GetDataLength(block)) {
     ReleaseBlock(state, block, proto::TOMBSTONE_OBJECT_DELETED);
     return;
   }
-  if (block.deleted_bytes() == 0) after.set_first_deleted_at_unix_ms(state.now_unix_ms());
   AddHoles(state, block.block_id(), holes);
   // The version stays, so that a stream of deletes does not abort every repair of the block.
   StoreBlock(state, block, after);

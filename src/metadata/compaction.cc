@@ -200,11 +200,28 @@ absl::StatusOr<proto::LookupLiveRangesResponse> LookupLiveRanges(
 absl::StatusOr<proto::ListBlocksResponse> ListSparseBlocks(
     const Reader& state, const proto::ListSparseBlocksRequest& request) {
   proto::ListBlocksResponse response;
-  response.set_next_page_token(
-      state.ScanPage(MakeKey(Table::kSparseBlock), request.page_token(), request.limit(),
-                     [&](std::string_view key, std::string_view) {
-                       *response.add_blocks() = state.GetBlock(GetTrailingId(key));
-                     }));
+  // The tokens of the second table have a prefix, which makes them longer than an ID.
+  const std::string tail_prefix(kIdSizeBytes + 1, '\xff');
+  std::string tail_token;
+  if (request.page_token().starts_with(tail_prefix)) {
+    tail_token = request.page_token().substr(tail_prefix.size());
+  } else {
+    response.set_next_page_token(
+        state.ScanPage(MakeKey(Table::kSparseBlock), request.page_token(), request.limit(),
+                       [&](std::string_view key, std::string_view) {
+                         *response.add_blocks() = state.GetBlock(GetTrailingId(key));
+                       }));
+    if (!response.next_page_token().empty()) return response;
+  }
+  tail_token = state.ScanPage(MakeKey(Table::kTailBlock), tail_token, request.limit(),
+                              [&](std::string_view key, std::string_view) {
+                                // A writer of an earlier release leaves stale entries.
+                                const auto block = state.FindBlock(GetTrailingId(key));
+                                if (block && HasOnlyUncommittedTail(*block)) {
+                                  *response.add_blocks() = *block;
+                                }
+                              });
+  if (!tail_token.empty()) response.set_next_page_token(tail_prefix + tail_token);
   return response;
 }
 

@@ -67,6 +67,12 @@ inline std::string FormatDiskState(proto::DiskState state) {
   return absl::AsciiStrToLower(absl::StripPrefix(proto::DiskState_Name(state), "DISK_"));
 }
 
+// Returns NodeHeartbeatResponse.reconcile_request_count.
+inline uint32_t CountReconcileRequests(const proto::ClusterRecord& cluster,
+                                       const proto::NodeRecord& node) {
+  return cluster.unfreeze_count() + node.reconcile_request_count();
+}
+
 // Returns NodeHeartbeatResponse.record_checksum.
 inline uint32_t ComputeRecordChecksum(const proto::NodeRecord& node) {
   return ComputeCrc32c(node.SerializeAsString());

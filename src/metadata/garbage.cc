@@ -6,6 +6,7 @@
 #include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
+#include "metadata/policy.h"
 #include "metadata/quarantine.h"
 #include "metadata/releases.h"
 
@@ -22,6 +23,16 @@ proto::OperationRecord GetIndexedOperation(const Reader& state, std::string_view
   return state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, GetTrailingId(index_key)));
 }
 
+// A packed block has the ID of the write that created it. This seals it when it is old, whether or
+// not its gateway is still there.
+void SealOldBlock(Transaction& state, const proto::OperationRecord& write) {
+  if (write.is_block_closed() || !SealBlock(state, write.operation_id())) return;
+  // The gateway may have ended during an append, or a rollback may have lost commits of appends.
+  const Duration delay =
+      MayHaveLostEntries(state, write) ? state.environment().quarantine_duration : Duration();
+  MarkUncommittedTail(state, write.operation_id(), state.now_unix_ms() + ToMilliseconds(delay));
+}
+
 // Each step below returns true if it did a transaction's worth of work and may have more.
 
 bool AbortAttemptsOfOlderEpochs(Transaction& state) {
@@ -32,7 +43,7 @@ bool AbortAttemptsOfOlderEpochs(Transaction& state) {
        state.ListKeys(MakeKey(Table::kOpenAttempt, cursors.first_open_epoch()),
                       MakeKey(Table::kOpenAttempt, epoch), kMaxCollectedKeys)) {
     proto::OperationRecord attempt = GetIndexedOperation(state, key);
-    FinishOperation(state, attempt, proto::OPERATION_ABORTED);
+    AbortOrphanedOperation(state, attempt);
     work_count += 1 + attempt.copy_count();
     if (work_count >= kMaxCollectedKeys) return true;
   }
@@ -53,13 +64,11 @@ bool ExpireOperations(Transaction& state) {
     if (work_count > kMaxCollectedKeys && work_count > 1 + operation.copy_count()) return true;
     cursors.set_first_expiry_unix_ms(GetKeyTime(key));
     if (is_finished) {
-      // A packed block has the ID of the write that created it. This seals it when it is old,
-      // whether or not its gateway is still there.
-      if (operation.archiver_epoch() == 0) SealBlock(state, operation.operation_id());
+      if (operation.archiver_epoch() == 0) SealOldBlock(state, operation);
       state.Delete(key);
       state.Delete(MakeKey(Table::kOperation, operation.operation_id()));
     } else {
-      FinishOperation(state, operation, proto::OPERATION_ABORTED);
+      AbortOrphanedOperation(state, operation);
     }
   }
   return work_count >= kMaxCollectedKeys;
@@ -82,11 +91,12 @@ bool ForgetResults(Transaction& state) {
 
 absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
+  AdvancePolicyRecovery(state);
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
                         !ForgetResults(state) && !ExpireCompletions(state) &&
                         !CollectClosedUploads(state) && !ReleaseQueuedExtents(state) &&
-                        !EndQuarantines(state));
+                        !EndQuarantines(state) && !ReleaseAttemptOutputs(state));
   return response;
 }
 

@@ -32,6 +32,7 @@ enum class Table : char {
   kHoles = 'h',            // block ID, segment offset -> HoleRecord
   kForward = 'f',          // original block ID -> ForwardRecord
   kSparseBlock = 'y',      // block ID -> nothing
+  kTailBlock = 'T',        // block ID -> nothing
   kColocated = 'l',        // live copies in one rack, block ID -> nothing
   kCopy = 'c',             // node ID, copy ID -> CopyRecord
   kTombstone = 't',        // node ID, copy ID -> CopyRecord
@@ -40,6 +41,7 @@ enum class Table : char {
   kSparseStripe = 'x',     // stripe ID -> nothing
   kQuarantine = 'Q',       // node ID, copy ID -> nothing
   kQuarantineQueue = 'Y',  // start time, node ID, copy ID -> CopyRecord
+  kAttemptOutput = 'X',    // node ID, copy ID -> nothing
   kOperation = 'w',        // operation ID -> OperationRecord
   kListedCopy = 'p',       // operation ID, copy ID -> ListedCopyRecord
   kReservation = 'v',      // copy ID -> operation ID
@@ -51,6 +53,7 @@ enum class Table : char {
   kNodeName = 'N',         // name -> node ID
   kRack = 'R',             // rack ID -> RackRecord
   kAccessKey = 'A',        // access key -> AccessKeyRecord
+  kPolicy = 'L',           // Unix time -> PolicyRecord
   kJob = 'J',              // job ID -> StoredJob, without its counters
   kJobCounters = 'K',      // job ID -> JobCounters
 };

@@ -16,8 +16,10 @@ class NodeCache {
  public:
   // Empties the cache unless its records are those of `state`. Call it before GetNode.
   void Validate(const Reader& state) {
-    const uint64_t version =
-        state.GetOrDefault<proto::ClusterRecord>(kClusterKey).topology_version();
+    Validate(state.GetOrDefault<proto::ClusterRecord>(kClusterKey));
+  }
+  void Validate(const proto::ClusterRecord& cluster) {
+    const uint64_t version = cluster.topology_version();
     if (std::exchange(topology_version_, version) != version) nodes_.clear();
   }
 

@@ -58,6 +58,16 @@ absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecor
   return absl::OkStatus();
 }
 
+// Returns whether `node` has registered in entries that a recovery has lost. The blocks that the
+// metadata records on it may then have been drained.
+bool HasLostRegistration(const Reader& state, const proto::NodeRecord& node,
+                         const proto::RegisterNodeRequest& request) {
+  return state.AreDeletesFrozen() &&
+         std::ranges::any_of(request.disks(), [&](const proto::FoundDisk& disk) {
+           return disk.incarnation() > node.incarnation();
+         });
+}
+
 void ConfirmPendingCopy(Transaction& state, const proto::ReconcileNodeRequest& request, int index) {
   const std::string& copy_id = request.present_pending_copy_ids(index);
   std::optional<proto::CopyRecord> copy = state.FindCopy(request.node_id(), copy_id);
@@ -112,7 +122,8 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   const RackId rack_id = StoreRack(state, cluster, declaration);
   if (known_id) {
     ASSIGN_OR_RETURN(node, state.GetNode(node_id));
-    if (node.rack_id() != rack_id && HoldsBlocks(state, node_id)) {
+    if (node.rack_id() != rack_id && !HasLostRegistration(state, node, request) &&
+        HoldsBlocks(state, node_id)) {
       return absl::FailedPreconditionError(absl::StrCat(
           "node ", declaration.name(), " holds blocks in rack ", node.declaration().rack_name(),
           "; drain it before moving it to rack ", declaration.rack_name()));
@@ -138,6 +149,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   node.set_incarnation(GetNextIncarnation(cluster, node));
   node.set_reconciled(false);
   response.set_cluster_id(cluster.cluster_id());
+  response.set_reconcile_request_count(CountReconcileRequests(cluster, node));
   StoreNode(state, std::move(cluster), node);
   return response;
 }

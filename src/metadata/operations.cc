@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/history.h"
 #include "metadata/pins.h"
 #include "metadata/quarantine.h"
 
@@ -12,13 +13,6 @@ namespace {
 
 // Aborting an operation tombstones all of its copies in one transaction.
 constexpr uint32_t kMaxCopiesPerOperation = 16'384;
-
-proto::CopyRecord MakeUnownedCopy(NodeId node_id, const std::string& copy_id) {
-  proto::CopyRecord copy;
-  copy.set_copy_id(copy_id);
-  copy.set_node_id(node_id);
-  return copy;
-}
 
 absl::Status CountListedCopy(proto::OperationRecord& operation) {
   operation.set_copy_count(operation.copy_count() + 1);
@@ -39,31 +33,62 @@ void SetExpiry(Transaction& state, proto::OperationRecord& operation, Duration d
   state.PutBytes(MakeKey(Table::kExpiry, operation.expires_at_unix_ms(), operation.operation_id()));
 }
 
-void ReleaseListedCopy(Transaction& state, const std::string& key,
-                       const proto::ListedCopyRecord& listed, bool is_committed) {
+// With `may_have_committed`, the file is quarantined instead of tombstoned.
+void ReleaseListedCopy(Transaction& state, const proto::OperationRecord& operation,
+                       const std::string& key, const proto::ListedCopyRecord& listed,
+                       bool may_have_committed) {
   const std::string copy_id = GetTrailingId(key);
   state.Delete(key);
   if (!listed.is_bound()) {
     state.Delete(MakeKey(Table::kReservation, copy_id));
-    if (!is_committed) AbandonCopy(state, copy_id);
+    if (may_have_committed) {
+      QuarantineAttemptOutput(state, std::nullopt, copy_id);
+    } else if (operation.state() != proto::OPERATION_COMMITTED) {
+      AbandonCopy(state, copy_id);
+    }
     return;
   }
   state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
-  const auto copy = state.Get<proto::CopyRecord>(MakeKey(Table::kCopy, listed.node_id(), copy_id));
-  if (copy.state() == proto::COPY_PENDING) {
+  std::string copy_key = MakeKey(Table::kCopy, listed.node_id(), copy_id);
+  if (state.Get<proto::CopyRecord>(copy_key).state() != proto::COPY_PENDING) return;
+  if (!may_have_committed) {
     state.PutTombstone(MakeUnownedCopy(listed.node_id(), copy_id),
                        proto::TOMBSTONE_NEVER_COMMITTED);
+    return;
+  }
+  state.Delete(std::move(copy_key));
+  if (operation.archiver_epoch() == 0) {
+    QuarantineFile(state, MakeUnownedCopy(listed.node_id(), copy_id));
+  } else {
+    QuarantineAttemptOutput(state, listed.node_id(), copy_id);
   }
 }
 
-void ReleaseListedCopies(Transaction& state, const std::string& operation_id, bool is_committed) {
+void ReleaseListedCopies(Transaction& state, const proto::OperationRecord& operation,
+                         bool may_have_committed) {
   std::vector<std::pair<std::string, proto::ListedCopyRecord>> entries;
-  state.store().ScanPrefix(MakeKey(Table::kListedCopy, operation_id),
+  state.store().ScanPrefix(MakeKey(Table::kListedCopy, operation.operation_id()),
                            [&](std::string_view key, std::string_view value) {
                              entries.emplace_back(key, ParseRecord<proto::ListedCopyRecord>(value));
                              return true;
                            });
-  for (const auto& [key, listed] : entries) ReleaseListedCopy(state, key, listed, is_committed);
+  for (const auto& [key, listed] : entries) {
+    ReleaseListedCopy(state, operation, key, listed, may_have_committed);
+  }
+}
+
+void CloseOperation(Transaction& state, proto::OperationRecord& operation,
+                    proto::OperationState final_state, bool may_have_committed) {
+  if (IsFinished(operation)) return;
+  operation.set_state(final_state);
+  if (operation.copy_count() > 0) ReleaseListedCopies(state, operation, may_have_committed);
+  if (operation.archiver_epoch() != 0) {
+    UnpinBlocks(state, operation);
+    state.Delete(
+        MakeKey(Table::kOpenAttempt, operation.archiver_epoch(), operation.operation_id()));
+  }
+  SetExpiry(state, operation, kResultRetention);
+  state.Put(MakeKey(Table::kOperation, operation.operation_id()), operation);
 }
 
 }  // namespace
@@ -121,13 +146,14 @@ void DropListedCopy(Transaction& state, proto::OperationRecord& operation,
                     const std::string& copy_id) {
   const std::string key = MakeKey(Table::kListedCopy, operation.operation_id(), copy_id);
   if (const auto listed = state.Find<proto::ListedCopyRecord>(key)) {
-    ReleaseListedCopy(state, key, *listed, /*is_committed=*/false);
+    ReleaseListedCopy(state, operation, key, *listed, /*may_have_committed=*/false);
     operation.set_copy_count(operation.copy_count() - 1);
   }
 }
 
 void StoreOpenOperation(Transaction& state, proto::OperationRecord& operation) {
   operation.set_state(proto::OPERATION_OPEN);
+  operation.set_branch_id(GetBranchId(state.store()));
   if (operation.archiver_epoch() == 0) {
     SetExpiry(state, operation, state.environment().write_timeout);
   } else {
@@ -151,18 +177,15 @@ absl::Status CheckCopyIsListed(const Reader& state, std::string_view operation_i
 
 void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state) {
-  if (IsFinished(operation)) return;
-  if (operation.copy_count() > 0) {
-    ReleaseListedCopies(state, operation.operation_id(), final_state == proto::OPERATION_COMMITTED);
-  }
-  if (operation.archiver_epoch() != 0) {
-    UnpinBlocks(state, operation);
-    state.Delete(
-        MakeKey(Table::kOpenAttempt, operation.archiver_epoch(), operation.operation_id()));
-  }
-  operation.set_state(final_state);
-  SetExpiry(state, operation, kResultRetention);
-  state.Put(MakeKey(Table::kOperation, operation.operation_id()), operation);
+  CloseOperation(state, operation, final_state, /*may_have_committed=*/false);
+}
+
+bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& operation) {
+  return operation.branch_id() != GetBranchId(state.store());
+}
+
+void AbortOrphanedOperation(Transaction& state, proto::OperationRecord& operation) {
+  CloseOperation(state, operation, proto::OPERATION_ABORTED, MayHaveLostEntries(state, operation));
 }
 
 absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::string& copy_id) {

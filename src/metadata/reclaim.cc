@@ -6,7 +6,9 @@
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/disks.h"
 #include "metadata/handlers.h"
+#include "metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr size_t kMaxStripesPerReclaim = 1000;
 // Bounds the size of a transaction. Further stripes are deferred.
 constexpr int kMaxTombstonesPerReclaim = 4000;
+// A disk or node may never return, so its unconfirmed deletes are forgotten after this time.
+constexpr Duration kUnconfirmedDeleteRetention = 30 * 24h;
 
 bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
   std::optional<proto::StripeRecord> stripe = state.FindStripe(stripe_id);
@@ -23,9 +27,11 @@ bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
   return TombstoneSpares(state, std::vector(detail.pieces().begin(), detail.pieces().end()));
 }
 
-void PurgeCopy(Transaction& state, const proto::CopyLocation& location) {
+void PurgeCopy(Transaction& state, const proto::CopyLocation& location, bool is_unconfirmed) {
   const auto copy = state.EraseTombstone(location.node_id(), location.copy_id());
-  if (!copy || copy->job_id().empty()) return;
+  if (!copy) return;
+  if (is_unconfirmed) AbandonCopy(state, copy->copy_id(), kUnconfirmedDeleteRetention);
+  if (copy->job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(copy->job_id());
   job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
   job.set_reclaimed_bytes(job.reclaimed_bytes() + copy->length());
@@ -116,7 +122,21 @@ absl::StatusOr<proto::ListCopiesResponse> ListTombstones(
 absl::StatusOr<proto::MetaAck> PurgeCopies(Transaction& state,
                                            const proto::PurgeCopiesRequest& request) {
   RETURN_IF_ERROR(CheckCount("copies", request.copies_size(), kMaxPageEntries));
-  for (const proto::CopyLocation& copy : request.copies()) PurgeCopy(state, copy);
+  RETURN_IF_ERROR(
+      CheckCount("unconfirmed_copy_ids", request.unconfirmed_copy_ids_size(), kMaxPageEntries));
+  const std::set<std::string_view> unconfirmed_ids(request.unconfirmed_copy_ids().begin(),
+                                                   request.unconfirmed_copy_ids().end());
+  std::set<NodeId> down_node_ids;
+  for (const proto::CopyLocation& copy : request.copies()) {
+    PurgeCopy(state, copy, request.is_node_down() || unconfirmed_ids.contains(copy.copy_id()));
+    if (request.is_node_down()) down_node_ids.insert(copy.node_id());
+  }
+  // A node that is only cut off returns without a restart.
+  for (const NodeId node_id : down_node_ids) {
+    ASSIGN_OR_RETURN(proto::NodeRecord node, state.GetNode(node_id));
+    node.set_reconcile_request_count(node.reconcile_request_count() + 1);
+    StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
+  }
   return proto::MetaAck();
 }
 
@@ -124,6 +144,10 @@ absl::StatusOr<proto::MetaAck> UnfreezeDeletes(Transaction& state,
                                                const proto::UnfreezeDeletesRequest& request) {
   if (state.store().Get(kDeletesFrozenKey) == request.freeze_id()) {
     state.Delete(std::string(kDeletesFrozenKey));
+    // The nodes must repeat the reports of unknown files that the freeze has ignored.
+    auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+    cluster.set_unfreeze_count(cluster.unfreeze_count() + 1);
+    state.Put(kClusterKey, cluster);
   }
   return proto::MetaAck();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/checksum.h"
+#include "metadata/policy.h"
 #include "metadata/reader.h"
 
 namespace stripeline {
@@ -24,11 +25,15 @@ void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id) {
                                ((1 + (step % kMaxRecoveryNumberStep)) << kRecoveryNumberShift));
   state.Put(std::string(metadata::kClusterKey), cluster.SerializeAsString());
 
-  // The lease is not released, so a successor still waits until the leader's grants have expired.
   auto lease = reader.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
-  lease.set_epoch(lease.epoch() + 1 + step);
-  lease.set_revision(lease.revision() + 1 + step);
+  DeposeLeader(lease, 1 + step);
   state.Put(std::string(metadata::kLeaseKey), lease.SerializeAsString());
+  if (cluster.node_count() > 0) metadata::BeginPolicyRecovery(state);
+}
+
+void DeposeLeader(proto::LeaseRecord& lease, uint64_t step) {
+  lease.set_epoch(lease.epoch() + step);
+  lease.set_revision(lease.revision() + step);
 }
 
 uint32_t GetRecoveryNumber(const proto::ClusterRecord& cluster) {

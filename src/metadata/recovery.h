@@ -18,6 +18,10 @@ namespace stripeline {
 // random.
 void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id);
 
+// Advances the epoch by `step`. The lease is not released, so a successor still waits until the
+// leader's grants have expired.
+void DeposeLeader(proto::LeaseRecord& lease, uint64_t step);
+
 // Returns the upper half of topology_version, which is 0 at first and grows with each recovery.
 uint32_t GetRecoveryNumber(const proto::ClusterRecord& cluster);
 uint32_t ReadRecoveryNumber(const metadata::Reader& state);

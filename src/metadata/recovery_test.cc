@@ -56,5 +56,23 @@ TEST_F(RecoveryTest, ACommitRefusesACopyThatAnotherNodeSynced) {
   }
 }
 
+TEST_F(RecoveryTest, ANodeWithBlocksChangesItsRackOnlyIfItsRegistrationWasLost) {
+  PutObject("key");
+  proto::RegisterNodeRequest moved = MakeRegistration(0);
+  moved.mutable_declaration()->set_rack_name(
+      MakeRegistration(kNodeCount - 1).declaration().rack_name());
+  const proto::NodeRecord node = *state().GetNode(0);
+  proto::FoundDisk& disk = *moved.add_disks();
+  disk.set_path(node.disks(0).path());
+  disk.set_cluster_id(state().Get<proto::ClusterRecord>(kClusterKey).cluster_id());
+  disk.set_incarnation(node.incarnation() + 1);
+  EXPECT_TRUE(absl::IsFailedPrecondition(Try(moved).status()));
+  Recover();
+  disk.set_incarnation(node.incarnation());
+  EXPECT_TRUE(absl::IsFailedPrecondition(Try(moved).status()));
+  disk.set_incarnation(node.incarnation() + 1);
+  EXPECT_NE(Call(moved).node().rack_id(), node.rack_id());
+}
+
 }  // namespace
 }  // namespace stripeline::metadata

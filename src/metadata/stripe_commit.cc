@@ -180,16 +180,16 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
   stripe.set_job_id(commit.job_id());
   stripe.set_committed_at_unix_ms(state.now_unix_ms());
   stripe.set_parity_length(pieces.back().length());
-  int64_t first_deleted_at_unix_ms = state.now_unix_ms();
   for (int index = 0; index < kStripePieceCount; ++index) {
     stripe.add_block_ids(pieces[index].block_id());
     if (index < kDataPieceCount) {
       stripe.set_data_bytes(stripe.data_bytes() + pieces[index].length());
       stripe.set_deleted_bytes(stripe.deleted_bytes() + GetDeletedBytes(pieces[index]));
-      if (GetDeletedBytes(pieces[index]) > 0) {
-        const int64_t unix_ms = pieces[index].first_deleted_at_unix_ms();
-        if (unix_ms != 0) first_deleted_at_unix_ms = std::min(first_deleted_at_unix_ms, unix_ms);
-        stripe.set_first_deleted_at_unix_ms(first_deleted_at_unix_ms);
+      int64_t unix_ms = pieces[index].first_deleted_at_unix_ms();
+      if (unix_ms == 0 && GetDeletedBytes(pieces[index]) > 0) unix_ms = state.now_unix_ms();
+      const int64_t earliest_unix_ms = stripe.first_deleted_at_unix_ms();
+      if (unix_ms != 0 && (earliest_unix_ms == 0 || unix_ms < earliest_unix_ms)) {
+        stripe.set_first_deleted_at_unix_ms(unix_ms);
       }
       UpdateBlock(state, data_blocks[index], pieces[index], proto::TOMBSTONE_CAUSE_UNSPECIFIED);
     } else {

@@ -136,4 +136,10 @@ bool DiskSet::IsDeleteDeferred(DiskIndex index, CopyId copy_id) {
   return deferred_deletes_[index].contains(copy_id);
 }
 
+bool DiskSet::MayHaveDeferredDelete(DiskIndex index, CopyId copy_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto& deferred = deferred_deletes_[index];
+  return deferred.size() >= kMaxDeferredDeleteCount || deferred.contains(copy_id);
+}
+
 }  // namespace stripeline

@@ -56,6 +56,8 @@ class DiskSet {
   void ForgetDeferredDeletes(DiskIndex index, std::span<const CopyId> copy_ids);
   std::vector<CopyId> ListDeferredDeletes(DiskIndex index);
   bool IsDeleteDeferred(DiskIndex index, CopyId copy_id);
+  // Also true for every copy once the limit is reached.
+  bool MayHaveDeferredDelete(DiskIndex index, CopyId copy_id);
 
  private:
   struct Entry {

@@ -30,6 +30,7 @@ constexpr Duration kRetryDelay = 1s;
 
 // A crashed archiver leader may have left files that it had not yet bound to a node in `meta`.
 constexpr Duration kReconcileDelayAfterFailover = 10s;
+constexpr Duration kRequestedReconcileDelay = 2s;
 
 // Spreads the calls of nodes that started together.
 Duration AddJitter(Duration delay) {
@@ -48,6 +49,7 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
              meta_,
              {.on_state_change = [this] { is_heartbeat_due_.Set(); },
               .request_reconcile = [this] { ScheduleReconcile(0s); }}),
+      policy_(context, meta_, [this] { is_heartbeat_due_.Set(); }),
       last_traffic_{.time = Clock::now()} {}
 
 Task<absl::Status> NodeAgent::TryToRegister() {
@@ -61,6 +63,7 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   CO_RETURN_IF_ERROR(AddInitialDiskDecisions(request, *response));
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
+  reconcile_request_count_ = response->reconcile_request_count();
   disks_.ApplyDecisions({request.disks().begin(), request.disks().end()}, *response);
   co_return absl::OkStatus();
 }
@@ -84,6 +87,7 @@ Task<absl::Status> NodeAgent::Run() {
   Spawn(role_.executor, disks_.RunForever());
   Spawn(role_.executor, ReconcileRepeatedly());
   Spawn(role_.executor, RenewLeaseRepeatedly());
+  Spawn(role_.executor, policy_.RunForever());
   Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, context_.disks));
   while (true) {
     const TimePoint started_at = Clock::now();
@@ -125,10 +129,16 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   request.set_incarnation(context_.incarnation);
   MeasureTraffic();
   disks_.ReportLoad(*request.mutable_load() = traffic_);
+  request.mutable_load()->set_stored_policy_unix_ms(policy_.stored_unix_ms());
   const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;
   if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
+  if (response.has_policy_digest()) policy_.NoteDigest(response.policy_digest());
+  const uint32_t request_count = response.reconcile_request_count();
+  if (std::exchange(reconcile_request_count_, request_count) != request_count) {
+    ScheduleReconcile(AddJitter(kRequestedReconcileDelay));
+  }
   const proto::LeaseRecord& leader = response.archiver();
   context_.latest_epoch = leader.epoch();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();

@@ -10,6 +10,7 @@
 #include "net/rpc.h"
 #include "node/disk_manager.h"
 #include "node/node_context.h"
+#include "node/policy_replica.h"
 #include "node/task_service.h"
 
 namespace stripeline {
@@ -56,6 +57,7 @@ class NodeAgent {
   MetaClient meta_;
   RpcClient archiver_client_;
   DiskManager disks_;
+  PolicyReplica policy_;
 
   TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
   double disk_share_ = 0;        // Of the latest lease.
@@ -66,6 +68,7 @@ class NodeAgent {
   std::optional<Address> archiver_address_;
   uint64_t archiver_epoch_ = 0;
   uint64_t reconciled_incarnation_ = 0;
+  uint32_t reconcile_request_count_ = 0;
   TimePoint next_reconcile_at_ = TimePoint::max();
   Condition reconcile_scheduled_;
   Condition renewal_possible_;

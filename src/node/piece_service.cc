@@ -223,9 +223,24 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
   for (const DiskIndex disk_index : context_.disks.ListIndexes()) {
     if (!searched_ids.empty()) ids_by_disk[disk_index] = searched_ids;
   }
-  CO_RETURN_IF_ERROR((co_await DeleteFromDisks(std::move(ids_by_disk), io_class, cause)).status());
+  const size_t searched_disk_count = ids_by_disk.size();
+  CO_ASSIGN_OR_RETURN(std::vector<CopyId> missed_ids,
+                      co_await DeleteFromDisks(ids_by_disk, io_class, cause));
+  std::ranges::sort(missed_ids);
+  proto::DeleteCopiesResponse response;
+  for (const CopyId copy_id : searched_ids) {
+    if (std::ranges::equal_range(missed_ids, copy_id).size() < searched_disk_count) continue;
+    const auto may_hold_file = [&](const auto& entry) {
+      return context_.disks.MayHaveDeferredDelete(entry.first, copy_id);
+    };
+    // A copy without a recorded disk was never committed, and seldom has a file.
+    if (std::ranges::count(remaining_ids, copy_id) > 0 ||
+        std::ranges::any_of(ids_by_disk, may_hold_file)) {
+      response.add_unconfirmed_copy_ids(copy_id.ToBytes());
+    }
+  }
   context_.metrics.deleted_copies.Increment(request.copy_ids_size());
-  co_return proto::DeleteCopiesResponse();
+  co_return response;
 }
 
 Task<absl::StatusOr<std::vector<CopyId>>> PieceService::DeleteFromDisks(

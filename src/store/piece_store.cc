@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -267,10 +268,19 @@ absl::StatusOr<std::vector<CopyId>> PieceStore::DeletePieces(std::span<const Cop
                                                              std::string_view cause) {
   absl::Status status;
   std::vector<CopyId> absent_ids;
+  // An absent file may have been removed by a call or process that has not synced its directory.
+  // Files of version 1 are directly in `pieces_`.
+  std::set<fs::path> directories = {pieces_};
   for (const CopyId copy_id : copy_ids) {
     const absl::StatusOr<bool> existed = DeletePiece(copy_id, cause);
     status.Update(existed.status());
     if (!existed.value_or(true)) absent_ids.push_back(copy_id);
+    const size_t index = GetSubdirectoryIndex(copy_id);
+    if (has_subdirectory_[index]) directories.insert(GetSubdirectory(index));
+  }
+  for (const fs::path& directory : directories) {
+    const absl::Status sync_status = SyncDirectoryOrStop(directory);
+    if (!absl::IsNotFound(sync_status)) status.Update(sync_status);
   }
   status.Update(RefreshUsage());
   if (!absent_ids.empty()) status.Update(ConfirmAbsence());

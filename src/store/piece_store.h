@@ -49,8 +49,7 @@ class PieceStore {
                                                            uint64_t length, SpaceClass space_class);
 
   // Removes tombstoned copies and logs each with `cause`. Returns those that were absent. A writer
-  // of one of them can no longer commit or append. The removals are not synced: a file that a power
-  // loss brings back is unknown to `meta`, and the reconcile at the next start finds it.
+  // of one of them can no longer commit or append. On success the removals are synced.
   absl::StatusOr<std::vector<CopyId>> DeletePieces(std::span<const CopyId> copy_ids,
                                                    std::string_view cause);
 

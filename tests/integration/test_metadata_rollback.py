@@ -1,11 +1,13 @@
 """Voters that return to file system snapshots, under a cluster that remembers later writes."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
 from conftest import ClusterFactory
 from support.cluster import Cluster, wait_until
+from support.fake_clock import FakeClock
 from support.metalog_cluster import VOTERS, MetalogCluster
 from support.objects import upload_objects, verify_objects
 from support.storage import get_space, list_piece_files, run_fsck, wait_until_settled
@@ -13,21 +15,24 @@ from support.storage import get_space, list_piece_files, run_fsck, wait_until_se
 A, B, C, D, E = VOTERS
 BUCKET = "media"
 SIZES = [100_000] * 10
+WRITE_TIMEOUT_S = 600
 
 
 class RollbackCluster:
     """A cluster with objects from before a snapshot of its voters."""
 
-    def __init__(self, create_cluster: ClusterFactory, settings: str) -> None:
+    def __init__(
+        self, create_cluster: ClusterFactory, settings: str, is_settled: bool = True
+    ) -> None:
         self.cluster: Cluster = create_cluster(rack_count=3, nodes_per_rack=1, settings=settings)
         self.disks = MetalogCluster(self.cluster)
         self.s3 = self.cluster.create_s3_client()
         self.s3.create_bucket(Bucket=BUCKET)
         self.old_objects = upload_objects(self.s3, BUCKET, SIZES, prefix="old-")
-        # A later upload could use a write that the gateway has opened ahead of time. The snapshot
-        # would list its files as pending, so they would not be unknown.
-        wait_until(lambda: not get_space(self.cluster)["pending_copy_count"], "no open write")
-        wait_until_settled(self.cluster)
+        # Otherwise later uploads use writes that the gateway has opened before the snapshot.
+        if is_settled:
+            wait_until(lambda: not get_space(self.cluster)["pending_copy_count"], "no open write")
+            wait_until_settled(self.cluster)
         self.cluster.stop(*VOTERS)
         for name in VOTERS:
             self.disks.save_disk(name)
@@ -80,10 +85,11 @@ def test_old_metadata_freezes_deletes(
     assert not state.are_deletes_frozen()
 
 
+@pytest.mark.parametrize("is_settled", [True, False], ids=["settled", "open-writes"])
 def test_quarantine_keeps_the_files_of_an_undetected_rollback(
-    create_cluster: ClusterFactory,
+    create_cluster: ClusterFactory, tmp_path: Path, is_settled: bool
 ) -> None:
-    state = RollbackCluster(create_cluster, "")
+    state = RollbackCluster(create_cluster, "", is_settled)
     cluster = state.cluster
     cluster.start()
     old_files = set(list_piece_files(cluster))
@@ -93,7 +99,12 @@ def test_quarantine_keeps_the_files_of_an_undetected_rollback(
     for path in cluster.directory.glob("*/history"):
         path.write_bytes(b"damaged")
     state.roll_back(*VOTERS)
-    cluster.start()
+    clock = FakeClock(cluster, tmp_path / "clock")
+    clock.restart()
+    if not is_settled:
+        clock.set_offset(WRITE_TIMEOUT_S + 30)
+        wait_until(lambda: not get_space(cluster)["pending_copy_count"], "the expiry of writes")
+        wait_until_settled(cluster)
     assert run_fsck(cluster)["ok"] and not state.are_deletes_frozen()
     assert (
         set(list_piece_files(cluster)) == files and not get_space(cluster)["tombstoned_copy_count"]
@@ -101,7 +112,7 @@ def test_quarantine_keeps_the_files_of_an_undetected_rollback(
 
     cluster.stop(*VOTERS)
     cluster.initialize(rack_count=3, nodes_per_rack=1, settings='[meta]\nquarantine = "1s"\n')
-    cluster.start()
+    clock.restart(*VOTERS)
     wait_until(lambda: set(list_piece_files(cluster)) == old_files, "the end of the quarantine")
 
 

@@ -42,7 +42,7 @@ class DiskCluster:
         create_cluster: ClusterFactory,
         paths: list[Path],
         repair_delay: str = "1s",
-        quarantine: str = "0s",
+        quarantine: str = "3d",
         **topology: Any,
     ) -> None:
         settings = f"""[cluster]\nmax_block_size = {BLOCK_SIZE}

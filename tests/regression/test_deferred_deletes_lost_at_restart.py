@@ -6,8 +6,6 @@ The disk returns with a restart of its node, as after a reboot.
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BLOCK_SIZE, BUCKET, upload_blocks
 from support.cluster import Cluster
 from support.disks import get_disk_paths, list_disk_files, unplug_disk
@@ -18,7 +16,6 @@ from support.storage import get_space
 NODE = "r0n0"
 
 
-@pytest.mark.xfail(strict=True, reason="a restart forgets the deferred deletes, and the files stay")
 def test_returned_disk_becomes_empty(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     disks = get_disk_paths(tmp_path, [NODE], 2)
     path = disks[NODE][1]

@@ -2,14 +2,11 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import get_job_status
 from support.backups import create_backup, restore_backup, wait_until_unfrozen
 from support.cluster import Cluster
 
 
-@pytest.mark.xfail(strict=True, reason="share overrides are stored only in the metadata")
 def test_restore_keeps_share_override(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     backup = create_backup(cluster)

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
@@ -12,9 +10,6 @@ from support.readability import list_unreadable_keys
 from support.topology_file import edit_topology
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the node exits because the backup records blocks in its old rack"
-)
 def test_moved_node_starts_after_restore(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(nodes_per_rack=2)
     objects = upload_blocks(cluster, [100_000] * 30)

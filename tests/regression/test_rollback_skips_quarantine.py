@@ -9,8 +9,6 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.fake_clock import FakeClock
@@ -24,9 +22,6 @@ from support.streaming_put import StreamingPut
 WRITE_TIMEOUT_S = 600
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the files of a write that was open in the snapshot are deleted at once"
-)
 def test_files_of_expired_write_stay_after_rollback(
     tmp_path: Path, start_cluster: Callable[..., Cluster]
 ) -> None:

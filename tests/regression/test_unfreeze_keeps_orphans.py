@@ -3,8 +3,6 @@
 import time
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
@@ -12,7 +10,6 @@ from support.polling import poll_until
 from support.storage import list_piece_files
 
 
-@pytest.mark.xfail(strict=False, reason="orphans remain until the next reconcile of their node")
 def test_orphans_are_deleted_after_quarantine(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(settings='[meta]\nquarantine = "1s"')
     backup = create_backup(cluster)

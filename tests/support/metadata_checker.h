@@ -34,7 +34,7 @@ class ConsistencyChecker {
     Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
     for (const Table table :
          {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe,
-          Table::kSparseBlock, Table::kForward, Table::kHoles}) {
+          Table::kSparseBlock, Table::kTailBlock, Table::kForward, Table::kHoles}) {
       const std::string prefix = MakeKey(table);
       const auto keys = state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX);
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
@@ -134,6 +134,8 @@ class ConsistencyChecker {
         ExpectKey(Table::kUnarchived, block.write_sequence());
         if (block.deleted_bytes() > 0 && !block.is_open())
           ExpectKey(Table::kSparseBlock, block.block_id());
+        if (block.deleted_bytes() == 0 && block.first_deleted_at_unix_ms() != 0 && !block.is_open())
+          ExpectKey(Table::kTailBlock, block.block_id());
       }
       if (block.copies_size() < 3) ExpectKey(Table::kDamaged, block.block_id());
       Count("replicated_block_count", 1);
@@ -158,14 +160,17 @@ class ConsistencyChecker {
 
   void CheckStripe(const proto::StripeRecord& stripe) {
     Count("stripe_count", 1);
+    bool has_delete_time = false;
     uint64_t deleted_bytes = 0;
     for (const std::string& block_id : stripe.block_ids()) {
       const auto piece = state_.FindBlock(block_id);
       Expect(piece && piece->stripe_id() == stripe.stripe_id(), "a stripe lacks a piece");
       if (piece) deleted_bytes += GetDeletedBytes(*piece);
+      has_delete_time |= piece && piece->first_deleted_at_unix_ms() != 0;
     }
     Expect(deleted_bytes == stripe.deleted_bytes(), "wrong deleted_bytes");
-    if (deleted_bytes > 0) ExpectKey(Table::kSparseStripe, stripe.stripe_id());
+    // A block without deleted bytes has a delete time if it may end with an uncommitted append.
+    if (deleted_bytes > 0 || has_delete_time) ExpectKey(Table::kSparseStripe, stripe.stripe_id());
   }
 
   void CheckCopy(const proto::CopyRecord& copy) {

@@ -65,7 +65,7 @@ struct Packer::Batch {
 
   std::vector<PendingWrite*> writes;
   std::vector<Append> appends;
-  std::vector<std::string> sealed_block_ids;
+  std::vector<std::shared_ptr<OpenPackedBlock>> sealed_blocks;
   uint64_t payload_bytes = 0;
   size_t commit_bytes = 0;
   int failure_count = 0;
@@ -173,8 +173,7 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
       block != nullptr && (block->builder.is_full() || block->is_abandoned ||
                            Clock::now() - block->open_time > kMaxBlockAge ||
                            !block->appender.CanStore(/*byte_count=*/1))) {
-    batch.sealed_block_ids.push_back(block->id());
-    queue.block.reset();
+    batch.sealed_blocks.push_back(std::exchange(queue.block, nullptr));
   }
   if (queue.block == nullptr) {
     const uint64_t capacity = backend_.ChooseBlockSizes(0).packed_bytes;
@@ -227,7 +226,10 @@ void Packer::RecordFailedNodes(const Batch& batch, Queue& queue) {
 
 void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch) {
   proto::CommitAppendsRequest request;
-  for (std::string& id : batch->sealed_block_ids) request.add_sealed_block_ids(std::move(id));
+  for (const auto& block : batch->sealed_blocks) {
+    request.add_sealed_block_ids(block->id());
+    if (block->is_abandoned) request.add_abandoned_block_ids(block->id());
+  }
   for (const Batch::Append& append : batch->appends) {
     if (!append.status.ok()) continue;
     proto::BlockAppend& entry = *request.add_appends();
@@ -295,10 +297,17 @@ void Packer::RetryWrite(PendingWrite& write, const absl::Status& cause) {
 Task<void> Packer::RemoveIdleQueues() {
   while (true) {
     co_await Sleep(kUploadIdleTime);
+    for (auto& [key, queue] : queues_) {
+      if (queue.is_draining || queue.block == nullptr ||
+          (!queue.block->is_abandoned && Clock::now() - queue.block->open_time <= kMaxBlockAge)) {
+        continue;
+      }
+      const auto batch = std::make_shared<Batch>();
+      batch->sealed_blocks.push_back(std::exchange(queue.block, nullptr));
+      CommitBatch(queue.bucket, batch);
+    }
     std::erase_if(queues_, [](const auto& entry) {
-      const Queue& queue = entry.second;
-      return !queue.is_draining &&
-             (queue.block == nullptr || Clock::now() - queue.block->open_time > kMaxBlockAge);
+      return !entry.second.is_draining && entry.second.block == nullptr;
     });
   }
 }

@@ -1,0 +1,146 @@
+#include "metadata/policy.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "metadata/handlers.h"
+#include "metadata/recovery.h"
+#include "metadata/signature.h"
+
+namespace stripeline::metadata {
+namespace {
+
+constexpr std::string_view kSecretKey{"\0policy_secret", 14};
+// Holds the Unix time at which a node was first seen alive, or nothing before that.
+constexpr std::string_view kRecoveryKey{"\0policy_recovery", 16};
+// Two heartbeats.
+constexpr Duration kRecoveryDuration = 2s;
+
+uint64_t SignRecord(const Reader& state, proto::PolicyRecord record) {
+  record.clear_signature();
+  return DecodeKeyInteger<uint64_t>(
+      ComputeSignature(state.store().Get(kSecretKey).value_or(""), record.SerializeAsString()));
+}
+
+bool IsShareRecord(const proto::PolicyRecord& record) {
+  return record.revoked_access_key().empty();
+}
+
+// A share record replaces the previous one.
+void StoreRecord(Transaction& state, const proto::PolicyRecord& record) {
+  auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  uint64_t digest = cluster.policy_digest() ^ record.signature();
+  if (IsShareRecord(record)) {
+    std::string key = MakeKey(Table::kPolicy, cluster.share_policy_unix_ms());
+    if (const auto previous = state.Find<proto::PolicyRecord>(key)) {
+      digest ^= previous->signature();
+      state.Delete(std::move(key));
+    }
+    cluster.set_share_policy_unix_ms(record.unix_ms());
+  }
+  cluster.set_policy_digest(digest);
+  cluster.set_latest_policy_unix_ms(std::max(cluster.latest_policy_unix_ms(), record.unix_ms()));
+  state.Put(kClusterKey, cluster);
+  state.Put(MakeKey(Table::kPolicy, record.unix_ms()), record);
+}
+
+void RecoverRecord(Transaction& state, const proto::PolicyRecord& record) {
+  if (record.unix_ms() <= 0 || state.Contains(MakeKey(Table::kPolicy, record.unix_ms())) ||
+      (state.Contains(kSecretKey) && record.signature() != SignRecord(state, record))) {
+    return;
+  }
+  if (IsShareRecord(record)) {
+    auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
+    if (record.unix_ms() < cluster.share_policy_unix_ms() ||
+        !CheckShareOverrides(record.share_overrides()).ok()) {
+      return;
+    }
+    *cluster.mutable_share_overrides() = record.share_overrides();
+    state.Put(kClusterKey, cluster);
+    // A leader reads the overrides only when it starts.
+    auto lease = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
+    DeposeLeader(lease, 1);
+    state.Put(kLeaseKey, lease);
+  } else {
+    const std::string key = MakeKey(Table::kAccessKey, record.revoked_access_key());
+    auto access_key = state.GetOrDefault<proto::AccessKeyRecord>(key);
+    access_key.set_access_key(record.revoked_access_key());
+    access_key.clear_secret_key();
+    access_key.set_revoked(true);
+    state.Put(key, access_key);
+  }
+  StoreRecord(state, record);
+}
+
+bool IsAnyNodeRunning(const Transaction& state) {
+  const NodeId node_count = state.GetOrDefault<proto::ClusterRecord>(kClusterKey).node_count();
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+    const proto::NodeStatus status = state.environment().get_node_status(node_id);
+    if (status.alive() && status.reported()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void CreatePolicySecret(KeyValueTransaction& store) {
+  if (store.Get(kSecretKey) || Reader(store).AreDeletesFrozen()) return;
+  store.Put(std::string(kSecretKey), RawId::Generate().ToBytes());
+}
+
+absl::Status CheckShareOverrides(const ShareOverrideList& overrides) {
+  for (const proto::ShareOverride& entry : overrides) {
+    if (entry.share() > 0 && entry.share() <= 1) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("share=%g of scope=%s is not in (0, 1]", entry.share(), entry.scope()));
+  }
+  return absl::OkStatus();
+}
+
+void AddPolicyRecord(Transaction& state, proto::PolicyRecord record) {
+  const auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  record.set_unix_ms(std::max(state.now_unix_ms(), cluster.latest_policy_unix_ms() + 1));
+  record.set_signature(SignRecord(state, record));
+  StoreRecord(state, record);
+}
+
+void BeginPolicyRecovery(KeyValueTransaction& store) { store.Put(std::string(kRecoveryKey), ""); }
+
+void AdvancePolicyRecovery(Transaction& state) {
+  const std::optional<std::string> value = state.store().Get(kRecoveryKey);
+  if (!value) return;
+  if (int64_t start_unix_ms = 0; !absl::SimpleAtoi(*value, &start_unix_ms)) {
+    if (IsAnyNodeRunning(state)) {
+      state.PutBytes(std::string(kRecoveryKey), absl::StrCat(state.now_unix_ms()));
+    }
+  } else if (std::abs(state.now_unix_ms() - start_unix_ms) >= ToMilliseconds(kRecoveryDuration)) {
+    state.Delete(std::string(kRecoveryKey));
+  }
+}
+
+absl::Status CheckPolicyIsCurrent(const Reader& state) {
+  // A writer of an earlier release ends the freeze, but never deletes the key.
+  if (!state.Contains(kRecoveryKey) || !state.AreDeletesFrozen()) return absl::OkStatus();
+  return absl::UnavailableError("the recovered metadata waits for a node's list of revoked keys");
+}
+
+absl::StatusOr<proto::ExchangePolicyResponse> ExchangePolicy(
+    Transaction& state, const proto::ExchangePolicyRequest& request) {
+  RETURN_IF_ERROR(CheckCount("records", request.records_size(), kPolicyPageSize));
+  RETURN_IF_ERROR(state.GetNode(request.node_id()).status());
+  for (const proto::PolicyRecord& record : request.records()) RecoverRecord(state, record);
+  proto::ExchangePolicyResponse response;
+  response.set_policy_digest(state.Get<proto::ClusterRecord>(kClusterKey).policy_digest());
+  if (!request.has_after_unix_ms()) return response;
+  for (const std::string& key :
+       state.ListKeys(MakeKey(Table::kPolicy, request.after_unix_ms(), kSeparator),
+                      GetPrefixEnd(MakeKey(Table::kPolicy)), kPolicyPageSize)) {
+    *response.add_records() = state.Get<proto::PolicyRecord>(key);
+  }
+  return response;
+}
+
+}  // namespace stripeline::metadata

@@ -1,0 +1,104 @@
+#include "metadata/policy.h"
+
+#include "metadata/metadata_test_support.h"
+#include "metadata/recovery.h"
+#include "metadata/revocation.h"
+
+namespace stripeline::metadata {
+namespace {
+
+class PolicyTest : public MetadataTest {
+ protected:
+  PolicyTest() { CreatePolicySecret(store_); }
+
+  static proto::PutAccessKeyRequest MakeRevocation(const std::string& access_key) {
+    proto::PutAccessKeyRequest request;
+    request.mutable_key()->set_access_key(access_key);
+    request.mutable_key()->set_revoked(true);
+    return request;
+  }
+
+  proto::SetShareOverridesRequest MakeShareChange(double share) {
+    proto::SetShareOverridesRequest request;
+    request.set_epoch(Call(proto::GetLeaseRequest()).epoch());
+    proto::ShareOverride& entry = *request.add_overrides();
+    entry.set_scope("cluster");
+    entry.set_share(share);
+    return request;
+  }
+
+  // Runs `change` without keeping its writes, and returns what a node would then offer.
+  template <typename Request>
+  proto::ExchangePolicyRequest LoseChange(const Request& change) {
+    BufferedTransaction lost(store_);
+    EXPECT_TRUE(RunTransaction(lost, environment_, Wrap(change)).ok());
+    proto::ExchangePolicyRequest offer;
+    for (const auto& record : Reader(lost).List<proto::PolicyRecord>(MakeKey(Table::kPolicy))) {
+      *offer.add_records() = record;
+    }
+    AdvanceTime(1s);
+    return offer;
+  }
+
+  double GetShare() const {
+    return state().Get<proto::ClusterRecord>(kClusterKey).share_overrides(0).share();
+  }
+};
+
+TEST_F(PolicyTest, ANodeReturnsALostRevocation) {
+  const proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
+  EXPECT_FALSE(IsSignerRevoked(state(), "key"));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(Call(offer).policy_digest(), offer.records(0).signature());
+  }
+  EXPECT_TRUE(IsSignerRevoked(state(), "key"));
+}
+
+TEST_F(PolicyTest, ANodeCannotForgeARecord) {
+  proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
+  offer.mutable_records(0)->set_revoked_access_key("other");
+  EXPECT_EQ(Call(offer).policy_digest(), 0);
+  EXPECT_FALSE(IsSignerRevoked(state(), "other"));
+}
+
+TEST_F(PolicyTest, TheLatestSharesWinAndDeposeTheLeader) {
+  Call(MakeShareChange(0.5));
+  const proto::ExchangePolicyRequest older = LoseChange(MakeShareChange(0.9));
+  const proto::ExchangePolicyRequest newer = LoseChange(MakeShareChange(0.02));
+  Call(newer);
+  EXPECT_FALSE(state().CheckEpoch(kEpoch).ok());
+  EXPECT_EQ(Call(older).policy_digest(), newer.records(0).signature());
+  EXPECT_EQ(GetShare(), 0.02);
+  Call(MakeShareChange(0.1));
+  Call(newer);
+  EXPECT_EQ(GetShare(), 0.1);
+}
+
+TEST_F(PolicyTest, RecordsAreListedInPages) {
+  for (int index = 0; index <= kPolicyPageSize; ++index) Call(MakeRevocation(absl::StrCat(index)));
+  proto::ExchangePolicyRequest request;
+  request.set_after_unix_ms(0);
+  const proto::ExchangePolicyResponse page = Call(request);
+  ASSERT_EQ(page.records_size(), kPolicyPageSize);
+  request.set_after_unix_ms(page.records().rbegin()->unix_ms());
+  EXPECT_EQ(Call(request).records_size(), 1);
+}
+
+TEST_F(PolicyTest, NoKeyIsListedAfterARecoveryUntilNodesHaveRun) {
+  const auto try_listing_after = [&](Duration duration) {
+    AdvanceTime(duration);
+    CollectAllGarbage();
+    return Try(proto::ListAccessKeysRequest()).status();
+  };
+  BeginRecovery(store_, MakeId());
+  const auto get_running_status =
+      std::exchange(environment_.get_node_status, [](NodeId) { return proto::NodeStatus(); });
+  EXPECT_TRUE(absl::IsUnavailable(try_listing_after(0s)));
+  EXPECT_TRUE(absl::IsUnavailable(try_listing_after(1h)));
+  environment_.get_node_status = get_running_status;
+  EXPECT_TRUE(absl::IsUnavailable(try_listing_after(1h)));
+  EXPECT_TRUE(try_listing_after(2s).ok());
+}
+
+}  // namespace
+}  // namespace stripeline::metadata

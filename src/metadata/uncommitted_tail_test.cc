@@ -1,0 +1,66 @@
+#include "metadata/blocks.h"
+#include "metadata/history.h"
+#include "metadata/packed_block_test_support.h"
+
+namespace stripeline::metadata {
+namespace {
+
+class UncommittedTailTest : public MetadataTest {
+ protected:
+  TestPackedBlock CreateBlock() {
+    TestPackedBlock block(OpenObject("unused", {"payload"}));
+    Call(block.Append({{EncodeHex(block.id()), "contents"}}));
+    return block;
+  }
+
+  void SealBlock(const std::string& block_id, bool is_abandoned) {
+    proto::CommitAppendsRequest request;
+    request.add_sealed_block_ids(block_id);
+    if (is_abandoned) request.add_abandoned_block_ids(block_id);
+    Call(request);
+  }
+
+  std::vector<std::string> ListSparseBlockIds() {
+    std::vector<std::string> block_ids;
+    proto::ListSparseBlocksRequest request;
+    request.set_limit(1);
+    do {
+      const proto::ListBlocksResponse page = Call(request);
+      for (const proto::BlockRecord& block : page.blocks()) block_ids.push_back(block.block_id());
+      request.set_page_token(page.next_page_token());
+    } while (!request.page_token().empty());
+    return block_ids;
+  }
+};
+
+TEST_F(UncommittedTailTest, EveryBlockButACleanlyClosedOneAwaitsCompaction) {
+  const std::string closed_id = CreateBlock().id();
+  SealBlock(closed_id, /*is_abandoned=*/false);
+  const std::string abandoned_id = CreateBlock().id();
+  SealBlock(abandoned_id, /*is_abandoned=*/true);
+  TestPackedBlock refused = CreateBlock();
+  proto::SealBlocksRequest seal;
+  seal.add_block_ids(refused.id());
+  Call(seal);
+  EXPECT_EQ(Call(refused.Append({{"late", "contents"}})).refused_block_ids_size(), 1);
+  const std::string orphaned_id = CreateBlock().id();
+  EXPECT_THAT(ListSparseBlockIds(), testing::ElementsAre(abandoned_id, refused.id()));
+  AdvanceTime(11min);
+  CollectAllGarbage();
+  EXPECT_THAT(ListSparseBlockIds(), testing::ElementsAre(abandoned_id, refused.id(), orphaned_id));
+  DeleteObject(EncodeHex(abandoned_id));
+  EXPECT_THAT(ListSparseBlockIds(), testing::ElementsAre(refused.id(), orphaned_id));
+}
+
+TEST_F(UncommittedTailTest, AppendsThatARollbackMayHaveLostGetTheQuarantine) {
+  environment_.quarantine_duration = 72h;
+  const std::string block_id = CreateBlock().id();
+  StartBranch(store_, 1, MakeId());
+  AdvanceTime(11min);
+  CollectAllGarbage();
+  EXPECT_EQ(state().GetBlock(block_id).first_deleted_at_unix_ms(),
+            environment_.now_unix_ms + ToMilliseconds(72h));
+}
+
+}  // namespace
+}  // namespace stripeline::metadata

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "client/meta_client.h"
+#include "node/node_context.h"
+
+namespace stripeline {
+
+// A node's copy of the records of metadata/policy.h, in the file `policy` of each of its disks.
+class PolicyReplica {
+ public:
+  // Calls `on_stored` when stored_unix_ms() has changed.
+  PolicyReplica(NodeContext& context, MetaClient& meta, std::function<void()> on_stored)
+      : context_(context), meta_(meta), on_stored_(std::move(on_stored)) {}
+
+  Task<void> RunForever();
+
+  // Takes NodeHeartbeatResponse.policy_digest.
+  void NoteDigest(uint64_t digest);
+
+  int64_t stored_unix_ms() const { return stored_unix_ms_; }
+
+ private:
+  using Records = std::map<int64_t, proto::PolicyRecord>;  // By time.
+
+  struct DiskFile {
+    std::weak_ptr<Disk> disk;  // A disk that is opened again is read again.
+    uint64_t digest = 0;
+  };
+
+  void SetRecords(Records records);
+  Task<void> LoadFiles();
+  Task<void> StoreFiles();
+  Task<absl::Status> Synchronize();
+  // These return the digest of `meta`.
+  Task<absl::StatusOr<uint64_t>> FetchRecords(Records records);
+  Task<absl::StatusOr<uint64_t>> OfferRecords();
+
+  NodeContext& context_;
+  MetaClient& meta_;
+  std::function<void()> on_stored_;
+  Records records_;
+  uint64_t digest_ = 0;  // Of `records_`.
+  std::optional<uint64_t> meta_digest_;
+  std::map<DiskIndex, DiskFile> files_;
+  int64_t stored_unix_ms_ = 0;
+  Event has_digest_;
+};
+
+}  // namespace stripeline
