@@ -8,8 +8,7 @@ log.
 **Cause:** The first fix for [a stalled reader](blocked-stderr.md) buffered lines as soon as the pipe was full for a
 moment.
 
-**Fix:** A thread writes the log, and each caller waits for its line. Only a reader that takes over 250 ms counts as
-stalled.
+**Fix:** A thread writes the log, and each caller waits for its line. A stop flushes the rest.
 
 **Cost:** Each line costs a thread switch (not measured). Lines that a stalled reader has not taken are lost at a stop.
 

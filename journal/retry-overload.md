@@ -8,7 +8,7 @@
 a second, but advanced a node's response by one step. The gateway used 64% of the core and no node thread 2%, while reads
 timed out after 7 s. The admission queue comes after that work.
 
-**Fix:** `ConnectionBacklog` gives a loop one new connection in each turn. Once the oldest has waited 100 ms, the newest goes
+**Fix:** [While clients leave unanswered](new-connections-starve.md), `ConnectionBacklog` gives a loop one new connection in each turn. Once the oldest has waited 100 ms, the newest goes
 first, and the accepting thread closes abandoned ones unread. After a second, each turn also takes the oldest.
 
 **Failed attempts:**
@@ -18,7 +18,7 @@ first, and the accepting thread closes abandoned ones unread. After a second, ea
 - Starting all connections that had waited a second, with one connection or one in 16 turns otherwise. Over HTTPS, the
   handshakes of those bursts kept goodput near zero.
 
-**Cost:** A busy loop starts at most two connections in each turn, and closes the oldest beyond 4,096. The effect on
+**Cost:** An overloaded loop starts at most two connections in each turn, and closes the oldest beyond 4,096. The effect on
 throughput is unmeasured. In single runs on one core, under a load average of 60 from other work, goodput after the pause was
 about 150 requests a second over HTTP and 20 over HTTPS. The kernel's cost of accepting and closing each connection remains.
 

@@ -8,6 +8,7 @@
 #include "client/meta_listings.h"
 #include "metadata/disk_state.h"
 #include "metadata/node_declarations.h"
+#include "metadata/reader.h"
 #include "metadata/recovery.h"
 #include "metadata/upgrade.h"
 
@@ -165,6 +166,8 @@ absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
   }
   disk_count_ = KeepOmittedDisks(view_, update);
   if (update.cluster().topology_version() != view_.cluster().topology_version()) {
+    // A member of version 0.1.0 lists no disks, and its upgrade does not change topology_version.
+    for (proto::NodeRecord& node : *update.mutable_nodes()) metadata::AddImplicitDisk(node);
     ASSIGN_OR_RETURN(topology_, BuildTopology(update));
   } else if (update.statuses_size() == view_.nodes_size()) {
     update.mutable_racks()->Swap(view_.mutable_racks());

@@ -45,7 +45,8 @@ class Worker {
         service_(backend_, credentials),
         server_(GetWorkerLimits(options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
-        backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this)),
+        backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this),
+                 std::bind_front(&HttpServer::IsOverloaded, &server_)),
         thread_([this] { loop_.Run(Run()); }) {}
 
   // These may be called from any thread.

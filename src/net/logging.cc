@@ -20,15 +20,17 @@ namespace {
 
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 
-constexpr Duration kWriteTimeout = 250ms;
+// Callers wait for at most this long in each interval.
+constexpr Duration kMaxWaitTime = 250ms;
+constexpr Duration kWaitInterval = 1s;
 constexpr Duration kFinalWriteTimeout = 5s;
 
-// Writes on a thread of its own, for which a caller waits unless the reader is stalled.
+// Writes on a thread of its own, for which a caller waits unless the reader is slow or stalled.
 class StderrWriter {
  public:
   StderrWriter() { std::thread(&StderrWriter::WriteForever, this).detach(); }
 
-  void Write(std::string_view text, bool is_final) {
+  void Write(std::string_view text) {
     std::unique_lock lock(mutex_);
     if (buffer_.size() >= kMaxBufferedBytes) {
       ++dropped_line_count_;
@@ -38,14 +40,30 @@ class StderrWriter {
       absl::StrAppend(&buffer_, "stderr was stalled: dropped_line_count=", line_count, "\n");
     }
     buffer_ += text;
-    const uint64_t line_number = ++queued_line_count_;
+    ++queued_line_count_;
     line_queued_.notify_one();
-    if (is_stalled_ && !is_final) return;
-    is_stalled_ |= !line_written_.wait_for(lock, is_final ? kFinalWriteTimeout : kWriteTimeout,
-                                           [&] { return written_line_count_ >= line_number; });
+    const TimePoint start = Clock::now();
+    if (start >= interval_end_ && !is_stalled_) {
+      interval_end_ = start + kWaitInterval;
+      remaining_wait_time_ = kMaxWaitTime;
+    }
+    if (remaining_wait_time_ <= Duration::zero()) return;
+    is_stalled_ |= !WaitUntilWritten(lock, remaining_wait_time_);
+    remaining_wait_time_ -= Clock::now() - start;
+  }
+
+  void Flush() {
+    std::unique_lock lock(mutex_);
+    WaitUntilWritten(lock, kFinalWriteTimeout);
   }
 
  private:
+  bool WaitUntilWritten(std::unique_lock<std::mutex>& lock, Duration timeout) {
+    return line_written_.wait_for(lock, timeout, [this, line_count = queued_line_count_] {
+      return written_line_count_ >= line_count;
+    });
+  }
+
   void WriteForever() {
     std::unique_lock lock(mutex_);
     while (true) {
@@ -68,12 +86,14 @@ class StderrWriter {
   uint64_t queued_line_count_ = 0;
   uint64_t written_line_count_ = 0;
   size_t dropped_line_count_ = 0;
-  bool is_stalled_ = false;
+  TimePoint interval_end_;
+  Duration remaining_wait_time_{};
+  bool is_stalled_ = false;  // A wait has timed out, and the reader has not caught up since.
 };
 
-void WriteToStderr(std::string_view text, bool is_final) {
+StderrWriter& GetWriter() {
   static StderrWriter& writer = *new StderrWriter;
-  writer.Write(text, is_final);
+  return writer;
 }
 
 // spdlog's asynchronous logger would lose the last lines before every crash or exit.
@@ -82,15 +102,18 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    WriteToStderr({line.data(), line.size()},
-                  /*is_final=*/message.level == spdlog::level::critical);
+    GetWriter().Write({line.data(), line.size()});
+    if (message.level == spdlog::level::critical) GetWriter().Flush();
   }
   void flush_() override {}
 };
 
 }  // namespace
 
-void WriteFinalMessage(std::string_view text) { WriteToStderr(text, /*is_final=*/true); }
+void WriteFinalMessage(std::string_view text) {
+  GetWriter().Write(text);
+  GetWriter().Flush();
+}
 
 void ConfigureLogging(const std::string& name) {
   spdlog::set_default_logger(spdlog::create<StderrSink>(name));

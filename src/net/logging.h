@@ -5,7 +5,8 @@
 
 namespace stripeline {
 
-// Writes `text` to stderr before an exit. Waits a few seconds at most for a stalled reader.
+// Writes the buffered lines and `text` to stderr before an exit. Waits a few seconds at most for a
+// stalled reader.
 void WriteFinalMessage(std::string_view text);
 
 // Sends the log of the process `name` to stderr. While its reader is stalled, lines are buffered up

@@ -68,9 +68,14 @@ Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
   std::_Exit(EXIT_FAILURE);
 }
 
+[[noreturn]] void FlushLogAndExit() {
+  WriteFinalMessage("");
+  std::_Exit(EXIT_SUCCESS);
+}
+
 Task<void> ExitAfter(Task<void> task) {
   co_await std::move(task);
-  std::_Exit(EXIT_SUCCESS);
+  FlushLogAndExit();
 }
 
 }  // namespace
@@ -110,7 +115,7 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   asio::signal_set signals(loop.executor(), SIGTERM, SIGINT);
   signals.async_wait([&context](const boost::system::error_code&, int number) {
     spdlog::info("stopping on signal {}", number);
-    if (!context.flush_reports) std::_Exit(EXIT_SUCCESS);
+    if (!context.flush_reports) FlushLogAndExit();
     Spawn(context.executor, ExitAfter(context.flush_reports()));
     Spawn(context.executor, ExitAfter(Sleep(kFlushTimeout)));
   });

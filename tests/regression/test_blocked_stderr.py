@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 import subprocess
 import time
@@ -81,3 +82,24 @@ def test_acknowledged_deletes_reach_a_slow_reader_before_a_stop(
         finally:
             gateway.terminate()
     assert [key for key in keys if key.encode() not in log.result()] == []
+
+
+def test_gateway_serves_beside_a_slow_reader(
+    start_cluster: Callable[..., Cluster], cleanup: contextlib.ExitStack
+) -> None:
+    cluster = start_cluster()
+    log_reader, log_writer = os.pipe()
+    cleanup.callback(os.close, log_reader)
+    cleanup.callback(os.close, log_writer)
+    restart_gateway(cluster, log_writer, cleanup)
+    objects = [{"Key": f"{index:0200}"} for index in range(1000)]
+    s3 = cluster.create_s3_client()
+    log = b""
+    with ThreadPoolExecutor(1) as pool:
+        deletion = pool.submit(s3.delete_objects, Bucket=BUCKET, Delete={"Objects": objects})
+        while not deletion.done():
+            if select.select([log_reader], [], [], 0)[0]:
+                log += os.read(log_reader, 4096)
+            time.sleep(0.2)
+    assert len(deletion.result()["Deleted"]) == len(objects)
+    assert log.count(b"\n") < len(objects)

@@ -7,9 +7,11 @@ import pytest
 from botocore.exceptions import ClientError
 
 from support.archival import BUCKET
-from support.backups import create_backup, restore_backup, wait_for_fsck_report
+from support.backups import create_backup, restore_backup, wait_for_fsck_report, wait_until_unfrozen
 from support.cluster import Cluster, wait_until
+from support.multipart import prepare_completion
 from support.objects import verify_objects
+from support.raw_s3 import RawS3Client
 from support.s3 import MIB
 from support.storage import list_piece_files
 
@@ -39,3 +41,15 @@ def test_deleted_part_must_be_uploaded_again(start_cluster: Callable[..., Cluste
     upload_part(2)
     s3.complete_multipart_upload(**upload, MultipartUpload=parts)
     verify_objects(s3, BUCKET, {"video": bodies[1] + bodies[2]})
+
+
+def test_unavailable_part_can_be_completed_later(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(rack_count=3, nodes_per_rack=1)
+    client = RawS3Client(cluster)
+    completion = prepare_completion(client, f"/{BUCKET}/video", b"frames")
+    restore_backup(cluster, create_backup(cluster))
+    wait_until_unfrozen(cluster)
+    cluster.stop("r0n0", "r1n0", "r2n0")
+    assert client.send_request(*completion).status_code == 503
+    cluster.start()
+    assert client.send_request(*completion).status_code == 200

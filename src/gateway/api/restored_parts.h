@@ -7,7 +7,8 @@
 namespace stripeline::gateway {
 
 // Restored metadata may list a part whose blocks were deleted after the backup. Reads one byte of
-// each extent that `parts` include, and returns InvalidPart for the first part that is unreadable.
+// each extent that `parts` include, and returns InvalidPart if it is lost, or else Unavailable if
+// it is unreadable.
 Task<absl::Status> VerifyRestoredParts(Backend& backend,
                                        std::vector<const proto::PartRecord*> parts);
 

@@ -48,6 +48,11 @@ void AdmissionQueue::RecordOutcome(bool was_abandoned) {
                                         static_cast<double>(max_request_count_)));
 }
 
+bool AdmissionQueue::IsOverloaded() const {
+  return 2 * limit_ < static_cast<double>(max_request_count_) &&
+         Clock::now() - last_abandon_time_ < kMaxQueueTime;
+}
+
 void AdmissionQueue::AdmitWaitingRequests() {
   if (waiting_.empty()) return;
   const TimePoint now = Clock::now();

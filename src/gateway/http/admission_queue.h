@@ -44,6 +44,8 @@ class AdmissionQueue {
 
   // Adjusts the limit to whether a request's client was still connected.
   void RecordOutcome(bool was_abandoned);
+  // Returns whether clients that left have recently lowered the limit by over a half.
+  bool IsOverloaded() const;
 
  private:
   void AdmitWaitingRequests();

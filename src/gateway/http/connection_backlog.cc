@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
+#include <cmath>
 #include <utility>
 
 namespace stripeline::gateway {
@@ -15,6 +16,8 @@ constexpr Duration kOverloadWaitTime = 100ms;
 constexpr Duration kMaxWaitTime = 1s;
 // As the kernel's listen queue. Beyond it, the oldest connection is closed.
 constexpr size_t kMaxConnectionCount = 4096;
+constexpr double kMaxAbandonedFraction = 0.25;
+constexpr double kOutcomeWeight = 1.0 / 128;
 
 }  // namespace
 
@@ -23,8 +26,11 @@ bool HasClientLeft(int descriptor) {
   return poll(&request, 1, 0) > 0;
 }
 
-ConnectionBacklog::ConnectionBacklog(Executor executor, std::function<void(int)> serve)
-    : executor_(std::move(executor)), serve_(std::move(serve)) {}
+ConnectionBacklog::ConnectionBacklog(Executor executor, std::function<void(int)> serve,
+                                     std::function<bool()> is_overloaded)
+    : executor_(std::move(executor)),
+      serve_(std::move(serve)),
+      is_overloaded_(std::move(is_overloaded)) {}
 
 void ConnectionBacklog::Add(int descriptor) {
   const std::scoped_lock lock(mutex_);
@@ -48,6 +54,9 @@ std::vector<int> ConnectionBacklog::TakeNextConnections() {
   const std::scoped_lock lock(mutex_);
   CloseAbandonedConnections();
   std::vector<int> descriptors;
+  if (abandoned_fraction_ <= kMaxAbandonedFraction && !is_overloaded_()) {
+    for (const Entry& entry : std::exchange(entries_, {})) descriptors.push_back(entry.descriptor);
+  }
   if (HasWaitedFor(kOverloadWaitTime)) {
     descriptors.push_back(entries_.back().descriptor);
     entries_.pop_back();
@@ -56,6 +65,7 @@ std::vector<int> ConnectionBacklog::TakeNextConnections() {
     descriptors.push_back(entries_.front().descriptor);
     entries_.pop_front();
   }
+  for (const int descriptor : descriptors) RecordOutcome(HasClientLeft(descriptor));
   is_scheduled_ = !entries_.empty();
   if (is_scheduled_) asio::post(executor_, [this] { ServeNextConnections(); });
   return descriptors;
@@ -70,7 +80,12 @@ void ConnectionBacklog::CloseAbandonedConnections() {
          (HasWaitedFor(kOverloadWaitTime) && HasClientLeft(entries_.front().descriptor))) {
     close(entries_.front().descriptor);
     entries_.pop_front();
+    RecordOutcome(/*was_abandoned=*/true);
   }
+}
+
+void ConnectionBacklog::RecordOutcome(bool was_abandoned) {
+  abandoned_fraction_ = std::lerp(abandoned_fraction_, was_abandoned ? 1.0 : 0.0, kOutcomeWeight);
 }
 
 }  // namespace stripeline::gateway

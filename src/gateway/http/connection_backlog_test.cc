@@ -42,8 +42,10 @@ class ConnectionBacklogTest : public testing::Test {
   EventLoop loop_;
   std::vector<FileDescriptor> clients_;
   std::vector<int> served_;
+  bool is_overloaded_ = true;
   ConnectionBacklog backlog_{loop_.executor(),
-                             [this](int descriptor) { RecordConnection(descriptor); }};
+                             [this](int descriptor) { RecordConnection(descriptor); },
+                             [this] { return is_overloaded_; }};
 };
 
 TEST_F(ConnectionBacklogTest, OtherWorkRunsBetweenTwoConnections) {
@@ -53,6 +55,23 @@ TEST_F(ConnectionBacklogTest, OtherWorkRunsBetweenTwoConnections) {
   loop_.Run(WaitUntilEmpty());
   EXPECT_EQ(served_count, 1);
   EXPECT_EQ(served_.size(), 10);
+}
+
+TEST_F(ConnectionBacklogTest, OnlyAbandonedConnectionsStartThePacing) {
+  is_overloaded_ = false;
+  const auto count_served_in_one_turn = [&] {
+    served_.clear();
+    size_t served_count = 0;
+    AddConnections(10);
+    asio::post(loop_.executor(), [&] { served_count = served_.size(); });
+    loop_.Run(WaitUntilEmpty());
+    return served_count;
+  };
+  EXPECT_EQ(count_served_in_one_turn(), 10);
+  AddConnections(100);
+  clients_.clear();
+  loop_.Run(WaitUntilEmpty());
+  EXPECT_LE(count_served_in_one_turn(), 2);
 }
 
 TEST_F(ConnectionBacklogTest, ALateLoopServesTheNewestAndTheOverdueButNotTheAbandoned) {

@@ -22,6 +22,8 @@ class HttpServer {
   // Calls the handler for each request on `socket`, until either side closes it.
   Task<void> Serve(Socket socket);
 
+  bool IsOverloaded() const { return admission_.IsOverloaded(); }
+
  private:
   const HttpLimits limits_;
   const TlsContext tls_;

@@ -138,6 +138,11 @@ Task<absl::Status> Backend::WaitForEligibleNodes(uint64_t seed, uint64_t length)
   }
 }
 
+Task<absl::StatusOr<bool>> Backend::AreDeletesFrozen() {
+  CO_RETURN_IF_ERROR(co_await cluster_.Refresh());
+  co_return cluster_.view().cluster().deletes_frozen();
+}
+
 bool Backend::AwaitsUpgradedNodes() {
   const auto is_awaited = [&](const proto::NodeRecord& node) {
     return RunsInitialRelease(node) && cluster_.topology().node_state(node.node_id()).alive;

@@ -95,6 +95,9 @@ class Backend {
   // Returns whether no block can be placed until more nodes are upgraded from version 0.1.0.
   bool AwaitsUpgradedNodes();
 
+  // Refreshes the cluster view first.
+  Task<absl::StatusOr<bool>> AreDeletesFrozen();
+
   // Returns whether `meta` may refuse a copy of `block`, as of the last poll of the cluster view.
   bool HasStaleCopy(const proto::WrittenBlock& block) const;
   // Returns how many copies of `block` are on dead nodes or failed disks, as of the same poll.
