@@ -6,7 +6,8 @@
 
 **Cause:** `chown -R` traversed the live data directories.
 
-**Fix:** It names the exported files and the data directories, and does not recurse.
+**Fix:** It names the exported files and the data directories, and recurses only for roles that are not running.
+Never recursing, the first version, left a voter that root had restored unreadable; an independent tester (a model) found that.
 
 **Cost:** Not measured.
 

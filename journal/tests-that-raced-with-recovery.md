@@ -9,8 +9,10 @@ failed once.
 moved all copies off a node that a slow test had stopped. In the third, by reading, repair copied to the first nodes
 that returned.
 
-**Fix:** The unwritable directory is now one that a node cannot notice or recreate, and the removed one has a test of
-its own. The other two stop the archivers while their precondition must hold. No assertion on the result was dropped.
+**Fix:** The unwritable directory is now one that a node cannot notice or recreate, and the removed one has a test of its
+own. The second test gives its node a copy before each stop. The third runs with and without a leader, and with one allows
+a replaced file for each copy that repair logged. Stopping the archivers in both was tried first; an independent check
+found that weaker.
 
 **Cost:** None.
 

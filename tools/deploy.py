@@ -75,30 +75,33 @@ def list_units_by_host(directory: Path) -> dict[str, Units]:
     return units
 
 
-def create_chown_command(paths: list[Path]) -> list[str]:
-    """Returns a command that gives the service those `paths` that exist in its directory.
-
-    It does not recurse: a running node creates and removes files in its data directories.
-    """
-    script = 'for path; do [ ! -e "$path" ] || chown stripeline: "$path" || exit; done'
-    owned_paths = [
-        str(path) for path in list_with_parents(paths) if path.is_relative_to(SERVICE_DIRECTORY)
-    ]
-    return ["sh", "-c", script, "chown", *owned_paths]
+def create_chown_command(paths: list[Path], *options: str) -> str:
+    """Returns a command that gives the service those `paths` that exist in its directory."""
+    owned_paths = shlex.join(str(path) for path in paths if path.is_relative_to(SERVICE_DIRECTORY))
+    chown = shlex.join(["chown", *options, "stripeline:"])
+    return f'for path in {owned_paths}; do [ ! -e "$path" ] || {chown} "$path" || exit; done'
 
 
 def create_remote_script(
     host: str, units: Units, exported_paths: list[Path], detached_directory: str | None
 ) -> str:
     directory = detached_directory or SERVICE_DIRECTORY
-    commands = [["mkdir", "-p", directory], ["tar", "-x", "--no-same-owner", "-C", directory]]
+    commands: list[list[str] | str] = [
+        ["mkdir", "-p", directory],
+        ["tar", "-x", "--no-same-owner", "-C", directory],
+    ]
     if detached_directory:
         selection = ["--dir", directory, "--host", host]
         commands.append(["stripeline", "cluster", "up", *selection, "--timeout", "0s"])
     else:
         files = [SERVICE_DIRECTORY / path for path in exported_paths]
-        commands.append(create_chown_command([*files, *itertools.chain(*units.values())]))
+        commands.append(
+            create_chown_command(list_with_parents([*files, *itertools.chain(*units.values())]))
+        )
         for name, paths in units.items():
+            # A running role creates and removes files, which would make the traversal fail.
+            is_active = shlex.join(["systemctl", "is-active", "--quiet", name])
+            commands.append(f"if ! {is_active}; then {create_chown_command(paths, '-R')}; fi")
             drop_in_directory = f"/etc/systemd/system/{name}.service.d"
             dependencies = create_mount_dependencies(paths)
             commands.append(["mkdir", "-p", drop_in_directory])
@@ -107,7 +110,7 @@ def create_remote_script(
             )
         commands.append(["systemctl", "daemon-reload"])
         commands.append(["systemctl", "enable", "--now", *units])
-    return " && ".join(map(shlex.join, commands))
+    return " && ".join(part if isinstance(part, str) else shlex.join(part) for part in commands)
 
 
 def deploy_host(arguments: argparse.Namespace, host: str, units: Units) -> bool:

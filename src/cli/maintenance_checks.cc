@@ -50,14 +50,17 @@ bool IsStoppedWithNodes(const ProcessConfig& meta, const ClusterViewWatcher& clu
   });
 }
 
-// Returns the voters that run as members of a generation, and so can acknowledge writes.
+// Returns the voters that follow a writer with a quorum, and so can acknowledge writes.
 Task<std::set<std::string>> ListServingVoters(const ClientContext& context) {
   RpcClient client(context.executor, context.tls);
   const auto voters = co_await metalog::ProbeVoters(context.config, client);
   std::set<std::string> names;
   for (const auto& voter :
        metalog::SelectEligibleVoters(voters, metalog::FormatVoterSet(context.config))) {
-    if (voter.member_generation() != 0) names.insert(voter.name());
+    // Releases up to 0.2.0 report only their membership, which a voter keeps while it is cut off.
+    const bool is_serving =
+        voter.voter_set().empty() ? voter.member_generation() != 0 : voter.is_generation_serving();
+    if (is_serving) names.insert(voter.name());
   }
   co_return names;
 }

@@ -56,13 +56,15 @@ absl::StatusOr<proto::MetaAck> ReportReads(Transaction& state,
                                            const proto::ReportReadsRequest& request) {
   RETURN_IF_ERROR(CheckCount("reads", request.reads_size(), kMaxPageEntries));
   for (const auto& read : request.reads()) {
-    const std::string key = MakeKey(Table::kBlockReads, read.block_id());
-    auto reads = state.GetOrDefault<proto::BlockReadRecord>(key);
-    // Only replicated blocks have a record, so the block is examined only on its first read.
-    if (reads.last_read_at_unix_ms() == 0) {
-      const std::optional<proto::BlockRecord> block = state.FindBlock(read.block_id());
+    std::string key = MakeKey(Table::kBlockReads, read.block_id());
+    // Only replicated blocks have a record, so the block is examined only on its first read, or if
+    // compaction has replaced it.
+    if (!state.Contains(key)) {
+      const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(read.block_id());
       if (!block || !IsArchivable(*block)) continue;
+      key = MakeKey(Table::kBlockReads, block->block_id());
     }
+    auto reads = state.GetOrDefault<proto::BlockReadRecord>(key);
     reads.set_read_bytes_per_second(
         GetDecayedReadRate(reads, state.now_unix_ms()) +
         (static_cast<double>(read.read_bytes()) / kReadRateWindowSeconds));

@@ -133,6 +133,11 @@ void TlsSocket::DeferWakeup(uint64_t record_bytes) {
              sizeof(missing_bytes));
 }
 
+void TlsSocket::ResetWakeup() {
+  const int min_bytes = 1;
+  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &min_bytes, sizeof(min_bytes));
+}
+
 Task<void> TlsSocket::WaitForInput() {
   // The sender keeps as little as one segment in flight, so a delayed ACK would stall it. A failure
   // of either call shows in the next read.

@@ -59,6 +59,8 @@ class TlsSocket {
   // Makes WaitForInput wait until the next record, of `record_bytes`, is complete. Requires that
   // every read since EnableReadAhead has returned one whole record.
   void DeferWakeup(uint64_t record_bytes);
+  // Makes it return for any byte again.
+  void ResetWakeup();
 
   // Acknowledges what has arrived and waits for more, or for the socket to be closed.
   Task<void> WaitForInput();

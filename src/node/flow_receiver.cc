@@ -91,7 +91,7 @@ Task<absl::StatusOr<std::unique_ptr<TlsSocket>>> FlowReceiver::Run() {
     received_bytes_.Increment(static_cast<double>(count));
     bytes_queued_.NotifyAll();
   }
-  connection_->DeferWakeup(0);
+  connection_->ResetWakeup();
   // The marker also acknowledges the last segment at once. If the sender has closed the connection
   // by now, the read of the next header fails.
   if (connection_->Encrypt({&kFlowMarker, 1}).ok()) {

@@ -1,7 +1,9 @@
 #include "node/task_service.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "node/disk_monitor.h"
@@ -156,6 +158,21 @@ TEST_F(TaskServiceTest, ASecondFlowReusesTheConnection) {
   }
   constexpr double kMinHandshakeBytes = 500;
   EXPECT_LT(sent_bytes[1] - sent_bytes[0], sent_bytes[0] - kMinHandshakeBytes);
+}
+
+TEST_F(TaskServiceTest, AFinishedFlowLeavesItsConnectionSensitiveToEveryByte) {
+  responses_ = cluster_.Run(cluster_.RunTasks(requests_));
+  ExpectCopied();
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int min_bytes = 0;
+    socklen_t size = sizeof(min_bytes);
+    const int descriptor = std::stoi(entry.path().filename());
+    if (getsockopt(descriptor, SOL_SOCKET, SO_RCVLOWAT, &min_bytes, &size) != 0) continue;
+    ++socket_count;
+    EXPECT_EQ(min_bytes, 1);
+  }
+  EXPECT_GT(socket_count, 0);
 }
 
 TEST_F(TaskServiceTest, AFlowNeverQueuesBehindOneThatIsStillUnread) {

@@ -54,7 +54,9 @@ class RepairTest : public MetadataTest {
       last_plan_ = step->plan;
       RunStep(id, *step);
       // A new copy is on a serving disk.
-      for (const PlanOutput& output : step->plan.outputs) context.lost_nodes.erase(output.node);
+      for (const PlanOutput& output : step->plan.outputs) {
+        if (topology_.node_state(output.node).alive) context.lost_nodes.erase(output.node);
+      }
     }
     return kinds;
   }

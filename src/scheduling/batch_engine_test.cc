@@ -39,6 +39,8 @@ class EngineDriver {
     engine = *BatchEngine::Create(topology, blocks, options);
   }
 
+  bool allows_starvation = false;  // Whether a lower cap may end an attempt.
+
   void RunFor(Duration duration) {
     for (const TimePoint end = now + duration; now < end && !engine->is_finished(); now += kStep) {
       ApplyDecisions(engine->Poll(now));
@@ -133,6 +135,7 @@ class EngineDriver {
       change.is_decrease ? decreases_.push_back(change) : ApplyRateChange(change);
     }
     for (const AttemptId attempt : decisions.starved_attempts) {
+      EXPECT_TRUE(allows_starvation) << "attempt=" << attempt;
       running_.erase(attempt);
       engine->FailAttempt(attempt, {.cause = "starved", .counts_toward_limit = false}, now);
     }
@@ -224,6 +227,7 @@ TEST(BatchEngineTest, KeepsTheCapsWhileTheShareChanges) {
   for (const double share : {0.1, 0.9, 0.02, 0.3, 0.0001, 0.5}) {
     driver.RunFor(2s);
     ASSERT_FALSE(driver.engine->is_finished());
+    driver.allows_starvation = share <= 0.02;
     driver.SetShare(share);
   }
   driver.RunFor(1h);
@@ -310,6 +314,7 @@ TEST(BatchEngineTest, NamesTheLinkWhoseShareIsTooLow) {
 
 TEST(BatchEngineTest, FinishesAfterTheCapsFallBelowThePlannedFrames) {
   EngineDriver driver(600);
+  driver.allows_starvation = true;
   driver.SetShare(1);
   driver.RunFor(500ms);
   for (const LinkId link : driver.topology.links()) {
@@ -323,6 +328,7 @@ TEST(BatchEngineTest, FinishesAfterTheCapsFallBelowThePlannedFrames) {
 
 TEST(BatchEngineTest, NamesTheLinkWhoseShareFellTooLowDuringAttempts) {
   EngineDriver driver(3000);
+  driver.allows_starvation = true;
   driver.RunFor(1s);
   driver.SetShare(0.0001);
   driver.RunFor(30s);

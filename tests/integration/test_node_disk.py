@@ -60,11 +60,8 @@ def shared_cluster(create_module_cluster: ClusterFactory) -> LoadedCluster:
 
 @pytest.fixture
 def loaded(shared_cluster: LoadedCluster) -> Iterator[LoadedCluster]:
-    """Yields the cluster with NODE stopped, and checks afterwards that it becomes whole again.
-
-    The archivers are stopped too, or repair could move every copy off NODE during a slow test.
-    """
-    shared_cluster.cluster.stop("archiver0", "archiver1")
+    """Yields the cluster with NODE stopped, and checks afterwards that it becomes whole again."""
+    # Repair may have moved every copy off NODE during a slow test.
     shared_cluster.fill_node()
     shared_cluster.cluster.stop(NODE)
     yield shared_cluster
@@ -97,7 +94,6 @@ def test_removes_garbage_through_the_logged_delete_path(loaded: LoadedCluster) -
     unfinished_path.write_bytes(b"garbage")
     loaded.cluster.start(NODE)
     assert not unfinished_path.exists()
-    loaded.cluster.start()
     wait_until(lambda: not unknown_path.exists(), "the unknown file is deleted")
     assert f"deleting copy: copy_id={unknown_path.name}" in loaded.cluster.read_log(NODE)
 
@@ -147,6 +143,7 @@ def test_a_clone_does_not_displace_the_running_node(loaded: LoadedCluster, tmp_p
 
 
 def test_reports_the_copies_of_a_replaced_disk_as_missing(loaded: LoadedCluster) -> None:
+    loaded.cluster.stop("archiver0", "archiver1")  # Or repair could replace the copies first.
     assert loaded.list_pieces()
     shutil.rmtree(loaded.get_directory())
     loaded.cluster.run("disk", "replace", NODE)

@@ -51,7 +51,14 @@ def test_blocks_written_to_two_racks_are_reported_and_moved(create_cluster) -> N
     wait_until_spread(cluster, objects)
 
 
-def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(create_cluster) -> None:
+def count_copy_steps(cluster: Cluster) -> int:
+    return sum(cluster.read_log(name).count("step=copy") for name in ("archiver0", "archiver1"))
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(
+    create_cluster, has_leader: bool
+) -> None:
     cluster = create_cluster(rack_count=3, nodes_per_rack=3, settings=FAST_REPAIR)
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
@@ -69,9 +76,13 @@ def test_one_rack_never_holds_all_replicas_and_returning_copies_stay(create_clus
         in "".join(cluster.read_log(name) for name in ("archiver0", "archiver1")),
         "the refused third copy",
     )
-    # Repair would rightly copy to the first nodes that return, if the others took longer.
-    cluster.stop("archiver0", "archiver1")
-    cluster.start(*list_rack_nodes("r1", "r2"))
+    if not has_leader:
+        cluster.stop("archiver0", "archiver1")
+        cluster.start(*list_rack_nodes("r1", "r2"))
+    earlier_copy_count = count_copy_steps(cluster)
     cluster.start()
     wait_until_spread(cluster, objects)
-    assert set(list_piece_files(cluster, "r[12]n*")) == expected_files
+    files = set(list_piece_files(cluster, "r[12]n*"))
+    # A leader rightly copies to the first nodes that return, if the others take longer.
+    copy_count = count_copy_steps(cluster) - earlier_copy_count if has_leader else 0
+    assert len(files) == len(expected_files) and len(expected_files - files) <= copy_count

@@ -7,11 +7,14 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Cluster
 
 
-def test_chown_skips_temporary_files(
-    tmp_path: Path, create_cluster: Callable[..., Cluster]
+@pytest.mark.parametrize("is_running", [True, False])
+def test_chown_skips_the_files_of_running_roles(
+    tmp_path: Path, create_cluster: Callable[..., Cluster], is_running: bool
 ) -> None:
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
     temporary_file = tmp_path / "service/r0n0/incoming/copy"
@@ -25,7 +28,8 @@ def test_chown_skips_temporary_files(
     )
     shell = tmp_path / "shell.sh"  # Runs the remote script locally, in tmp_path.
     shell.write_text(
-        "systemctl() { :; }\n" f"""eval "$(printf %s "$2" | sed '{substitutions}')"\n"""
+        f'systemctl() {{ [ "$1" != is-active ] || {str(is_running).lower()}; }}\n'
+        f"""eval "$(printf %s "$2" | sed '{substitutions}')"\n"""
     )
     chown = tmp_path / "bin/chown"
     chown.parent.mkdir()
@@ -37,6 +41,6 @@ def test_chown_skips_temporary_files(
         env=os.environ | {"PATH": f"{chown.parent}:{BINARY_DIRECTORY}:{os.environ['PATH']}"},
         check=True,
     )
-    assert str(temporary_file) not in log_path.read_text()
+    assert (str(temporary_file) in log_path.read_text()) != is_running
     for name in ("stripeline.toml", "certs", "certs/r0n0.key", "r0n0"):
         assert f"service/{name}'" in log_path.read_text()
