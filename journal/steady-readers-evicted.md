@@ -7,9 +7,10 @@
 **Cause:** Idle connections younger than a second were all spared, and a slow reader looks stalled during its first
 wait.
 
-**Fix:** Only a few young idle connections are spared. Still open: if signed requests hold over 15 in 16 connections, a
-slow reader can be evicted before its receive window first reopens. The server cannot tell it from a stalled one until
-then, and sparing both lets one key lock the others out for minutes.
+**Fix:** A connection that has sent nothing for 100 ms goes first. Sparing only 32 young connections was tried first, and
+[reset new clients](young-connections-evicted.md). Still open: until its receive window first reopens, the server cannot tell a
+slow reader from a stalled one. So a full gateway can evict it for a connection that sends bytes, or if none is idle. Sparing
+both lets one key lock the others out for minutes.
 
 **Cost:** Not measured.
 

@@ -1,6 +1,5 @@
 #include "net/connection_table.h"
 
-#include <algorithm>
 #include <map>
 #include <string_view>
 #include <utility>
@@ -9,16 +8,18 @@
 namespace stripeline {
 namespace {
 
-// A younger connection may be about to send its request, so a few of them are spared.
-constexpr size_t kMaxSparedIdleCount = 32;
+// A younger connection may be in its handshake, or about to send its request.
 constexpr Duration kMinIdleTime = 1s;
 constexpr Duration kProgressCheckInterval = 1s;
 
 }  // namespace
 
 ConnectionTable::Entry::Entry(ConnectionTable& table, std::function<void()> close,
-                              std::function<bool()> is_progressing)
-    : table_(table), close_(std::move(close)), is_progressing_(std::move(is_progressing)) {
+                              std::function<bool()> is_progressing, std::function<bool()> is_silent)
+    : table_(table),
+      close_(std::move(close)),
+      is_progressing_(std::move(is_progressing)),
+      is_silent_(std::move(is_silent)) {
   const std::scoped_lock lock(table_.mutex_);
   if (table_.idle_entries_.size() + table_.busy_entries_.size() >= table_.max_connections_) {
     Entry* evicted = table_.ChooseEvictedEntry();
@@ -69,8 +70,7 @@ ConnectionTable::Entry* ConnectionTable::ChooseEvictedEntry() const {
   const TimePoint now = Clock::now();
   Entry* oldest_idle = idle_entries_.empty() ? nullptr : idle_entries_.front();
   if (oldest_idle != nullptr &&
-      (now - oldest_idle->idle_time_ >= kMinIdleTime ||
-       idle_entries_.size() >= std::min(max_connections_ / 16, kMaxSparedIdleCount))) {
+      (now - oldest_idle->idle_time_ >= kMinIdleTime || oldest_idle->is_silent_())) {
     return oldest_idle;
   }
 

@@ -19,10 +19,12 @@ class ConnectionTable {
   class Entry {
    public:
     // `close` is called at most once, on eviction. `is_progressing` can spare a connection that
-    // looks stalled. Both run on any thread, under the table's lock.
+    // looks stalled, and `is_silent` lets a new one go first. All run on any thread, under the
+    // table's lock.
     Entry(
         ConnectionTable& table, std::function<void()> close,
-        std::function<bool()> is_progressing = [] { return false; });
+        std::function<bool()> is_progressing = [] { return false; },
+        std::function<bool()> is_silent = [] { return false; });
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -46,6 +48,7 @@ class ConnectionTable {
     ConnectionTable& table_;
     std::function<void()> close_;
     std::function<bool()> is_progressing_;
+    std::function<bool()> is_silent_;
     std::list<Entry*>* list_ = nullptr;  // The one that holds this entry.
     std::list<Entry*>::iterator position_;
     std::string owner_;

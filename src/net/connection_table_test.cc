@@ -43,5 +43,22 @@ TEST(ConnectionTableTest, EvictsFromTheMiddleOfTheOwnerWithTheMostStalledConnect
   EXPECT_EQ(table.GetConnectionCount(), 6);
 }
 
+TEST(ConnectionTableTest, StalledConnectionsGiveWayToABurstUnlessItIsSilent) {
+  for (const bool is_silent : {false, true}) {
+    ConnectionTable table(512);
+    int evicted_download_count = 0;
+    std::deque<ConnectionTable::Entry> entries;
+    for (int index = 0; index < 511; ++index) {
+      auto& entry = entries.emplace_back(table, [&] { ++evicted_download_count; });
+      entry.MarkBusy();
+      entry.SetStallTime(Clock::now());
+    }
+    for (int index = 0; index < 65; ++index) {
+      entries.emplace_back(table, [] {}, [] { return false; }, [=] { return is_silent; });
+    }
+    EXPECT_EQ(evicted_download_count, is_silent ? 0 : 64);
+  }
+}
+
 }  // namespace
 }  // namespace stripeline

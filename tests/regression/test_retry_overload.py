@@ -19,7 +19,6 @@ from support.s3 import KIB
 
 REQUESTS_PER_S = 600
 PAUSE_START_S, PAUSE_DURATION_S, END_S = 3, 5, 25
-WINDOW_S = 3  # Other processes can take the core for a second.
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 6, reason="needs six cores")
@@ -50,5 +49,4 @@ def test_requests_succeed_after_pause(
         time.sleep(PAUSE_DURATION_S)
         cluster.resume("gateway0")
         success_counts: Counter[int] = sum(results.get(DEFAULT_TIMEOUT_S), Counter())
-    for start_s in range(END_S - 4 * WINDOW_S, END_S, WINDOW_S):
-        assert any(success_counts[start_s + offset] for offset in range(WINDOW_S)), success_counts
+    assert 0 not in [success_counts[second] for second in range(END_S - 10, END_S)]

@@ -19,6 +19,7 @@
 #include "gateway/http/date.h"
 #include "gateway/http/request_parser.h"
 #include "gateway/http/transfer_allowance.h"
+#include "net/tcp_activity.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -70,15 +71,6 @@ HttpResponse MakeErrorResponse(int status_code, const char* code, const std::str
 
 // A client that has only closed its sending side looks the same, and gets no response either.
 bool HasClientLeft(Socket& socket) { return gateway::HasClientLeft(socket.native_handle()); }
-
-// A write to a slow link takes long, while the kernel keeps sending.
-bool IsSending(int descriptor) {
-  constexpr uint32_t kMaxSendIntervalMs = 1000;
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-         info.tcpi_last_data_sent < kMaxSendIntervalMs;
-}
 
 // One client connection. `Stream` is a plain or a TLS stream.
 template <typename Stream>
@@ -287,7 +279,9 @@ Task<void> HttpServer::Serve(Socket socket) {
       if (const auto evicted = weak.lock()) evicted->close();
     });
   };
-  ConnectionTable::Entry entry(connections_, close, [descriptor] { return IsSending(descriptor); });
+  ConnectionTable::Entry entry(
+      connections_, close, [descriptor] { return IsSending(descriptor); },
+      [descriptor] { return IsPeerSilent(descriptor); });
   if (!entry.IsAdmitted()) co_return;
   if (tls_ == nullptr) {
     co_await Connection(stream, entry, limits_, admission_).Run(handler_);
