@@ -1,5 +1,6 @@
 """The checks that need only clients, disks and the list of stripes, on any cluster."""
 
+import itertools
 import logging
 import math
 import time
@@ -12,6 +13,7 @@ from .bulk_transfer import FINAL_PHASE, read_objects
 from .checks import Violation
 from .checks.final_state import FinalState, FinalStateChecker
 from .checks.linearizability import check_history
+from .checks.moves import MoveTracker, Scan
 from .dataset import Dataset
 from .history import Operation, index_values_by_key
 from .inventory import StoredFile
@@ -80,12 +82,27 @@ def wait_until_quiet(
 ) -> FinalState:
     """Gives repair and garbage collection `timeout_s` to finish; what remains is a violation.
 
+    Only a move that is in transit at the timeout is followed to its end.
     Appends its own reads to `history`.
     """
+
+    def take_scan(delay_s: float = 0.0) -> Scan:
+        time.sleep(delay_s)
+        stripes, files = scan_cluster()
+        state = checker.check_disks(stripes, files)
+        return Scan(time.monotonic(), state, files)
+
+    tracker = MoveTracker(checker.down_disks)
     deadline = time.monotonic() + timeout_s
     while True:
-        state = checker.check_disks(*scan_cluster())
-        if not state.violations or time.monotonic() > deadline:
+        scan = take_scan()
+        state = scan.state
+        if not state.violations:
+            return state
+        tracker.record_scan(scan)
+        if scan.time > deadline:
+            later_scans = map(take_scan, itertools.repeat(_SETTLE_POLL_S))
+            state.violations = tracker.exclude_moves(scan, later_scans)
             return state
         _LOGGER.info(
             "not quiet yet: %s, the first is %s: %.200s",

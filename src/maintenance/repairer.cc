@@ -74,6 +74,9 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
   if (!status) co_return false;
   metrics_.steps.Add({{"step", "rebalance"}, {"result", status->ok() ? "done" : "failed"}})
       .Increment();
+  spdlog::info("repair step=rebalance {}_id={} source={} destination={}: {}",
+               group.stripe ? "stripe" : "block", EncodeHex(group.id()), source, destination,
+               status->ToString());
   co_return status->ok();
 }
 

@@ -22,6 +22,8 @@ _Members = tuple[tuple[StoredFile, int], ...]
 @dataclass
 class FinalState:
     violations: list[Violation] = field(default_factory=list)
+    # The surplus or absent files of a violation, or the remaining ones of a missing replica.
+    files_by_violation: dict[Violation, Sequence[FileKey]] = field(default_factory=dict)
     # Of the values in the stripes, and of those among them that a key still holds.
     archived_bytes: int = 0
     live_archived_bytes: int = 0
@@ -30,8 +32,9 @@ class FinalState:
     # Files that a fault corrupted or whose disk is down for good, and that are not yet replaced.
     unrepaired_file_count: int = 0
 
-    def add_violation(self, check: str, detail: str) -> None:
+    def add_violation(self, check: str, detail: str, files: Sequence[FileKey] = ()) -> None:
         self.violations.append(Violation(check, detail))
+        self.files_by_violation[self.violations[-1]] = files
 
 
 class _Piece(NamedTuple):
@@ -152,6 +155,7 @@ class FinalStateChecker:
                 "missing-piece",
                 f"stripe={stripe.stripe_id} index={index} node={piece.node} "
                 f"file={piece.file_name} {cause}",
+                [piece.key] if file is None else [],
             )
         return present_count == PIECE_COUNT
 
@@ -212,7 +216,11 @@ class FinalStateChecker:
                 continue
             if len({file.node for file in holders}) < REPLICA_COUNT:
                 locations = [f"{file.disk}/{file.name}" for file in holders]
-                state.add_violation("missing-replica", f"key={value.key} files={locations}")
+                state.add_violation(
+                    "missing-replica",
+                    f"key={value.key} files={locations}",
+                    [file.key for file in holders if file.disk not in self.down_disks],
+                )
             needed_blocks.update(_choose_needed_blocks(self._drop_deleted_blocks(holders)))
         copies = defaultdict(list)
         for file in others:
@@ -238,6 +246,7 @@ class FinalStateChecker:
             state.add_violation(
                 "unfinished-compaction" if is_compacting else "orphan",
                 f"{key=} {expected_count=} files={[f'{file.disk}/{file.name}' for file in files]}",
+                [file.key for file in reachable_files],
             )
         if expected_count:
             for file in reachable_files if len(reachable_files) >= REPLICA_COUNT else files:
