@@ -35,7 +35,7 @@ class ScriptedMove:
 
     def __init__(self, archival: ScriptedArchival, source: StripePiece) -> None:
         self._archival = archival
-        self._source = source
+        self.source = source
         self._content = archival.paths[source].read_bytes()
         self._piece = source._replace(node=DESTINATION, file_name="e" + source.file_name[1:])
         self.path = archival.directories[DESTINATION] / "incoming" / self._piece.file_name
@@ -53,15 +53,13 @@ class ScriptedMove:
     def commit_move(self) -> None:
         self._archival.stripes = [
             stripe._replace(
-                pieces=tuple(
-                    self._piece if item == self._source else item for item in stripe.pieces
-                )
+                pieces=tuple(self._piece if item == self.source else item for item in stripe.pieces)
             )
             for stripe in self._archival.stripes
         ]
 
     def delete_source(self) -> None:
-        self._archival.paths[self._source].unlink()
+        self._archival.paths[self.source].unlink()
 
     def delete_destination(self) -> None:
         self.path.unlink()
@@ -93,7 +91,7 @@ class SettlingCluster:
         archival = self.archival
         scanner = InventoryScanner(archival.directories)
         # An earlier transfer is in every scan before the last, so the wait does not end early.
-        unfinished_path = archival.directories["r0n0"] / "incoming" / ("f" * 32)
+        unfinished_path = archival.directories["r5n4"] / "incoming" / ("f" * 32)
         unfinished_path.touch()
 
         def scan_cluster():
@@ -118,7 +116,7 @@ def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Settlin
     clock = SimpleNamespace(monotonic=lambda: cluster.time_s, sleep=cluster.advance_clock)
     monkeypatch.setattr(verification, "time", clock)
     yield cluster
-    assert cluster.time_s <= LAST_SCAN_S + MOVE_TIMEOUT_S + 2 * SCAN_INTERVAL_S
+    assert LAST_SCAN_S <= cluster.time_s <= LAST_SCAN_S + MOVE_TIMEOUT_S + 2 * SCAN_INTERVAL_S
 
 
 @pytest.fixture(params=["replica", "data-piece", "parity"])
@@ -187,6 +185,11 @@ def test_damage_by_a_move_is_reported(cluster) -> None:
         320: lambda: corrupt_piece_file(move.path, random.Random(1))
     }
     assert cluster.run_checks(schedule) == {"stored-bytes"}
+
+
+def test_repair_gets_no_additional_time(cluster, move) -> None:
+    cluster.down_disks.add(move.source.node)
+    assert cluster.run_checks(move.schedule_steps(LAST_SCAN_S, 4)) == {"orphan"}
 
 
 def test_spares_get_no_additional_time(cluster) -> None:

@@ -30,7 +30,11 @@ class FinalState:
     # Of the stripes' pieces and any other copies of their blocks.
     archived_allocated_bytes: int = 0
     # Files that a fault corrupted or whose disk is down for good, and that are not yet replaced.
-    unrepaired_file_count: int = 0
+    unrepaired_files: list[FileKey] = field(default_factory=list)
+
+    @property
+    def unrepaired_file_count(self) -> int:
+        return len(self.unrepaired_files)
 
     def add_violation(self, check: str, detail: str, files: Sequence[FileKey] = ()) -> None:
         self.violations.append(Violation(check, detail))
@@ -173,9 +177,8 @@ class FinalStateChecker:
                 )
 
     def _count_if_unrepaired(self, file: StoredFile, state: FinalState) -> bool:
-        state.unrepaired_file_count += (
-            file.name in self.corrupted_files or file.disk in self.down_disks
-        )
+        if file.name in self.corrupted_files or file.disk in self.down_disks:
+            state.unrepaired_files.append(file.key)
         return file.name in self.corrupted_files
 
     def _check_data_file(

@@ -1,13 +1,13 @@
 """Distinguishes a move in transit from a leak, by following its files over several scans.
 
-Rebalancing and delayed repairs start on timers, and may outlast any settle timeout. A move has one
-file too many, from its first byte until its source is deleted. A scan is not atomic, so it can also
-miss the moving copy. In a single scan these look like an orphan and a loss.
+Rebalancing starts on a timer and may outlast any settle timeout. A move has one file too many, from
+its first byte until its source is deleted. A scan is not atomic, so it can also miss the moving
+copy. In a single scan these look like an orphan and a loss.
 
-A block is clean in a scan if it is on a reachable disk and none of its files is in a violation.
-A violation at the settle timeout was a move if its block was clean before the timeout, and is clean
-again within MOVE_TIMEOUT_S of the violation's start. Garbage, spare replicas and the new blocks of
-a compaction meet at most one of these conditions, so they get no additional time.
+A block is clean in a scan if it is on a reachable disk and none of its files is unrepaired or in a
+violation. A violation at the settle timeout was a move if its block was clean before the timeout,
+and is clean again within MOVE_TIMEOUT_S of the violation's start. Garbage, spare replicas, repairs
+and the new blocks of a compaction meet at most one of these conditions, so they are reported.
 """
 
 import logging
@@ -55,7 +55,7 @@ class MoveTracker:
         }
         self._clean_blocks = {
             file.block_id for file in scan.files if file.disk not in self._down_disks
-        } - self._get_block_ids(self._violation_start_times)
+        } - self._get_block_ids([*self._violation_start_times, *scan.state.unrepaired_files])
         self._ever_clean_blocks |= self._clean_blocks
 
     def exclude_moves(self, last_scan: Scan, later_scans: Iterator[Scan]) -> list[Violation]:
