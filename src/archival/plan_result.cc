@@ -25,7 +25,10 @@ PlanFailure ConvertTaskFailure(NodeId node, const proto::TaskFailure& failure) {
     case proto::TaskFailure::kBadCopyId:
       return {.status = status, .kind = Kind::kBadCopy, .node = node};
     case proto::TaskFailure::kPeerNodeId:
-      return {.status = status, .kind = Kind::kFlowBroken, .node = failure.peer_node_id()};
+      return {.status = status,
+              .kind = Kind::kFlowBroken,
+              .node = failure.peer_node_id(),
+              .reporting_node = node};
     case proto::TaskFailure::kDiskFull:
       return {.status = status, .kind = Kind::kTaskError, .node = node};
     case proto::TaskFailure::kDiskFault:

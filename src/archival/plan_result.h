@@ -30,6 +30,7 @@ struct PlanFailure {
   absl::Status status;
   Kind kind = Kind::kInterrupted;
   NodeId node = kNoNode;
+  NodeId reporting_node = kNoNode;  // For kFlowBroken, the other end of the flow.
 
   // Returns the node that later plans should avoid, or kNoNode.
   NodeId GetFailedNode() const;

@@ -9,6 +9,7 @@
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
 #include "metadata/copy_messages.h"
+#include "metadata/disk_state.h"
 #include "planning/plan_flows.h"
 #include "repair/step_chooser.h"
 
@@ -22,6 +23,8 @@ constexpr size_t kMinConcurrentRepairs = 8;
 constexpr size_t kMaxConcurrentRepairs = 2048;
 // Then the group goes back to the queue, with a backoff.
 constexpr int kMaxFailedSteps = 3;
+// Per group. Older failures are discarded, since their causes may have ended.
+constexpr size_t kMaxSuspectSetCount = 16;
 constexpr Duration kRetryInterval = 200ms;
 // Archival and deletes make steps obsolete. After this time, a step that still waits for its links
 // is chosen again, possibly with another destination, and a running one is checked.
@@ -105,7 +108,14 @@ Task<void> Repairer::RunForever() {
 }
 
 Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
-  const absl::Status status = co_await RepairGroup(entry);
+  FailureHistory failures;
+  if (auto saved = suspect_sets_.extract(entry.id))
+    failures.suspect_sets = std::move(saved.mapped());
+  const absl::Status status = co_await RepairGroup(entry, failures);
+  if (!status.ok() && !failures.suspect_sets.empty()) {
+    if (suspect_sets_.size() >= kQueueCapacity) suspect_sets_.clear();
+    suspect_sets_[entry.id] = std::move(failures.suspect_sets);
+  }
   if (!status.ok()) {
     spdlog::warn("cannot repair {}_id={}: {}", entry.is_stripe ? "stripe" : "block",
                  EncodeHex(entry.id), status.ToString());
@@ -114,8 +124,8 @@ Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
   queue_changed_.NotifyAll();
 }
 
-Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry) {
-  FailureHistory failures;
+Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
+                                         FailureHistory& failures) {
   const auto lookup_groups = entry.is_stripe ? LookupStripeGroups : LookupBlockGroups;
   for (int failure_count = 0;;) {
     CO_ASSIGN_OR_RETURN(const auto groups, co_await lookup_groups(services_.meta, {entry.id}));
@@ -186,7 +196,13 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
           .placer = is_compaction ? compaction_placer_.get() : placer_.get(),
           .lost_nodes = outages_.ListLeavingNodes(group, topology()),
           .excluded_nodes = failures.excluded_nodes,
-          .suspect_nodes = failures.suspect_nodes,
+          .suspect_sets = failures.suspect_sets,
+          .is_disk_serving =
+              [&view = services_.cluster.view()](NodeId node, DiskIndex disk) {
+                return std::cmp_less(node, view.statuses_size()) &&
+                       GetDiskState(view.statuses(static_cast<int>(node)).load(), disk) ==
+                           proto::DISK_SERVING;
+              },
           .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 
@@ -272,12 +288,9 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
     }
     if (result.failure->GetFailedNode() != kNoNode) {
       failures.excluded_nodes.push_back(result.failure->GetFailedNode());
-      failures.suspect_nodes.push_back(result.failure->GetFailedNode());
-    }
-    // Any sender may be the cause, above all one whose flow to the blamed node broke.
-    for (const Flow& flow : ListFlows(step.plan)) {
-      failures.suspect_nodes.insert(failures.suspect_nodes.end(),
-                                    flow.destination == result.failure->node ? 2 : 1, flow.source);
+      std::vector<SuspectSet>& suspect_sets = failures.suspect_sets;
+      if (suspect_sets.size() == kMaxSuspectSetCount) suspect_sets.erase(suspect_sets.begin());
+      suspect_sets.push_back(ListSuspects(step.plan, *result.failure));
     }
     co_return result.failure->status;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -38,10 +40,10 @@ class Repairer {
   const OutageTable& outages() const { return outages_; }
 
  private:
-  // What the failed steps of one turn of a group have shown. See RepairContext.
+  // What the failed steps of a group have shown. See RepairContext.
   struct FailureHistory {
-    std::vector<NodeId> excluded_nodes;
-    std::vector<NodeId> suspect_nodes;
+    std::vector<NodeId> excluded_nodes;  // Lasts for one turn.
+    std::vector<SuspectSet> suspect_sets;
   };
 
   const Topology& topology() const { return services_.runner.directory().topology(); }
@@ -49,7 +51,7 @@ class Repairer {
 
   size_t GetConcurrencyLimit() const;
   Task<void> ProcessEntry(RepairQueue::Entry entry);
-  Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry);
+  Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry, FailureHistory& failures);
   RepairContext MakeContext(const ProtectionGroup& group, const FailureHistory& failures);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const FailureHistory& failures);
@@ -75,6 +77,8 @@ class Repairer {
   MaintenanceMetrics& metrics_;
   RepairQueue queue_;
   Condition queue_changed_;
+  // By group ID, for the next turn of the groups whose last turn failed.
+  absl::flat_hash_map<std::string, std::vector<SuspectSet>> suspect_sets_;
   OutageTable outages_;
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;

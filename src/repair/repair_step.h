@@ -15,6 +15,7 @@
 #include "planning/planner.h"
 #include "proto/node.pb.h"
 #include "repair/protection_group.h"
+#include "repair/source_selection.h"
 
 namespace stripeline {
 
@@ -26,9 +27,10 @@ struct RepairContext {
   std::set<NodeId> lost_nodes;
   // Nodes that must not receive copies, such as those on which an earlier step failed.
   std::vector<NodeId> excluded_nodes;
-  // Each node once for each time that a failed step implicated it. Sources with fewer entries are
-  // preferred.
-  std::vector<NodeId> suspect_nodes;
+  // Of the group's failed transfers, oldest first.
+  std::vector<SuspectSet> suspect_sets;
+  // False for a disk that is readable only because it failed by turning read-only.
+  std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
   bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
   // Also the source of seeds.
   std::function<RawId()> generate_id = RawId::Generate;

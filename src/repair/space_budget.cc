@@ -1,5 +1,7 @@
 #include "repair/space_budget.h"
 
+#include <algorithm>
+
 #include "base/disk_reserve.h"
 #include "base/saturating.h"
 #include "metadata/disk_state.h"
@@ -10,12 +12,16 @@ namespace {
 // One heartbeat interval and one poll of the cluster view.
 constexpr Duration kLoadReportDelay = 2s;
 
+// A disk's capacity may exceed what its file system has room for. The load has only the node's
+// remaining reserve, which is an upper bound of each disk's.
 uint64_t SumFullReserveBytes(const proto::NodeRecord& node, const proto::NodeLoad& load) {
   uint64_t bytes = 0;
   for (int index = 0; index < load.disks_size(); ++index) {
     if (GetDiskState(load, index) == proto::DISK_SERVING &&
         GetDiskMode(node, index) == proto::DISK_ACTIVE) {
-      bytes += GetReserveBytes(load.disks(index).capacity_bytes());
+      const proto::DiskLoad& disk = load.disks(index);
+      bytes += GetReserveBytes(std::min(
+          disk.capacity_bytes(), disk.used_bytes() + disk.free_bytes() + load.reserve_bytes()));
     }
   }
   return bytes;
@@ -42,7 +48,8 @@ void SpaceBudget::UpdateStates(const Topology& topology, const proto::ClusterVie
     if (index < view.statuses_size() && view.statuses(index).reported()) {
       const proto::NodeLoad& load = view.statuses(index).load();
       state.free_bytes = load.free_bytes() + load.reserve_bytes();
-      withheld_bytes_[node] = SumFullReserveBytes(view.nodes(index), load) / 2;
+      withheld_bytes_[node] =
+          std::min(SumFullReserveBytes(view.nodes(index), load) / 2, load.reserve_bytes());
     }
     compaction_topology_.SetNodeState(node, state);
     UpdateRepairState(node);

@@ -15,9 +15,21 @@
 namespace stripeline {
 namespace {
 
-// As `meta` does, counts no node in maintenance toward the copies that allow a deletion.
-bool IsNodeAvailable(NodeId node, const Topology& topology) {
-  return topology.node_state(node).alive && !topology.node_state(node).in_maintenance;
+// A piece whose holder is a suspect in any of this many latest failed transfers is decoded. If the
+// decodes fail too, it is copied again.
+constexpr size_t kRecentFailureCount = 6;
+
+// Returns the lowest max_pieces_per_rack under which the racks have a node for every piece,
+// whatever the nodes' states.
+int ComputeMinRackLimit(const Topology& topology) {
+  for (size_t limit = 1; limit < kParityPieceCount; ++limit) {
+    size_t node_count = 0;
+    for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+      node_count += std::min(limit, topology.nodes_in_rack(rack).size());
+    }
+    if (node_count >= kStripePieceCount) return static_cast<int>(limit);
+  }
+  return kParityPieceCount;
 }
 
 bool IsParity(const proto::BlockRecord& block) { return block.piece_index() >= kDataPieceCount; }
@@ -79,7 +91,11 @@ StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block)
 // Drops a surplus replica, or else moves one out of a rack that holds too many.
 StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
                                                 std::vector<NodeId> holders) const {
-  const auto is_alive = [&](NodeId node) { return IsNodeAvailable(node, topology_); };
+  const auto is_alive = [&](NodeId node) {
+    return std::ranges::any_of(block.copies(), [&](const proto::BlockCopy& copy) {
+      return copy.node_id() == node && IsRetained(copy) && IsCopyAvailable(copy);
+    });
+  };
   const auto count_in_rack = [&](NodeId node) {
     return CountNodesInRack(topology_, holders, topology_.rack_of(node));
   };
@@ -168,9 +184,12 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   }
   absl::StatusOr<RepairStep> step = absl::UnavailableError("no piece can be repaired");
   std::vector<uint8_t> unreadable_indexes;
+  std::vector<uint8_t> suspect_indexes;
   for (const uint8_t index : missing_indexes) {
     if (!HasReadableCopy(group_.blocks[index])) {
       unreadable_indexes.push_back(index);
+    } else if (AreSourcesSuspect(group_.blocks[index])) {
+      suspect_indexes.push_back(index);
     } else if (step = MovePiece(index); step.ok()) {
       return step;
     }
@@ -182,9 +201,15 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
     if (step = DecodePieces({&index, 1}); step.ok()) return step;
   }
   // A node cannot copy to itself, but it can receive its piece on another disk from a decode.
+  // A suspect holder may be unable to send.
   for (const uint8_t& index : missing_indexes) {
     if (absl::c_linear_search(unreadable_indexes, index)) continue;
     if (auto decode = DecodePieces({&index, 1}); decode.ok()) return decode;
+  }
+  for (const uint8_t index : suspect_indexes) {
+    absl::StatusOr<RepairStep> copy = MovePiece(index);
+    if (copy.ok() || unreadable_indexes.empty()) step = std::move(copy);
+    if (step.ok()) return step;
   }
   if (CanCompactInsteadOfRepair()) return Compact();
   if (!absl::IsUnavailable(step.status())) return step.status();
@@ -234,8 +259,7 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
     if (piece.deleted() || !HasReadableCopy(piece)) continue;
     std::vector<NodeId> holders;
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (IsReadable(copy, topology_) && IsNodeAvailable(copy.node_id(), topology_) &&
-          !absl::c_linear_search(holders, copy.node_id()) &&
+      if (IsCopyAvailable(copy) && !absl::c_linear_search(holders, copy.node_id()) &&
           CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
               context_.placer->max_replicas_per_rack()) {
         holders.push_back(copy.node_id());
@@ -280,8 +304,7 @@ std::optional<RepairStep> StepChooser::DropObsoleteCopies() const {
   RepairStep step = MakeStep(RepairStep::Kind::kDrop);
   for (const proto::BlockRecord& block : group_.blocks) {
     const auto alive_count = std::ranges::count_if(block.copies(), [&](const auto& copy) {
-      return IsRetained(copy) && IsReadable(copy, topology_) &&
-             IsNodeAvailable(copy.node_id(), topology_);
+      return IsRetained(copy) && IsCopyAvailable(copy);
     });
     if (alive_count >= GetRequiredCopyCount(block) && !ListObsoleteCopies(block).empty()) {
       AddRepair(block, SIZE_MAX, step);
@@ -327,7 +350,7 @@ absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& bloc
       holders.push_back(copy.node_id());
     }
   }
-  holders = SelectSources(std::move(holders), 1);
+  holders = SelectSources(std::move(holders), 1, context_.suspect_sets, DrawSeed());
   holders.resize(source.holders.size(), kNoNode);
   std::ranges::copy(holders, source.holders.begin());
   RepairStep step = MakeStep(RepairStep::Kind::kCopy);
@@ -347,7 +370,7 @@ absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> pi
   for (const StripePiece& piece : pieces) {
     if (piece.node != kNoNode && piece.is_source) sources.push_back(piece.node);
   }
-  sources = SelectSources(std::move(sources), kDataPieceCount);
+  sources = SelectSources(std::move(sources), kDataPieceCount, context_.suspect_sets, DrawSeed());
   for (StripePiece& piece : pieces) piece.is_source = absl::c_linear_search(sources, piece.node);
   const auto plan_decode = [&](const PlanningContext& planning) {
     return PlanPieceRepair(pieces, piece_indexes, context_.excluded_nodes, planning, DrawSeed());
@@ -368,6 +391,11 @@ bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
   const NodeState& node = topology_.node_state(copy.node_id());
   return copy.state() == proto::COPY_LIVE && !context_.lost_nodes.contains(copy.node_id()) &&
          (!node.draining || node.in_maintenance);
+}
+
+bool StepChooser::IsCopyAvailable(const proto::BlockCopy& copy) const {
+  return IsReadable(copy, topology_) && !topology_.node_state(copy.node_id()).in_maintenance &&
+         context_.is_disk_serving(copy.node_id(), copy.disk_index());
 }
 
 StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& block,
@@ -413,7 +441,7 @@ std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& blo
   }
   // A node that loses a copy with one disk may take its replacement on another, provided that some
   // other node remains as the source.
-  sources = SelectSources(std::move(sources), 1);
+  sources = SelectSources(std::move(sources), 1, context_.suspect_sets, DrawSeed());
   const auto can_receive = [&](NodeId node) {
     return topology_.CanStore(node, block.length()) && !absl::c_linear_search(nodes, node);
   };
@@ -442,29 +470,27 @@ StripePieces StepChooser::GetStripePieces(std::span<const uint8_t> replaced_inde
   return pieces;
 }
 
-// A broken flow does not tell which end is at fault. Ties are broken at random, so that repeated
-// attempts try every source.
-std::vector<NodeId> StepChooser::SelectSources(std::vector<NodeId> nodes, size_t count) const {
-  if (context_.suspect_nodes.empty() || nodes.size() <= count) return nodes;
-  SeededRandom(DrawSeed()).Shuffle(nodes);
-  std::ranges::sort(nodes, {},
-                    [&](NodeId node) { return std::ranges::count(context_.suspect_nodes, node); });
-  nodes.resize(count);
-  return nodes;
+bool StepChooser::AreSourcesSuspect(const proto::BlockRecord& block) const {
+  const auto recent_sets = std::span(context_.suspect_sets)
+                               .last(std::min(context_.suspect_sets.size(), kRecentFailureCount));
+  return std::ranges::all_of(block.copies(), [&](const proto::BlockCopy& copy) {
+    return !IsReadable(copy, topology_) ||
+           std::ranges::any_of(recent_sets, [&](const SuspectSet& suspects) {
+             return absl::c_linear_search(suspects, copy.node_id());
+           });
+  });
 }
 
+// A damaged copy is no evidence of a higher limit: another piece may have taken its rack's slot.
 int StepChooser::GetRackLimit() const {
+  if (!group_.stripe) return context_.planning.max_pieces_per_rack;
   std::vector<NodeId> nodes;
-  for (const proto::BlockRecord& piece : group_.blocks) {
-    for (const proto::CopyState state : {proto::COPY_LIVE, proto::COPY_DAMAGED}) {
-      const auto copy = std::ranges::find(piece.copies(), state, &proto::BlockCopy::state);
-      if (copy == piece.copies().end()) continue;
-      nodes.push_back(copy->node_id());
-      break;
-    }
+  for (const StripePiece& piece : GetStripePieces({})) {
+    if (piece.node != kNoNode) nodes.push_back(piece.node);
   }
-  return std::clamp<int>(static_cast<int>(CountMaxNodesInRack(topology_, nodes)),
-                         context_.planning.max_pieces_per_rack, kParityPieceCount);
+  const int placed_limit = std::max(static_cast<int>(CountMaxNodesInRack(topology_, nodes)),
+                                    ComputeMinRackLimit(topology_));
+  return std::clamp<int>(placed_limit, context_.planning.max_pieces_per_rack, kParityPieceCount);
 }
 
 bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node, int rack_limit) const {

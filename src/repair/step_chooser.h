@@ -27,6 +27,8 @@ class StepChooser {
 
   // True for a live copy on a node that is neither lost nor draining. The node may be down.
   bool IsRetained(const proto::BlockCopy& copy) const;
+  // True if `meta` counts the copy toward those that allow a deletion.
+  bool IsCopyAvailable(const proto::BlockCopy& copy) const;
   // The damaged copies and the live ones that are not retained, in the order of replacement. While
   // the retained copies and those on `new_nodes` are misplaced, a lost node's copy in another rack
   // is not obsolete: if the node returns, it is the one to keep.
@@ -38,10 +40,9 @@ class StepChooser {
   bool HasReadableCopy(const proto::BlockRecord& block) const;
   // The nodes of the live copies, without those of the pieces `replaced_indexes`.
   StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
-  // Returns the best `count` of the source `nodes` if a step has failed, and otherwise all of them.
-  std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count) const;
-  // Returns max_pieces_per_rack, or the stripe's largest count in one rack if it was placed under a
-  // higher limit.
+  // True if the latest failed transfers implicate every node with a readable copy of `block`.
+  bool AreSourcesSuspect(const proto::BlockRecord& block) const;
+  // Returns max_pieces_per_rack, or a higher limit that the stripe must have been placed under.
   int GetRackLimit() const;
   // Calls `plan` with a PlanningContext, under the lowest rack limit that leaves a destination.
   template <typename Function>

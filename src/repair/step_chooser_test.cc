@@ -44,7 +44,8 @@ class RepairTest : public MetadataTest {
                                        .max_pieces_per_rack = max_pieces_per_rack_},
                           .placer = &placer,
                           .lost_nodes = lost_nodes_,
-                          .suspect_nodes = suspect_nodes_,
+                          .suspect_sets = suspect_sets_,
+                          .is_disk_serving = environment_.is_disk_serving,
                           .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
     std::vector<Kind> kinds;
     while (const std::optional<ProtectionGroup> group = FindGroup(id)) {
@@ -70,7 +71,7 @@ class RepairTest : public MetadataTest {
   Topology topology_ =
       *BuildTopology({{.count = 6, .nodes_per_rack = 4, .node_rate = 1e8, .uplink_rate = 1e8}});
   std::set<NodeId> lost_nodes_;
-  std::vector<NodeId> suspect_nodes_;
+  std::vector<SuspectSet> suspect_sets_;
   int max_pieces_per_rack_ = 4;
   Plan last_plan_;
 
@@ -185,7 +186,7 @@ TEST_F(RepairTest, DecodeAvoidsUnavailableDisksAndSuspectNodes) {
   const std::string stripe_id = CommitStripe();
   LoseNodes({20});
   topology_.SetNodeState(0, {.unavailable_disks = ~DiskMask()});
-  suspect_nodes_ = {1, 2};
+  suspect_sets_ = {{1}, {2}};
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
   for (const NodeId node : {0, 1, 2}) EXPECT_FALSE(IsReadByLastPlan(node)) << node;
 }
@@ -193,7 +194,7 @@ TEST_F(RepairTest, DecodeAvoidsUnavailableDisksAndSuspectNodes) {
 TEST_F(RepairTest, CopyReadsTheLeastSuspectHolder) {
   const std::string block_id = PutObject("key").block_id();
   LoseNodes({8});
-  suspect_nodes_ = {0, 0, 4};
+  suspect_sets_ = {{0}, {0}, {4}};
   EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy));
   EXPECT_FALSE(IsReadByLastPlan(0));
 }
@@ -214,6 +215,61 @@ TEST_F(RepairTest, StripeIsRepairedAfterTheRackLimitIsLowered) {
   max_pieces_per_rack_ = 1;  // Every rack is at or above it.
   LoseNodes({0, 4});
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+}
+
+TEST_F(RepairTest, DamagedCopyDoesNotRaiseTheRackLimit) {
+  const std::string stripe_id = CommitStripe();  // Racks 0 and 1 have four pieces each.
+  max_pieces_per_rack_ = 3;
+  for (const int index : {0, 4}) {
+    ReportBadCopy(index, GetPiece(stripe_id, index).copies(0).copy_id());
+  }
+  for (NodeId node = 8; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(RunSteps(stripe_id).status()));
+}
+
+TEST_F(RepairTest, DamagedPiecesAreRepairedUnderARackLimitThatNoStripeCanMeet) {
+  const std::string stripe_id = CommitStripe();
+  max_pieces_per_rack_ = 1;
+  for (const int index : {0, 1, 4, 5}) {
+    ReportBadCopy(index, GetPiece(stripe_id, index).copies(0).copy_id());
+  }
+  EXPECT_TRUE(RunSteps(stripe_id).ok());
+  EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
+}
+
+TEST_F(RepairTest, PieceOfASuspectHolderIsDecoded) {
+  const std::string stripe_id = CommitStripe();
+  topology_.SetNodeState(0, {.draining = true});
+  suspect_sets_ = {{0, 23}};
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+  EXPECT_FALSE(IsReadByLastPlan(0));
+}
+
+TEST_F(RepairTest, PieceOfASuspectHolderIsCopiedIfDecodesFail) {
+  const std::string stripe_id = CommitStripe();
+  topology_.SetNodeState(0, {.draining = true});
+  suspect_sets_.assign(7, {1, 2});
+  suspect_sets_.front() = {0, 23};
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, PieceOfASuspectHolderIsCopiedWithoutTenOtherSources) {
+  const std::string stripe_id = CommitStripe();
+  for (const NodeId node : {1, 2, 3, 4}) topology_.SetNodeState(node, {.alive = false});
+  topology_.SetNodeState(0, {.draining = true});
+  suspect_sets_ = {{0, 23}};
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, CompactionCountsNoCopyOnAReadOnlyDisk) {
+  const std::string stripe_id = CommitStripe();
+  for (int index = 0; index < 9; ++index) DeleteObject(std::to_string(index));
+  environment_.is_disk_serving = [](NodeId node, DiskIndex) { return node != 9; };
+  Call(MakeCompactingRequest(kEpoch, stripe_id, true));
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kRetireStripe));
+  EXPECT_EQ(LookUp("9").blocks(0).copies_size(), 3);
 }
 
 TEST_F(RepairTest, PieceLeavesItsDiskWithoutAnotherNode) {
