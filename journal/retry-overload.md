@@ -21,6 +21,7 @@ first, and the accepting thread closes abandoned ones unread. After a second, ea
 **Cost:** An overloaded loop starts at most two connections in each turn, and closes the oldest beyond 4,096. The effect on
 throughput is unmeasured. In single runs on one core, under a load average of 60 from other work, goodput after the pause was
 about 150 requests a second over HTTP and 20 over HTTPS. The kernel's cost of accepting and closing each connection remains.
-With two such clusters on one core, goodput was still zero for seconds at a time.
+With two such clusters on one core, or on the core that serves a busy disk's interrupts,
+goodput was still zero for seconds at a time.
 
 **Tests:** `tests/regression/test_retry_overload.py`; `src/gateway/http/connection_backlog_test.cc`.

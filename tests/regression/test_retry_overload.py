@@ -32,9 +32,10 @@ def test_requests_succeed_after_pause(
     monkeypatch.setattr(overload, "END_S", END_S)
     cores = sorted(os.sched_getaffinity(0))
     cleanup.callback(os.sched_setaffinity, 0, cores)
-    os.sched_setaffinity(0, cores[-1:])
+    core = cores[len(cores) // 4]  # The first and the last often serve interrupts.
+    os.sched_setaffinity(0, {core})
     cluster = start_cluster()
-    os.sched_setaffinity(0, cores[:-1])
+    os.sched_setaffinity(0, set(cores) - {core})
     s3 = cluster.create_s3_client()
     objects = [
         (s3.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": key}), body)

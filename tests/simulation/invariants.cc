@@ -1,6 +1,7 @@
 #include "tests/simulation/invariants.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "metadata/block_copies.h"
 #include "metadata/object_codec.h"
@@ -22,6 +23,18 @@ constexpr int kDataPieces = 10;
 constexpr int kMaxPiecesInRack = 4;
 // A remainder of under ten blocks stays replicated.
 constexpr int kMaxUnarchivedBlocks = kDataPieces - 1;
+
+// A job skips ten blocks if their four parities would be as large as their spare replicas.
+bool HasStripeThatFreesNoSpace(const Reader& state) {
+  std::vector<uint64_t> lengths;
+  for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+    if (block.stripe_id().empty()) lengths.push_back(block.length());
+  }
+  if (lengths.size() < kDataPieces) return false;
+  std::ranges::sort(lengths);
+  return 2 * std::accumulate(lengths.begin(), lengths.begin() + kDataPieces - 1, lengths.back()) <=
+         4 * lengths.back();
+}
 
 std::string GetEtag(const Reader& state, const std::string& key) {
   const std::string object_key = metadata::MakeObjectKey(kBucket, key);
@@ -208,13 +221,15 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
   }
 }
 
-std::string Invariants::FindUnfinishedWork() const {
+std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
   const Reader state = world_.meta->state();
   const auto space = state.GetSpace();
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
               space.pending_copy_count() >
           0 ||
-      space.replicated_block_count() > kMaxUnarchivedBlocks) {
+      space.replicated_block_count() >
+          kMaxUnarchivedBlocks +
+              (is_last_check && HasStripeThatFreesNoSpace(state) ? kDataPieces : 0)) {
     return "copies are not settled: " + space.ShortDebugString();
   }
   for (const auto& stripe : state.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {

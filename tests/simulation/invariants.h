@@ -35,7 +35,7 @@ class Invariants {
   void CheckDeletion(NodeId node, const std::string& copy_id);
 
   // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
-  std::string FindUnfinishedWork() const;
+  std::string FindUnfinishedWork(bool is_last_check) const;
 
  private:
   void CheckObject(const metadata::Reader& before, const metadata::Reader& after,

@@ -115,7 +115,8 @@ void RunUntilConverged(World& world) {
   while (world.outcome.violation.empty()) {
     world.timeline.RunUntil(world.timeline.now() + 1s);
     if (world.timeline.now() < world.fault_end_time + kMaxMessageDelay) continue;
-    const std::string unfinished_work = world.invariants->FindUnfinishedWork();
+    const std::string unfinished_work =
+        world.invariants->FindUnfinishedWork(/*is_last_check=*/world.timeline.now() >= deadline);
     if (unfinished_work.empty()) return;
     if (world.timeline.now() < deadline) continue;
     world.Fail("no convergence: " + unfinished_work);
