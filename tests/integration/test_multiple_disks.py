@@ -42,7 +42,7 @@ class DiskCluster:
         create_cluster: ClusterFactory,
         paths: list[Path],
         repair_delay: str = "1s",
-        quarantine: str = "3d",
+        quarantine: str = "0s",
         **topology: Any,
     ) -> None:
         settings = f"""[cluster]\nmax_block_size = {BLOCK_SIZE}
@@ -115,12 +115,13 @@ def paths(tmp_path: Path) -> list[Path]:
         ("hang-sync", "stalled"),
     ],
 )
+@pytest.mark.parametrize("quarantine", ["0s", "3d"])
 def test_only_the_faulty_disk_is_taken_out(
-    create_disk, create_cluster, paths, fault, state
+    quarantine: str, create_disk, create_cluster, paths, fault, state
 ) -> None:
     faulty_path, *healthy_paths = paths
     disk, *_ = [create_disk(path.name) for path in paths]
-    setup = DiskCluster(create_cluster, paths)
+    setup = DiskCluster(create_cluster, paths, quarantine=quarantine)
     cluster = setup.cluster
     healthy_files = setup.list_files(*healthy_paths)
     lost_files = setup.list_files(faulty_path)
