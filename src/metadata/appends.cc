@@ -66,13 +66,25 @@ bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
   return true;
 }
 
-// `is_abandoned`: the block's files may hold an append that was not committed.
-absl::Status SealOrAbort(Transaction& state, const std::string& block_id, bool is_abandoned) {
+// Why a gateway's packed block takes no more appends.
+enum class SealCause : uint8_t {
+  kClosed,              // The gateway has seen every append committed.
+  kAbandoned,           // The files may hold an append that was not committed.
+  kFirstAppendRefused,  // As kAbandoned, and no append was acknowledged.
+};
+
+// The gateway does not know whether a rollback has lost commits that it has acknowledged.
+absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCause cause) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, block_id));
   if (!SealBlock(state, block_id)) {
-    if (write.archiver_epoch() == 0) FinishOperation(state, write, proto::OPERATION_ABORTED);
-  } else if (is_abandoned) {
-    MarkUncommittedTail(state, block_id, state.now_unix_ms());
+    if (write.archiver_epoch() != 0) return absl::OkStatus();
+    if (cause == SealCause::kFirstAppendRefused) {
+      FinishOperation(state, write, proto::OPERATION_ABORTED);
+    } else {
+      AbortOrphanedOperation(state, write);
+    }
+  } else if (cause != SealCause::kClosed || MayHaveLostEntries(state, write)) {
+    MarkUncommittedTail(state, write);
   } else if (IsFinished(write)) {
     write.set_is_block_closed(true);
     state.Put(MakeKey(Table::kOperation, block_id), write);
@@ -160,7 +172,9 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       ranges[block_id].append = &append;
     } else {
       response.add_refused_block_ids(block_id);
-      RETURN_IF_ERROR(SealOrAbort(state, block_id, /*is_abandoned=*/true));
+      RETURN_IF_ERROR(SealOrAbort(
+          state, block_id,
+          append.previous_length() == 0 ? SealCause::kFirstAppendRefused : SealCause::kAbandoned));
     }
   }
   Extents released;
@@ -177,8 +191,9 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);
   for (const std::string& block_id : request.sealed_block_ids()) {
-    RETURN_IF_ERROR(SealOrAbort(state, block_id,
-                                std::ranges::count(request.abandoned_block_ids(), block_id) > 0));
+    const bool is_abandoned = std::ranges::count(request.abandoned_block_ids(), block_id) > 0;
+    RETURN_IF_ERROR(
+        SealOrAbort(state, block_id, is_abandoned ? SealCause::kAbandoned : SealCause::kClosed));
   }
   return response;
 }

@@ -4,6 +4,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/colocated_blocks.h"
 #include "metadata/holes.h"
+#include "metadata/operations.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -188,9 +189,12 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
   return block;
 }
 
-void MarkUncommittedTail(Transaction& state, std::string_view block_id, int64_t unix_ms) {
-  const std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write) {
+  const std::optional<proto::BlockRecord> block = state.FindBlock(write.operation_id());
   if (!block || !block->is_packed() || block->deleted()) return;
+  const Duration delay =
+      MayHaveLostEntries(state, write) ? state.environment().quarantine_duration : Duration();
+  const int64_t unix_ms = state.now_unix_ms() + ToMilliseconds(delay);
   proto::BlockRecord after = *block;
   NoteDeleteTime(after, unix_ms);
   StoreBlock(state, *block, after);

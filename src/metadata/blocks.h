@@ -25,10 +25,11 @@ void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::Bloc
 // Ends the growth of a block, and returns its record if there is one.
 std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id);
 
-// Records that the files of a packed block may end with an append that was not committed. Its
-// objects were repeated elsewhere and may be deleted at any time, so for `max_deleted_age` the
-// block counts as having a hole since `unix_ms`.
-void MarkUncommittedTail(Transaction& state, std::string_view block_id, int64_t unix_ms);
+// Records that the files of the packed block of `write` may end with an append that was not
+// committed. Its objects were repeated elsewhere and may be deleted at any time, so for
+// `max_deleted_age` the block counts as having a hole from now on. If MayHaveLostEntries, the
+// append may have been acknowledged instead, and the hole counts from the end of a quarantine.
+void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write);
 
 // Returns whether a replicated block without holes awaits compaction for that reason.
 bool HasOnlyUncommittedTail(const proto::BlockRecord& block);

@@ -28,9 +28,7 @@ proto::OperationRecord GetIndexedOperation(const Reader& state, std::string_view
 void SealOldBlock(Transaction& state, const proto::OperationRecord& write) {
   if (write.is_block_closed() || !SealBlock(state, write.operation_id())) return;
   // The gateway may have ended during an append, or a rollback may have lost commits of appends.
-  const Duration delay =
-      MayHaveLostEntries(state, write) ? state.environment().quarantine_duration : Duration();
-  MarkUncommittedTail(state, write.operation_id(), state.now_unix_ms() + ToMilliseconds(delay));
+  MarkUncommittedTail(state, write);
 }
 
 // Each step below returns true if it did a transaction's worth of work and may have more.
