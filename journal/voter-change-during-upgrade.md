@@ -10,7 +10,7 @@ the old list.
 **Fix:** A voter with a new name or address has no data. An upgraded proposer leaves such voters out while one that
 answers has data and no list. An upgraded voter promises an earlier release's proposal only if each member is the process
 at that address of its own list. So every generation is within both lists until three voters of the old one are
-upgraded. The model does not cover these rules.
+upgraded. The model does not cover these rules. They missed [an added voter of an earlier release](upgrade-added-voter-of-old-release.md).
 
 **Cost:** An empty replacement with the same name and address may also wait until the others are upgraded.
 

@@ -68,13 +68,15 @@ std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberSta
 
 absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
                                  const std::vector<pb::MemberStatus>& voters) {
+  const std::vector<pb::MemberStatus> confirmed_voters = ExcludeUnconfirmedVoters(voters);
   const auto is_voter = [&](const std::string& incarnation) {
-    return std::ranges::count(voters, incarnation, &pb::MemberStatus::incarnation) > 0;
+    return std::ranges::count(confirmed_voters, incarnation, &pb::MemberStatus::incarnation) > 0;
   };
   if (std::ranges::all_of(request.incarnations(), is_voter)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("the proposal of generation=", request.generation(),
-                   " includes a process that does not answer as a voter of this configuration"));
+                   " includes a process that does not answer as a voter of this configuration, or "
+                   "an empty voter beside one of version 0.2.0 or earlier"));
 }
 
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {

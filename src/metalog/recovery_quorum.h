@@ -39,7 +39,8 @@ std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus>
 // voters have replaced in this one. Returns `voters` without the empty ones while it has data.
 std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters);
 
-// Returns FailedPrecondition unless each process that `request` names is one of `voters`.
+// Returns FailedPrecondition unless each process that `request` names is one of `voters`, and
+// remains after ExcludeUnconfirmedVoters.
 absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
                                  const std::vector<pb::MemberStatus>& voters);
 

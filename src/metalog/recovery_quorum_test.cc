@@ -70,6 +70,20 @@ TEST(RecoveryQuorumTest, RefusesMemberThatIsAnotherProcessOfTheSameName) {
   EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
 }
 
+TEST(RecoveryQuorumTest, RefusesProposalOfEmptyVoterWhileOneWithDataReportsNoSet) {
+  std::vector<pb::MemberStatus> voters(2);
+  voters[0].set_incarnation("kept");
+  voters[0].set_has_joined(true);
+  voters[1].set_incarnation("added");
+  pb::PromiseRequest request;
+  request.add_incarnations("kept");
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
+  request.add_incarnations("added");
+  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
+  voters[0].set_voter_set("set");
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
+}
+
 std::vector<pb::MemberStatus> MakeJoinedVoters(std::string_view cluster_ids) {
   std::vector<pb::MemberStatus> voters;
   for (const char cluster_id : cluster_ids) {

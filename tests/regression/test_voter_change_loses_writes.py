@@ -1,6 +1,7 @@
 """Replacing voters in the topology loses no write, even if the replaced ones keep running."""
 
 import contextlib
+import itertools
 import json
 import random
 import re
@@ -70,17 +71,26 @@ def test_one_voter_set_serves(start_cluster: Callable[..., Cluster], replaced_co
         verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-@pytest.mark.parametrize("replaced_count", [1, 2])
+@pytest.mark.parametrize(
+    ("replaced_count", "old_groups"),
+    [
+        *itertools.product([1, 2], ["", "running", "running,added"]),
+        pytest.param(
+            2,
+            "running,added,restarted",
+            marks=pytest.mark.xfail(strict=False, reason="no voter compares the lists"),
+        ),
+    ],
+)
 def test_crash_during_rolling_change_loses_no_write(
     request: pytest.FixtureRequest,
     create_cluster: Callable[..., Cluster],
     replaced_count: int,
-    is_upgrade: bool,
+    old_groups: str,
 ) -> None:
-    """With `is_upgrade`, all but the restarted voters run 0.1.0, which does not report its list."""
+    """The voters of `old_groups` run 0.1.0, which does not report its list, until the crash."""
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
-    binary = request.getfixturevalue("old_binary") if is_upgrade else STRIPELINE
+    binary = request.getfixturevalue("old_binary") if old_groups else STRIPELINE
     start_old_release(binary, cluster)
     objects = upload_blocks(cluster, [1000])
     writer = wait_for_writer(cluster)
@@ -105,18 +115,10 @@ def test_crash_during_rolling_change_loses_no_write(
     with replace_voters(cluster, removed) as added:
         # As after stripeline-deploy, the added voters start and the removed ones keep running.
         cluster.stop("gateway0", *early)
-        cluster.start(*early, *added, wait=False)
-        run_old_binary(
-            binary,
-            cluster,
-            "cluster",
-            "up",
-            "--dir",
-            cluster.directory,
-            "--timeout=0s",
-            "--only",
-            "gateway0",
-        )
+        for group, names in (("restarted", early), ("added", added), ("running", ["gateway0"])):
+            arguments = ("--dir", cluster.directory, "--timeout=0s", "--only", *names)
+            group_binary = binary if group in old_groups else STRIPELINE
+            run_old_binary(group_binary, cluster, "cluster", "up", *arguments)
         poll_until(
             lambda: list_voters(cluster, "writer") & {*added, *early}, 2 * REFUSAL_DURATION_S
         )
