@@ -40,6 +40,12 @@ Duration GetHedgeDelay(MetaMethodKind kind, const proto::MetaRequest& request) {
   return IsLongQuery(kind, request.body().size()) ? kScanHedgeDelay : kQueryHedgeDelay;
 }
 
+proto::MetaRequest MakeProbe() {
+  proto::MetaRequest probe;
+  probe.set_method(proto::GetLeaseRequest::descriptor()->name());
+  return probe;
+}
+
 }  // namespace
 
 // Chooses members. Shared with the RPCs that are still running after their call has returned.
@@ -93,12 +99,16 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   proto::HistoryMark& known_mark() { return known_mark_; }
 
+  void RequireUpgradedWriter() { requires_upgraded_writer_ = true; }
+  bool HasInitialReleaseWriter() const { return has_initial_release_writer_; }
+
  private:
   struct Member {
     std::string name;
     Address address;
     bool is_suspect = false;  // Failed or was slow, and has not answered since.
     bool is_being_probed = false;
+    bool is_upgraded = false;  // Has answered with cluster_unix_ms, which version 0.1.0 lacks.
     TimePoint last_answer_time;
     TimePoint unanswered_since = TimePoint::max();          // The first RPC after its last answer.
     std::map<MetaMethodKind, TimePoint> last_result_times;  // When it last answered such a call.
@@ -169,8 +179,20 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     }
     if (!status.ok()) co_return status;
     const int64_t unix_ms = response.cluster_unix_ms();
+    member.is_upgraded = unix_ms != 0;
     SynchronizeClusterTime(unix_ms != 0 ? unix_ms : GetUnixMilliseconds(), start_time);
     co_return response;
+  }
+
+  // Like Exchange, but returns Unimplemented without sending `request` to a member of 0.1.0.
+  Task<absl::StatusOr<proto::MetaResponse>> ExchangeIfUpgraded(
+      size_t index, const google::protobuf::Message& request) {
+    if (!members_[index].is_upgraded) {
+      const proto::MetaRequest probe = MakeProbe();
+      CO_RETURN_IF_ERROR((co_await Exchange(index, probe)).status());
+      if (!members_[index].is_upgraded) co_return absl::UnimplementedError("runs version 0.1.0");
+    }
+    co_return co_await Exchange(index, request);
   }
 
   static Task<void> Send(std::shared_ptr<Router> self, std::shared_ptr<PendingCall> call,
@@ -181,7 +203,11 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       *forward_request.mutable_request() = call->request;
       request = &forward_request;
     }
-    absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, *request);
+    const bool needs_upgraded_member =
+        self->requires_upgraded_writer_ && call->kind == MetaMethodKind::kRecorded;
+    auto exchange = needs_upgraded_member ? self->ExchangeIfUpgraded(index, *request)
+                                          : self->Exchange(index, *request);
+    absl::StatusOr<proto::MetaResponse> response = co_await std::move(exchange);
     std::erase(call->busy_members, index);
     if (response.ok() && !response->redirect()) {
       self->members_[index].last_result_times[call->kind] = Clock::now();
@@ -214,7 +240,10 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         if (writer_ == index) writer_.reset();
       }
     } else {
-      if (NeedsWriter(call.kind)) writer_ = FindMember(response->writer_name()).value_or(index);
+      if (NeedsWriter(call.kind)) {
+        writer_ = FindMember(response->writer_name()).value_or(index);
+        has_initial_release_writer_ = !members_[index].is_upgraded;
+      }
       UpdateKnownMark(call.request.known_mark(), *response, known_mark_);
       call.is_known_mark_lost = response->is_known_mark_lost();
       call.result.emplace(std::move(*response->mutable_body()));
@@ -227,8 +256,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     if (member.is_being_probed || Clock::now() - member.last_probe_time < kProbeInterval) return;
     member.is_being_probed = true;
     Spawn(executor_, [self = shared_from_this(), index]() -> Task<void> {
-      proto::MetaRequest probe;
-      probe.set_method(proto::GetLeaseRequest::descriptor()->name());
+      const proto::MetaRequest probe = MakeProbe();
       (co_await self->Exchange(index, probe)).IgnoreError();
       self->members_[index].is_being_probed = false;
       self->members_[index].last_probe_time = Clock::now();
@@ -243,6 +271,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
   proto::HistoryMark known_mark_;
+  bool requires_upgraded_writer_ = false;
+  bool has_initial_release_writer_ = false;
 };
 
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
@@ -254,6 +284,10 @@ void MetaClient::ResumeFromMark(proto::HistoryMark mark, std::function<void()> o
   router_->known_mark() = std::move(mark);
   on_mark_lost_ = std::move(on_lost);
 }
+
+void MetaClient::RequireUpgradedWriter() { router_->RequireUpgradedWriter(); }
+
+bool MetaClient::HasInitialReleaseWriter() const { return router_->HasInitialReleaseWriter(); }
 
 Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
                                       google::protobuf::Message& response, MetaMethodKind kind,

@@ -21,6 +21,7 @@ class MetaClientTest : public testing::Test {
   struct Member {
     std::unique_ptr<RpcServer> server;
     bool is_paused = false;
+    bool is_upgraded = false;
     absl::Status error;
     std::vector<proto::MetaRequest> requests;
   };
@@ -46,6 +47,7 @@ class MetaClientTest : public testing::Test {
     if (member.is_paused) co_await Sleep(1h);
     if (!member.error.ok()) co_return member.error;
     proto::MetaResponse response;
+    if (member.is_upgraded) response.set_cluster_unix_ms(GetUnixMilliseconds());
     response.set_redirect(!request.request_id().empty() && index != writer_);
     response.set_writer_name(std::to_string(writer_));
     co_return response;
@@ -94,6 +96,28 @@ TEST_F(MetaClientTest, QueriesBypassMembersOfAnEarlierVersion) {
   for (int count = 0; count < 6; ++count) ASSERT_TRUE(RunQuery().ok());
   // Callers repeat a request that has timed out.
   EXPECT_TRUE(absl::IsDeadlineExceeded(RunTransaction(200ms)));
+}
+
+TEST_F(MetaClientTest, WithholdsRecordedCallsFromWriterOfInitialRelease) {
+  const auto commit_write = [&](Duration timeout) {
+    return loop_.Run(client_->Call(proto::CommitWriteRequest(), timeout)).status();
+  };
+  client_->RequireUpgradedWriter();
+  members_[1].is_upgraded = true;
+  EXPECT_TRUE(commit_write(kLongTimeout).ok());
+  EXPECT_FALSE(client_->HasInitialReleaseWriter());
+
+  writer_ = 2;
+  EXPECT_TRUE(absl::IsDeadlineExceeded(commit_write(200ms)));
+  EXPECT_TRUE(RunTransaction().ok());
+  EXPECT_TRUE(client_->HasInitialReleaseWriter());
+  for (const proto::MetaRequest& request : members_[2].requests) {
+    EXPECT_NE(request.method(), "CommitWriteRequest");
+  }
+
+  members_[2].is_upgraded = true;
+  EXPECT_TRUE(commit_write(kLongTimeout).ok());
+  EXPECT_FALSE(client_->HasInitialReleaseWriter());
 }
 
 TEST_F(MetaClientTest, ARefusalIsFinalAndAnOutageEndsInATimeout) {
