@@ -54,7 +54,8 @@ bool ProcessVersionTable::MayHaveInitialRelease(const std::vector<std::string>& 
     return entries_.contains(name) && !entries_.at(name).runs_initial_release;
   };
   return std::ranges::any_of(entries_, is_recent) ||
-         (now - start_time < kUnseenTimeout && !std::ranges::all_of(expected_names, is_upgraded));
+         (now - start_time < kInitialReleaseTimeout &&
+          !std::ranges::all_of(expected_names, is_upgraded));
 }
 
 absl::Status CheckInitialReleaseArchiver(const KeyValueReader& state,

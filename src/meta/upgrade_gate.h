@@ -14,10 +14,9 @@ namespace stripeline {
 // Which processes run version 0.1.0, by their latest requests or answers.
 class ProcessVersionTable {
  public:
-  // A process that was last seen with 0.1.0 may only be paused, and counts for this long.
+  // A process that was last seen with 0.1.0 may only be paused, and counts for this long. So
+  // does one that has not been seen, since the previous writer may have seen it with 0.1.0.
   static constexpr Duration kInitialReleaseTimeout = 10min;
-  // One that has not been seen counts for this long.
-  static constexpr Duration kUnseenTimeout = 1min;
 
   void RecordProcess(const std::string& name, bool runs_initial_release, TimePoint now);
 

@@ -14,8 +14,8 @@ constexpr TimePoint kStartTime(1h);
 TEST(ProcessVersionTableTest, WaitsForEveryExpectedProcess) {
   ProcessVersionTable table;
   table.RecordProcess("a", /*runs_initial_release=*/false, kStartTime);
-  EXPECT_TRUE(table.MayHaveInitialRelease({"a", "b"}, kStartTime, kStartTime + 59s));
-  EXPECT_FALSE(table.MayHaveInitialRelease({"a", "b"}, kStartTime, kStartTime + 61s));
+  EXPECT_TRUE(table.MayHaveInitialRelease({"a", "b"}, kStartTime, kStartTime + 599s));
+  EXPECT_FALSE(table.MayHaveInitialRelease({"a", "b"}, kStartTime, kStartTime + 601s));
   EXPECT_FALSE(table.MayHaveInitialRelease({"a"}, kStartTime, kStartTime));
 }
 
