@@ -4,6 +4,7 @@
 """
 
 import argparse
+import functools
 import subprocess
 import tempfile
 import time
@@ -51,10 +52,10 @@ def upgrade_backend(cluster: Cluster) -> None:
         restart_processes(cluster, *(node["name"] for node in nodes if node["rack"] == rack))
 
 
-def try_job(cluster: Cluster) -> None:
+def try_job(cluster: Cluster, may_be_refused: bool) -> None:
     result = cluster.run("archive", "run", "--older-than", "0s", check=False)
-    # The metas refuse the jobs of version 0.1.0.
-    assert result.returncode == 0 or "only with upgraded archivers" in result.stderr, result.stderr
+    is_refused = "only with upgraded archivers" in result.stderr
+    assert result.returncode == 0 or (may_be_refused and is_refused), result.stderr
 
 
 def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
@@ -84,10 +85,14 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
 
     with repeat_in_background(create_load(list(gateways.values()), "backend")):
         upgrade_backend(cluster)
+    version = subprocess.check_output([previous_binary, "--version"], text=True)
+    # The metas refuse the jobs of version 0.1.0.
+    is_initial_release = "0.1.0" in version.split()
     # A load balancer takes each gateway out while it restarts.
     for name in gateways:
         others = [gateway for other, gateway in gateways.items() if other != name]
-        with repeat_in_background([*create_load(others, name), lambda: try_job(cluster)]):
+        job = functools.partial(try_job, cluster, may_be_refused=is_initial_release)
+        with repeat_in_background([*create_load(others, name), job]):
             restart_processes(cluster, name)
     with repeat_in_background(create_load(list(gateways.values()), "archivers")):
         for archiver in cluster.list_processes("archiver"):

@@ -16,7 +16,6 @@ from support.storage import list_stripes, run_fsck
 
 def test_objects_survive_restore_before_first_fsck(create_cluster: Callable[..., Cluster]) -> None:
     cluster = start_fixture(create_cluster, "format-1-backup", 'repair_delay = "2s"')
-    wait_until(lambda: "Upgrade" not in cluster.run("status").stdout, "the end of the upgrade")
     # These hold the only files of two blocks that the backup has as replicated.
     stripe = max(list_stripes(cluster), key=lambda stripe: stripe["pieces"][-1]["length"])
     lost_nodes = [piece["node"] for piece in stripe["pieces"][:2]]
