@@ -28,6 +28,8 @@ constexpr Duration kStartingVoterTimeout = 1s;
 // Each rejoin pauses the cluster briefly, so a voter that keeps dropping out waits ever longer.
 constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 5min;
+// The minimum after etcd has failed to start. A generation takes seconds to start without a member.
+constexpr Duration kStartFailureBackoff = 10s;
 constexpr Duration kReplacementProbeInterval = 1s;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kRejoinTimeout = 4s;
@@ -170,6 +172,7 @@ void Guard::SuperviseMembership() {
   }
   if (!etcd_.IsRunning()) {
     spdlog::warn("etcd exited; leaving generation {}", number);
+    if (!membership_->has_etcd_responded()) DelayRejoinAfterStartFailure();
     Leave();
   } else if (environment_.tracker.writer().generation() > number) {
     spdlog::info("generation {} has been replaced", number);
@@ -249,6 +252,7 @@ Task<void> Guard::RequestRejoin(std::string writer_name) {
   pb::RejoinRequest request;
   request.set_name(environment_.self.name);
   request.set_uptime_ms(static_cast<uint64_t>((Clock::now() - start_time_) / 1ms));
+  start_failure_count_ = 0;  // The others have a writer, and an exit would reset the backoff.
   const Duration previous_backoff = rejoin_backoff_;
   ExtendRejoinBackoff();
   const absl::StatusOr<pb::Generation> generation = co_await client_.Call<pb::Generation>(
@@ -263,6 +267,11 @@ Task<void> Guard::RequestRejoin(std::string writer_name) {
 void Guard::ExtendRejoinBackoff() {
   next_rejoin_time_ = Clock::now() + rejoin_backoff_;
   rejoin_backoff_ = std::min(rejoin_backoff_ * 2, kMaxRejoinBackoff);
+}
+
+void Guard::DelayRejoinAfterStartFailure() {
+  rejoin_backoff_ = std::max(rejoin_backoff_, kStartFailureBackoff);
+  next_rejoin_time_ = Clock::now() + rejoin_backoff_;
 }
 
 void Guard::LogThrottledWarning(const absl::Status& status) {
@@ -394,6 +403,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
       !status.ok()) {
     spdlog::error("{}", status.ToString());
     Leave();
+    DelayRejoinAfterStartFailure();
     if (++start_failure_count_ >= kMaxStartFailures) environment_.Fail(status);
     co_return status;
   }
@@ -412,11 +422,13 @@ Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest reque
   const std::shared_ptr<Writer> writer = GetLocalWriter();
   const auto requester = std::ranges::find(voters, request.name(), &pb::MemberStatus::name);
   const bool is_waiting = requester != voters.end() && !requester->is_active();
-  if (writer == nullptr || !is_waiting || voters.size() < writer->CountLiveMembers() ||
+  // Promises would leave a new writer's first entry unacknowledged, which blocks reads.
+  const bool is_serving = writer != nullptr && writer->is_serving();
+  if (!is_serving || !is_waiting || voters.size() < writer->CountLiveMembers() ||
       !CheckRecoveryQuorum(voters, RecoveryMode::kAllVoters).ok()) {
     co_return absl::FailedPreconditionError(absl::StrFormat(
-        "Rejoin refused by %s: is_writer=%d is_requester_waiting=%d reachable_voters=%d",
-        environment_.self.name, writer != nullptr, is_waiting, voters.size()));
+        "Rejoin refused by %s: is_serving=%d is_requester_waiting=%d reachable_voters=%d",
+        environment_.self.name, is_serving, is_waiting, voters.size()));
   }
   if (const Duration required_uptime = rejoin_throttle_.GetRequiredUptime(*requester, Clock::now());
       std::cmp_less(request.uptime_ms(), required_uptime / 1ms)) {

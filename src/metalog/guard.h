@@ -44,6 +44,7 @@ class Guard {
   Task<void> ProbeAndPropose();
   Task<void> RequestRejoin(std::string writer_name);
   void ExtendRejoinBackoff();
+  void DelayRejoinAfterStartFailure();
   void LogThrottledWarning(const absl::Status& status);
   absl::Status CheckOwnCluster(const std::vector<pb::MemberStatus>& voters) const;
   void FindWriter(const std::vector<pb::MemberStatus>& voters);
@@ -70,8 +71,8 @@ class Guard {
   RejoinThrottle rejoin_throttle_;
   TimePoint start_time_ = Clock::now();
 
-  uint64_t failed_generation_ = 0;  // The last proposal that found no quorum of promises.
-  int start_failure_count_ = 0;
+  uint64_t failed_generation_ = 0;   // The last proposal that found no quorum of promises.
+  int start_failure_count_ = 0;      // Consecutive ones, with no rejoin request between them.
   bool awaits_first_entry_ = false;  // Of the last generation that it joined.
   // Multiplies the timeouts of a start. It doubles with each generation that gets no entry.
   int timeout_factor_ = 1;

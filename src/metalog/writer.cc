@@ -132,6 +132,10 @@ void Writer::Stop() {
 
 Task<void> Writer::Drain() {
   draining_until_ = Clock::now() + kDrainDuration;
+  // The first entry of the tenure belongs to no batch, and no batch starts before it commits.
+  const TimePoint deadline = Clock::now() + kDrainTimeout;
+  while (!is_stopped_ && !is_serving() && co_await capacity_available_.WaitUntil(deadline)) {
+  }
   if (sealed_batches_.empty()) co_return;
   const std::shared_ptr<Batch> last_batch = sealed_batches_.back();
   co_await last_batch->done.WaitFor(kDrainTimeout);
