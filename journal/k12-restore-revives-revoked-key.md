@@ -8,7 +8,7 @@
 
 **Fix:** each revocation adds a signed policy record (`src/metadata/policy.h`), which every node stores on each disk. A
 heartbeat's answer has a digest of the records; a node whose digest differs fetches what it lacks and returns what the metadata
-lacks. After a recovery no key is valid until a node has run for 2 s. A file beside the voters was rejected, because a restore is
+lacks. After a recovery no key is valid until [enough nodes](stale-node-revives-revoked-key.md) run. A file beside the voters was rejected, because a restore is
 often onto new machines. Revocations by earlier releases have no record.
 
 **Cost:** `key revoke` waits for the next heartbeat of three nodes. S3 pauses for a few seconds after a recovery, and until a node

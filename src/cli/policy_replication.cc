@@ -6,23 +6,33 @@
 #include <optional>
 
 #include "cli/meta_connection.h"
+#include "metadata/policy.h"
 
 namespace stripeline {
 namespace {
 
 constexpr Duration kReplicationTimeout = 4s;
 constexpr Duration kPollInterval = 100ms;
-constexpr int kRequiredNodeCount = 3;
 
-bool IsPolicyReplicated(const proto::ClusterView& view, int64_t policy_unix_ms) {
+struct ReplicationStatus {
+  int write_quorum = 0;
   int running_count = 0;
+  int stored_count = 0;
+};
+
+ReplicationStatus GetReplicationStatus(const proto::ClusterView& view, int64_t policy_unix_ms) {
+  ReplicationStatus replication;
   int holder_count = 0;
-  for (const proto::NodeStatus& status : view.statuses()) {
+  for (int index = 0; index < std::min(view.nodes_size(), view.statuses_size()); ++index) {
+    if (!metadata::IsPolicyHolder(view.nodes(index))) continue;
+    ++holder_count;
+    const proto::NodeStatus& status = view.statuses(index);
     if (!status.alive()) continue;
-    ++running_count;
-    if (status.load().stored_policy_unix_ms() >= policy_unix_ms) ++holder_count;
+    ++replication.running_count;
+    if (status.load().stored_policy_unix_ms() >= policy_unix_ms) ++replication.stored_count;
   }
-  return holder_count >= std::clamp(running_count, 1, kRequiredNodeCount);
+  replication.write_quorum = metadata::GetPolicyWriteQuorum(holder_count);
+  return replication;
 }
 
 }  // namespace
@@ -35,11 +45,13 @@ Task<void> WaitForPolicyReplication(const ClientContext& context) {
     if (!(co_await connection.cluster.Refresh(kReplicationTimeout)).ok()) continue;
     const proto::ClusterView& view = connection.cluster.view();
     if (!policy_unix_ms) policy_unix_ms = view.cluster().latest_policy_unix_ms();
-    if (IsPolicyReplicated(view, *policy_unix_ms)) co_return;
+    const ReplicationStatus replication = GetReplicationStatus(view, *policy_unix_ms);
+    if (replication.stored_count >= replication.write_quorum) co_return;
+    if (replication.stored_count >= std::max(replication.running_count, 1)) break;
   }
   absl::FPrintF(stderr,
-                "warning: the change is in force, but the nodes have not stored it yet; until they "
-                "do, a restore undoes it\n");
+                "warning: the change is in force, but too few nodes have stored it yet; until they "
+                "do, a restore can undo it\n");
 }
 
 }  // namespace stripeline

@@ -98,6 +98,8 @@ absl::StatusOr<proto::MetaAck> SetShareOverrides(Transaction& state,
                                                  const proto::SetShareOverridesRequest& request) {
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
   RETURN_IF_ERROR(CheckShareOverrides(request.overrides()));
+  // `request` replaces all overrides, including any that the nodes have not returned yet.
+  RETURN_IF_ERROR(CheckPolicyIsCurrent(state));
   auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
   *cluster.mutable_share_overrides() = request.overrides();
   state.Put(kClusterKey, cluster);

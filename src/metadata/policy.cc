@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "metadata/handlers.h"
+#include "metadata/policy_votes.h"
 #include "metadata/recovery.h"
 #include "metadata/signature.h"
 
@@ -14,10 +16,11 @@ namespace stripeline::metadata {
 namespace {
 
 constexpr std::string_view kSecretKey{"\0policy_secret", 14};
-// Holds the Unix time at which a node was first seen alive, or nothing before that.
+// Holds the Unix time at which enough nodes had returned their records, or nothing before that.
 constexpr std::string_view kRecoveryKey{"\0policy_recovery", 16};
 // Two heartbeats.
 constexpr Duration kRecoveryDuration = 2s;
+constexpr int kMinWriteQuorum = 3;
 
 uint64_t SignRecord(const Reader& state, proto::PolicyRecord record) {
   record.clear_signature();
@@ -47,17 +50,19 @@ void StoreRecord(Transaction& state, const proto::PolicyRecord& record) {
   state.Put(MakeKey(Table::kPolicy, record.unix_ms()), record);
 }
 
-void RecoverRecord(Transaction& state, const proto::PolicyRecord& record) {
-  if (record.unix_ms() <= 0 || state.Contains(MakeKey(Table::kPolicy, record.unix_ms())) ||
-      (state.Contains(kSecretKey) && record.signature() != SignRecord(state, record))) {
-    return;
+// Returns whether `record` is valid, and neither stored nor superseded.
+bool IsRecordMissing(const Reader& state, const proto::PolicyRecord& record) {
+  if (record.unix_ms() <= 0 || state.Contains(MakeKey(Table::kPolicy, record.unix_ms()))) {
+    return false;
   }
+  return !IsShareRecord(record) ||
+         (record.unix_ms() > state.Get<proto::ClusterRecord>(kClusterKey).share_policy_unix_ms() &&
+          CheckShareOverrides(record.share_overrides()).ok());
+}
+
+void RecoverRecord(Transaction& state, const proto::PolicyRecord& record) {
   if (IsShareRecord(record)) {
     auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
-    if (record.unix_ms() < cluster.share_policy_unix_ms() ||
-        !CheckShareOverrides(record.share_overrides()).ok()) {
-      return;
-    }
     *cluster.mutable_share_overrides() = record.share_overrides();
     state.Put(kClusterKey, cluster);
     // A leader reads the overrides only when it starts.
@@ -75,20 +80,66 @@ void RecoverRecord(Transaction& state, const proto::PolicyRecord& record) {
   StoreRecord(state, record);
 }
 
-bool IsAnyNodeRunning(const Transaction& state) {
+bool IsRecovering(const Reader& state) {
+  return state.AreDeletesFrozen() || state.Contains(kRecoveryKey);
+}
+
+std::vector<NodeId> ListPolicyHolders(const Transaction& state) {
+  std::vector<NodeId> node_ids;
   const NodeId node_count = state.GetOrDefault<proto::ClusterRecord>(kClusterKey).node_count();
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-    const proto::NodeStatus status = state.environment().get_node_status(node_id);
-    if (status.alive() && status.reported()) return true;
+    const auto node = state.GetNode(node_id);
+    if (node.ok() && IsPolicyHolder(*node)) node_ids.push_back(node_id);
   }
-  return false;
+  return node_ids;
+}
+
+// Recovers the candidates that have a majority, and returns the highest vote count of the others.
+int RecoverCandidates(Transaction& state) {
+  const std::vector<PolicyCandidate> candidates = ListPolicyCandidates(state);
+  if (candidates.empty()) return 0;
+  const std::vector<NodeId> node_ids = ListPolicyHolders(state);
+  const int majority = std::max(2, (static_cast<int>(node_ids.size()) / 2) + 1);
+  int max_vote_count = 0;
+  for (const PolicyCandidate& candidate : candidates) {
+    const int vote_count = candidate.CountVotes(node_ids);
+    if (IsRecordMissing(state, candidate.record)) {
+      if (vote_count < majority) {
+        max_vote_count = std::max(max_vote_count, vote_count);
+        continue;
+      }
+      RecoverRecord(state, candidate.record);
+    }
+    state.Delete(candidate.key);
+  }
+  return max_vote_count;
+}
+
+// Returns whether a record that a write quorum has stored may still be missing.
+bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
+  const int64_t latest_unix_ms =
+      state.GetOrDefault<proto::ClusterRecord>(kClusterKey).latest_policy_unix_ms();
+  const std::vector<NodeId> node_ids = ListPolicyHolders(state);
+  const auto pending_count = std::ranges::count_if(node_ids, [&](NodeId node_id) {
+    const proto::NodeStatus status = state.environment().get_node_status(node_id);
+    const int64_t stored_unix_ms = status.load().stored_policy_unix_ms();
+    return !status.reported() || stored_unix_ms == kPolicyNotLoaded ||
+           stored_unix_ms > latest_unix_ms;
+  });
+  return pending_count + max_vote_count >= GetPolicyWriteQuorum(static_cast<int>(node_ids.size()));
 }
 
 }  // namespace
 
 void CreatePolicySecret(KeyValueTransaction& store) {
-  if (store.Get(kSecretKey) || Reader(store).AreDeletesFrozen()) return;
+  if (store.Get(kSecretKey)) return;
   store.Put(std::string(kSecretKey), RawId::Generate().ToBytes());
+}
+
+bool IsPolicyHolder(const proto::NodeRecord& node) { return node.mode() == proto::NODE_ACTIVE; }
+
+int GetPolicyWriteQuorum(int holder_count) {
+  return std::max((holder_count / 2) + 1, std::min(holder_count, kMinWriteQuorum));
 }
 
 absl::Status CheckShareOverrides(const ShareOverrideList& overrides) {
@@ -110,10 +161,12 @@ void AddPolicyRecord(Transaction& state, proto::PolicyRecord record) {
 void BeginPolicyRecovery(KeyValueTransaction& store) { store.Put(std::string(kRecoveryKey), ""); }
 
 void AdvancePolicyRecovery(Transaction& state) {
+  const int max_vote_count = RecoverCandidates(state);
+  if (!IsRecovering(state)) DeletePolicyVotes(state);
   const std::optional<std::string> value = state.store().Get(kRecoveryKey);
   if (!value) return;
   if (int64_t start_unix_ms = 0; !absl::SimpleAtoi(*value, &start_unix_ms)) {
-    if (IsAnyNodeRunning(state)) {
+    if (!CanRecordBeMissing(state, max_vote_count)) {
       state.PutBytes(std::string(kRecoveryKey), absl::StrCat(state.now_unix_ms()));
     }
   } else if (std::abs(state.now_unix_ms() - start_unix_ms) >= ToMilliseconds(kRecoveryDuration)) {
@@ -124,14 +177,23 @@ void AdvancePolicyRecovery(Transaction& state) {
 absl::Status CheckPolicyIsCurrent(const Reader& state) {
   // A writer of an earlier release ends the freeze, but never deletes the key.
   if (!state.Contains(kRecoveryKey) || !state.AreDeletesFrozen()) return absl::OkStatus();
-  return absl::UnavailableError("the recovered metadata waits for a node's list of revoked keys");
+  return absl::UnavailableError(
+      "the recovered metadata waits for half of the nodes to return revocations and share "
+      "overrides; start the nodes, or drain those that are lost");
 }
 
 absl::StatusOr<proto::ExchangePolicyResponse> ExchangePolicy(
     Transaction& state, const proto::ExchangePolicyRequest& request) {
   RETURN_IF_ERROR(CheckCount("records", request.records_size(), kPolicyPageSize));
   RETURN_IF_ERROR(state.GetNode(request.node_id()).status());
-  for (const proto::PolicyRecord& record : request.records()) RecoverRecord(state, record);
+  for (const proto::PolicyRecord& record : request.records()) {
+    if (!IsRecordMissing(state, record)) continue;
+    if (state.Contains(kSecretKey) && record.signature() == SignRecord(state, record)) {
+      RecoverRecord(state, record);
+    } else if (IsRecovering(state)) {
+      AddPolicyVote(state, request.node_id(), record);
+    }
+  }
   proto::ExchangePolicyResponse response;
   response.set_policy_digest(state.Get<proto::ClusterRecord>(kClusterKey).policy_digest());
   if (!request.has_after_unix_ms()) return response;

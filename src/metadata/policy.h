@@ -11,9 +11,18 @@ namespace stripeline::metadata {
 
 inline constexpr int kPolicyPageSize = 100;
 
-// Metadata without a secret predates it, and accepts any record. So that it can take back the
-// records of the lost entries, it gets no secret while deletes are frozen.
+// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
+inline constexpr int64_t kPolicyNotLoaded = -1;
+
+// A backup may predate the secret, or have another one than the lost entries. A record whose
+// signature does not match is recovered only if a majority of the nodes returns it.
 void CreatePolicySecret(KeyValueTransaction& store);
+
+// Returns whether `node` counts toward the quorums.
+bool IsPolicyHolder(const proto::NodeRecord& node);
+
+// Returns how many of `holder_count` nodes must store a record for a recovery to wait for it.
+int GetPolicyWriteQuorum(int holder_count);
 
 using ShareOverrideList = google::protobuf::RepeatedPtrField<proto::ShareOverride>;
 
@@ -23,8 +32,9 @@ absl::Status CheckShareOverrides(const ShareOverrideList& overrides);
 // Sets the time and signature of `record` and stores it. The caller applies the change.
 void AddPolicyRecord(Transaction& state, proto::PolicyRecord record);
 
-// After a recovery, no access key is valid until the running nodes have had time to return their
-// records. CheckPolicyIsCurrent returns Unavailable from BeginPolicyRecovery until then.
+// After a recovery, no access key is valid and no share changes until a node of every write quorum
+// has returned its records. CheckPolicyIsCurrent returns Unavailable from BeginPolicyRecovery until
+// then.
 void BeginPolicyRecovery(KeyValueTransaction& store);
 void AdvancePolicyRecovery(Transaction& state);
 absl::Status CheckPolicyIsCurrent(const Reader& state);

@@ -40,6 +40,29 @@ class PolicyTest : public MetadataTest {
     return offer;
   }
 
+  NodeId GetNodeCount() const {
+    return state().Get<proto::ClusterRecord>(kClusterKey).node_count();
+  }
+
+  // Only the first `node_count` nodes send heartbeats.
+  void SetReportingNodes(NodeId node_count, int64_t stored_unix_ms = 0) {
+    environment_.get_node_status = [=](NodeId node_id) {
+      proto::NodeStatus status;
+      status.set_alive(true);
+      status.set_reported(node_id < node_count);
+      status.mutable_load()->set_stored_policy_unix_ms(stored_unix_ms);
+      return status;
+    };
+  }
+
+  bool TryFinishRecovery() {
+    for (int count = 0; count < 2; ++count) {
+      AdvanceTime(2s);
+      CollectAllGarbage();
+    }
+    return CheckPolicyIsCurrent(state()).ok();
+  }
+
   double GetShare() const {
     return state().Get<proto::ClusterRecord>(kClusterKey).share_overrides(0).share();
   }
@@ -72,6 +95,55 @@ TEST_F(PolicyTest, TheLatestSharesWinAndDeposeTheLeader) {
   Call(MakeShareChange(0.1));
   Call(newer);
   EXPECT_EQ(GetShare(), 0.1);
+}
+
+TEST_F(PolicyTest, AnUnverifiableRecordNeedsAMajority) {
+  proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
+  offer.mutable_records(0)->set_signature(1);
+  BeginRecovery(store_, MakeId());
+  const NodeId minority = GetNodeCount() / 2;
+  for (NodeId index = 0; index < 2 * minority; ++index) {
+    offer.set_node_id(index % minority);
+    Call(offer);
+  }
+  SetReportingNodes(GetNodeCount() - 1);
+  EXPECT_FALSE(TryFinishRecovery());
+  EXPECT_FALSE(IsSignerRevoked(state(), "key"));
+  offer.set_node_id(minority);
+  Call(offer);
+  EXPECT_TRUE(TryFinishRecovery());
+  EXPECT_TRUE(IsSignerRevoked(state(), "key"));
+}
+
+TEST_F(PolicyTest, ANodeCannotForgeARecordWithoutASecret) {
+  proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
+  offer.mutable_records(0)->set_revoked_access_key("other");
+  store_.Delete(std::string("\0policy_secret", 14));
+  BeginRecovery(store_, MakeId());
+  Call(offer);
+  EXPECT_TRUE(TryFinishRecovery());
+  EXPECT_FALSE(IsSignerRevoked(state(), "other"));
+}
+
+TEST_F(PolicyTest, ARecoveryWaitsForANodeOfEveryWriteQuorum) {
+  BeginRecovery(store_, MakeId());
+  const NodeId read_quorum = (GetNodeCount() + 1) / 2;
+  SetReportingNodes(read_quorum - 1);
+  EXPECT_FALSE(TryFinishRecovery());
+  for (const int64_t stored_unix_ms : {kPolicyNotLoaded, int64_t{1}}) {
+    SetReportingNodes(read_quorum, stored_unix_ms);
+    EXPECT_FALSE(TryFinishRecovery());
+  }
+  SetReportingNodes(read_quorum);
+  EXPECT_TRUE(TryFinishRecovery());
+}
+
+TEST_F(PolicyTest, SharesDoNotChangeUntilTheRecoveryEnds) {
+  BeginRecovery(store_, MakeId());
+  EXPECT_TRUE(absl::IsUnavailable(Try(MakeShareChange(0.5)).status()));
+  ASSERT_TRUE(TryFinishRecovery());
+  Call(MakeShareChange(0.5));
+  EXPECT_EQ(GetShare(), 0.5);
 }
 
 TEST_F(PolicyTest, RecordsAreListedInPages) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/meta_client.h"
+#include "metadata/policy.h"
 #include "node/node_context.h"
 
 namespace stripeline {
@@ -49,7 +50,7 @@ class PolicyReplica {
   uint64_t digest_ = 0;  // Of `records_`.
   std::optional<uint64_t> meta_digest_;
   std::map<DiskIndex, DiskFile> files_;
-  int64_t stored_unix_ms_ = 0;
+  int64_t stored_unix_ms_ = metadata::kPolicyNotLoaded;
   Event has_digest_;
 };
 
