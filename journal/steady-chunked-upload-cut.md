@@ -7,8 +7,8 @@
 **Cause:** Beast's eager parser went on to the next chunk within one read, until the buffer of 1 MiB was full. Only a
 finished read extends the deadline.
 
-**Fix:** The parser returns after each chunk.
+**Fix:** A read from the socket returns after each chunk.
 
-**Cost:** One more turn of the event loop for each HTTP chunk; not measured.
+**Cost:** At first [a slow path for short chunks](small-chunks-stall.md).
 
 **Tests:** `tests/regression/test_steady_chunked_upload.py`.

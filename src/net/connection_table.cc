@@ -1,5 +1,6 @@
 #include "net/connection_table.h"
 
+#include <algorithm>
 #include <map>
 #include <string_view>
 #include <utility>
@@ -10,6 +11,7 @@ namespace {
 
 // A younger connection may be in its handshake, or about to send its request.
 constexpr Duration kMinIdleTime = 1s;
+constexpr size_t kMaxSparedSilentCount = 32;
 constexpr Duration kProgressCheckInterval = 1s;
 
 }  // namespace
@@ -70,7 +72,9 @@ ConnectionTable::Entry* ConnectionTable::ChooseEvictedEntry() const {
   const TimePoint now = Clock::now();
   Entry* oldest_idle = idle_entries_.empty() ? nullptr : idle_entries_.front();
   if (oldest_idle != nullptr &&
-      (now - oldest_idle->idle_time_ >= kMinIdleTime || oldest_idle->is_silent_())) {
+      (now - oldest_idle->idle_time_ >= kMinIdleTime ||
+       (idle_entries_.size() >= std::min(max_connections_ / 16, kMaxSparedSilentCount) &&
+        oldest_idle->is_silent_()))) {
     return oldest_idle;
   }
 

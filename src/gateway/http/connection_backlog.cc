@@ -1,6 +1,7 @@
 #include "gateway/http/connection_backlog.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -65,7 +66,7 @@ std::vector<int> ConnectionBacklog::TakeNextConnections() {
     descriptors.push_back(entries_.front().descriptor);
     entries_.pop_front();
   }
-  for (const int descriptor : descriptors) RecordOutcome(HasClientLeft(descriptor));
+  for (const int descriptor : descriptors) RecordOutcome(descriptor);
   is_scheduled_ = !entries_.empty();
   if (is_scheduled_) asio::post(executor_, [this] { ServeNextConnections(); });
   return descriptors;
@@ -78,13 +79,18 @@ bool ConnectionBacklog::HasWaitedFor(Duration duration) const {
 void ConnectionBacklog::CloseAbandonedConnections() {
   while (entries_.size() > kMaxConnectionCount ||
          (HasWaitedFor(kOverloadWaitTime) && HasClientLeft(entries_.front().descriptor))) {
+    RecordOutcome(entries_.front().descriptor);
     close(entries_.front().descriptor);
     entries_.pop_front();
-    RecordOutcome(/*was_abandoned=*/true);
   }
 }
 
-void ConnectionBacklog::RecordOutcome(bool was_abandoned) {
+void ConnectionBacklog::RecordOutcome(int descriptor) {
+  const bool was_abandoned = HasClientLeft(descriptor);
+  // A health check closes its connection without a request.
+  if (int byte_count = 0;
+      was_abandoned && ioctl(descriptor, FIONREAD, &byte_count) == 0 && byte_count == 0)
+    return;
   abandoned_fraction_ = std::lerp(abandoned_fraction_, was_abandoned ? 1.0 : 0.0, kOutcomeWeight);
 }
 

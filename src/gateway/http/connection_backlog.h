@@ -42,7 +42,7 @@ class ConnectionBacklog {
   // These need `mutex_`.
   bool HasWaitedFor(Duration duration) const;
   void CloseAbandonedConnections();
-  void RecordOutcome(bool was_abandoned);
+  void RecordOutcome(int descriptor);
 
   const Executor executor_;
   const std::function<void(int)> serve_;

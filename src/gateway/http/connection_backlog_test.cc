@@ -32,7 +32,8 @@ class ConnectionBacklogTest : public testing::Test {
 
   void RecordConnection(int descriptor) {
     const FileDescriptor connection(descriptor);
-    ASSERT_GT(read(connection.get(), &served_.emplace_back(), sizeof(int)), 0);
+    int index = 0;
+    if (read(connection.get(), &index, sizeof(index)) > 0) served_.push_back(index);
   }
 
   Task<void> WaitUntilEmpty() {
@@ -67,6 +68,14 @@ TEST_F(ConnectionBacklogTest, OnlyAbandonedConnectionsStartThePacing) {
     loop_.Run(WaitUntilEmpty());
     return served_count;
   };
+  EXPECT_EQ(count_served_in_one_turn(), 10);
+  for (int index = 0; index < 100; ++index) {  // Health checks, which close without a request.
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+    close(descriptors[0]);
+    backlog_.Add(descriptors[1]);
+  }
+  loop_.Run(WaitUntilEmpty());
   EXPECT_EQ(count_served_in_one_turn(), 10);
   AddConnections(100);
   clients_.clear();

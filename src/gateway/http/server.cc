@@ -103,8 +103,10 @@ class Connection final : public HttpExchange {
       const size_t previous_size = parser_->unfilled_bytes();
       const TimePoint start = StartTransfer();
       ErrorCode error;
-      // An eager parser would wait for further chunks, under the deadline of the first.
-      co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
+      ParseBufferedInput(error);
+      if (!error && !parser_->is_done() && parser_->unfilled_bytes() == previous_size) {
+        co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
+      }
       if (error == http::error::need_buffer) error = {};
       allowance_.RecordReceived(previous_size - parser_->unfilled_bytes(), Clock::now() - start);
       CO_RETURN_IF_ERROR(FinishTransfer(error));
@@ -152,6 +154,16 @@ class Connection final : public HttpExchange {
          MakeErrorResponse(503, "SlowDown", "the gateway is overloaded; retry later")))
         .IgnoreError();
     co_return false;
+  }
+
+  // The parser is eager only here. In a read it would wait for further chunks, under the deadline
+  // of the first.
+  void ParseBufferedInput(ErrorCode& error) {
+    if (input_.size() == 0) return;
+    parser_->eager(true);
+    input_.consume(parser_->put(input_.data(), error));
+    parser_->eager(false);
+    if (error == http::error::need_more) error = {};
   }
 
   // Returns false if the connection has no further valid request.

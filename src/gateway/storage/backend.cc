@@ -159,14 +159,18 @@ int Backend::CountUnavailableCopies(const proto::WrittenBlock& block) const {
   }));
 }
 
-bool Backend::HasStaleCopy(const proto::WrittenBlock& block) const {
+bool Backend::NeedsOtherHolders(const proto::WrittenBlock& block) const {
   const auto is_in_maintenance = [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
            cluster_.view().statuses(static_cast<int>(copy.node_id())).maintenance_remaining_ms() >
                0;
   };
-  if (CountUnavailableCopies(block) > 0 || std::ranges::all_of(block.copies(), is_in_maintenance))
-    return true;
+  return CountUnavailableCopies(block) > 0 ||
+         (!block.copies().empty() && std::ranges::all_of(block.copies(), is_in_maintenance));
+}
+
+bool Backend::HasStaleCopy(const proto::WrittenBlock& block) const {
+  if (NeedsOtherHolders(block)) return true;
   return std::ranges::any_of(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
            !CheckCopyHolder(cluster_.node(copy.node_id()), GetCopyHolder(copy)).ok();

@@ -100,6 +100,8 @@ class Backend {
 
   // Returns whether `meta` may refuse a copy of `block`, as of the last poll of the cluster view.
   bool HasStaleCopy(const proto::WrittenBlock& block) const;
+  // Returns whether a copy of `block` is unavailable, or all are in maintenance.
+  bool NeedsOtherHolders(const proto::WrittenBlock& block) const;
   // Returns how many copies of `block` are on dead nodes or failed disks, as of the same poll.
   int CountUnavailableCopies(const proto::WrittenBlock& block) const;
   Task<absl::Status> RefreshClusterView() { return cluster_.Refresh(); }

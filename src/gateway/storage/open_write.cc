@@ -87,7 +87,7 @@ Task<void> OpenWrite::RepairUntilClosed(std::shared_ptr<OpenWrite> self) {
     for (size_t index = 0; index < self->blocks_.size() && !self->is_closed_.is_set(); ++index) {
       BlockWriter& writer = *self->blocks_[index];
       const proto::WrittenBlock& block = writer.GetIdleBlock();
-      if (self->backend_.CountUnavailableCopies(block) == 0 || !self->HasAvailableCopy(block)) {
+      if (!self->backend_.NeedsOtherHolders(block) || !self->HasAvailableCopy(block)) {
         continue;
       }
       const std::string block_id = block.block_id();
