@@ -277,8 +277,12 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
 std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block,
                                                  proto::CopyState state) const {
   // A spare in a rack that is at the limit can be copied instead.
-  const int rack_limit =
-      state == proto::COPY_SPARE ? context_.planning.max_pieces_per_rack : GetRackLimit();
+  int rack_limit = context_.planning.max_pieces_per_rack;
+  if (state != proto::COPY_SPARE) {
+    // A stripe that cannot be decoded takes its pieces back wherever they were placed.
+    rack_limit =
+        group_.stripe && GetLossMargin(group_, topology_) < 0 ? kParityPieceCount : GetRackLimit();
+  }
   Copies candidates;
   for (const proto::BlockCopy& copy : block.copies()) {
     const NodeState& node = topology_.node_state(copy.node_id());
@@ -290,6 +294,7 @@ std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block
   if (candidates.empty()) return std::nullopt;
   const proto::BlockCopy& adopted = *candidates[DrawSeed() % candidates.size()];
   RepairStep step = MakeStep(RepairStep::Kind::kAdopt);
+  step.commit.set_max_pieces_per_rack(std::max(rack_limit, GetRackLimit()));
   step.adopted_copy = MakeExpectedCopy(block, adopted.copy_id());
   step.adopted_node = adopted.node_id();
   // A replicated block keeps all its other copies until it has been replicated again.
