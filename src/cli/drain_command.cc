@@ -4,6 +4,7 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
+#include <iostream>
 #include <iterator>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -199,9 +200,9 @@ Task<absl::Status> RegisterForgottenNodes(const ClusterConfig& config, MetaConne
   co_return co_await connection.cluster.Refresh();
 }
 
-Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
-  MetaConnection connection(context);
-  connection.cluster.InvalidateOnRecovery();
+Task<absl::StatusOr<std::vector<DrainTarget>>> SetTargetModes(const ClientContext& context,
+                                                              MetaConnection& connection,
+                                                              DrainArguments arguments) {
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   if (connection.cluster.view().cluster().deletes_frozen() && !arguments.cancel &&
       arguments.disks.empty()) {
@@ -213,6 +214,19 @@ Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
     CO_RETURN_IF_ERROR(co_await SetDraining(connection.meta, target, !arguments.cancel));
   }
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
+  co_return targets;
+}
+
+Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
+  MetaConnection connection(context);
+  connection.cluster.InvalidateOnRecovery();
+  const auto started = co_await SetTargetModes(context, connection, arguments);
+  // After a restore, the first request of a running process can begin another recovery.
+  if (connection.cluster.is_invalidated()) {
+    std::cerr << "Note: the metadata was recovered during the command, which starts again.\n";
+    co_return co_await Drain(context, arguments);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<DrainTarget> targets, started);
   if (!arguments.cancel && !arguments.no_wait) {
     CO_RETURN_IF_ERROR(co_await WaitUntilDrained(context, connection, targets));
   }
