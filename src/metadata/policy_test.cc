@@ -146,6 +146,17 @@ TEST_F(PolicyTest, SharesDoNotChangeUntilTheRecoveryEnds) {
   EXPECT_EQ(GetShare(), 0.5);
 }
 
+TEST_F(PolicyTest, TheFreezeOutlastsTheRecovery) {
+  proto::UnfreezeDeletesRequest request;
+  request.set_freeze_id(MakeId());
+  BeginRecovery(store_, request.freeze_id());
+  EXPECT_TRUE(absl::IsUnavailable(Try(request).status()));
+  EXPECT_TRUE(absl::IsUnavailable(Try(proto::ListAccessKeysRequest()).status()));
+  ASSERT_TRUE(TryFinishRecovery());
+  Call(request);
+  EXPECT_FALSE(state().AreDeletesFrozen());
+}
+
 TEST_F(PolicyTest, RecordsAreListedInPages) {
   for (int index = 0; index <= kPolicyPageSize; ++index) Call(MakeRevocation(absl::StrCat(index)));
   proto::ExchangePolicyRequest request;
