@@ -137,7 +137,7 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
         objects |= archival.upload_blocks(cluster, [3000] * 305, prefix="replicated-")
     cluster.run("metadata", "backup", "--output", tmp_path / "backup")
     # The later stripes also hold blocks that the backup does not know.
-    archival.upload_blocks(cluster, [4096] * 100, prefix="later-")
+    later_objects = archival.upload_blocks(cluster, [4096] * 100, prefix="later-")
     archival.run_job(cluster)
     deleted_keys: set[str] = set()
     for _ in range(2 if history == "compacted" else 0):
@@ -160,7 +160,10 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
         cluster.run("fsck")
     wait_until_settled(cluster)
     data_piece_counts = Counter(
-        piece["node"] for stripe in list_stripes(cluster) for piece in stripe["pieces"][:10]
+        piece["node"]
+        for stripe in list_stripes(cluster)
+        for piece in stripe["pieces"][:10]
+        if piece.get("key") not in later_objects
     )
     dead_nodes = [name for name, _ in data_piece_counts.most_common(2)]
 
@@ -170,7 +173,7 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
     names = [process["name"] for process in cluster.list_processes()]
     cluster.start(*(name for name in names if name not in dead_nodes))
     report = run_fsck(cluster)
-    assert report["deletes_frozen"] and report["rebuilt_block_count"] > 0
+    assert report["deletes_frozen"] and report["rebuilt_block_count"] > 0, report
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
     for name in dead_nodes:
         cluster.run("drain", name, "--no-wait")
