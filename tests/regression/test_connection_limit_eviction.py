@@ -8,6 +8,7 @@ import pytest
 
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
+from support.raw_http import send_and_receive
 from support.raw_s3 import RawS3Client
 from support.s3 import KIB, MIB, get_gateway_metric
 
@@ -38,6 +39,24 @@ def test_silent_connections_evict_no_steady_reader(
             stream.read(KIB)
         time.sleep(0.1)
     assert min(len(stream.read()) for stream in streams) > 4 * MIB - 41 * KIB
+
+
+@pytest.mark.xfail(strict=False, reason="a silent connection gives way before a stalled download")
+def test_stalled_downloads_give_way_to_clients_that_send_late(
+    cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster]
+) -> None:
+    client = RawS3Client(start_cluster(settings=SETTINGS))
+    client.send_checked("PUT", TARGET, bytes(16 * MIB))
+    for _ in range(MAX_CONNECTIONS):
+        connection = cleanup.enter_context(client.open_connection())
+        connection.sendall(client.format_request("GET", TARGET))
+    time.sleep(3)
+    connections = []
+    for _ in range(2):
+        connections.append(cleanup.enter_context(client.open_connection()))
+        time.sleep(0.2)
+    for connection in connections:
+        assert send_and_receive(connection, client.format_request("GET", "/")).status_code == 200
 
 
 def test_uploads_that_stall_after_some_bytes_give_way(
