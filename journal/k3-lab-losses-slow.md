@@ -3,8 +3,8 @@
 **Found by:** The auditor (a model), on 74e5423 and 42e9eb4; see [audit.md](audit.md). Those runs' logs were not examined again, so
 what follows reproduces their symptoms and does not identify their files or requests.
 
-**Status:** The lab no longer counts the rebalancer's moves. **The scenario still fails on a busy machine if compaction outlasts the
-300 s to settle.** No leak was found.
+**Status:** The lab no longer counts the rebalancer's moves. The scenario passes on a machine with free cores. **With four times as many
+runnable processes as cores, compaction outlasted the 300 s to settle, and it failed.** No leak was found.
 
 ## The orphans
 
@@ -21,12 +21,13 @@ repairs and compaction keep the timeout. The archiver logs each move. The scenar
 | The old check, changed to record every scan until 150 s after the timeout | 40 to 160 | **Failed** at its last scan, with 2 `orphan`, 1 `missing-piece` and 1 `missing-replica`. The job took 153 s; no read and 208 writes failed. The unchanged check would have passed 25 s into the wait, between two compaction passes. |
 | The first version of the new check | | Stopped before the job, because that version also accepted repairs |
 | The new check | 40 to 140 | **Failed** with 11 `orphan`, after it accepted 5 violations as moves. The job took 282 s; no read and 267 writes failed. |
+| The new check, on e8d2eb8 | 0 to 17 | Passed: a clean scan after 144 s of the 300. The job took 141 s; no read failed, and the cap peaked at 0.927. |
 
 In the first run, rebalancing began 305 s after the job and no later scan was clean. In eight scans without compaction or repair,
 every block in violation had a logged move between 20 s before and 40 s after the scan. Replayed with the timeout at each scan, the old
 check fails those eight and the new one passes them; both fail the 27 scans with compaction or repair. The last two scans have too few successors.
 
-In the last run, ten entries were files created within 2 s on ten nodes, as a compaction attempt writes them. The eleventh held the
+In the run with 11 `orphan`, ten entries were files created within 2 s on ten nodes, as a compaction attempt writes them. The eleventh held the
 unfinished files, which were finished at the times of two compaction commits. During the wait 94 attempts committed and 34 failed, 29
 of them on an ended lease or a reset connection. Stripes with a piece on a dead node also wait for the repair delay of 10 min. Accepting
 these files would lift the limit on garbage collection, so they are still reported.
@@ -53,7 +54,7 @@ answer was wrong. The product was not changed.
 
 - That the audit's orphans were the rebalancer's. Their small number fits: a compaction attempt leaves about ten entries.
 - Which role was starved in the audit's run. The 503s were not reproduced in the scenario itself.
-- Whether compaction always ends within the 300 s on an idle machine.
+- Whether compaction always ends within the 300 s on an idle machine: there was one such run.
 
 **Cost:** One log line for each move. A run that reaches the settle timeout may take a minute and two scans longer.
 
