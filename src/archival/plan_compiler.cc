@@ -141,12 +141,25 @@ class PlanCompiler {
     return *task_step;
   }
 
+  void AddWeightedCopies(NodeId node, proto::TaskStep& step) {
+    for (const WeightedCopy& copy : bindings_.weighted_copies) {
+      if (copy.node != node) continue;
+      proto::WeightedSource& weights = *step.add_inputs()->mutable_weighted_source() = copy.weights;
+      weights.set_source_index(tasks_[node].sources_size());
+      *tasks_[node].add_sources() = copy.source;
+    }
+  }
+
   // Adds the folds of local replicas, and the rows that the step stores itself.
   void AddLocalWork(size_t index) {
     const PlanStep& step = plan_.steps[index];
     for (size_t input = 0; input < plan_.inputs.size(); ++input) {
       const uint64_t length = step.ClipLength(plan_.inputs[input].length);
       if (!HasBit(step.local_inputs, input) || length == 0) continue;
+      if (bindings_.inputs.empty()) {
+        AddWeightedCopies(step.node, ExtendStep(index, length));
+        continue;
+      }
       proto::StepInput& step_input = *ExtendStep(index, length).add_inputs();
       step_input.set_source_index(DeclareSource(step.node, input));
       step_input.set_coefficients(GetColumn(step, step.coefficients, input));
@@ -238,7 +251,8 @@ class PlanCompiler {
 }  // namespace
 
 std::map<NodeId, proto::NodeTask> CompilePlan(const Plan& plan, const PlanBindings& bindings) {
-  STRIPELINE_CHECK(bindings.inputs.size() == plan.inputs.size());
+  STRIPELINE_CHECK(bindings.inputs.size() == plan.inputs.size() ||
+                   (bindings.inputs.empty() && plan.kind == PlanKind::kCopy));
   STRIPELINE_CHECK(bindings.outputs.size() == plan.outputs.size());
   return PlanCompiler(plan, bindings).Compile();
 }

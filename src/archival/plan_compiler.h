@@ -36,9 +36,18 @@ struct OutputBinding {
   std::string trailer;
 };
 
+// A term of a sum of stored copies. CompilePlan sets `weights.source_index`.
+struct WeightedCopy {
+  NodeId node = kNoNode;
+  proto::SourceCopy source;
+  proto::WeightedSource weights;
+};
+
 struct PlanBindings {
   std::vector<InputBinding> inputs;
   std::vector<OutputBinding> outputs;
+  // For a plan of PlanSalvage(), which has no `inputs` here. Each step adds those of its node.
+  std::vector<WeightedCopy> weighted_copies;
   // Returns a node's base address.
   std::function<Address(NodeId)> get_address;
 };

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <set>
 #include <utility>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/saturating.h"
+#include "coding/checksum.h"
 #include "coding/piece_limits.h"
 #include "coding/reed_solomon.h"
 
@@ -83,6 +85,8 @@ class TaskValidator {
       RETURN_IF_ERROR(ValidateFlow(step, input.flow()));
     } else if (input.has_source_index()) {
       RETURN_IF_ERROR(CheckIndex("source_index", input.source_index(), task_.sources_size()));
+    } else if (input.has_weighted_source()) {
+      RETURN_IF_ERROR(ValidateWeights(input.weighted_source()));
     } else {
       return absl::InvalidArgumentError("input has neither source_index nor flow");
     }
@@ -95,6 +99,19 @@ class TaskValidator {
     return absl::InvalidArgumentError(absl::StrFormat(
         "input does not fit: input_row_count=%d coefficient_count=%d step_row_count=%d", row_count,
         coefficient_count, step.row_count()));
+  }
+
+  absl::Status ValidateWeights(const proto::WeightedSource& weights) const {
+    RETURN_IF_ERROR(CheckIndex("source_index", weights.source_index(), task_.sources_size()));
+    const uint64_t chunk_count =
+        std::accumulate(weights.chunk_counts().begin(), weights.chunk_counts().end(), uint64_t{0});
+    if (std::cmp_equal(weights.chunk_counts_size(), weights.coefficients().size()) &&
+        chunk_count <= CountChunks(kMaxPieceBytes)) {
+      return absl::OkStatus();
+    }
+    return absl::InvalidArgumentError(
+        absl::StrFormat("weights do not fit: run_count=%d coefficient_count=%d chunk_count=%d",
+                        weights.chunk_counts_size(), weights.coefficients().size(), chunk_count));
   }
 
   absl::Status ValidateOutput(const proto::TaskStep& step, const proto::StepOutput& output) {

@@ -150,6 +150,7 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
 
     const char* name = GetStepName((*step)->kind);
     const int loss_margin = GetLossMargin(group, topology());
+    const size_t scanned_count = failures.intact_ranges.size();
     const std::optional<absl::Status> result = co_await RunStep(group, **step, failures);
     if (!result) continue;
     const absl::Status& status = *result;
@@ -157,6 +158,8 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
     spdlog::info("repair step={} {}_id={} loss_margin={}: {}", name,
                  entry.is_stripe ? "stripe" : "block", EncodeHex(entry.id), loss_margin,
                  status.ToString());
+    // A salvage needs all damaged copies to be scanned in one turn.
+    if (failures.intact_ranges.size() > scanned_count) continue;
     if (!status.ok() && ++failure_count == kMaxFailedSteps) co_return AddContext(status, name);
   }
 }
@@ -197,6 +200,7 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
           .lost_nodes = outages_.ListLeavingNodes(group, topology()),
           .excluded_nodes = failures.excluded_nodes,
           .suspect_sets = failures.suspect_sets,
+          .intact_ranges = failures.intact_ranges,
           .is_disk_serving =
               [&view = services_.cluster.view()](NodeId node, DiskIndex disk) {
                 return std::cmp_less(node, view.statuses_size()) &&
@@ -221,9 +225,11 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
   switch (step.kind) {
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode:
+    case RepairStep::Kind::kSalvage:
       co_return co_await RunTransfer(step, GetLossMargin(group, topology()), failures);
+    case RepairStep::Kind::kScan:
     case RepairStep::Kind::kAdopt:
-      co_return co_await AdoptCopy(step);
+      co_return co_await AdoptCopy(step, failures.intact_ranges);
     case RepairStep::Kind::kDrop:
       co_return co_await Commit(step, {});
     case RepairStep::Kind::kStartCompaction:
@@ -285,6 +291,7 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
     for (const proto::CopyLocation& copy : result.bad_copies) {
       CO_RETURN_IF_ERROR(
           co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
+      failures.intact_ranges.erase(copy.copy_id());
     }
     if (result.failure->GetFailedNode() != kNoNode) {
       failures.excluded_nodes.push_back(result.failure->GetFailedNode());
@@ -301,12 +308,15 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step) {
+Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step, IntactRanges& intact_ranges) {
+  ByteRanges& ranges = intact_ranges[step.adopted_copy.source.copy_id()] = {};
   const std::array copies = {step.adopted_copy};
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await VerifyCopies(services_.runner.channel(), step.adopted_node,
-                                            MakeVerifyRequest(copies)));
+                                            MakeScanRequest(step.adopted_copy)));
   CO_ASSIGN_OR_RETURN(const std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
+  ranges = GetIntactRanges(step.adopted_copy, response);
+  if (step.kind == RepairStep::Kind::kScan) co_return absl::OkStatus();
   const proto::SourceCopy& source = step.adopted_copy.source;
   if (!bad_copies.empty()) {
     const std::string& cause = bad_copies.front().cause;

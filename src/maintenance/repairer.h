@@ -44,6 +44,7 @@ class Repairer {
   struct FailureHistory {
     std::vector<NodeId> excluded_nodes;  // Lasts for one turn.
     std::vector<SuspectSet> suspect_sets;
+    IntactRanges intact_ranges;  // Lasts for one turn.
   };
 
   const Topology& topology() const { return services_.runner.directory().topology(); }
@@ -69,7 +70,8 @@ class Repairer {
                              proto::CommitRepairRequest commit);
   Task<absl::Status> FinishPlan(const RepairStep& step, PlanResult result,
                                 FailureHistory& failures);
-  Task<absl::Status> AdoptCopy(const RepairStep& step);
+  // Runs a kAdopt or kScan step.
+  Task<absl::Status> AdoptCopy(const RepairStep& step, IntactRanges& intact_ranges);
   Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
   Task<absl::Status> SetCompacting(std::string stripe_id, bool is_compacting);
 

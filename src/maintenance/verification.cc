@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMinVerifyTimeout = 30s;
 constexpr double kMinDiskRate = 1 * kMiB;
+// Damaged chunks are read one at a time.
+constexpr double kMinScanRate = 128 * kKiB;
 constexpr size_t kReportBytes = 70;
 
 }  // namespace
@@ -41,10 +43,27 @@ proto::VerifyCopiesRequest MakeVerifyRequest(std::span<const ExpectedCopy> copie
   return request;
 }
 
+proto::VerifyCopiesRequest MakeScanRequest(const ExpectedCopy& copy) {
+  proto::VerifyCopiesRequest request = MakeVerifyRequest({&copy, 1});
+  request.set_list_intact_ranges(true);
+  return request;
+}
+
+ByteRanges GetIntactRanges(const ExpectedCopy& copy, const proto::VerifyCopiesResponse& response) {
+  const proto::VerifyCopiesResponse::Result& result = response.results(0);
+  if (result.has_failure()) return DecodeRanges(result.intact_runs()).value_or(ByteRanges());
+  ByteRanges ranges;
+  if (result.report().fingerprint() == copy.fingerprint) {
+    AppendRange(ranges, {.end = copy.source.length()});
+  }
+  return ranges;
+}
+
 Duration GetVerifyTimeout(const proto::VerifyCopiesRequest& request) {
   double bytes = 0;
   for (const auto& copy : request.copies()) bytes += static_cast<double>(copy.length());
-  return kMinVerifyTimeout + FromSeconds(bytes / kMinDiskRate);
+  return kMinVerifyTimeout +
+         FromSeconds(bytes / (request.list_intact_ranges() ? kMinScanRate : kMinDiskRate));
 }
 
 Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(ControlChannel& channel, NodeId node,

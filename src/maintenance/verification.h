@@ -23,6 +23,11 @@ Task<absl::StatusOr<std::vector<ExpectedCopy>>> LookupExpectedCopies(
 
 proto::VerifyCopiesRequest MakeVerifyRequest(std::span<const ExpectedCopy> copies);
 
+// For one copy that may be damaged. GetIntactRanges reads the response.
+proto::VerifyCopiesRequest MakeScanRequest(const ExpectedCopy& copy);
+// FindBadCopies must have accepted `response`.
+ByteRanges GetIntactRanges(const ExpectedCopy& copy, const proto::VerifyCopiesResponse& response);
+
 // Allows for a slow, busy disk.
 Duration GetVerifyTimeout(const proto::VerifyCopiesRequest& request);
 

@@ -1,5 +1,6 @@
 #include "node/copy_report.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/units.h"
@@ -76,6 +77,33 @@ Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, JobPr
   CO_ASSIGN_OR_RETURN(ScannedCopy copy,
                       ScannedCopy::Create(disks, priority, source, /*needs_digests=*/true));
   co_return co_await VerifySource(std::move(copy), source.crc32c());
+}
+
+// A failed read does not tell which chunk is damaged, so the reads restart at one chunk and double.
+Task<absl::StatusOr<ByteRanges>> ListIntactRanges(const DiskSet& disks, JobPriority priority,
+                                                  const proto::SourceCopy& source) {
+  CO_ASSIGN_OR_RETURN(const ScannedCopy copy,
+                      ScannedCopy::Create(disks, priority, source, /*needs_digests=*/false));
+  Disk& disk = *copy.disk.disk;
+  ByteRanges ranges;
+  uint64_t max_length = kChunkBytes;
+  for (uint64_t offset = 0; offset < source.length();) {
+    const Disk::RunReservation length =
+        disk.ReserveRun(std::min(max_length, source.length() - offset), kMinRunBytes);
+    const absl::Status status = co_await disk.Run(priority, [&] {
+      ChunkBuffer buffer;
+      return copy.scanner->ReadVerified(offset, *length, buffer).status();
+    });
+    if (!status.ok() && !absl::IsDataLoss(status)) co_return status;
+    if (status.ok()) {
+      AppendRange(ranges, {.begin = offset, .end = offset + *length});
+    } else {
+      disk.queue().DiscountFailedRead();
+    }
+    if (status.ok() || *length <= kChunkBytes) offset += *length;
+    max_length = status.ok() ? 2 * *length : kChunkBytes;
+  }
+  co_return ranges;
 }
 
 }  // namespace stripeline

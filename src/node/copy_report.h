@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "net/task.h"
 #include "node/disk_set.h"
+#include "packing/byte_ranges.h"
 #include "proto/node.pb.h"
 #include "store/piece_scanner.h"
 
@@ -32,5 +33,9 @@ Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy);
 Task<absl::StatusOr<proto::CopyReport>> VerifySource(ScannedCopy copy, uint32_t expected_crc32c);
 Task<absl::StatusOr<proto::CopyReport>> VerifySource(const DiskSet& disks, JobPriority priority,
                                                      const proto::SourceCopy& source);
+
+// Returns the chunks of `source` that can be read and match their checksums.
+Task<absl::StatusOr<ByteRanges>> ListIntactRanges(const DiskSet& disks, JobPriority priority,
+                                                  const proto::SourceCopy& source);
 
 }  // namespace stripeline

@@ -164,6 +164,13 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
     absl::StatusOr<proto::CopyReport> report =
         co_await VerifySource(context_.disks, IoClass::kScrub, copy);
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
+    ByteRanges intact_ranges;
+    if (report.ok()) AppendRange(intact_ranges, {.end = copy.length()});
+    if (request.list_intact_ranges() && absl::IsDataLoss(report.status())) {
+      const auto ranges = co_await ListIntactRanges(context_.disks, IoClass::kScrub, copy);
+      // If no chunk explains the failure, any of them may be wrong.
+      if (ranges.ok() && SumLengths(*ranges) < copy.length()) intact_ranges = *ranges;
+    }
     if (report.ok() && copy.is_parity()) {
       const absl::StatusOr<bool> lacks_manifest = co_await LacksManifest(context_.disks, copy);
       result.set_lacks_manifest(lacks_manifest.value_or(false));
@@ -173,6 +180,7 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
       *result.mutable_report() = *std::move(report);
     } else {
       *result.mutable_failure() = ToTaskFailure(report.status());
+      if (request.list_intact_ranges()) *result.mutable_intact_runs() = EncodeRanges(intact_ranges);
       if (absl::IsDataLoss(report.status())) context_.metrics.bad_copies.Increment();
     }
   }

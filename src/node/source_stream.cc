@@ -7,9 +7,11 @@
 namespace stripeline {
 
 SourceStream::SourceStream(Executor executor, ScannedCopy copy, uint64_t offset, uint64_t length,
-                           uint64_t segment_bytes)
+                           uint64_t segment_bytes,
+                           std::shared_ptr<const WeightedReader> weighted_reader)
     : executor_(std::move(executor)),
       copy_(std::move(copy)),
+      weighted_reader_(std::move(weighted_reader)),
       next_offset_(offset),
       end_offset_(offset + length),
       segment_bytes_(segment_bytes) {
@@ -34,13 +36,20 @@ void SourceStream::StartNextRun() {
   if (next_offset_ == end_offset_) return;
   next_ = std::make_shared<Run>();
   next_->size = copy_.disk.disk->ReserveRun(end_offset_ - next_offset_, segment_bytes_);
-  SpawnNow(executor_, ReadRun(copy_, next_offset_, next_));
+  SpawnNow(executor_, ReadRun(copy_, weighted_reader_, next_offset_, next_));
   next_offset_ += *next_->size;
 }
 
-Task<void> SourceStream::ReadRun(ScannedCopy copy, uint64_t offset, std::shared_ptr<Run> run) {
-  run->bytes = co_await copy.disk.disk->Run(
-      copy.priority, [&] { return copy.scanner->ReadVerified(offset, *run->size, run->buffer); });
+Task<void> SourceStream::ReadRun(ScannedCopy copy,
+                                 std::shared_ptr<const WeightedReader> weighted_reader,
+                                 uint64_t offset, std::shared_ptr<Run> run) {
+  run->bytes =
+      co_await copy.disk.disk->Run(copy.priority, [&]() -> absl::StatusOr<std::string_view> {
+        if (!weighted_reader) return copy.scanner->ReadVerified(offset, *run->size, run->buffer);
+        ASSIGN_OR_RETURN(run->buffer.payload,
+                         weighted_reader->Read(*copy.scanner, offset, *run->size));
+        return std::string_view(run->buffer.payload);
+      });
   run->finished.Set();
 }
 

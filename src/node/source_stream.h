@@ -6,6 +6,7 @@
 
 #include "net/async.h"
 #include "node/copy_report.h"
+#include "node/weighted_reader.h"
 
 namespace stripeline {
 
@@ -13,9 +14,10 @@ namespace stripeline {
 // takes it segment by segment. Used from one event loop.
 class SourceStream {
  public:
-  // Starts the first read.
+  // Starts the first read. With `weighted_reader`, the stream holds what that returns.
   SourceStream(Executor executor, ScannedCopy copy, uint64_t offset, uint64_t length,
-               uint64_t segment_bytes);
+               uint64_t segment_bytes,
+               std::shared_ptr<const WeightedReader> weighted_reader = nullptr);
 
   // Returns the next segment, verified, until the next call. It is short or empty at the end of the
   // range. Errors name the copy.
@@ -29,11 +31,13 @@ class SourceStream {
     Event finished;
   };
 
-  static Task<void> ReadRun(ScannedCopy copy, uint64_t offset, std::shared_ptr<Run> run);
+  static Task<void> ReadRun(ScannedCopy copy, std::shared_ptr<const WeightedReader> weighted_reader,
+                            uint64_t offset, std::shared_ptr<Run> run);
   void StartNextRun();
 
   Executor executor_;
   ScannedCopy copy_;
+  std::shared_ptr<const WeightedReader> weighted_reader_;
   uint64_t next_offset_;
   uint64_t end_offset_;
   uint64_t segment_bytes_;

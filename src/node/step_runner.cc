@@ -32,10 +32,17 @@ StepRunner::StepRunner(const Executor& executor, const proto::TaskStep& step, Ta
       input.encoder.emplace(
           std::span(reinterpret_cast<const uint8_t*>(coefficients.data()), coefficients.size()));
     }
-    if (description.has_source_index()) {
-      const ScannedCopy& copy = ports.sources[description.source_index()];
+    if (!description.has_flow()) {
+      uint32_t source_index = description.source_index();
+      std::shared_ptr<const WeightedReader> weighted_reader;
+      if (description.has_weighted_source()) {
+        source_index = description.weighted_source().source_index();
+        weighted_reader = std::make_shared<WeightedReader>(description.weighted_source());
+      }
+      const ScannedCopy& copy = ports.sources[source_index];
       input.source.emplace(executor, copy, step.offset(),
-                           ClipToStep(step, copy.scanner->info().length), segment_bytes_);
+                           ClipToStep(step, copy.scanner->info().length), segment_bytes_,
+                           std::move(weighted_reader));
     }
     (description.has_flow() ? flow_inputs_ : source_inputs_).push_back(std::move(input));
   }
@@ -53,7 +60,7 @@ StepRunner::StepRunner(const Executor& executor, const proto::TaskStep& step, Ta
 
 uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
   const uint64_t file_count =
-      std::ranges::count_if(step.inputs(), &proto::StepInput::has_source_index) +
+      step.inputs_size() - std::ranges::count_if(step.inputs(), &proto::StepInput::has_flow) +
       std::ranges::count_if(step.outputs(), &proto::StepOutput::has_output_index);
   return (step.row_count() + 2 * file_count) *
          (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes);

@@ -1,6 +1,7 @@
 #include "planning/repair_planner.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -166,6 +167,25 @@ absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destin
                .hops = {{.node = source, .local_inputs = 1}}},
               plan);
   RETURN_IF_ERROR(ValidatePlan(plan, costs.topology()));
+  return plan;
+}
+
+Plan PlanSalvage(uint64_t length, std::span<const NodeId> holders, NodeId destination,
+                 const Topology& topology) {
+  // The chain visits each rack once, and the destination's rack last.
+  std::vector<NodeId> nodes(holders.begin(), holders.end());
+  std::ranges::sort(nodes, {}, [&](NodeId node) {
+    const RackId rack = topology.rack_of(node);
+    return std::tuple(rack == topology.rack_of(destination), rack, node == destination, node);
+  });
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  if (nodes.empty()) nodes.push_back(destination);
+  Chain chain{.rows = 1, .end = length};
+  for (const NodeId node : nodes) chain.hops.push_back({.node = node, .local_inputs = 1});
+  Plan plan{.kind = PlanKind::kCopy,
+            .inputs = {{.length = length}},
+            .outputs = {{.length = length, .node = destination}}};
+  AppendChain(chain, plan);
   return plan;
 }
 

@@ -42,4 +42,10 @@ absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const
 absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destinations,
                               const PlanningContext& context);
 
+// Returns a plan that sums `length` bytes from each of `holders` in one chain, and stores the sum
+// on `destination`, which may be a holder. Its kind is kCopy, and each holder's part counts as the
+// one input, so it gives the flows and link bytes but is not valid for ValidatePlan().
+Plan PlanSalvage(uint64_t length, std::span<const NodeId> holders, NodeId destination,
+                 const Topology& topology);
+
 }  // namespace stripeline

@@ -35,6 +35,10 @@ const char* GetStepName(RepairStep::Kind kind) {
       return "copy";
     case RepairStep::Kind::kDecode:
       return "decode";
+    case RepairStep::Kind::kSalvage:
+      return "salvage";
+    case RepairStep::Kind::kScan:
+      return "scan";
     case RepairStep::Kind::kAdopt:
       return "adopt";
     case RepairStep::Kind::kDrop:

@@ -15,6 +15,7 @@
 #include "planning/planner.h"
 #include "proto/node.pb.h"
 #include "repair/protection_group.h"
+#include "repair/salvage.h"
 #include "repair/source_selection.h"
 
 namespace stripeline {
@@ -29,6 +30,8 @@ struct RepairContext {
   std::vector<NodeId> excluded_nodes;
   // Of the group's failed transfers, oldest first.
   std::vector<SuspectSet> suspect_sets;
+  // What the group's kAdopt and kScan steps have found. These copies are not verified again.
+  IntactRanges intact_ranges;
   // False for a disk that is readable only because it failed by turning read-only.
   std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
   bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
@@ -46,6 +49,8 @@ struct RepairStep {
   enum class Kind : uint8_t {
     kCopy,             // Run `plan`, then commit.
     kDecode,           // Likewise.
+    kSalvage,          // Likewise.
+    kScan,             // Only list the intact ranges of `adopted_copy`, a damaged copy.
     kAdopt,            // Verify `adopted_copy`, a spare or damaged copy, then commit it as live.
     kDrop,             // Commit only: drop copies that are no longer needed.
     kStartCompaction,  // SetCompacting.

@@ -10,6 +10,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
 #include "packing/trailer.h"
+#include "placement/random.h"
 #include "repair/compaction_policy.h"
 
 namespace stripeline {
@@ -84,8 +85,8 @@ StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block)
     return SpreadReplicas(block, holders);
   }
   if (HasReadableCopy(block)) return AddReplicas(block, holders);
-  if (auto step = AdoptCopy(block, proto::COPY_DAMAGED)) return step;
-  return absl::UnavailableError("no replica is readable");
+  return UseDamagedCopies(std::array<uint8_t, 1>{0},
+                          absl::UnavailableError("no replica is readable"));
 }
 
 // Drops a surplus replica, or else moves one out of a rack that holds too many.
@@ -217,14 +218,60 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
     if (Choice replication = ReplicateBlocks(); replication.ok() && *replication)
       return replication;
   }
-  // A report may have been wrong, or a disk may be back. Start at a random piece, so that one that
-  // really is corrupt does not hide the others.
-  const size_t first = DrawSeed();
-  for (size_t offset = 0; offset < unreadable_indexes.size(); ++offset) {
-    const uint8_t index = unreadable_indexes[(first + offset) % unreadable_indexes.size()];
+  return UseDamagedCopies(unreadable_indexes, step.status());
+}
+
+StepChooser::Choice StepChooser::UseDamagedCopies(std::span<const uint8_t> indexes,
+                                                  const absl::Status& cause) const {
+  // A report may have been wrong, or a disk may be back.
+  std::vector<uint8_t> shuffled_indexes(indexes.begin(), indexes.end());
+  SeededRandom(DrawSeed()).Shuffle(shuffled_indexes);
+  for (const uint8_t index : shuffled_indexes) {
     if (auto adoption = AdoptCopy(group_.blocks[index], proto::COPY_DAMAGED)) return adoption;
   }
-  return step.status();
+  bool has_intact_ranges = false;
+  for (const proto::BlockRecord& block : group_.blocks) {
+    if (indexes.empty() || HasReadableCopy(block)) continue;
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (!topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
+      const auto ranges = context_.intact_ranges.find(copy.copy_id());
+      if (ranges == context_.intact_ranges.end()) {
+        return RepairStep{.kind = RepairStep::Kind::kScan,
+                          .adopted_copy = MakeExpectedCopy(block, copy.copy_id()),
+                          .adopted_node = copy.node_id()};
+      }
+      has_intact_ranges |= !ranges->second.empty();
+    }
+  }
+  if (!has_intact_ranges) return cause;
+  absl::StatusOr<RepairStep> step = cause;
+  for (const uint8_t index : shuffled_indexes) {
+    if (step = SalvageBlock(group_.blocks[index]); step.ok()) break;
+  }
+  return step;
+}
+
+absl::StatusOr<RepairStep> StepChooser::SalvageBlock(const proto::BlockRecord& block) const {
+  RepairStep step = MakeStep(RepairStep::Kind::kSalvage);
+  ASSIGN_OR_RETURN(step.bindings.weighted_copies,
+                   ChooseSalvageSources(group_, block, topology_, context_.intact_ranges,
+                                        context_.suspect_sets, DrawSeed()));
+  ASSIGN_OR_RETURN(const NodeId destination,
+                   group_.stripe ? ChooseNodeForPiece(block.piece_index())
+                                 : context_.placer->ChooseReplacement(DrawSeed(), block.length(),
+                                                                      ListRetainedNodes(block),
+                                                                      ListExcludedNodes(block)));
+  std::vector<NodeId> holders;
+  holders.reserve(step.bindings.weighted_copies.size());
+  for (const WeightedCopy& copy : step.bindings.weighted_copies) holders.push_back(copy.node);
+  step.plan = PlanSalvage(block.length(), holders, destination, topology_);
+  step.bindings.outputs.push_back(BindOutput(block));
+  // As in AdoptCopy, unless the destination's copy is live, as on a disk that is lost.
+  const bool is_displacing = std::ranges::any_of(block.copies(), [&](const auto& copy) {
+    return copy.state() == proto::COPY_LIVE && copy.node_id() == destination;
+  });
+  AddRepair(block, group_.stripe || is_displacing ? 1 : 0, step);
+  return step;
 }
 
 bool StepChooser::CanCompactInsteadOfRepair() const {
@@ -288,6 +335,7 @@ std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block
     const NodeState& node = topology_.node_state(copy.node_id());
     if (copy.state() != state || !topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
     if (state == proto::COPY_SPARE && node.draining) continue;
+    if (state == proto::COPY_DAMAGED && context_.intact_ranges.contains(copy.copy_id())) continue;
     if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id(), rack_limit)) continue;
     candidates.push_back(&copy);
   }
@@ -335,14 +383,18 @@ absl::StatusOr<RepairStep> StepChooser::AddReplicas(const proto::BlockRecord& bl
   return CopyBlock(block, destinations);
 }
 
-absl::StatusOr<RepairStep> StepChooser::MovePiece(uint8_t piece_index) const {
+absl::StatusOr<NodeId> StepChooser::ChooseNodeForPiece(uint8_t piece_index) const {
   const proto::BlockRecord& piece = group_.blocks[piece_index];
   const auto choose_node = [&](const PlanningContext& planning) {
     return ChoosePieceNode(GetStripePieces({&piece_index, 1}), piece_index,
                            ListExcludedNodes(piece), planning, DrawSeed());
   };
-  ASSIGN_OR_RETURN(const NodeId node, PlanWithinRackLimit(choose_node));
-  return CopyBlock(piece, {&node, 1});
+  return PlanWithinRackLimit(choose_node);
+}
+
+absl::StatusOr<RepairStep> StepChooser::MovePiece(uint8_t piece_index) const {
+  ASSIGN_OR_RETURN(const NodeId node, ChooseNodeForPiece(piece_index));
+  return CopyBlock(group_.blocks[piece_index], {&node, 1});
 }
 
 absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& block,

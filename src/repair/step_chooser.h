@@ -61,6 +61,12 @@ class StepChooser {
   // Adds spares to one readable data block that is on fewer than three nodes, if there is one.
   Choice ReplicateBlocks() const;
 
+  // The last resort for the blocks `indexes` of the group, which have no readable copy. Returns
+  // `cause` if the group has no damaged copy that can be read.
+  Choice UseDamagedCopies(std::span<const uint8_t> indexes, const absl::Status& cause) const;
+  absl::StatusOr<RepairStep> SalvageBlock(const proto::BlockRecord& block) const;
+  absl::StatusOr<NodeId> ChooseNodeForPiece(uint8_t piece_index) const;
+
   std::optional<RepairStep> AdoptCopy(const proto::BlockRecord& block,
                                       proto::CopyState state) const;
   std::optional<RepairStep> DropObsoleteCopies() const;

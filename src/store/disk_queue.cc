@@ -219,6 +219,11 @@ absl::Status DiskQueue::CheckAvailable() const {
   return availability_;
 }
 
+void DiskQueue::DiscountFailedRead() {
+  const std::scoped_lock lock(mutex_);
+  if (failed_read_count_ > 0) --failed_read_count_;
+}
+
 absl::Status DiskQueue::GetFault() const {
   const std::scoped_lock lock(mutex_);
   return fault_;

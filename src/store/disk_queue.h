@@ -68,6 +68,8 @@ class DiskQueue {
 
   // Returns the error, if the disk has failed to write, or failed all of its recent reads.
   absl::Status GetFault() const;
+  // Call it after a failed read of a file that is known to be damaged, which is no sign of a fault.
+  void DiscountFailedRead();
   void SetFault(const absl::Status& status);
   // Returns whether the file system has refused a request for lack of space since the last call.
   bool TakeSpaceError();
