@@ -15,6 +15,8 @@ rebalancing, which is why it passed without a fix. A move during a scan also sho
 **Fix:** `checks/moves.py` follows the files that are in violation at the timeout. It accepts a block that had exactly its copies
 before the timeout, and has them again in two consecutive scans, the first within 60 s of the violation's start. Spares, garbage,
 repairs and compaction keep the timeout. The archiver logs each move. The scenario, its seed and its limits are unchanged.
+An independent check found that endless moves passed, and so did a file that never named its block. Such a file is now reported, and a run
+needs a scan without any violation within 30 min of the timeout. The runs below predate that, and how long rebalancing takes is unmeasured.
 
 | Run, on 32 shared cores | Load average | Result |
 |---|---|---|
@@ -56,6 +58,6 @@ answer was wrong. The product was not changed.
 - Which role was starved in the audit's run. The 503s were not reproduced in the scenario itself.
 - Whether compaction always ends within the 300 s on an idle machine: there was one such run.
 
-**Cost:** One log line for each move. A run that reaches the settle timeout may take a minute and two scans longer.
+**Cost:** One log line for each move. A run with only moves at the settle timeout lasts until a scan is clean.
 
 **Tests:** tests/lab/test_moves.py. With the old check, 23 cases of a correct move fail, and so does that of damage after the timeout.

@@ -1,11 +1,10 @@
 """The checks that need only clients, disks and the list of stripes, on any cluster."""
 
-import itertools
 import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 from .admin import Stripe
@@ -82,38 +81,36 @@ def wait_until_quiet(
 ) -> FinalState:
     """Gives repair and garbage collection `timeout_s` to finish; what remains is a violation.
 
-    Only a move that is in transit at the timeout is followed to its end.
+    If only moves are in transit at the timeout, waits for rebalancing to end.
     Appends its own reads to `history`.
     """
 
-    def take_scan(delay_s: float = 0.0) -> Scan:
-        time.sleep(delay_s)
-        stripes, files = scan_cluster()
-        state = checker.check_disks(stripes, files)
-        return Scan(time.monotonic(), state, files)
+    def generate_scans() -> Iterator[Scan]:
+        while True:
+            stripes, files = scan_cluster()
+            state = checker.check_disks(stripes, files)
+            yield Scan(time.monotonic(), state, files)
+            if state.violations:
+                _LOGGER.info(
+                    "not quiet yet: %s, the first is %s: %.200s",
+                    dict(Counter(violation.check for violation in state.violations)),
+                    *state.violations[0],
+                )
+            time.sleep(_SETTLE_POLL_S)
+            if any(operation.error and operation.kind != "get" for operation in history):
+                # A write that timed out may have taken effect since the last read.
+                history.extend(read_final_values(access, dataset, history, all_keys=False))
+                checker.current_tags = checker.values.keys() & get_current_tags(dataset, history)
 
     tracker = MoveTracker(checker.down_disks)
     deadline = time.monotonic() + timeout_s
-    while True:
-        scan = take_scan()
-        state = scan.state
-        if not state.violations:
-            return state
+    scans = generate_scans()
+    while (scan := next(scans)).state.violations:
         tracker.record_scan(scan)
         if scan.time > deadline:
-            later_scans = map(take_scan, itertools.repeat(_SETTLE_POLL_S))
-            state.violations = tracker.exclude_moves(scan, later_scans)
-            return state
-        _LOGGER.info(
-            "not quiet yet: %s, the first is %s: %.200s",
-            dict(Counter(violation.check for violation in state.violations)),
-            *state.violations[0],
-        )
-        time.sleep(_SETTLE_POLL_S)
-        if any(operation.error and operation.kind != "get" for operation in history):
-            # A write that timed out may have taken effect since the last read.
-            history += read_final_values(access, dataset, history, all_keys=False)
-            checker.current_tags = checker.values.keys() & get_current_tags(dataset, history)
+            scan.state.violations = tracker.exclude_moves(scan, scans)
+            break
+    return scan.state
 
 
 def check_clients(dataset: Dataset, history: Sequence[Operation]) -> list[Violation]:

@@ -10,7 +10,7 @@ import pytest
 from stripeline_lab import verification
 from stripeline_lab.admin import StripePiece
 from stripeline_lab.checks.final_state import FinalStateChecker
-from stripeline_lab.checks.moves import MOVE_TIMEOUT_S
+from stripeline_lab.checks.moves import MOVE_TIMEOUT_S, REBALANCE_TIMEOUT_S
 from stripeline_lab.dataset import Dataset
 from stripeline_lab.inventory import InventoryScanner, corrupt_piece_file
 from stripeline_lab.s3 import S3Access
@@ -82,6 +82,7 @@ class SettlingCluster:
         self.archival = archival
         self.time_s = 0.0
         self.down_disks: set[str] = set()
+        self.max_overrun_s = MOVE_TIMEOUT_S
 
     def advance_clock(self, delay_s: float) -> None:
         self.time_s += SCAN_INTERVAL_S if delay_s else 0
@@ -116,7 +117,9 @@ def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Settlin
     clock = SimpleNamespace(monotonic=lambda: cluster.time_s, sleep=cluster.advance_clock)
     monkeypatch.setattr(verification, "time", clock)
     yield cluster
-    assert LAST_SCAN_S <= cluster.time_s <= LAST_SCAN_S + MOVE_TIMEOUT_S + 2 * SCAN_INTERVAL_S
+    assert (
+        LAST_SCAN_S <= cluster.time_s <= LAST_SCAN_S + cluster.max_overrun_s + 2 * SCAN_INTERVAL_S
+    )
 
 
 @pytest.fixture(params=["replica", "data-piece", "parity"])
@@ -136,10 +139,28 @@ def test_move_passes_at_each_step(cluster, move, start_s: int) -> None:
     assert cluster.run_checks(move.schedule_steps(start_s)) == set()
 
 
-@pytest.mark.parametrize("step_count", [1, 2, 3])
+@pytest.mark.parametrize("step_count", [2, 3])
 def test_aborted_move_passes(cluster, move, step_count: int) -> None:
     schedule = move.schedule_steps(LAST_SCAN_S, step_count) | {340: move.delete_destination}
     assert cluster.run_checks(schedule) == set()
+
+
+def test_file_that_never_names_its_block_is_an_orphan(cluster, move) -> None:
+    assert cluster.run_checks({300: move.create_file, 310: move.delete_destination}) == {"orphan"}
+
+
+@pytest.mark.parametrize("is_ending", [False, True])
+def test_moves_pass_only_if_a_later_scan_is_clean(cluster, is_ending: bool) -> None:
+    archival = cluster.archival
+    move, next_move = (ScriptedMove(archival, archival.replicas[index][0]) for index in (0, 1))
+    schedule = move.schedule_steps(280) | {
+        320: lambda: (move.delete_source(), next_move.finish_file())
+    }
+    if is_ending:
+        schedule[1000] = next_move.delete_source
+    cluster.max_overrun_s = REBALANCE_TIMEOUT_S
+    assert cluster.run_checks(schedule) == (set() if is_ending else {"orphan"})
+    assert cluster.time_s >= 1000
 
 
 def test_move_between_the_listing_and_the_scan_passes(cluster, move) -> None:

@@ -7,7 +7,9 @@ copy. In a single scan these look like an orphan and a loss.
 A block is clean in a scan if it is on a reachable disk and none of its files is unrepaired or in a
 violation. A violation at the settle timeout was a move if its block was clean before the timeout,
 and is clean again within MOVE_TIMEOUT_S of the violation's start. Garbage, spare replicas, repairs
-and the new blocks of a compaction meet at most one of these conditions, so they are reported.
+and the new blocks of a compaction meet at most one of these conditions, so they are reported. So is
+a file that never names its block. The moves must also end: a run needs a scan without any
+violation, within REBALANCE_TIMEOUT_S of the settle timeout.
 """
 
 import logging
@@ -21,6 +23,7 @@ from .final_state import FinalState
 
 _LOGGER = logging.getLogger(__name__)
 MOVE_TIMEOUT_S = 60.0
+REBALANCE_TIMEOUT_S = 1800.0
 _MISSING_FILE_CHECKS = ("missing-piece", "missing-replica")
 _MOVE_CHECKS = ("orphan", *_MISSING_FILE_CHECKS)
 _COMMITTED_STATE_CHECKS = ("placement", "parity", "stored-bytes")
@@ -70,11 +73,14 @@ class MoveTracker:
         pending = {item for item, deadline in deadlines.items() if last_scan.time <= deadline}
         violations = list(last_scan.state.violations)
         clean: set[Violation] = set()
+        scan = last_scan
+        has_clean_scan = False
         while pending := {
             item for item in pending if self._get_block_ids(files[item]) <= movable_blocks
         }:
             scan = next(later_scans)
             self.record_scan(scan)
+            has_clean_scan |= not scan.state.violations
             previously_clean = clean
             clean = {item for item in pending if self._are_files_clean(files[item])}
             # A scan misses a file that is renamed while it runs, so one clean scan is no proof.
@@ -93,6 +99,11 @@ class MoveTracker:
                 for item in scan.state.violations
                 if item.check in _COMMITTED_STATE_CHECKS and item not in violations
             ]
+        while not violations and not has_clean_scan:
+            if scan.time > last_scan.time + REBALANCE_TIMEOUT_S:
+                return scan.state.violations
+            scan = next(later_scans)
+            has_clean_scan = not scan.state.violations
         return violations
 
     def _get_block_ids(self, keys: Collection[FileKey]) -> set[str]:
@@ -100,6 +111,7 @@ class MoveTracker:
 
     def _are_files_clean(self, keys: Collection[FileKey]) -> bool:
         return (
-            self._violation_start_times.keys().isdisjoint(keys)
+            all(key in self._block_ids for key in keys)
+            and self._violation_start_times.keys().isdisjoint(keys)
             and self._get_block_ids(keys) <= self._clean_blocks
         )
