@@ -62,6 +62,20 @@ TEST_F(RequestBoundsTest, AccessKeysArePagedOrLookedUpById) {
   EXPECT_EQ(found.keys(0).access_key(), "22");
 }
 
+TEST_F(RequestBoundsTest, RevokedKeysDoNotPreventANewKey) {
+  proto::AccessKeyRecord revoked;
+  revoked.set_revoked(true);
+  for (int index = 0; index < 10'000; ++index) {
+    revoked.set_access_key(absl::StrCat(index));
+    store_.Put(MakeKey(Table::kAccessKey, revoked.access_key()), revoked.SerializeAsString());
+  }
+  proto::PutAccessKeyRequest request;
+  request.mutable_key()->set_access_key("new");
+  request.mutable_key()->set_secret_key("secret");
+  Call(request);
+  EXPECT_TRUE(state().Contains(MakeKey(Table::kAccessKey, request.key().access_key())));
+}
+
 TEST_F(RequestBoundsTest, DeleteObjectsStopsBeforeItsSecondLargeRecord) {
   PutLargeRecord("a");
   PutLargeRecord("b");

@@ -31,6 +31,14 @@ TEST(XmlParserTest, NeverShortensAKeyToDelete) {
   EXPECT_EQ(GetErrorCode(ParseDeleteKey("a&#x00;b").status()), "MalformedXML");
 }
 
+TEST(XmlParserTest, TheLastEntryOfARepeatedPartNumberCounts) {
+  const auto parts = ParseCompleteDocument(
+      "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>old</ETag></Part>" +
+      FormatPart(1) + "</CompleteMultipartUpload>");
+  ASSERT_EQ(parts->size(), 1);
+  EXPECT_EQ(parts->front().etag, "e");
+}
+
 TEST(XmlParserTest, ValidatesCompletedParts) {
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(1) + FormatPart(10000)), "OK");
   EXPECT_EQ(GetCompleteErrorCode(FormatPart(2) + FormatPart(1)), "InvalidPartOrder");
