@@ -7,7 +7,8 @@
 **Cause:** The check allowed only a remainder of nine blocks, although a job is documented to skip such a stripe.
 
 **Fix:** At its deadline, and not before, the check allows ten more blocks if the longest and the nine shortest would
-free no space. The seed then passed on that commit.
+free no space. The seed then passed on that commit. Since an independent check, the last job must also have skipped ten
+blocks for that reason.
 
 **Cost:** None.
 

@@ -10,9 +10,10 @@ moved all copies off a node that a slow test had stopped. In the third, by readi
 that returned.
 
 **Fix:** The unwritable directory is now one that a node cannot notice or recreate, and the removed one has a test of its
-own. The second test gives its node a copy before each stop. The third runs with and without a leader, and with one allows
-a replaced file for each copy that repair logged. Stopping the archivers in both was tried first; an independent check
-found that weaker.
+own. The second test gives its node a copy before each stop, and its case of a replaced disk has three nodes, so repair
+runs without another destination. The third runs with and without a leader, and with one allows a replaced file for each
+copy that repair logged. That would pass a needless copy, so another case starts each rack's holder first and allows none.
+Stopping the archivers in both was tried first; an independent check found that weaker.
 
 **Cost:** None.
 

@@ -18,9 +18,14 @@ SHORT_WAIT = '[meta]\nabsent_voter_timeout = "2s"\n'
 FOUR_VOTERS_RESUME = "require_all_voters = false\n"
 
 
+@pytest.fixture(params=["", FOUR_VOTERS_RESUME], ids=["default", "four-voters-resume"])
+def quorum_setting(request: pytest.FixtureRequest) -> str:
+    return str(request.param)
+
+
 @pytest.fixture
-def metas(create_cluster: ClusterFactory) -> Iterator[MetalogCluster]:
-    with run_metas(create_cluster, settings=SHORT_WAIT + FOUR_VOTERS_RESUME) as running:
+def metas(create_cluster: ClusterFactory, quorum_setting: str) -> Iterator[MetalogCluster]:
+    with run_metas(create_cluster, settings=SHORT_WAIT + quorum_setting) as running:
         yield running
 
 
@@ -37,7 +42,19 @@ def assert_all_have_keys(metas: MetalogCluster, *keys: str) -> None:
         assert metas.read(name, "/frozen") == "0"
 
 
-def test_lost_write_schedule_keeps_the_write(metas: MetalogCluster) -> None:
+def start_required_voters(
+    metas: MetalogCluster, quorum_setting: str, fourth: str, fifth: str
+) -> None:
+    if quorum_setting == FOUR_VOTERS_RESUME:
+        metas.start(fourth)
+        return
+    metas.start(fourth, wait=False)
+    wait_for_reachable_voters(metas.cluster, 4)
+    metas.assert_unavailable(*metas.processes)
+    metas.start(fifth)
+
+
+def test_lost_write_schedule_keeps_the_write(metas: MetalogCluster, quorum_setting: str) -> None:
     save_old_disks(metas, E)
     metas.kill(C, D)
     metas.put("second")
@@ -45,11 +62,13 @@ def test_lost_write_schedule_keeps_the_write(metas: MetalogCluster) -> None:
     metas.restore_disk(E)
     metas.start(C, D, E, wait=False)
     metas.assert_unavailable(C, D, E)
-    metas.start(A)
+    start_required_voters(metas, quorum_setting, A, B)
     assert_all_have_keys(metas, "first", "second")
 
 
-def test_old_disk_cannot_complete_a_quorum_of_running_members(metas: MetalogCluster) -> None:
+def test_old_disk_cannot_complete_a_quorum_of_running_members(
+    metas: MetalogCluster, quorum_setting: str
+) -> None:
     save_old_disks(metas, E)
     metas.send_signal(signal.SIGSTOP, C, D)
     metas.put("second", A, B, E)
@@ -58,7 +77,7 @@ def test_old_disk_cannot_complete_a_quorum_of_running_members(metas: MetalogClus
     metas.start(E, wait=False)
     metas.send_signal(signal.SIGCONT, C, D)
     metas.assert_unavailable(C, D, E)
-    metas.start(B)
+    start_required_voters(metas, quorum_setting, B, A)
     assert_all_have_keys(metas, "first", "second")
 
 

@@ -39,6 +39,11 @@ class LoadedCluster:
         while not self.list_pieces():
             self.objects |= upload_objects(self.s3, BUCKET, [10_000], f"{len(self.objects)}-")
 
+    def assert_repaired(self) -> None:
+        expected_count = 3 * len(list_blocks(self.cluster))
+        wait_until(lambda: self.count_pieces() == expected_count, "three copies of each")
+        verify_objects(self.s3, BUCKET, self.objects)
+
     def run_refused_node(self) -> str:
         """Returns the error message."""
         result = self.cluster.run(
@@ -66,9 +71,7 @@ def loaded(shared_cluster: LoadedCluster) -> Iterator[LoadedCluster]:
     shared_cluster.cluster.stop(NODE)
     yield shared_cluster
     shared_cluster.cluster.start()
-    expected_count = 3 * len(list_blocks(shared_cluster.cluster))
-    wait_until(lambda: shared_cluster.count_pieces() == expected_count, "three copies of each")
-    verify_objects(shared_cluster.s3, BUCKET, shared_cluster.objects)
+    shared_cluster.assert_repaired()
 
 
 def test_refuses_the_disk_of_another_node(loaded: LoadedCluster) -> None:
@@ -142,12 +145,15 @@ def test_a_clone_does_not_displace_the_running_node(loaded: LoadedCluster, tmp_p
     assert cluster.read_log(NODE).count("registered:") == registration_count
 
 
-def test_reports_the_copies_of_a_replaced_disk_as_missing(loaded: LoadedCluster) -> None:
-    loaded.cluster.stop("archiver0", "archiver1")  # Or repair could replace the copies first.
-    assert loaded.list_pieces()
+def test_reports_the_copies_of_a_replaced_disk_as_missing(create_cluster: ClusterFactory) -> None:
+    # Repair runs, but has no other node on which to replace the copies before the report.
+    loaded = LoadedCluster(create_cluster(rack_count=3, nodes_per_rack=1, settings=SETTINGS))
+    loaded.cluster.stop(NODE)
+    block_count = len(list_blocks(loaded.cluster))
+    assert block_count
     shutil.rmtree(loaded.get_directory())
     loaded.cluster.run("disk", "replace", NODE)
     loaded.cluster.start(NODE)
     last_pass = loaded.cluster.read_log(NODE).rsplit("reconciled: ", 1)[1]
-    assert last_pass.startswith("piece_count=0")
-    assert "missing_count=0" not in last_pass
+    assert last_pass.startswith(f"piece_count=0 missing_count={block_count} ")
+    loaded.assert_repaired()

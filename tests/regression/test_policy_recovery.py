@@ -41,11 +41,14 @@ def test_node_cannot_forge_records_for_backup_without_secret(
     cluster = start_fixture(create_cluster, "format-1-backup")
     restore_backup(cluster, cluster.directory / "backup")
     revocation = {1: 2**62, 2: cluster.get_summary()["access_key"]}
-    request = {1: get_node_record(cluster, NODE).get(1, 0), 2: [revocation]}
+    share_override = {1: 2**62 + 1, 3: {1: "cluster", 2: 1.0}}
+    request = {1: get_node_record(cluster, NODE).get(1, 0), 2: [revocation, share_override]}
     wait_until(
         lambda: call_meta(cluster, NODE, "ExchangePolicyRequest", request)[0] == 0, "the exchange"
     )
     assert wait_for_final_status_code(cluster) == 200
+    cluster.run("archive", "set-share", "0.01", "--rack", "r0")
+    assert get_job_status(cluster)["share_overrides"] == {"rack:r0": 0.01}
 
 
 def test_revocation_survives_backups_with_other_secrets(
@@ -56,8 +59,12 @@ def test_revocation_survives_backups_with_other_secrets(
     restore_backup(cluster, cluster.directory / "backup")
     assert wait_for_final_status_code(cluster) == 200
     cluster.run("key", "revoke", cluster.get_summary()["access_key"])
+    cluster.run("archive", "set-share", "0.02")
     restore_backup(cluster, new_backup)
     assert wait_for_final_status_code(cluster) == 403
+    wait_until(
+        lambda: get_job_status(cluster)["share_overrides"] == {"cluster": 0.02}, "the override"
+    )
 
 
 def test_stale_node_does_not_revive_revoked_key(start_cluster: Callable[..., Cluster]) -> None:
@@ -92,7 +99,7 @@ def test_early_set_share_keeps_other_overrides(start_cluster: Callable[..., Clus
     assert get_job_status(cluster)["share_overrides"] == {"cluster": 0.02, "rack:r0": 0.01}
 
 
-@pytest.mark.xfail(strict=False, reason="the command reports only that no leader answered")
+@pytest.mark.xfail(strict=True, reason="the command reports only that no leader answered")
 def test_early_set_share_names_its_cause(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     backup = create_backup(cluster)

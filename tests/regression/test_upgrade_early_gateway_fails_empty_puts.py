@@ -7,11 +7,11 @@ from pathlib import Path
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
-from support.monitoring import fetch_monitoring_page, wait_until_healthy
+from support.monitoring import fetch_monitoring_page, is_healthy, wait_until_healthy
 from support.objects import verify_objects
 from support.old_release import start_old_release, upgrade_roles
 from support.processes import restart_processes
-from support.raw_s3 import RawS3Client
+from support.raw_s3 import NO_RESPONSE, RawS3Client
 
 
 def test_gateway_waits_for_upgraded_writer(
@@ -33,8 +33,12 @@ def test_gateway_waits_for_upgraded_writer(
     (key,) = objects
     # The condition holds, but that writer would answer 412.
     headers = {"If-Match": f'"{"0" * 32}", "{hashlib.md5(objects[key]).hexdigest()}"'}
-    response = client.send_request("PUT", f"/{BUCKET}/{key}", objects[key], headers, timeout_s=2)
-    assert response.status_code not in {200, 412}
+    responses = [
+        client.send_request("PUT", f"/{BUCKET}/{key}", b"changed", headers, timeout_s=2),
+        client.send_request("PUT", f"/{BUCKET}/early-empty", b"", timeout_s=2),
+    ]
+    assert {response.status_code for response in responses} <= {NO_RESPONSE, 503}
+    assert not is_healthy(cluster, "gateway0")
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
     restart_processes(cluster, *VOTERS)

@@ -36,6 +36,19 @@ bool HasStripeThatFreesNoSpace(const Reader& state) {
          4 * lengths.back();
 }
 
+uint64_t CountNoSpaceSkipsOfLastJob(const Reader& state) {
+  proto::JobRecord last_job;
+  for (const auto& stored : state.List<proto::StoredJob>(MakeKey(Table::kJob))) {
+    const auto job = metadata::ParseRecord<proto::JobRecord>(stored.description());
+    if (job.finished_ms() > last_job.finished_ms()) last_job = job;
+  }
+  if (last_job.state() != proto::JOB_STATE_DONE) return 0;
+  for (const proto::SkippedBlocks& skipped : last_job.skipped()) {
+    if (skipped.reason() == "no-space-freed") return skipped.blocks();
+  }
+  return 0;
+}
+
 std::string GetEtag(const Reader& state, const std::string& key) {
   const std::string object_key = metadata::MakeObjectKey(kBucket, key);
   const std::optional<std::string> value = state.store().Get(object_key);
@@ -224,12 +237,13 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
   const Reader state = world_.meta->state();
   const auto space = state.GetSpace();
+  const bool has_skipped_stripe = is_last_check && HasStripeThatFreesNoSpace(state) &&
+                                  CountNoSpaceSkipsOfLastJob(state) == kDataPieces;
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
               space.pending_copy_count() >
           0 ||
       space.replicated_block_count() >
-          kMaxUnarchivedBlocks +
-              (is_last_check && HasStripeThatFreesNoSpace(state) ? kDataPieces : 0)) {
+          kMaxUnarchivedBlocks + (has_skipped_stripe ? kDataPieces : 0)) {
     return "copies are not settled: " + space.ShortDebugString();
   }
   for (const auto& stripe : state.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {

@@ -119,7 +119,14 @@ class ConsistencyChecker {
     if (max_copy_count > 2) Count("three_in_rack_block_count", 1);
   }
 
+  // A block without deleted bytes has a delete time if it may end with an uncommitted append.
+  static bool HasTailTime(const proto::BlockRecord& block) {
+    return GetDeletedBytes(block) == 0 && block.first_deleted_at_unix_ms() != 0;
+  }
+
   void CheckBlock(const proto::BlockRecord& block) {
+    Expect(!HasTailTime(block) || (block.is_packed() && !block.is_open() && !block.has_origin()),
+           "a block has a delete time, but no deleted bytes and no possible uncommitted append");
     const bool is_parity = block.piece_index() >= 10;
     if (!is_parity && !block.deleted()) CheckOwnedBytes(block);
     Expect(!block.is_open() ||
@@ -134,8 +141,7 @@ class ConsistencyChecker {
         ExpectKey(Table::kUnarchived, block.write_sequence());
         if (block.deleted_bytes() > 0 && !block.is_open())
           ExpectKey(Table::kSparseBlock, block.block_id());
-        if (block.deleted_bytes() == 0 && block.first_deleted_at_unix_ms() != 0 && !block.is_open())
-          ExpectKey(Table::kTailBlock, block.block_id());
+        if (HasTailTime(block)) ExpectKey(Table::kTailBlock, block.block_id());
       }
       if (block.copies_size() < 3) ExpectKey(Table::kDamaged, block.block_id());
       Count("replicated_block_count", 1);
@@ -160,17 +166,20 @@ class ConsistencyChecker {
 
   void CheckStripe(const proto::StripeRecord& stripe) {
     Count("stripe_count", 1);
-    bool has_delete_time = false;
+    std::set<int64_t> tail_times;
     uint64_t deleted_bytes = 0;
     for (const std::string& block_id : stripe.block_ids()) {
       const auto piece = state_.FindBlock(block_id);
       Expect(piece && piece->stripe_id() == stripe.stripe_id(), "a stripe lacks a piece");
       if (piece) deleted_bytes += GetDeletedBytes(*piece);
-      has_delete_time |= piece && piece->first_deleted_at_unix_ms() != 0;
+      if (piece && HasTailTime(*piece)) tail_times.insert(piece->first_deleted_at_unix_ms());
     }
     Expect(deleted_bytes == stripe.deleted_bytes(), "wrong deleted_bytes");
-    // A block without deleted bytes has a delete time if it may end with an uncommitted append.
-    if (deleted_bytes > 0 || has_delete_time) ExpectKey(Table::kSparseStripe, stripe.stripe_id());
+    const int64_t first_tail_time = tail_times.empty() ? 0 : *tail_times.begin();
+    Expect(deleted_bytes > 0 || stripe.first_deleted_at_unix_ms() == first_tail_time,
+           "a stripe without deleted bytes does not have the earliest delete time of its blocks");
+    if (deleted_bytes > 0 || !tail_times.empty())
+      ExpectKey(Table::kSparseStripe, stripe.stripe_id());
   }
 
   void CheckCopy(const proto::CopyRecord& copy) {

@@ -33,6 +33,17 @@ TEST(TargetTest, OnlyAnIgnoredParameterMayRepeat) {
   EXPECT_TRUE(FindRoute("GET", *ParseTarget("/b/k?a=1&a=2"), {}).ok());
 }
 
+TEST(TargetTest, RejectsRepeatedSignatureAndHeaderParameters) {
+  for (const char* text :
+       {"/b/k?X-Amz-Signature=1&X-Amz-Signature=2", "/b/k?Signature=1&Signature=2",
+        "/b/k?x-amz-meta-a=1&x-amz-meta-a=2", "/b/k?versionId=null&versionId=2"}) {
+    Target target = *ParseTarget(text);
+    FieldMap headers;
+    ASSERT_TRUE(MoveQueryToHeaders(target, headers).ok());
+    EXPECT_EQ(GetErrorCode(FindRoute("GET", target, headers).status()), "InvalidArgument") << text;
+  }
+}
+
 TEST(TargetTest, LimitsKeyLength) {
   EXPECT_TRUE(ParseTarget("/b/" + std::string(1024, 'k')).ok());
   EXPECT_EQ(GetErrorCode(ParseTarget("/b/" + std::string(1025, 'k')).status()), "KeyTooLongError");
