@@ -10,8 +10,8 @@ did the same, although their outputs may be the only files of a block.
 
 **Fix:** an open operation records its branch. `AbortOrphanedOperation` quarantines its files if the branch has changed. An
 attempt's outputs are released once the nodes have confirmed every copy of every block, so an ordinary restart leaves no parities
-behind. Not covered: voters that return to snapshots of their memory, which keep their branch, if every other process has also
-lost its mark.
+behind. Voters that return to snapshots of their memory keep their branch, and needed
+[another fix](memory-snapshot-skips-quarantine.md).
 
 **Cost:** a crashed gateway's files stay for three days if a voter restarted while its write was open. Each open reads one more
 key and stores 16 more bytes; unmeasured.

@@ -8,8 +8,10 @@ namespace stripeline {
 void ReclaimQueue::AddTombstone(const proto::CopyRecord& record) {
   if (record.state() != proto::COPY_TOMBSTONED || copy_ids_.size() >= kMaxCopyCount) return;
   if (!copy_ids_.emplace(record.node_id(), record.copy_id()).second) return;
-  queues_[{record.node_id(), record.tombstone_cause()}].copies.emplace_back(
-      record.copy_id(), record.block_id().empty() ? kAnyDisk : record.disk_index());
+  NodeQueue& queue = queues_[{record.node_id(), record.tombstone_cause()}];
+  if (record.has_delete_condition()) queue.conditions[record.copy_id()] = record.delete_condition();
+  queue.copies.emplace_back(record.copy_id(),
+                            record.block_id().empty() ? kAnyDisk : record.disk_index());
 }
 
 std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
@@ -23,6 +25,7 @@ std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
     if (!is_reachable(node)) {
       for (const auto& [copy_id, disk_index] : queue.copies) copy_ids_.erase({node, copy_id});
       queue.copies.clear();
+      queue.conditions.clear();
       continue;
     }
     const bool is_full = queue.copies.size() >= kMaxBatchSize;
@@ -33,6 +36,9 @@ std::vector<DeleteBatch> ReclaimQueue::TakeBatches(
     const auto first = is_full ? queue.copies.end() - kMaxBatchSize : queue.copies.begin();
     DeleteBatch& batch = batches.emplace_back(DeleteBatch{.node = node, .cause = cause});
     for (auto& [copy_id, disk_index] : std::span(first, queue.copies.end())) {
+      if (auto condition = queue.conditions.extract(copy_id)) {
+        batch.conditions[batch.copy_ids.size()] = std::move(condition.mapped());
+      }
       batch.copy_ids.push_back(std::move(copy_id));
       batch.disk_indexes.push_back(disk_index);
     }

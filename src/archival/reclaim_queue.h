@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,8 +21,11 @@ struct DeleteBatch {
   NodeId node = 0;
   proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED;
   std::vector<std::string> copy_ids;
-  std::vector<DiskIndex> disk_indexes;            // Parallel to `copy_ids`; kAnyDisk if unknown.
-  std::vector<std::string> unconfirmed_copy_ids;  // From the node's answer.
+  std::vector<DiskIndex> disk_indexes;  // Parallel to `copy_ids`; kAnyDisk if unknown.
+  std::map<uint32_t, proto::DeleteCondition> conditions;  // By index in `copy_ids`.
+  // From the node's answer.
+  std::vector<std::string> unconfirmed_copy_ids;
+  std::vector<std::string> kept_copy_ids;
 };
 
 // Decides which copies to delete and when. It is the only source of delete requests, and accepts
@@ -59,6 +63,7 @@ class ReclaimQueue {
  private:
   struct NodeQueue {
     std::vector<std::pair<std::string, DiskIndex>> copies;
+    std::map<std::string, proto::DeleteCondition> conditions;  // By copy ID.
     bool is_in_flight = false;
     TimePoint next_batch_at;
   };

@@ -85,6 +85,7 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   request.set_cause(GetCauseName(batch.cause));
   request.mutable_copy_ids()->Assign(batch.copy_ids.begin(), batch.copy_ids.end());
   request.mutable_disk_indexes()->Assign(batch.disk_indexes.begin(), batch.disk_indexes.end());
+  request.mutable_conditions()->insert(batch.conditions.begin(), batch.conditions.end());
   const bool is_spare = batch.cause == proto::TOMBSTONE_SPARE_REPLICA;
   ControlChannel& channel = is_spare ? archival_channel_ : repair_channel_;
   // A job flushes after its last transfer, so no other message needs the archival reserve.
@@ -104,6 +105,8 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
   for (const std::string& copy_id : batch.copy_ids) {
     if (absl::c_linear_search(response->unconfirmed_copy_ids(), copy_id)) {
       batch.unconfirmed_copy_ids.push_back(copy_id);
+    } else if (absl::c_linear_search(response->kept_copy_ids(), copy_id)) {
+      batch.kept_copy_ids.push_back(copy_id);
     }
   }
   deleted_batches_.push_back(std::move(batch));
@@ -123,6 +126,7 @@ Task<void> Reclaimer::PurgeDeletedBatches() {
       }
       request.mutable_unconfirmed_copy_ids()->Add(batch.unconfirmed_copy_ids.begin(),
                                                   batch.unconfirmed_copy_ids.end());
+      request.mutable_kept_copy_ids()->Add(batch.kept_copy_ids.begin(), batch.kept_copy_ids.end());
     }
     if (deleted_batches_.empty()) has_deleted_batches_.Reset();
     if (batches.empty()) continue;

@@ -76,7 +76,10 @@ enum class SealCause : uint8_t {
 // The gateway does not know whether a rollback has lost commits that it has acknowledged.
 absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCause cause) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, block_id));
-  if (!SealBlock(state, block_id)) {
+  const std::optional<proto::BlockRecord> block = SealBlock(state, block_id);
+  // The gateway's request carries its mark, so it would have ended a branch that was rolled back.
+  if (block && !MayHaveLostEntries(state, write)) ClearUnconfirmedTail(state, *block);
+  if (!block) {
     if (write.archiver_epoch() != 0) return absl::OkStatus();
     if (cause == SealCause::kFirstAppendRefused) {
       FinishOperation(state, write, proto::OPERATION_ABORTED);

@@ -76,7 +76,7 @@ absl::StatusOr<proto::AttemptResults> OpenAttempts(Transaction& state,
     } else if (attempt.state() == proto::OPERATION_ABORTED) {
       for (const proto::CopyLocation& copy : entry.copies()) {
         RETURN_IF_ERROR(CheckId("copy_id", copy.copy_id()));
-        AbandonCopy(state, copy.copy_id());
+        AbandonCopy(state, MakeUnownedCopy(copy.node_id(), copy.copy_id()));
         RETURN_IF_ERROR(ResolveUnknownFile(state, copy.node_id(), copy.copy_id()));
       }
     }

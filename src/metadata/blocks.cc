@@ -5,6 +5,7 @@
 #include "metadata/colocated_blocks.h"
 #include "metadata/holes.h"
 #include "metadata/operations.h"
+#include "metadata/quarantine.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -46,13 +47,37 @@ proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::B
   return record;
 }
 
+// Only its gateway knows whether an open block has all the appends that were acknowledged.
+proto::BlockRecord::UnconfirmedTail MakeUnconfirmedTail(const Transaction& state,
+                                                        const proto::BlockRecord& open_block) {
+  const auto write =
+      state.GetOrDefault<proto::OperationRecord>(MakeKey(Table::kOperation, open_block.block_id()));
+  proto::BlockRecord::UnconfirmedTail tail;
+  tail.set_start_unix_ms(state.now_unix_ms());
+  tail.mutable_condition()->set_max_length(open_block.length());
+  tail.mutable_condition()->set_since_unix_ms(
+      MayHaveLostEntries(state, write) ? 0 : open_block.written_at_unix_ms());
+  return tail;
+}
+
+// Every removal of a block's copy ends here, so the unconfirmed tail is kept whatever the cause.
+void TombstoneCopy(Transaction& state, const proto::BlockRecord& block,
+                   const proto::BlockCopy& copy, proto::TombstoneCause cause) {
+  proto::CopyRecord record = MakeCopyRecord(block, copy);
+  const auto tail = block.is_open() ? MakeUnconfirmedTail(state, block) : block.unconfirmed_tail();
+  if (tail.has_condition() && tail.start_unix_ms() > GetQuarantineCutoffUnixMs(state)) {
+    *record.mutable_delete_condition() = tail.condition();
+  }
+  state.PutTombstone(std::move(record), cause);
+}
+
 // In the functions below, an empty record stands for a block that does not exist.
 
 void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
                      proto::BlockRecord& after, proto::TombstoneCause cause) {
   for (const proto::BlockCopy& copy : before.copies()) {
     if (FindBlockCopy(after, copy.node_id(), copy.copy_id()) == nullptr) {
-      state.PutTombstone(MakeCopyRecord(before, copy), cause);
+      TombstoneCopy(state, before, copy, cause);
     }
   }
   // Appends leave the index alone, so the seal brings its lengths up to date.
@@ -142,6 +167,9 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
 void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                 proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
   UpdateIndexes(state, before, after, cause);
+  if (before.is_open() && !after.is_open()) {
+    *after.mutable_unconfirmed_tail() = MakeUnconfirmedTail(state, before);
+  }
   if (after.has_origin()) after.mutable_origin()->clear_kept_runs();
   state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
@@ -187,6 +215,13 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
     StoreBlock(state, before, *block);
   }
   return block;
+}
+
+void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block) {
+  if (!block.has_unconfirmed_tail()) return;
+  proto::BlockRecord after = block;
+  after.clear_unconfirmed_tail();
+  StoreBlock(state, block, after);
 }
 
 void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write) {

@@ -25,6 +25,11 @@ void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::Bloc
 // Ends the growth of a block, and returns its record if there is one.
 std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id);
 
+// Records that a sealed block has every append that its gateway has acknowledged. Until then, or
+// until a quarantine has passed since the seal, the tombstones of its copies have a
+// DeleteCondition.
+void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block);
+
 // Records that the files of the packed block of `write` may end with an append that was not
 // committed. Its objects were repeated elsewhere and may be deleted at any time, so for
 // `max_deleted_age` the block counts as having a hole from now on. If MayHaveLostEntries, the

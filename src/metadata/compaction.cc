@@ -150,6 +150,11 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
   block.set_bucket(source.bucket());
   block.set_key(source.key());
   block.set_is_packed(source.is_packed());
+  // After a restore, an adopted file may hold appends that `source` lacks.
+  if (!source.has_origin() && kept.back().end > source.length()) {
+    block.mutable_unconfirmed_tail()->set_start_unix_ms(state.now_unix_ms());
+    block.mutable_unconfirmed_tail()->mutable_condition()->set_since_unix_ms(0);
+  }
   return block;
 }
 

@@ -33,18 +33,26 @@ void SetExpiry(Transaction& state, proto::OperationRecord& operation, Duration d
   state.PutBytes(MakeKey(Table::kExpiry, operation.expires_at_unix_ms(), operation.operation_id()));
 }
 
-// With `may_have_committed`, the file is quarantined instead of tombstoned.
+// `is_orphaned`: the owner has not ended the operation, so a rollback may have lost its commit.
 void ReleaseListedCopy(Transaction& state, const proto::OperationRecord& operation,
                        const std::string& key, const proto::ListedCopyRecord& listed,
-                       bool may_have_committed) {
+                       bool is_orphaned) {
   const std::string copy_id = GetTrailingId(key);
+  const bool may_have_committed = is_orphaned && MayHaveLostEntries(state, operation);
+  proto::CopyRecord copy = MakeUnownedCopy(listed.node_id(), copy_id);
+  if (is_orphaned) {
+    // Voters that return to snapshots of their memory keep their branch.
+    proto::DeleteCondition& condition = *copy.mutable_delete_condition();
+    condition.set_since_unix_ms(operation.stored_at_unix_ms());
+    condition.set_is_attempt_output(operation.archiver_epoch() != 0);
+  }
   state.Delete(key);
   if (!listed.is_bound()) {
     state.Delete(MakeKey(Table::kReservation, copy_id));
     if (may_have_committed) {
       QuarantineAttemptOutput(state, std::nullopt, copy_id);
     } else if (operation.state() != proto::OPERATION_COMMITTED) {
-      AbandonCopy(state, copy_id);
+      AbandonCopy(state, copy);
     }
     return;
   }
@@ -52,8 +60,7 @@ void ReleaseListedCopy(Transaction& state, const proto::OperationRecord& operati
   std::string copy_key = MakeKey(Table::kCopy, listed.node_id(), copy_id);
   if (state.Get<proto::CopyRecord>(copy_key).state() != proto::COPY_PENDING) return;
   if (!may_have_committed) {
-    state.PutTombstone(MakeUnownedCopy(listed.node_id(), copy_id),
-                       proto::TOMBSTONE_NEVER_COMMITTED);
+    state.PutTombstone(std::move(copy), proto::TOMBSTONE_NEVER_COMMITTED);
     return;
   }
   state.Delete(std::move(copy_key));
@@ -65,7 +72,7 @@ void ReleaseListedCopy(Transaction& state, const proto::OperationRecord& operati
 }
 
 void ReleaseListedCopies(Transaction& state, const proto::OperationRecord& operation,
-                         bool may_have_committed) {
+                         bool is_orphaned) {
   std::vector<std::pair<std::string, proto::ListedCopyRecord>> entries;
   state.store().ScanPrefix(MakeKey(Table::kListedCopy, operation.operation_id()),
                            [&](std::string_view key, std::string_view value) {
@@ -73,15 +80,15 @@ void ReleaseListedCopies(Transaction& state, const proto::OperationRecord& opera
                              return true;
                            });
   for (const auto& [key, listed] : entries) {
-    ReleaseListedCopy(state, operation, key, listed, may_have_committed);
+    ReleaseListedCopy(state, operation, key, listed, is_orphaned);
   }
 }
 
 void CloseOperation(Transaction& state, proto::OperationRecord& operation,
-                    proto::OperationState final_state, bool may_have_committed) {
+                    proto::OperationState final_state, bool is_orphaned) {
   if (IsFinished(operation)) return;
   operation.set_state(final_state);
-  if (operation.copy_count() > 0) ReleaseListedCopies(state, operation, may_have_committed);
+  if (operation.copy_count() > 0) ReleaseListedCopies(state, operation, is_orphaned);
   if (operation.archiver_epoch() != 0) {
     UnpinBlocks(state, operation);
     state.Delete(
@@ -146,7 +153,7 @@ void DropListedCopy(Transaction& state, proto::OperationRecord& operation,
                     const std::string& copy_id) {
   const std::string key = MakeKey(Table::kListedCopy, operation.operation_id(), copy_id);
   if (const auto listed = state.Find<proto::ListedCopyRecord>(key)) {
-    ReleaseListedCopy(state, operation, key, *listed, /*may_have_committed=*/false);
+    ReleaseListedCopy(state, operation, key, *listed, /*is_orphaned=*/false);
     operation.set_copy_count(operation.copy_count() - 1);
   }
 }
@@ -154,6 +161,7 @@ void DropListedCopy(Transaction& state, proto::OperationRecord& operation,
 void StoreOpenOperation(Transaction& state, proto::OperationRecord& operation) {
   operation.set_state(proto::OPERATION_OPEN);
   operation.set_branch_id(GetBranchId(state.store()));
+  operation.set_stored_at_unix_ms(state.now_unix_ms());
   if (operation.archiver_epoch() == 0) {
     SetExpiry(state, operation, state.environment().write_timeout);
   } else {
@@ -177,7 +185,7 @@ absl::Status CheckCopyIsListed(const Reader& state, std::string_view operation_i
 
 void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state) {
-  CloseOperation(state, operation, final_state, /*may_have_committed=*/false);
+  CloseOperation(state, operation, final_state, /*is_orphaned=*/false);
 }
 
 bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& operation) {
@@ -185,7 +193,7 @@ bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& opera
 }
 
 void AbortOrphanedOperation(Transaction& state, proto::OperationRecord& operation) {
-  CloseOperation(state, operation, proto::OPERATION_ABORTED, MayHaveLostEntries(state, operation));
+  CloseOperation(state, operation, proto::OPERATION_ABORTED, /*is_orphaned=*/true);
 }
 
 absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::string& copy_id) {

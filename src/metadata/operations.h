@@ -51,6 +51,7 @@ bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& opera
 
 // As FinishOperation, for an abort that the owner has not requested. If MayHaveLostEntries, the
 // operation may have been committed, so its files are quarantined instead of tombstoned.
+// Otherwise their tombstones have a DeleteCondition.
 void AbortOrphanedOperation(Transaction& state, proto::OperationRecord& operation);
 
 // Handles a file that the copy index may not know. A reserved copy is bound to `node_id`. Any

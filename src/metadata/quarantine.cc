@@ -16,7 +16,7 @@ constexpr size_t kMaxEndedQuarantines = 1000;
 
 void AddEntry(Transaction& state, const proto::CopyRecord& file, Duration start_delay = {}) {
   if (IsQuarantined(state, file.node_id(), file.copy_id())) return;
-  state.PutBytes(MakeKey(Table::kQuarantine, file.node_id(), file.copy_id()));
+  state.Put(MakeKey(Table::kQuarantine, file.node_id(), file.copy_id()), file.delete_condition());
   state.Put(MakeKey(Table::kQuarantineQueue, state.now_unix_ms() + ToMilliseconds(start_delay),
                     file.node_id(), file.copy_id()),
             file);
@@ -71,7 +71,9 @@ proto::CopyRecord MakeUnownedCopy(NodeId node_id, const std::string& copy_id) {
 void QuarantineFile(Transaction& state, proto::CopyRecord file) {
   if (state.Contains(MakeKey(Table::kAttemptOutput, kUnboundNodeId, file.copy_id()))) {
     QuarantineAttemptOutput(state, file.node_id(), file.copy_id());
-  } else if (IsQuarantined(state, kUnboundNodeId, file.copy_id())) {
+  } else if (const auto condition = state.Find<proto::DeleteCondition>(
+                 MakeKey(Table::kQuarantine, kUnboundNodeId, file.copy_id()))) {
+    if (condition->has_since_unix_ms()) *file.mutable_delete_condition() = *condition;
     state.PutTombstone(std::move(file), proto::TOMBSTONE_NEVER_COMMITTED);
   } else if (state.environment().quarantine_duration == Duration::zero()) {
     state.PutTombstone(std::move(file), proto::TOMBSTONE_UNKNOWN_FILE);
@@ -80,8 +82,27 @@ void QuarantineFile(Transaction& state, proto::CopyRecord file) {
   }
 }
 
-void AbandonCopy(Transaction& state, const std::string& copy_id, Duration extra_retention) {
-  AddEntry(state, MakeUnownedCopy(kUnboundNodeId, copy_id), extra_retention);
+void AbandonCopy(Transaction& state, const proto::CopyRecord& copy, Duration extra_retention) {
+  proto::CopyRecord entry = MakeUnownedCopy(kUnboundNodeId, copy.copy_id());
+  if (copy.has_delete_condition()) *entry.mutable_delete_condition() = copy.delete_condition();
+  AddEntry(state, entry, extra_retention);
+}
+
+void QuarantineKeptFile(Transaction& state, const proto::CopyRecord& tombstone) {
+  if (tombstone.delete_condition().is_attempt_output()) {
+    QuarantineAttemptOutput(state, tombstone.node_id(), tombstone.copy_id());
+  } else {
+    AddEntry(state, MakeUnownedCopy(tombstone.node_id(), tombstone.copy_id()));
+  }
+}
+
+int64_t GetQuarantineCutoffUnixMs(const Transaction& state) {
+  const int64_t cutoff_unix_ms =
+      state.now_unix_ms() - ToMilliseconds(state.environment().quarantine_duration);
+  const auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  return state.AreDeletesFrozen() || cutoff_unix_ms < cluster.unfrozen_at_unix_ms()
+             ? 0
+             : cutoff_unix_ms;
 }
 
 void QuarantineAttemptOutput(Transaction& state, std::optional<NodeId> node_id,
@@ -96,12 +117,9 @@ bool IsQuarantined(const Reader& state, NodeId node_id, std::string_view copy_id
 }
 
 bool EndQuarantines(Transaction& state) {
-  if (state.AreDeletesFrozen()) return false;
-  const int64_t last_start_unix_ms =
-      state.now_unix_ms() - ToMilliseconds(state.environment().quarantine_duration);
-  const std::vector<std::string> keys =
-      state.ListKeys(MakeKey(Table::kQuarantineQueue),
-                     MakeKey(Table::kQuarantineQueue, last_start_unix_ms), kMaxEndedQuarantines);
+  const std::vector<std::string> keys = state.ListKeys(
+      MakeKey(Table::kQuarantineQueue),
+      MakeKey(Table::kQuarantineQueue, GetQuarantineCutoffUnixMs(state)), kMaxEndedQuarantines);
   for (const std::string& key : keys) {
     auto file = state.Get<proto::CopyRecord>(key);
     state.Delete(key);

@@ -19,9 +19,17 @@ proto::CopyRecord MakeUnownedCopy(NodeId node_id, const std::string& copy_id);
 // Tombstones an abandoned copy at once.
 void QuarantineFile(Transaction& state, proto::CopyRecord file);
 
-// Records that the file of `copy_id`, if there is one, is known to be garbage and needs no
-// quarantine. The record lasts as long as a quarantine, plus `extra_retention`.
-void AbandonCopy(Transaction& state, const std::string& copy_id, Duration extra_retention = {});
+// Records that the file of `copy`, if there is one, is known to be garbage and needs no
+// quarantine, unless it fails the delete_condition of `copy`. The record lasts as long as a
+// quarantine, plus `extra_retention`.
+void AbandonCopy(Transaction& state, const proto::CopyRecord& copy, Duration extra_retention = {});
+
+// Starts the quarantine of a file that has failed the delete_condition of its erased `tombstone`.
+void QuarantineKeptFile(Transaction& state, const proto::CopyRecord& tombstone);
+
+// Returns the start time before which quarantines are over, or 0 if none is. A freeze suspends all
+// quarantines, and its end restarts them.
+int64_t GetQuarantineCutoffUnixMs(const Transaction& state);
 
 // Handles a copy of an attempt whose commit a rollback may have lost. Its file holds only data of
 // known blocks, so its quarantine ends early once every block has been found intact. `node_id` is

@@ -56,12 +56,24 @@ TEST_F(QuarantineTest, AnUnknownFileIsTombstonedOnlyAfterTheQuarantine) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
-TEST_F(QuarantineTest, AFreezeExtendsTheQuarantine) {
+TEST_F(QuarantineTest, TheEndOfAFreezeRestartsTheQuarantine) {
   ReportUnknownFile(MakeId());
   store_.Put(std::string(kDeletesFrozenKey), "");
   EXPECT_EQ(CountTombstonesAfter(100h), 0);
   Call(proto::UnfreezeDeletesRequest());
-  EXPECT_EQ(CountTombstonesAfter(0s), 1);
+  EXPECT_EQ(CountTombstonesAfter(71h), 0);
+  EXPECT_EQ(CountTombstonesAfter(2h), 1);
+}
+
+TEST_F(QuarantineTest, TheQuarantineOfAnExpiredWriteDoesNotRunDuringAFreeze) {
+  OpenObject("key", {"payload"});
+  RestartVoters();
+  store_.Put(std::string(kDeletesFrozenKey), "");
+  EXPECT_EQ(CountTombstonesAfter(11min), 0);
+  EXPECT_EQ(CountTombstonesAfter(100h), 0);
+  Call(proto::UnfreezeDeletesRequest());
+  EXPECT_EQ(CountTombstonesAfter(71h), 0);
+  EXPECT_EQ(CountTombstonesAfter(2h), 3);
 }
 
 TEST_F(QuarantineTest, AFileThatHasEnteredTheIndexIsKept) {

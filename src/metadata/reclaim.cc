@@ -28,14 +28,19 @@ bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
   return TombstoneSpares(state, std::vector(detail.pieces().begin(), detail.pieces().end()));
 }
 
-void PurgeCopy(Transaction& state, const proto::CopyLocation& location, bool is_unconfirmed) {
+enum class DeleteOutcome : uint8_t { kDeleted, kUnconfirmed, kKept };
+
+void PurgeCopy(Transaction& state, const proto::CopyLocation& location, DeleteOutcome outcome) {
   const auto copy = state.EraseTombstone(location.node_id(), location.copy_id());
   if (!copy) return;
-  if (is_unconfirmed) AbandonCopy(state, copy->copy_id(), kUnconfirmedDeleteRetention);
+  if (outcome == DeleteOutcome::kUnconfirmed)
+    AbandonCopy(state, *copy, kUnconfirmedDeleteRetention);
+  if (outcome == DeleteOutcome::kKept) QuarantineKeptFile(state, *copy);
   if (copy->job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(copy->job_id());
   job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
-  job.set_reclaimed_bytes(job.reclaimed_bytes() + copy->length());
+  if (outcome != DeleteOutcome::kKept)
+    job.set_reclaimed_bytes(job.reclaimed_bytes() + copy->length());
 }
 
 }  // namespace
@@ -127,9 +132,18 @@ absl::StatusOr<proto::MetaAck> PurgeCopies(Transaction& state,
       CheckCount("unconfirmed_copy_ids", request.unconfirmed_copy_ids_size(), kMaxPageEntries));
   const std::set<std::string_view> unconfirmed_ids(request.unconfirmed_copy_ids().begin(),
                                                    request.unconfirmed_copy_ids().end());
+  RETURN_IF_ERROR(CheckCount("kept_copy_ids", request.kept_copy_ids_size(), kMaxPageEntries));
+  const std::set<std::string_view> kept_ids(request.kept_copy_ids().begin(),
+                                            request.kept_copy_ids().end());
   std::set<NodeId> down_node_ids;
   for (const proto::CopyLocation& copy : request.copies()) {
-    PurgeCopy(state, copy, request.is_node_down() || unconfirmed_ids.contains(copy.copy_id()));
+    DeleteOutcome outcome = DeleteOutcome::kDeleted;
+    if (kept_ids.contains(copy.copy_id())) {
+      outcome = DeleteOutcome::kKept;
+    } else if (request.is_node_down() || unconfirmed_ids.contains(copy.copy_id())) {
+      outcome = DeleteOutcome::kUnconfirmed;
+    }
+    PurgeCopy(state, copy, outcome);
     if (request.is_node_down()) down_node_ids.insert(copy.node_id());
   }
   // A node that is only cut off returns without a restart.
@@ -150,6 +164,7 @@ absl::StatusOr<proto::MetaAck> UnfreezeDeletes(Transaction& state,
     // The nodes must repeat the reports of unknown files that the freeze has ignored.
     auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
     cluster.set_unfreeze_count(cluster.unfreeze_count() + 1);
+    cluster.set_unfrozen_at_unix_ms(state.now_unix_ms());
     state.Put(kClusterKey, cluster);
   }
   return proto::MetaAck();

@@ -133,6 +133,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;
+  context_.heartbeats.RecordAnswer(Clock::now(), GetUnixMilliseconds());
   if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
   if (response.has_policy_digest()) policy_.NoteDigest(response.policy_digest());
   const uint32_t request_count = response.reconcile_request_count();

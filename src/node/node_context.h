@@ -9,6 +9,7 @@
 #include "net/async.h"
 #include "net/tls.h"
 #include "node/disk_set.h"
+#include "node/heartbeat_history.h"
 #include "node/node_metrics.h"
 #include "node/node_options.h"
 #include "node/read_backlog.h"
@@ -40,6 +41,7 @@ struct NodeContext {
   std::atomic<uint64_t> latest_epoch = 0;  // Of the archivers' lease, whether or not it is held.
   GrantHolder grants;                      // Task loop only.
   ReadBacklog read_backlog;
+  HeartbeatHistory heartbeats;
 };
 
 }  // namespace stripeline

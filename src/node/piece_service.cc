@@ -1,6 +1,7 @@
 #include "node/piece_service.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
@@ -14,6 +15,7 @@
 #include "coding/range_checksum.h"
 #include "node/copy_report.h"
 #include "node/copy_shortener.h"
+#include "node/delete_condition.h"
 #include "node/disk_calls.h"
 #include "node/task_failure.h"
 #include "node/trailer_reader.h"
@@ -215,9 +217,20 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
   }
   std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
   std::vector<CopyId> searched_ids;
+  proto::DeleteCopiesResponse response;
   for (int index = 0; index < request.copy_ids_size(); ++index) {
     CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_ids(index)));
-    if (index < request.disk_indexes_size() && request.disk_indexes(index) != kAnyDisk) {
+    DeleteDecision decision = DeleteDecision::kDelete;
+    if (request.conditions().contains(index)) {
+      decision = co_await EvaluateDeleteCondition(context_, io_class, copy_id,
+                                                  request.conditions().at(index));
+    }
+    if (decision == DeleteDecision::kKeep) {
+      spdlog::info("kept for the quarantine: copy_id={}", EncodeHex(request.copy_ids(index)));
+      response.add_kept_copy_ids(request.copy_ids(index));
+    } else if (decision == DeleteDecision::kUnknown) {
+      response.add_unconfirmed_copy_ids(request.copy_ids(index));
+    } else if (index < request.disk_indexes_size() && request.disk_indexes(index) != kAnyDisk) {
       ids_by_disk[request.disk_indexes(index)].push_back(copy_id);
     } else {
       searched_ids.push_back(copy_id);
@@ -235,7 +248,6 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
   CO_ASSIGN_OR_RETURN(std::vector<CopyId> missed_ids,
                       co_await DeleteFromDisks(ids_by_disk, io_class, cause));
   std::ranges::sort(missed_ids);
-  proto::DeleteCopiesResponse response;
   for (const CopyId copy_id : searched_ids) {
     if (std::ranges::equal_range(missed_ids, copy_id).size() < searched_disk_count) continue;
     const auto may_hold_file = [&](const auto& entry) {
@@ -247,7 +259,8 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
       response.add_unconfirmed_copy_ids(copy_id.ToBytes());
     }
   }
-  context_.metrics.deleted_copies.Increment(request.copy_ids_size());
+  context_.metrics.deleted_copies.Increment(request.copy_ids_size() -
+                                            response.kept_copy_ids_size());
   co_return response;
 }
 

@@ -287,6 +287,32 @@ TEST_F(TaskServiceTest, ADeleteThatNamesNoDiskIsDeferredForADiskThatIsStillOpeni
   EXPECT_EQ(disks.ListIndexes(), std::set<DiskIndex>{0});
 }
 
+TEST_F(TaskServiceTest, AConditionalDeleteKeepsOnlyALongerFile) {
+  proto::DeleteCopiesRequest request;
+  request.add_copy_ids(source_id().ToBytes());
+  for (const uint64_t max_length : {contents_.size() - 1, contents_.size()}) {
+    (*request.mutable_conditions())[0].set_max_length(max_length);
+    const auto response =
+        cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kSender, request));
+    const bool is_longer = contents_.size() > max_length;
+    EXPECT_EQ(response.value().kept_copy_ids_size(), is_longer ? 1 : 0);
+    EXPECT_EQ(std::filesystem::exists(GetSourcePath()), is_longer);
+  }
+}
+
+TEST_F(TaskServiceTest, AConditionalDeleteIsNotDeferred) {
+  DiskSet& disks = cluster_.context(kReceiver).disks;
+  DiskMonitor monitor(disks, 1, proto::FoundDisk(), [] {});
+  proto::DeleteCopiesRequest request;
+  request.add_copy_ids(source_id().ToBytes());
+  (*request.mutable_conditions())[0].set_since_unix_ms(0);
+  const auto response =
+      cluster_.Run(cluster_.Call<proto::DeleteCopiesResponse>(kReceiver, request));
+  EXPECT_EQ(response.value().unconfirmed_copy_ids_size(), 1);
+  EXPECT_FALSE(disks.IsDeleteDeferred(1, source_id()));
+  monitor.Close();
+}
+
 TEST_F(TaskServiceTest, ABacklogIsRefusedAtTheMemoryLimit) {
   for (int count = 0; count < 200; ++count) {
     SetInitialRate(0);

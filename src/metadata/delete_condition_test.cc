@@ -1,0 +1,163 @@
+#include "metadata/history.h"
+#include "metadata/packed_block_test_support.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr int64_t kUnconditional = -1;
+
+class DeleteConditionTest : public MetadataTest {
+ protected:
+  DeleteConditionTest() { environment_.quarantine_duration = 72h; }
+
+  // Returns an open block with the object "key".
+  TestPackedBlock CreateBlock() {
+    TestPackedBlock block(OpenObject("unused", {"payload"}));
+    Call(block.Append({{"key", "contents"}}));
+    return block;
+  }
+
+  void CloseBlock(const TestPackedBlock& block) {
+    proto::CommitAppendsRequest request;
+    request.add_sealed_block_ids(block.id());
+    Call(request);
+  }
+
+  void RestartVoters() { StartBranch(store_, 1, MakeId()); }
+
+  void CollectAfter(Duration duration) {
+    AdvanceTime(duration);
+    CollectAllGarbage();
+  }
+
+  proto::CopyRecord GetFirstTombstone() { return Call(proto::ListTombstonesRequest()).copies(0); }
+
+  // Returns the since_unix_ms of each tombstone.
+  std::vector<int64_t> ListConditionTimes() {
+    std::vector<int64_t> times;
+    const proto::ListCopiesResponse tombstones = Call(proto::ListTombstonesRequest());
+    for (const proto::CopyRecord& copy : tombstones.copies()) {
+      times.push_back(copy.has_delete_condition() ? copy.delete_condition().since_unix_ms()
+                                                  : kUnconditional);
+    }
+    return times;
+  }
+
+  void ExpectConditionTime(int64_t unix_ms) {
+    EXPECT_THAT(ListConditionTimes(), ElementsAre(unix_ms, unix_ms, unix_ms));
+  }
+
+  static proto::PurgeCopiesRequest MakePurge(const proto::CopyRecord& tombstone) {
+    proto::PurgeCopiesRequest request;
+    request.add_copies()->set_node_id(tombstone.node_id());
+    request.mutable_copies(0)->set_copy_id(tombstone.copy_id());
+    return request;
+  }
+
+  void ReportUnknownFile(NodeId node_id, const std::string& copy_id) {
+    proto::ReconcileNodeRequest request = MakeReconcile(node_id);
+    request.add_unknown_copy_ids(copy_id);
+    Call(request);
+  }
+};
+
+TEST_F(DeleteConditionTest, AnOpenBlockIsConfirmedUpToItsLastAppend) {
+  const TestPackedBlock block = CreateBlock();
+  const int64_t append_unix_ms = environment_.now_unix_ms;
+  AdvanceTime(1min);
+  DeleteObject("key");
+  ExpectConditionTime(append_unix_ms);
+  EXPECT_EQ(GetFirstTombstone().delete_condition().max_length(), block.bytes().size());
+}
+
+TEST_F(DeleteConditionTest, ABlockThatItsGatewayClosedNeedsNoCondition) {
+  CloseBlock(CreateBlock());
+  RestartVoters();
+  DeleteObject("key");
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(DeleteConditionTest, ACloseOnAnotherBranchConfirmsNothing) {
+  const TestPackedBlock block = CreateBlock();
+  RestartVoters();
+  CloseBlock(block);
+  CollectAfter(71h);
+  DeleteObject("key");
+  ExpectConditionTime(0);
+}
+
+TEST_F(DeleteConditionTest, TheConditionEndsOneQuarantineAfterTheSeal) {
+  CreateBlock();
+  RestartVoters();
+  CollectAfter(11min);
+  CollectAfter(73h);
+  DeleteObject("key");
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(DeleteConditionTest, TheConditionOutlastsAFreeze) {
+  CreateBlock();
+  RestartVoters();
+  store_.Put(std::string(kDeletesFrozenKey), "");
+  CollectAfter(11min);
+  CollectAfter(100h);
+  Call(proto::UnfreezeDeletesRequest());
+  CollectAfter(71h);
+  DeleteObject("key");
+  ExpectConditionTime(0);
+}
+
+TEST_F(DeleteConditionTest, AKeptFileOfAnExpiredWriteIsQuarantinedOnce) {
+  OpenObject("key", {"payload"});
+  const int64_t open_unix_ms = environment_.now_unix_ms;
+  CollectAfter(11min);
+  ExpectConditionTime(open_unix_ms);
+  proto::PurgeCopiesRequest purge = MakePurge(GetFirstTombstone());
+  purge.add_kept_copy_ids(purge.copies(0).copy_id());
+  Call(purge);
+  PurgeAllTombstones();
+  CollectAfter(71h);
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), 0);
+  CollectAfter(2h);
+  EXPECT_THAT(ListConditionTimes(), ElementsAre(kUnconditional));
+}
+
+TEST_F(DeleteConditionTest, AnUnconfirmedDeleteKeepsItsCondition) {
+  const TestPackedBlock block = CreateBlock();
+  RestartVoters();
+  DeleteObject("key");
+  proto::PurgeCopiesRequest purge = MakePurge(GetFirstTombstone());
+  purge.set_is_node_down(true);
+  Call(purge);
+  PurgeAllTombstones();
+  ReportUnknownFile(purge.copies(0).node_id(), purge.copies(0).copy_id());
+  ASSERT_THAT(ListConditionTimes(), ElementsAre(0));
+  EXPECT_EQ(GetFirstTombstone().delete_condition().max_length(), block.bytes().size());
+}
+
+TEST_F(DeleteConditionTest, AKeptOutputOfAnAttemptStaysUntilEveryBlockIsIntact) {
+  PrepareStripe();
+  proto::AcquireLeaseRequest lease;
+  lease.set_holder_id(MakeId());
+  lease.set_duration_ms(1000);
+  lease.set_expired_revision(Call(proto::GetLeaseRequest()).revision());
+  ASSERT_TRUE(Call(lease).acquired());
+  CollectAllGarbage();
+  EXPECT_THAT(ListConditionTimes(), Each(environment_.now_unix_ms));
+  proto::PurgeCopiesRequest purge = MakePurge(GetFirstTombstone());
+  purge.add_kept_copy_ids(purge.copies(0).copy_id());
+  RestartNode(0);
+  Call(purge);
+  PurgeAllTombstones();
+  CollectAfter(1h);
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), 0);
+  Call(MakeReconcile(0));
+  CollectAllGarbage();
+  EXPECT_THAT(ListConditionTimes(), ElementsAre(kUnconditional));
+}
+
+}  // namespace
+}  // namespace stripeline::metadata
