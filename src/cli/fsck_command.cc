@@ -18,7 +18,6 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kReconcileTimeout = 30s;
-constexpr Duration kPollInterval = 200ms;
 constexpr Duration kProgressInterval = 10s;
 
 struct FsckArguments {
@@ -81,7 +80,7 @@ Task<absl::Status> WaitForNodes(ClusterViewWatcher& cluster) {
     return status.alive() && (!status.reported() || (is_reconciling && Clock::now() < deadline));
   };
   while (std::ranges::any_of(cluster.view().nodes(), is_pending)) {
-    co_await Sleep(kPollInterval);
+    co_await Sleep(200ms);
     CO_RETURN_IF_ERROR(co_await cluster.Refresh());
   }
   co_return absl::OkStatus();
@@ -89,18 +88,6 @@ Task<absl::Status> WaitForNodes(ClusterViewWatcher& cluster) {
 
 void PrintRepairWait(size_t block_count) {
   absl::FPrintF(stderr, "Waiting for repair to replicate %d blocks\n", block_count);
-}
-
-// The metadata answers Unavailable until the nodes have returned revocations and share overrides.
-Task<absl::Status> UnfreezeDeletes(MetaClient& meta, std::string freeze_id) {
-  proto::UnfreezeDeletesRequest request;
-  request.set_freeze_id(std::move(freeze_id));
-  const TimePoint deadline = Clock::now() + kReconcileTimeout;
-  while (true) {
-    const absl::Status status = (co_await meta.Call(request)).status();
-    if (!absl::IsUnavailable(status) || Clock::now() >= deadline) co_return status;
-    co_await Sleep(kPollInterval);
-  }
 }
 
 // Runs every check, and ends the freeze of deletes if their result allows it.
@@ -130,7 +117,10 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
   } else if (arguments.is_quick || !context.report.problems.empty()) {
     co_return absl::OkStatus();
   }
-  co_return co_await UnfreezeDeletes(context.meta, *freeze_id);
+  proto::UnfreezeDeletesRequest request;
+  request.set_freeze_id(*freeze_id);
+  // The call is repeated until the nodes have returned revocations and share overrides.
+  co_return (co_await context.meta.Call(std::move(request), kReconcileTimeout)).status();
 }
 
 Task<void> PrintProgress(const FsckReport& report, Event& has_finished) {

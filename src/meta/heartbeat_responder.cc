@@ -1,6 +1,7 @@
 #include "meta/heartbeat_responder.h"
 
 #include "metadata/disk_state.h"
+#include "metadata/policy.h"
 
 namespace stripeline {
 
@@ -11,6 +12,7 @@ absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadS
     snapshot_ = snapshot;
     cluster_ = state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
     nodes_.Validate(cluster_);
+    is_policy_recovering_ = metadata::IsPolicyRecovering(state);
     response_.set_policy_digest(cluster_.policy_digest());
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
@@ -23,6 +25,8 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
   if (node.ok() && (*node)->incarnation() == request.incarnation()) {
     response_.set_record_checksum(ComputeRecordChecksum(**node));
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
+    response_.set_is_policy_holder(metadata::IsPolicyHolder(**node));
+    if (is_policy_recovering_ && response_.is_policy_holder()) response_.clear_is_policy_holder();
     return response_.SerializeAsString();
   }
   return absl::FailedPreconditionError(

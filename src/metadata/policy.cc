@@ -80,10 +80,6 @@ void RecoverRecord(Transaction& state, const proto::PolicyRecord& record) {
   StoreRecord(state, record);
 }
 
-bool IsRecovering(const Reader& state) {
-  return state.AreDeletesFrozen() || state.Contains(kRecoveryKey);
-}
-
 std::vector<NodeId> ListPolicyHolders(const Transaction& state) {
   std::vector<NodeId> node_ids;
   const NodeId node_count = state.GetOrDefault<proto::ClusterRecord>(kClusterKey).node_count();
@@ -120,11 +116,15 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
   const int64_t latest_unix_ms =
       state.GetOrDefault<proto::ClusterRecord>(kClusterKey).latest_policy_unix_ms();
   const std::vector<NodeId> node_ids = ListPolicyHolders(state);
+  const std::vector<PolicyCandidate> candidates = ListPolicyCandidates(state);
   const auto pending_count = std::ranges::count_if(node_ids, [&](NodeId node_id) {
     const proto::NodeStatus status = state.environment().get_node_status(node_id);
     const int64_t stored_unix_ms = status.load().stored_policy_unix_ms();
+    const auto is_latest_record = [&](const PolicyCandidate& candidate) {
+      return candidate.record.unix_ms() == stored_unix_ms && candidate.HasVote(node_id);
+    };
     return !status.reported() || stored_unix_ms == kPolicyNotLoaded ||
-           stored_unix_ms > latest_unix_ms;
+           (stored_unix_ms > latest_unix_ms && std::ranges::none_of(candidates, is_latest_record));
   });
   return pending_count + max_vote_count >= GetPolicyWriteQuorum(static_cast<int>(node_ids.size()));
 }
@@ -158,11 +158,15 @@ void AddPolicyRecord(Transaction& state, proto::PolicyRecord record) {
   StoreRecord(state, record);
 }
 
+bool IsPolicyRecovering(const Reader& state) {
+  return state.AreDeletesFrozen() || state.Contains(kRecoveryKey);
+}
+
 void BeginPolicyRecovery(KeyValueTransaction& store) { store.Put(std::string(kRecoveryKey), ""); }
 
 void AdvancePolicyRecovery(Transaction& state) {
   const int max_vote_count = RecoverCandidates(state);
-  if (!IsRecovering(state)) DeletePolicyVotes(state);
+  if (!IsPolicyRecovering(state)) DeletePolicyVotes(state);
   const std::optional<std::string> value = state.store().Get(kRecoveryKey);
   if (!value) return;
   if (int64_t start_unix_ms = 0; !absl::SimpleAtoi(*value, &start_unix_ms)) {
@@ -179,7 +183,7 @@ absl::Status CheckPolicyIsCurrent(const Reader& state) {
   if (!state.Contains(kRecoveryKey) || !state.AreDeletesFrozen()) return absl::OkStatus();
   return absl::UnavailableError(
       "the recovered metadata waits for half of the nodes to return revocations and share "
-      "overrides; start the nodes, or drain those that are lost");
+      "overrides; start the nodes, or drain those that are lost or were drained before");
 }
 
 absl::StatusOr<proto::ExchangePolicyResponse> ExchangePolicy(
@@ -190,12 +194,13 @@ absl::StatusOr<proto::ExchangePolicyResponse> ExchangePolicy(
     if (!IsRecordMissing(state, record)) continue;
     if (state.Contains(kSecretKey) && record.signature() == SignRecord(state, record)) {
       RecoverRecord(state, record);
-    } else if (IsRecovering(state)) {
+    } else if (IsPolicyRecovering(state)) {
       AddPolicyVote(state, request.node_id(), record);
     }
   }
   proto::ExchangePolicyResponse response;
   response.set_policy_digest(state.Get<proto::ClusterRecord>(kClusterKey).policy_digest());
+  response.set_is_recovering(IsPolicyRecovering(state));
   if (!request.has_after_unix_ms()) return response;
   for (const std::string& key :
        state.ListKeys(MakeKey(Table::kPolicy, request.after_unix_ms(), kSeparator),

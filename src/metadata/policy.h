@@ -11,7 +11,8 @@ namespace stripeline::metadata {
 
 inline constexpr int kPolicyPageSize = 100;
 
-// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
+// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet, or that has been
+// drained and may lack later ones.
 inline constexpr int64_t kPolicyNotLoaded = -1;
 
 // A backup may predate the secret, or have another one than the lost entries. A record whose
@@ -31,6 +32,9 @@ absl::Status CheckShareOverrides(const ShareOverrideList& overrides);
 
 // Sets the time and signature of `record` and stores it. The caller applies the change.
 void AddPolicyRecord(Transaction& state, proto::PolicyRecord record);
+
+// Returns whether the nodes may still hold records that the metadata lacks.
+bool IsPolicyRecovering(const Reader& state);
 
 // After a recovery, no access key is valid and no share changes until a node of every write quorum
 // has returned its records. CheckPolicyIsCurrent returns Unavailable from BeginPolicyRecovery until

@@ -115,6 +115,26 @@ TEST_F(PolicyTest, AnUnverifiableRecordNeedsAMajority) {
   EXPECT_TRUE(IsSignerRevoked(state(), "key"));
 }
 
+TEST_F(PolicyTest, ANodeThatKeepsARecordForWhichItVotedIsNotPending) {
+  proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
+  offer.mutable_records(0)->set_signature(1);
+  BeginRecovery(store_, MakeId());
+  const NodeId minority = GetNodeCount() / 2;
+  environment_.get_node_status = [&](NodeId node_id) {
+    proto::NodeStatus status;
+    status.set_reported(true);
+    if (node_id < minority) {
+      status.mutable_load()->set_stored_policy_unix_ms(offer.records(0).unix_ms());
+    }
+    return status;
+  };
+  for (NodeId node_id = 0; node_id < minority; ++node_id) {
+    offer.set_node_id(node_id);
+    EXPECT_TRUE(Call(offer).is_recovering());
+  }
+  EXPECT_TRUE(TryFinishRecovery());
+}
+
 TEST_F(PolicyTest, ANodeCannotForgeARecordWithoutASecret) {
   proto::ExchangePolicyRequest offer = LoseChange(MakeRevocation("key"));
   offer.mutable_records(0)->set_revoked_access_key("other");

@@ -34,8 +34,8 @@ bool TryChargeQuota(Transaction& state, NodeId node_id, uint64_t byte_count) {
 }  // namespace
 
 int PolicyCandidate::CountVotes(std::span<const NodeId> node_ids) const {
-  return static_cast<int>(std::ranges::count_if(
-      node_ids, [&](NodeId node_id) { return node_id < votes.size() && votes[node_id] == '1'; }));
+  return static_cast<int>(
+      std::ranges::count_if(node_ids, [&](NodeId node_id) { return HasVote(node_id); }));
 }
 
 void AddPolicyVote(Transaction& state, NodeId node_id, const proto::PolicyRecord& record) {

@@ -12,6 +12,7 @@
 namespace stripeline::metadata {
 
 struct PolicyCandidate {
+  bool HasVote(NodeId node_id) const { return node_id < votes.size() && votes[node_id] == '1'; }
   int CountVotes(std::span<const NodeId> node_ids) const;
 
   std::string key;

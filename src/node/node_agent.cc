@@ -135,7 +135,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   last_heartbeat_at_ = sent_at;
   context_.heartbeats.RecordAnswer(Clock::now(), GetUnixMilliseconds());
   if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
-  if (response.has_policy_digest()) policy_.NoteDigest(response.policy_digest());
+  policy_.NoteHeartbeat(response);
   const uint32_t request_count = response.reconcile_request_count();
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {
     ScheduleReconcile(AddJitter(kRequestedReconcileDelay));

@@ -16,29 +16,32 @@ namespace {
 constexpr const char* kFileName = "policy";
 constexpr uint64_t kMaxFileBytes = kGiB;
 constexpr size_t kChecksumDigitCount = 8;
-
-using RecordList = proto::ExchangePolicyResponse;  // Only its `records`.
+constexpr Duration kOfferInterval = 5s;
 
 std::string AddChecksum(std::string_view bytes) {
   return absl::StrFormat("%08x%s", ComputeCrc32c(bytes), bytes);
 }
 
 // Returns no records if the file is absent or damaged; the other disks have theirs. Blocks.
-absl::StatusOr<RecordList> ReadRecords(const PieceStore& store) {
+absl::StatusOr<proto::PolicyFile> ReadRecords(const PieceStore& store) {
   const std::filesystem::path path = store.directory() / kFileName;
   const absl::StatusOr<std::string> contents = ReadWholeFile(path, kMaxFileBytes);
-  if (absl::IsNotFound(contents.status())) return RecordList();
+  if (absl::IsNotFound(contents.status())) return proto::PolicyFile();
   RETURN_IF_ERROR(contents.status());
   const std::string bytes = contents->substr(std::min(kChecksumDigitCount, contents->size()));
-  if (RecordList list; AddChecksum(bytes) == *contents && list.ParseFromString(bytes)) return list;
+  if (proto::PolicyFile list; AddChecksum(bytes) == *contents && list.ParseFromString(bytes))
+    return list;
   spdlog::warn("ignoring the damaged file {}", path.string());
-  return RecordList();
+  return proto::PolicyFile();
 }
 
 }  // namespace
 
-void PolicyReplica::NoteDigest(uint64_t digest) {
-  meta_digest_ = digest;
+void PolicyReplica::NoteHeartbeat(const proto::NodeHeartbeatResponse& response) {
+  if (!response.has_policy_digest()) return;
+  meta_digest_ = response.policy_digest();
+  is_holder_.reset();
+  if (response.has_is_policy_holder()) is_holder_ = response.is_policy_holder();
   has_digest_.Set();
 }
 
@@ -47,10 +50,13 @@ Task<void> PolicyReplica::RunForever() {
     co_await has_digest_.Wait();
     has_digest_.Reset();
     co_await LoadFiles();
-    if (meta_digest_ != digest_) {
+    if (meta_digest_ != digest_ &&
+        (meta_digest_ != offered_digest_ || Clock::now() >= next_offer_time_)) {
       const absl::Status status = co_await Synchronize();
       if (!status.ok()) spdlog::warn("cannot exchange the policy: {}", status.ToString());
     }
+    if (is_holder_)
+      is_former_holder_ = !*is_holder_ || (is_former_holder_ && meta_digest_ != digest_);
     co_await StoreFiles();
   }
 }
@@ -72,7 +78,9 @@ Task<void> PolicyReplica::LoadFiles() {
     if (files_[disk.index].disk.lock() == disk.disk || !IsWorking(*disk.disk)) continue;
     const auto list = co_await RunOnStore(disk.disk, IoClass::kControl, &ReadRecords);
     if (!list.ok()) continue;
-    DiskFile& file = files_[disk.index] = {.disk = disk.disk};
+    DiskFile& file =
+        files_[disk.index] = {.disk = disk.disk, .is_former_holder = list->is_former_holder()};
+    is_former_holder_ |= file.is_former_holder;
     Records records = records_;
     for (const proto::PolicyRecord& record : list->records()) {
       file.digest ^= record.signature();
@@ -86,16 +94,19 @@ Task<void> PolicyReplica::StoreFiles() {
   for (const IndexedDisk& disk : context_.disks.ListDisks()) {
     DiskFile& file = files_[disk.index];
     if (file.disk.lock() != disk.disk || !IsWorking(*disk.disk)) continue;
-    if (file.digest != digest_) {
-      RecordList list;
+    if (file.digest != digest_ || file.is_former_holder != is_former_holder_) {
+      proto::PolicyFile list;
+      list.set_is_former_holder(is_former_holder_);
       for (const auto& [unix_ms, record] : records_) *list.add_records() = record;
       auto write = [contents = AddChecksum(list.SerializeAsString())](const PieceStore& store) {
         return WriteFileAtomically(store.directory() / kFileName, contents, FileAccess::kOwnerOnly);
       };
       if (!(co_await RunOnStore(disk.disk, IoClass::kControl, std::move(write))).ok()) continue;
       file.digest = digest_;
+      file.is_former_holder = is_former_holder_;
     }
-    const int64_t unix_ms = records_.empty() ? 0 : records_.rbegin()->first;
+    const int64_t latest_unix_ms = records_.empty() ? 0 : records_.rbegin()->first;
+    const int64_t unix_ms = is_former_holder_ ? metadata::kPolicyNotLoaded : latest_unix_ms;
     if (std::exchange(stored_unix_ms_, unix_ms) != unix_ms) on_stored_();
   }
 }
@@ -106,10 +117,15 @@ Task<absl::Status> PolicyReplica::Synchronize() {
   CO_ASSIGN_OR_RETURN(digest, co_await OfferRecords());
   if (digest == digest_) co_return absl::OkStatus();
   // Other nodes have returned older records, or `meta` has refused some of these.
-  co_return (co_await FetchRecords({})).status();
+  CO_ASSIGN_OR_RETURN(digest, co_await FetchRecords({}));
+  if (digest == digest_) co_return absl::OkStatus();
+  offered_digest_ = digest;
+  next_offer_time_ = Clock::now() + kOfferInterval;
+  co_return absl::OkStatus();
 }
 
-// Replaces `records_` by `records` and those of `meta` that follow them.
+// Replaces `records_` by `records` and those of `meta` that follow them. Drops none during a
+// recovery, when a vote that the next recovery discards may be their only other copy.
 Task<absl::StatusOr<uint64_t>> PolicyReplica::FetchRecords(Records records) {
   proto::ExchangePolicyRequest request;
   request.set_node_id(context_.node_id);
@@ -118,6 +134,7 @@ Task<absl::StatusOr<uint64_t>> PolicyReplica::FetchRecords(Records records) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await meta_.Call(request));
     for (const proto::PolicyRecord& record : page.records()) records[record.unix_ms()] = record;
     if (page.records_size() == metadata::kPolicyPageSize) continue;
+    if (page.is_recovering()) records.merge(records_);
     SetRecords(std::move(records));
     co_return page.policy_digest();
   }

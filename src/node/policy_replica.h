@@ -22,8 +22,7 @@ class PolicyReplica {
 
   Task<void> RunForever();
 
-  // Takes NodeHeartbeatResponse.policy_digest.
-  void NoteDigest(uint64_t digest);
+  void NoteHeartbeat(const proto::NodeHeartbeatResponse& response);
 
   int64_t stored_unix_ms() const { return stored_unix_ms_; }
 
@@ -33,6 +32,7 @@ class PolicyReplica {
   struct DiskFile {
     std::weak_ptr<Disk> disk;  // A disk that is opened again is read again.
     uint64_t digest = 0;
+    bool is_former_holder = false;
   };
 
   void SetRecords(Records records);
@@ -48,7 +48,13 @@ class PolicyReplica {
   std::function<void()> on_stored_;
   Records records_;
   uint64_t digest_ = 0;  // Of `records_`.
+  bool is_former_holder_ = false;
   std::optional<uint64_t> meta_digest_;
+  std::optional<bool> is_holder_;  // According to the latest heartbeat.
+  // While `meta` lacks some of `records_`, they are offered again when its digest changes, and at
+  // intervals, because another recovery discards the votes.
+  std::optional<uint64_t> offered_digest_;
+  TimePoint next_offer_time_;
   std::map<DiskIndex, DiskFile> files_;
   int64_t stored_unix_ms_ = metadata::kPolicyNotLoaded;
   Event has_digest_;

@@ -16,6 +16,9 @@ from support.raw_rpc import call_meta, get_node_record
 from support.raw_s3 import NO_RESPONSE, RawS3Client
 
 NODE = "r0n0"
+DRAINED_WHILE_DOWN = pytest.param(
+    False, marks=pytest.mark.xfail(strict=False, reason="the nodes never learn of their drain")
+)
 
 
 def get_final_status_code(client: RawS3Client) -> int | None:
@@ -65,6 +68,49 @@ def test_revocation_survives_backups_with_other_secrets(
     wait_until(
         lambda: get_job_status(cluster)["share_overrides"] == {"cluster": 0.02}, "the override"
     )
+
+
+def test_revocation_survives_a_second_restore(create_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_fixture(create_cluster, "format-1-backup")
+    cluster.run("key", "revoke", cluster.get_summary()["access_key"])
+    nodes = list_names(cluster, "node")
+    policy_files = [cluster.directory / node / "policy" for node in nodes]
+    wait_until(lambda: all(path.exists() for path in policy_files), "every node stores the record")
+    sizes = [path.stat().st_size for path in policy_files]
+    cluster.stop()
+    restore_backup(cluster, cluster.directory / "backup")
+    cluster.start(*nodes[: len(nodes) // 2])
+    poll_until(lambda: [path.stat().st_size for path in policy_files] != sizes, 3)
+    restore_backup(cluster, cluster.directory / "backup")
+    assert wait_for_final_status_code(cluster) == 403
+
+
+@pytest.mark.parametrize("is_running", [True, DRAINED_WHILE_DOWN])
+def test_drained_nodes_do_not_revive_revoked_key(
+    start_cluster: Callable[..., Cluster], is_running: bool
+) -> None:
+    cluster = start_cluster(rack_count=3, nodes_per_rack=2)
+    backup = create_backup(cluster)
+    drained_nodes = ["r0n0", "r1n0", "r2n0"]
+    if not is_running:
+        cluster.stop(*drained_nodes)
+    for node in drained_nodes:
+        cluster.run("drain", node, "--no-wait")
+    policy_files = [cluster.directory / node / "policy" for node in drained_nodes]
+    if is_running:
+        poll_until(lambda: all(path.exists() for path in policy_files), 30)
+    cluster.stop(*drained_nodes)
+    cluster.run("key", "revoke", cluster.get_summary()["access_key"])
+    cluster.stop()
+
+    restore_backup(cluster, backup)
+    cluster.start("gateway0", *drained_nodes, wait=False)
+    client = RawS3Client(cluster)
+    poll_until(lambda: get_final_status_code(client) is not None, 8)
+    assert get_final_status_code(client) is None
+    for node in drained_nodes:
+        cluster.run("drain", node, "--no-wait")
+    assert wait_for_final_status_code(cluster) == 403
 
 
 def test_stale_node_does_not_revive_revoked_key(start_cluster: Callable[..., Cluster]) -> None:
