@@ -8,7 +8,7 @@
 the freeze without ending the wait for the nodes' revocations. On a small cluster `fsck` ended the freeze before any
 node had returned its records.
 
-**Fix:** UnfreezeDeletes answers Unavailable until that wait has ended, and `fsck` repeats it for up to 30 s.
+**Fix:** UnfreezeDeletes answers Unavailable until that wait has ended, and `fsck` waits up to 30 s.
 
 **Cost:** The freeze lasts at least 2 s after half of the nodes have reported.
 
