@@ -6,8 +6,12 @@
 
 **Cause:** Repair estimates the full reserve from the node's own bytes, which matters below 40 GiB.
 
-**Fix:** None yet. Nodes would have to report it. The estimate stays, because the earlier one stopped all repair.
+The same estimate withheld half of a full disk's reserve from its node's other disks. That was suspected from the code, and
+then reproduced.
 
-**Cost:** None.
+**Fix:** Each disk computes what repair must leave of its remaining reserve, and the node reports the sum as `withheld_bytes`.
+The estimate remains for nodes and metadata writers of earlier releases.
 
-**Tests:** `tests/regression/test_drain_uses_whole_reserve.py`, an expected failure.
+**Cost:** One more field in each heartbeat.
+
+**Tests:** `tests/regression/test_drain_uses_whole_reserve.py`; `src/store/disk_space_test.cc`.

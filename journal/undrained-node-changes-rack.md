@@ -7,9 +7,11 @@ then refused in their real rack.
 
 **Cause:** [The fix for moved nodes](restore-refuses-moved-node.md) takes any later incarnation for a lost move.
 
-**Fix:** None yet. A disk's identity would have to record the rack in which its node last registered. The earlier fix
-stays, because its bug made objects unreadable without any mistake.
+**Fix:** Each disk stores the rack of its node's last registration, in a file of its own because 0.2.0 refuses unknown keys
+in `identity`. While deletes are frozen, `CheckRackChange` compares the declared rack with that of the most recently used
+accepted disk, also for a node that the backup lacks. A node may still move if all its disks are present and empty, or once
+it is drained. If 0.2.0 or earlier last ran on the disks, the rack is unknown and any is accepted, as before.
 
-**Cost:** None.
+**Cost:** One synced file for each disk, written once; unmeasured.
 
-**Tests:** `tests/regression/test_undrained_node_changes_rack.py`, an expected failure.
+**Tests:** `tests/regression/test_undrained_node_changes_rack.py`; `RackChangeTest` in `src/metadata/recovery_test.cc`.

@@ -58,14 +58,45 @@ absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecor
   return absl::OkStatus();
 }
 
-// Returns whether `node` has registered in entries that a recovery has lost. The blocks that the
-// metadata records on it may then have been drained.
-bool HasLostRegistration(const Reader& state, const proto::NodeRecord& node,
-                         const proto::RegisterNodeRequest& request) {
-  return state.AreDeletesFrozen() &&
-         std::ranges::any_of(request.disks(), [&](const proto::FoundDisk& disk) {
-           return disk.incarnation() > node.incarnation();
-         });
+// Refuses another rack than the last one for a node that holds blocks. `previous` is its record
+// before this registration. While deletes are frozen, that record may predate a drain, a move or
+// the node itself, so the accepted disks take precedence.
+absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previous,
+                             const proto::RegisterNodeRequest& request,
+                             const proto::RegisterNodeResponse& response) {
+  const proto::NodeRecord& node = response.node();
+  std::string last_rack_name = previous.declaration().rack_name();
+  bool may_hold_unrecorded_blocks = false;
+  if (state.AreDeletesFrozen() && !request.disks().empty()) {
+    const proto::FoundDisk* latest = nullptr;
+    int empty_count = 0;
+    for (int position = 0; position < request.disks_size(); ++position) {
+      const proto::FoundDisk& disk = request.disks(position);
+      if (!response.decisions(position).refusal().empty()) continue;
+      if (disk.is_empty()) ++empty_count;
+      if (latest == nullptr || disk.incarnation() > latest->incarnation()) latest = &disk;
+    }
+    const auto is_attachable = [](proto::DiskMode mode) { return mode != proto::DISK_RETIRED; };
+    if (empty_count ==
+        std::ranges::count_if(node.disks(), is_attachable, &proto::DiskRecord::mode)) {
+      return absl::OkStatus();
+    }
+    if (latest->rack_name().empty()) {
+      // An earlier release has registered since, in an unknown rack. A refusal could lose data.
+      if (latest->incarnation() > previous.incarnation()) return absl::OkStatus();
+    } else if (latest->incarnation() >= previous.incarnation()) {
+      last_rack_name = latest->rack_name();
+      may_hold_unrecorded_blocks = previous.mode() != proto::NODE_DRAINED;
+    }
+  }
+  const proto::NodeDeclaration& declaration = request.declaration();
+  if (last_rack_name.empty() || last_rack_name == declaration.rack_name() ||
+      !(may_hold_unrecorded_blocks || HoldsBlocks(state, node.node_id()))) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("node ", declaration.name(), " holds blocks in rack ", last_rack_name,
+                   "; drain it before moving it to rack ", declaration.rack_name()));
 }
 
 void ConfirmPendingCopy(Transaction& state, const proto::ReconcileNodeRequest& request, int index) {
@@ -122,23 +153,19 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   const RackId rack_id = StoreRack(state, cluster, declaration);
   if (known_id) {
     ASSIGN_OR_RETURN(node, state.GetNode(node_id));
-    if (node.rack_id() != rack_id && !HasLostRegistration(state, node, request) &&
-        HoldsBlocks(state, node_id)) {
-      return absl::FailedPreconditionError(absl::StrCat(
-          "node ", declaration.name(), " holds blocks in rack ", node.declaration().rack_name(),
-          "; drain it before moving it to rack ", declaration.rack_name()));
-    }
   } else {
     std::string encoded_id;
     AppendKeyPart(encoded_id, node_id);
     state.PutBytes(name_key, encoded_id);
   }
+  const proto::NodeRecord previous = node;
   node.set_node_id(node_id);
   node.set_rack_id(rack_id);
   *node.mutable_declaration() = declaration;
   for (proto::DiskRecord& disk : *node.mutable_disks()) disk.clear_generation();
   if (node.is_placeholder()) node.clear_disks();
   RETURN_IF_ERROR(AcceptNodeDisks(state, cluster, request, response));
+  RETURN_IF_ERROR(CheckRackChange(state, previous, request, response));
   node.set_is_placeholder(request.is_placeholder() && !known_id);
   if (!known_id) cluster.set_node_count(node_id + 1);
   // A rack's record outlives its nodes, and one empty node must not fill the cluster view.

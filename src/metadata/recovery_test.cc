@@ -1,5 +1,7 @@
 #include "metadata/recovery.h"
 
+#include <absl/strings/match.h>
+
 #include "metadata/history.h"
 #include "metadata/metadata_test_support.h"
 
@@ -72,6 +74,70 @@ TEST_F(RecoveryTest, ANodeWithBlocksChangesItsRackOnlyIfItsRegistrationWasLost) 
   EXPECT_TRUE(absl::IsFailedPrecondition(Try(moved).status()));
   disk.set_incarnation(node.incarnation() + 1);
   EXPECT_NE(Call(moved).node().rack_id(), node.rack_id());
+}
+
+class RackChangeTest : public RecoveryTest {
+ protected:
+  // Offers the disk of node 0, which has registered in `stored_rack` since the backup.
+  proto::RegisterNodeRequest MakeRequest(const std::string& stored_rack,
+                                         const std::string& declared_rack) {
+    proto::RegisterNodeRequest request = MakeRegistration(0);
+    request.mutable_declaration()->set_rack_name(declared_rack);
+    const proto::NodeRecord node = *state().GetNode(0);
+    proto::FoundDisk& disk = *request.add_disks();
+    disk.set_path(node.disks(0).path());
+    disk.set_cluster_id(state().Get<proto::ClusterRecord>(kClusterKey).cluster_id());
+    disk.set_incarnation(node.incarnation() + 1);
+    disk.set_rack_name(stored_rack);
+    return request;
+  }
+
+  bool IsRefused(const proto::RegisterNodeRequest& request) {
+    return absl::StrContains(Try(request).status().message(), "drain it before moving it");
+  }
+
+  const std::string rack_ = MakeRegistration(0).declaration().rack_name();
+};
+
+TEST_F(RackChangeTest, OnlyTheRackOnTheDisksIsAccepted) {
+  PutObject("key");
+  Recover();
+  EXPECT_TRUE(IsRefused(MakeRequest(rack_, "other")));
+  EXPECT_TRUE(IsRefused(MakeRequest("other", rack_)));
+  EXPECT_TRUE(Try(MakeRequest("other", "other")).ok());
+}
+
+TEST_F(RackChangeTest, ARefusedDiskIsIgnored) {
+  PutObject("key");
+  Recover();
+  proto::RegisterNodeRequest request = MakeRequest(rack_, "other");
+  proto::FoundDisk& foreign = *request.add_disks();
+  foreign.set_path("/foreign");
+  foreign.set_disk_id(MakeId());
+  foreign.set_cluster_id(MakeId());
+  foreign.set_incarnation(1000);
+  foreign.set_rack_name("other");
+  foreign.set_is_empty(true);
+  EXPECT_TRUE(IsRefused(request));
+}
+
+TEST_F(RackChangeTest, ANodeThatWasDrainedSinceTheBackupMoves) {
+  PutObject("key");
+  Recover();
+  proto::RegisterNodeRequest request = MakeRequest(rack_, "other");
+  request.mutable_disks(0)->set_is_empty(true);
+  EXPECT_TRUE(Try(request).ok());
+}
+
+TEST_F(RackChangeTest, UnrecordedPiecesPreventAMoveUntilADrain) {
+  Recover();
+  EXPECT_TRUE(IsRefused(MakeRequest(rack_, "other")));
+  for (const proto::NodeMode mode : {proto::NODE_DRAINING, proto::NODE_DRAINED}) {
+    proto::SetNodeModeRequest drain;
+    drain.set_mode(mode);
+    Call(drain);
+  }
+  EXPECT_TRUE(Try(MakeRequest(rack_, "other")).ok());
 }
 
 }  // namespace

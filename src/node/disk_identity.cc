@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <limits>
 #include <string>
 #include <system_error>
 
 #include "base/ids.h"
+#include "coding/checksum.h"
 #include "config/files.h"
 #include "config/toml_reader.h"
 #include "store/file.h"
@@ -18,6 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "identity";
+// A separate file, because version 0.2.0 refuses unknown keys in the identity.
+constexpr const char* kRackFileName = "rack";
+constexpr size_t kChecksumDigitCount = 8;
 constexpr int kFormatVersion = 2;
 constexpr uint64_t kMaxFileBytes = 4096;
 
@@ -102,13 +107,36 @@ fs::path GetStablePath(const File& directory) {
   return absl::StrCat("/proc/self/fd/", directory.descriptor());
 }
 
+std::string EncodeRackName(const std::string& rack_name) {
+  return absl::StrFormat("%08x%s", ComputeCrc32c(rack_name), rack_name);
+}
+
+// Returns an empty name if the file is absent or damaged.
+std::string LoadRackName(const fs::path& directory) {
+  const std::string contents = ReadWholeFile(directory / kRackFileName, kMaxFileBytes).value_or("");
+  const std::string rack_name = contents.substr(std::min(contents.size(), kChecksumDigitCount));
+  return EncodeRackName(rack_name) == contents ? rack_name : "";
+}
+
+absl::Status SaveRackName(const fs::path& directory, const std::string& rack_name) {
+  if (LoadRackName(directory) == rack_name) return absl::OkStatus();
+  return WriteFileAtomically(directory / kRackFileName, EncodeRackName(rack_name),
+                             FileAccess::kOwnerOnly);
+}
+
 absl::Status ReadOrCreateIdentity(const File& directory, proto::FoundDisk& disk) {
   const absl::StatusOr<TomlTable> table = TomlTable::Load(directory.path() / kFileName);
   if (!absl::IsNotFound(table.status())) {
     RETURN_IF_ERROR(table.status());
     RETURN_IF_ERROR(ReadIdentity(*table, disk));
   }
-  if (disk.cluster_id().empty()) RETURN_IF_ERROR(CheckHasNoPieces(directory.path()));
+  const absl::Status emptiness = CheckHasNoPieces(directory.path());
+  disk.set_is_empty(emptiness.ok());
+  if (disk.cluster_id().empty()) {
+    RETURN_IF_ERROR(emptiness);
+  } else {
+    disk.set_rack_name(LoadRackName(directory.path()));
+  }
   if (table.ok()) return absl::OkStatus();
   if (!absl::IsNotFound(GetFileSize(GetStablePath(directory) / kFileName).status())) {
     return absl::UnavailableError(disk.path() + " changed while it was examined");
@@ -136,6 +164,8 @@ absl::Status CheckDiskIdentity(const proto::FoundDisk& disk) {
 absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
   ASSIGN_OR_RETURN(const File directory, File::Open(disk.path(), O_PATH));
   absl::Status status = CheckIdentityFile(GetStablePath(directory), disk);
+  // The rack comes first, so that it is never older than the incarnation.
+  if (status.ok()) status = SaveRackName(GetStablePath(directory), disk.rack_name());
   if (status.ok()) status = WriteIdentityFile(GetStablePath(directory), disk);
   return AddContext(status, disk.path());
 }

@@ -157,6 +157,8 @@ void DiskManager::ApplyDecisions(const std::vector<proto::FoundDisk>& offered,
     identity.set_cluster_id(response.cluster_id());
     identity.set_node_id(response.node().node_id());
     identity.set_incarnation(response.node().incarnation());
+    identity.set_rack_name(process_.rack);
+    identity.clear_is_empty();
     // Restored metadata may give an open disk another index.
     std::erase_if(monitors_, [&](const auto& entry) {
       const auto& [index, monitor] = entry;
@@ -336,6 +338,7 @@ void DiskManager::ReportLoad(proto::NodeLoad& load) {
     if (!monitor->takes_new_copies()) continue;
     load.set_free_bytes(load.free_bytes() + usage.free_bytes);
     load.set_reserve_bytes(load.reserve_bytes() + usage.reserve_bytes);
+    load.set_withheld_bytes(load.withheld_bytes() + usage.withheld_bytes);
   }
   const NodeMetrics& metrics = context_.metrics;
   metrics.used_bytes.Set(static_cast<double>(load.used_bytes()));

@@ -12,8 +12,8 @@ namespace {
 // One heartbeat interval and one poll of the cluster view.
 constexpr Duration kLoadReportDelay = 2s;
 
-// A disk's capacity may exceed what its file system has room for. The load has only the node's
-// remaining reserve, which is an upper bound of each disk's.
+// An estimate for a load without `withheld_bytes`. A disk's capacity may exceed what its file
+// system has room for, and the node's remaining reserve is an upper bound of each disk's.
 uint64_t SumFullReserveBytes(const proto::NodeRecord& node, const proto::NodeLoad& load) {
   uint64_t bytes = 0;
   for (int index = 0; index < load.disks_size(); ++index) {
@@ -48,8 +48,10 @@ void SpaceBudget::UpdateStates(const Topology& topology, const proto::ClusterVie
     if (index < view.statuses_size() && view.statuses(index).reported()) {
       const proto::NodeLoad& load = view.statuses(index).load();
       state.free_bytes = load.free_bytes() + load.reserve_bytes();
-      withheld_bytes_[node] =
-          std::min(SumFullReserveBytes(view.nodes(index), load) / 2, load.reserve_bytes());
+      const uint64_t withheld_bytes = load.has_withheld_bytes()
+                                          ? load.withheld_bytes()
+                                          : SumFullReserveBytes(view.nodes(index), load) / 2;
+      withheld_bytes_[node] = std::min(withheld_bytes, load.reserve_bytes());
     }
     compaction_topology_.SetNodeState(node, state);
     UpdateRepairState(node);

@@ -44,10 +44,13 @@ StoreUsage DiskSpace::GetUsage() const {
       SubtractSaturating(file_system_left, unused_bytes + GetReserveBytes(file_system_bytes)));
   if (!HasFreeInodes(file_system, SpaceClass::kCustomer)) free_bytes = 0;
   if (!HasFreeInodes(file_system, SpaceClass::kMaintenance)) available_bytes = 0;
+  const uint64_t reserve_bytes = available_bytes - free_bytes;
+  const uint64_t full_reserve_bytes = GetReserveBytes(std::min(capacity, file_system_bytes));
   return {.capacity_bytes = capacity,
           .used_bytes = used_bytes,
           .free_bytes = free_bytes,
-          .reserve_bytes = available_bytes - free_bytes,
+          .reserve_bytes = reserve_bytes,
+          .withheld_bytes = std::min(full_reserve_bytes / 2, reserve_bytes),
           .piece_count = piece_count};
 }
 

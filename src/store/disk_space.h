@@ -13,9 +13,10 @@ enum class SpaceClass : uint8_t { kCustomer, kMaintenance };
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;     // Finished copies, rounded up to file system blocks.
-  uint64_t free_bytes = 0;     // What new copies of any class may still take.
-  uint64_t reserve_bytes = 0;  // What SpaceClass::kMaintenance may take in addition.
+  uint64_t used_bytes = 0;      // Finished copies, rounded up to file system blocks.
+  uint64_t free_bytes = 0;      // What new copies of any class may still take.
+  uint64_t reserve_bytes = 0;   // What SpaceClass::kMaintenance may take in addition.
+  uint64_t withheld_bytes = 0;  // The part of `reserve_bytes` that repair must leave.
   uint64_t piece_count = 0;
 
   uint64_t GetAvailableBytes(SpaceClass space_class) const {

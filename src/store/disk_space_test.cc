@@ -37,5 +37,19 @@ TEST(DiskSpaceTest, FileSystemWithoutInodeLimitHasFreeSpace) {
   EXPECT_GT(GetUsageOfEmptyDisk(0, 0).free_bytes, 0);
 }
 
+TEST(DiskSpaceTest, HalfOfTheFullReserveIsWithheldWhoeverFilledTheFileSystem) {
+  DiskSpace space;
+  space.file_system.f_frsize = 1;
+  space.file_system.f_blocks = 10'000;
+  space.file_system.f_bavail = 1100;
+  EXPECT_EQ(space.GetUsage().withheld_bytes, 500);
+  space.capacity_bytes = 1'000'000;
+  EXPECT_EQ(space.GetUsage().withheld_bytes, 500);
+  space.file_system.f_bavail = 300;
+  EXPECT_EQ(space.GetUsage().withheld_bytes, 200);
+  space.capacity_bytes = 1000;
+  EXPECT_EQ(space.GetUsage().withheld_bytes, 50);
+}
+
 }  // namespace
 }  // namespace stripeline
