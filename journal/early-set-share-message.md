@@ -7,8 +7,9 @@
 **Cause:** The leader repeats the change until half of the nodes have returned their overrides, and does not answer
 meanwhile.
 
-**Fix:** None yet.
+**Fix:** The cluster view says why the policy is not current, and a `set-share` that gets no answer reports that. It also says
+that the change may still take effect, since the leader keeps repeating it.
 
 **Cost:** None.
 
-**Tests:** `test_early_set_share_names_its_cause`, an expected failure.
+**Tests:** `test_early_set_share_names_its_cause`.

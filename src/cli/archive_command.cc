@@ -175,7 +175,8 @@ Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
   }
   ArchiverClient client = CreateClient(context);
   client.AnnounceShare(request);
-  CO_RETURN_IF_ERROR((co_await client.Call<proto::SetShareResponse>(std::move(request))).status());
+  const auto response = co_await client.Call<proto::SetShareResponse>(std::move(request));
+  if (!response.ok()) co_return co_await ExplainPolicyFailure(context, response.status());
   co_await WaitForPolicyReplication(context);
   co_return co_await ShowStatus(context, {});
 }

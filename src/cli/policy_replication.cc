@@ -54,4 +54,14 @@ Task<void> WaitForPolicyReplication(const ClientContext& context) {
                 "do, a restore can undo it\n");
 }
 
+Task<absl::Status> ExplainPolicyFailure(const ClientContext& context, absl::Status status) {
+  if (!absl::IsUnavailable(status)) co_return status;
+  MetaConnection connection(context);
+  if (!(co_await connection.cluster.Refresh(kReplicationTimeout)).ok()) co_return status;
+  const std::string& cause = connection.cluster.view().cluster().policy_error();
+  if (cause.empty()) co_return status;
+  co_return absl::UnavailableError(
+      absl::StrCat(cause, ". The change may then take effect; repeat the command to be sure"));
+}
+
 }  // namespace stripeline

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "metadata/handlers.h"
+#include "metadata/policy.h"
 #include "metadata/revocation.h"
 
 namespace stripeline::metadata {
@@ -140,6 +141,7 @@ proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_t
   if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
     view.mutable_cluster()->set_deletes_frozen(true);
     view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
+    view.mutable_cluster()->set_policy_error(std::string(CheckPolicyIsCurrent(state).message()));
   }
   *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
   *view.mutable_space() = state.GetSpace();

@@ -4,8 +4,6 @@ import contextlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from integration.test_stored_formats import start_fixture
 from support.archival import get_job_status
 from support.backups import create_backup, restore_backup
@@ -145,11 +143,11 @@ def test_early_set_share_keeps_other_overrides(start_cluster: Callable[..., Clus
     assert get_job_status(cluster)["share_overrides"] == {"cluster": 0.02, "rack:r0": 0.01}
 
 
-@pytest.mark.xfail(strict=True, reason="the command reports only that no leader answered")
 def test_early_set_share_names_its_cause(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     backup = create_backup(cluster)
     cluster.stop()
     restore_backup(cluster, backup)
     cluster.start(*list_names(cluster, "archiver"))
-    assert "nodes" in cluster.run("archive", "set-share", "0.01", check=False).stderr
+    result = cluster.run("archive", "set-share", "0.01", check=False)
+    assert "waits for half of the nodes" in result.stderr
