@@ -6,10 +6,14 @@
 
 **Cause:** The machine lock is an abstract socket, which belongs to one network namespace.
 
-**Fix:** None; still open. Containers share no file or socket, so the metadata would have to compare the kernel's boot
-ID at registration. That would stop released clusters in containers in the middle of a rolling upgrade, and the lab's
-clusters too, and it would still miss virtual machines of one host. The manual now says what is detected.
+**Fix:** A role also locks a byte of `/proc/self/ns/user` and `/proc/self/ns/time`, which are the same inodes in every
+container that shares that namespace. It exits if a process of its cluster and role in another PID namespace has such a lock.
 
-**Cost:** None.
+Comparing boot IDs was rejected: it needs a protocol for nodes and another for voters, and a liveness decision. Bare network
+namespaces remain accepted, because the lab and the partition tests emulate machines with them. The earlier expected failure
+used those, and its replacement uses containers. Virtual machines, and containers with both namespaces of their own, are
+still not detected. No container runtime was tried, only `unshare`.
 
-**Tests:** `tests/regression/test_containers_share_a_machine.py`, an expected failure.
+**Cost:** A cluster with such containers must set `test_stand_in` before it is upgraded.
+
+**Tests:** `tests/regression/test_containers_share_a_machine.py`.

@@ -23,9 +23,15 @@ struct Address {
   uint16_t port = 0;
   // The process that is expected there. A mutual TLS client sends nothing to any other.
   std::string name;
+  // If set, a listener binds to this address and not to `host`. See net/bind_host.h.
+  std::string bind_host;
+
+  const std::string& GetBindHost() const { return bind_host.empty() ? host : bind_host; }
 
   Address WithPortOffset(int offset) const {
-    return {.host = host, .port = static_cast<uint16_t>(port + offset), .name = name};
+    Address address = *this;
+    address.port = static_cast<uint16_t>(port + offset);
+    return address;
   }
 
   std::string ToString() const {

@@ -63,6 +63,7 @@ EtcdLog::~EtcdLog() = default;
 
 absl::StatusOr<std::unique_ptr<EtcdLog>> EtcdLog::Connect(const ClusterConfig& config,
                                                           const ProcessConfig& self,
+                                                          const std::string& ip_address,
                                                           uint64_t generation, BlockingPool& pool) {
   // Debian builds Abseil with lock-order tracking, which gRPC's mutexes would pay for on each call.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -80,9 +81,13 @@ absl::StatusOr<std::unique_ptr<EtcdLog>> EtcdLog::Connect(const ClusterConfig& c
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectBackoffMs);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectBackoffMs);
+  // gRPC's resolver waits for a DNS server even if /etc/hosts has the name.
+  Address target = self.address.WithPortOffset(kEtcdClientPortOffset);
+  if (target.host != ip_address) {
+    arguments.SetSslTargetNameOverride(std::exchange(target.host, ip_address));
+  }
   auto channel = std::make_unique<Channel>(
-      grpc::CreateCustomChannel(self.address.WithPortOffset(kEtcdClientPortOffset).ToString(),
-                                grpc::SslCredentials(tls), arguments));
+      grpc::CreateCustomChannel(target.ToString(), grpc::SslCredentials(tls), arguments));
   return std::unique_ptr<EtcdLog>(new EtcdLog(std::move(channel), generation, pool));
 }
 

@@ -33,6 +33,7 @@ class EtcdLog {
 
   static absl::StatusOr<std::unique_ptr<EtcdLog>> Connect(const ClusterConfig& config,
                                                           const ProcessConfig& self,
+                                                          const std::string& ip_address,
                                                           uint64_t generation, BlockingPool& pool);
   ~EtcdLog();
 

@@ -106,7 +106,8 @@ Task<absl::Status> EtcdProcess::Start(std::string program, const ClusterConfig& 
                                       const ProcessConfig& self, const pb::Generation& generation,
                                       std::filesystem::path directory, Duration timeout) {
   // etcd binds only to IP addresses.
-  const auto endpoint = co_await ResolveAddress(self.address);
+  const Address bind_address{.host = self.address.GetBindHost(), .port = self.address.port};
+  const auto endpoint = co_await ResolveAddress(bind_address);
   CO_RETURN_IF_ERROR(AddContext(endpoint.status(), "cannot resolve host=" + self.address.host));
   const Address listen_address{.host = endpoint->address().to_string(), .port = endpoint->port()};
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));

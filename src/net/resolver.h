@@ -8,7 +8,7 @@
 
 namespace stripeline {
 
-// Returns the first endpoint of `address`, which is the one that Listen binds, or Unavailable.
+// Returns the first endpoint of `address.host`, as Listen would choose it, or Unavailable.
 Task<absl::StatusOr<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
 
 }  // namespace stripeline

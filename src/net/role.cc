@@ -12,6 +12,7 @@
 #include "config/failure_domains.h"
 #include "config/files.h"
 #include "net/async.h"
+#include "net/bind_host.h"
 #include "net/http_server.h"
 #include "net/logging.h"
 #include "net/machine_lock.h"
@@ -96,7 +97,8 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
   RETURN_IF_ERROR(CheckFailureDomains(config));
   ASSIGN_OR_RETURN(const auto locks, LockDataDirectory(process));
-  ASSIGN_OR_RETURN(const FileDescriptor machine_lock, LockMachine(config, process));
+  ASSIGN_OR_RETURN(const auto machine_locks, LockMachine(config, process));
+  process.address.bind_host = ChooseBindHost(config, process);
 
   EventLoop loop;
   RoleContext context{.config = std::move(config),

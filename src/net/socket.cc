@@ -83,8 +83,10 @@ void RestoreReceiveWindow(Socket& socket, int receive_window_bytes) {
 absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,
                                 const SocketOptions& options) {
   try {
-    const auto endpoint =
-        Resolver(executor).resolve(address.host, std::to_string(address.port)).begin()->endpoint();
+    const auto endpoint = Resolver(executor)
+                              .resolve(address.GetBindHost(), std::to_string(address.port))
+                              .begin()
+                              ->endpoint();
     Acceptor acceptor(executor, endpoint.protocol());
     acceptor.set_option(Acceptor::reuse_address(true));
     RETURN_IF_ERROR(ConfigureSocket(acceptor.native_handle(), options));

@@ -47,7 +47,7 @@ absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& ad
   Udp::resolver resolver(channel->context_);
   Udp::endpoint local;
   try {
-    local = *resolver.resolve(address.host, std::to_string(address.port)).begin();
+    local = *resolver.resolve(address.GetBindHost(), std::to_string(address.port)).begin();
     channel->socket_ = Udp::socket(channel->context_, local);
     channel->socket_.non_blocking(true);
   } catch (const boost::system::system_error& error) {
@@ -61,8 +61,9 @@ absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& ad
   for (const Address& peer_address : peers) {
     Peer& peer = channel->peers_.emplace_back(Peer{.name = peer_address.ToString()});
     boost::system::error_code error;
-    const auto endpoints = resolver.resolve(local.protocol(), peer_address.host,
-                                            std::to_string(peer_address.port), error);
+    const auto endpoints =
+        resolver.resolve(local.protocol(), peer_address.host, std::to_string(peer_address.port),
+                         Udp::resolver::v4_mapped, error);
     if (error) {
       spdlog::warn("cannot resolve rack peer={}: {}", peer.name, error.message());
     } else {

@@ -4,6 +4,8 @@ import contextlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from integration.test_stored_formats import start_fixture
 from support.archival import get_job_status
 from support.backups import create_backup, restore_backup
