@@ -112,6 +112,20 @@ TEST_F(CommitConditionsTest, ExpiryAbortsOnlyAnUploadThatIsStillIdle) {
   EXPECT_EQ(Call(abort).outcome(), proto::OBJECT_OK);
 }
 
+TEST_F(CommitConditionsTest, NoUploadExpiresUntilAQuarantineAfterARecovery) {
+  environment_.quarantine_duration = 72h;
+  AdvanceTime(200h);
+  auto abort = MakeRequest<proto::AbortUploadRequest>();
+  abort.set_if_idle_since_unix_ms(environment_.now_unix_ms);
+  store_.Put(std::string(kDeletesFrozenKey), "");
+  EXPECT_EQ(Call(abort).outcome(), proto::OBJECT_PRECONDITION_FAILED);
+  Call(proto::UnfreezeDeletesRequest());
+  AdvanceTime(71h);
+  EXPECT_EQ(Call(abort).outcome(), proto::OBJECT_PRECONDITION_FAILED);
+  AdvanceTime(2h);
+  EXPECT_EQ(Call(abort).outcome(), proto::OBJECT_OK);
+}
+
 TEST_F(CommitConditionsTest, OnlyOneOfTwoConditionalDeletesSucceeds) {
   auto request = MakeRequest<proto::DeleteObjectsRequest>();
   request.mutable_precondition()->set_if_match("other," + LookUp("key").object().etag());

@@ -8,6 +8,7 @@
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
+#include "metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -112,8 +113,10 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
                                                         const proto::AbortUploadRequest& request) {
   const proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  // A recovery may have lost the completion, so expiry waits as long as a quarantine would.
   if (outcome == proto::OBJECT_OK && request.if_idle_since_unix_ms() != 0 &&
-      HasPartSince(state, request.upload_id(), request.if_idle_since_unix_ms())) {
+      (GetQuarantineCutoffUnixMs(state) == 0 ||
+       HasPartSince(state, request.upload_id(), request.if_idle_since_unix_ms()))) {
     return MakeChangeResponse(state, proto::OBJECT_PRECONDITION_FAILED);
   }
   if (outcome == proto::OBJECT_OK) {
