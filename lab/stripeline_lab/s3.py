@@ -9,6 +9,8 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 REQUEST_TIMEOUT_S = 30.0
+# Half of the gateway's idle timeout. A request that meets that timeout fails without a response.
+_MAX_IDLE_S = 30.0
 _REGION = "us-east-1"
 _SIGNED_HEADERS = "host;x-amz-content-sha256;x-amz-date"
 _PAYLOAD_HASH = "UNSIGNED-PAYLOAD"
@@ -45,7 +47,10 @@ class S3Client:
     def __init__(self, access: S3Access) -> None:
         self._access = access
         self._hosts = [urlsplit(endpoint).netloc for endpoint in access.endpoints]
-        self._idle_connections: dict[str, list[_Connection]] = {host: [] for host in self._hosts}
+        # Each with the time at which it became idle.
+        self._idle_connections: dict[str, list[tuple[_Connection, float]]] = {
+            host: [] for host in self._hosts
+        }
         self._request_count = 0
 
     async def send_request(
@@ -67,7 +72,8 @@ class S3Client:
     def close(self) -> None:
         for connections in self._idle_connections.values():
             while connections:
-                connections.pop()[1].close()
+                (_, writer), _ = connections.pop()
+                writer.close()
 
     def _sign_request(self, method: str, path: str, host: str) -> str:
         timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
@@ -88,8 +94,9 @@ class S3Client:
     async def _acquire_connection(self, host: str) -> _Connection:
         idle_connections = self._idle_connections[host]
         while idle_connections:
-            reader, writer = idle_connections.pop()
-            if not reader.at_eof() and not writer.is_closing():
+            (reader, writer), idle_since_s = idle_connections.pop()
+            is_recent = time.monotonic() - idle_since_s < _MAX_IDLE_S
+            if is_recent and not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.close()
         address, _, port = host.rpartition(":")
@@ -109,6 +116,6 @@ class S3Client:
             return Response(int(status_line[9:12]), body)
         finally:
             if is_reusable:
-                self._idle_connections[host].append((reader, writer))
+                self._idle_connections[host].append(((reader, writer), time.monotonic()))
             else:
                 writer.transport.abort()

@@ -1,0 +1,16 @@
+# One GET of a lab run ended without a response
+
+**Found by:** a developer (a model), while measuring lab-real-night with seed 9201.
+
+**How it showed:** One of 48,575 reads got the end of the stream 0.55 ms after it was sent. Five other runs had no
+failed request. The logs were not kept.
+
+**Cause:** Unconfirmed. The lab's client reused connections of any age and never retries, and the gateway closes a
+connection after 60 idle seconds, so the two can meet.
+
+**Fix:** The client reuses no connection that has been idle for 30 s. It still never retries, so any other silent close
+still counts as a failure.
+
+**Cost:** None.
+
+**Tests:** None: the race lasts under a millisecond.
