@@ -9,6 +9,7 @@
 #include "meta/node_authorization.h"
 #include "meta/response_budget.h"
 #include "metadata/cluster_view_pages.h"
+#include "metadata/history.h"
 #include "metadata/maintenance.h"
 #include "metadata/policy.h"
 #include "metadata/state_machine.h"
@@ -102,16 +103,20 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
     CO_RETURN_IF_ERROR(AuthorizeNodeRequest(*snapshot, node_name, request));
   }
   const bool is_registration = IsMethod<proto::RegisterNodeRequest>(request);
+  const proto::HistoryMark mark = request.known_mark();
   absl::StatusOr<proto::MetaResponse> response = co_await Handle(std::move(request));
-  if (!response.ok() || !response->has_mark()) co_return response;
-  if (is_registration && !HasMarkSecret(*store_.GetLocalSnapshot(), node_name)) {
+  const bool is_answered = response.ok() && response->has_mark();
+  // A node without a secret is believed, but about one loss only, even if its request has failed.
+  if (!HasMarkSecret(*store_.GetLocalSnapshot(), node_name) &&
+      ((is_answered && is_registration) ||
+       (IsLossRecorded(*store_.GetLocalSnapshot(), mark) && UpdateWriterState()))) {
     const auto create_secret = [node_name](KeyValueTransaction& transaction) {
       CreateMarkSecret(transaction, node_name);
       return absl::OkStatus();
     };
     CO_RETURN_IF_ERROR(co_await store_.Execute(create_secret, nullptr));
   }
-  SignMark(*store_.GetLocalSnapshot(), node_name, *response->mutable_mark());
+  if (is_answered) SignMark(*store_.GetLocalSnapshot(), node_name, *response->mutable_mark());
   co_return response;
 }
 

@@ -41,6 +41,11 @@ MarkState GetMarkState(const KeyValueReader& state, uint64_t index,
   return branch.is_loss_recorded() ? MarkState::kLossRecorded : MarkState::kLost;
 }
 
+bool IsLossRecorded(const KeyValueReader& state, const proto::HistoryMark& mark) {
+  // The index matters only on the current branch, which has no recorded loss.
+  return GetMarkState(state, /*index=*/0, mark) == MarkState::kLossRecorded;
+}
+
 bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::HistoryMark& mark,
                 const std::string& fresh_id) {
   // Voters that were rolled back together with their memory continue their generation.

@@ -29,6 +29,8 @@ void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string br
 // Compares `mark` with the history of `state`, which is the result of the entry `index`.
 MarkState GetMarkState(const KeyValueReader& state, uint64_t index, const proto::HistoryMark& mark);
 
+bool IsLossRecorded(const KeyValueReader& state, const proto::HistoryMark& mark);
+
 // Freezes deletes because `mark` is lost, once per branch. `state` contains the entry `index`.
 // `fresh_id` is random. Returns whether it began a freeze.
 bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::HistoryMark& mark,
