@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "archival/slow_flows.h"
 #include "base/status.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
@@ -30,7 +31,8 @@ struct PlanFailure {
   absl::Status status;
   Kind kind = Kind::kInterrupted;
   NodeId node = kNoNode;
-  NodeId reporting_node = kNoNode;  // For kFlowBroken, the other end of the flow.
+  NodeId reporting_node = kNoNode;    // For kFlowBroken, the other end of the flow.
+  std::vector<FlowTimes> slow_flows;  // For kTimeout, if the nodes' reports show any.
 
   // Returns the node that later plans should avoid, or kNoNode.
   NodeId GetFailedNode() const;

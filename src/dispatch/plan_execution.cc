@@ -61,7 +61,17 @@ PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::No
 }
 
 Task<PlanResult> PlanExecution::Run() {
+  const TimePoint start_time = Clock::now();
   co_await RunTasks();
+  if (result_.failure && result_.failure->kind == PlanFailure::Kind::kTimeout) {
+    result_.failure->slow_flows = ListSlowFlows(CollectFlowTimes(), Clock::now() - start_time);
+    const Topology& topology = channel_.directory().topology();
+    for (const FlowTimes& flow : result_.failure->slow_flows) {
+      result_.failure->status = AddContext(
+          result_.failure->status, absl::StrCat("slow flow from ", topology.node(flow.source).name,
+                                                " to ", topology.node(flow.destination).name));
+    }
+  }
   if (!result_.failure) co_await RepeatOutdatedVerifications();
   if (result_.failure) {
     const NodeId node = result_.failure->node;
@@ -85,7 +95,7 @@ Task<void> PlanExecution::RunTasks() {
   ResetDeadline();
   running_task_count_ = tasks_.size();
   for (TaskState& state : tasks_) StartTask(state);
-  // A change of rates moves the deadline, but never to less than kBaseTimeout from then.
+  // A change of rates moves the deadline, which is therefore read again after kBaseTimeout.
   while (!co_await all_tasks_ended_.WaitUntil(std::min(deadline_, Clock::now() + kBaseTimeout))) {
     if (Clock::now() < deadline_) continue;
     const auto slowest = std::ranges::find_if(
@@ -310,7 +320,30 @@ void PlanExecution::ResetDeadline() {
     slowest_flow_s = std::max(slowest_flow_s, flow_s);
   }
   const double timeout_s = std::min(kTimeoutFactor * slowest_flow_s, ToSeconds(kTaskCallTimeout));
-  deadline_ = Clock::now() + kBaseTimeout + FromSeconds(timeout_s);
+  const TimePoint now = Clock::now();
+  double remaining_fraction = 1;
+  if (timeout_factor_ && timeout_ > Duration::zero()) {
+    remaining_fraction = std::max(ToSeconds(deadline_ - now), 0.0) / ToSeconds(timeout_);
+  }
+  timeout_ = FromSeconds(timeout_factor_.value_or(1) * (ToSeconds(kBaseTimeout) + timeout_s));
+  deadline_ = now + FromSeconds(remaining_fraction * ToSeconds(timeout_));
+}
+
+std::vector<FlowTimes> PlanExecution::CollectFlowTimes() const {
+  std::vector<FlowTimes> flows(flows_.size());
+  for (size_t index = 0; index < flows.size(); ++index) {
+    flows[index] = {.source = flows_[index].flow.source,
+                    .destination = flows_[index].flow.destination};
+  }
+  for (const TaskState& state : tasks_) {
+    for (const auto& [index, time_ms] : state.response.transmit_ms()) {
+      if (index < flows.size()) flows[index].transmit_time = std::chrono::milliseconds(time_ms);
+    }
+    for (const auto& [index, time_ms] : state.response.wait_ms()) {
+      if (index < flows.size()) flows[index].wait_time = std::chrono::milliseconds(time_ms);
+    }
+  }
+  return flows;
 }
 
 }  // namespace stripeline

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "archival/plan_result.h"
@@ -32,6 +33,10 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // Returns when every flow has ended. For a node that does not answer, that is when its lease and
   // its sockets have expired. Fails by itself if it takes many times longer than its rates imply.
   Task<PlanResult> Run();
+
+  // For repair, whose flows have a minimum rate. Multiplies the timeout by `factor`, and keeps a
+  // change of rates from restarting it. Call it before Run.
+  void UseCumulativeTimeout(double factor) { timeout_factor_ = factor; }
 
   // For a decrease, calls `confirm_decrease` once every sender has applied it or has stopped,
   // unless the run has failed or ended by then.
@@ -84,6 +89,7 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // Ends the session of a node that did not acknowledge a request, and with it the node's task.
   void AbandonNode(const TaskState& state);
   void ResetDeadline();
+  std::vector<FlowTimes> CollectFlowTimes() const;
 
   ControlChannel& channel_;
   uint64_t task_id_;
@@ -94,6 +100,8 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   FlowCallback on_flow_end_;
   size_t running_task_count_ = 0;
   Event all_tasks_ended_;
+  std::optional<double> timeout_factor_;
+  Duration timeout_{};  // Of a whole run at the current rates.
   TimePoint deadline_;
   PlanResult result_;
 };

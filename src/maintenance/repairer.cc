@@ -30,6 +30,11 @@ constexpr Duration kRetryInterval = 200ms;
 // is chosen again, possibly with another destination, and a running one is checked.
 constexpr Duration kRecheckInterval = 2s;
 
+void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets) {
+  if (suspect_sets.size() == kMaxSuspectSetCount) suspect_sets.erase(suspect_sets.begin());
+  suspect_sets.push_back(std::move(suspects));
+}
+
 bool AreBlocksUnchanged(const proto::CommitRepairRequest& commit,
                         const proto::LookupBlocksResponse& found) {
   return std::ranges::all_of(commit.repairs(), [&](const proto::BlockRepair& repair) {
@@ -85,6 +90,7 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
 
 void Repairer::UpdateOutages() {
   outages_.Update(services_.cluster.view(), topology(), Clock::now());
+  slow_nodes_.RemoveExpired(Clock::now());
   metrics_.lost_nodes.Set(static_cast<double>(outages_.CountLostNodes()));
 }
 
@@ -109,12 +115,12 @@ Task<void> Repairer::RunForever() {
 
 Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
   FailureHistory failures;
-  if (auto saved = suspect_sets_.extract(entry.id))
-    failures.suspect_sets = std::move(saved.mapped());
+  if (auto saved = failure_histories_.extract(entry.id)) failures = std::move(saved.mapped());
   const absl::Status status = co_await RepairGroup(entry, failures);
   if (!status.ok() && !failures.suspect_sets.empty()) {
-    if (suspect_sets_.size() >= kQueueCapacity) suspect_sets_.clear();
-    suspect_sets_[entry.id] = std::move(failures.suspect_sets);
+    if (failure_histories_.size() >= kQueueCapacity) failure_histories_.clear();
+    failure_histories_[entry.id] = {.suspect_sets = std::move(failures.suspect_sets),
+                                    .slow_sender_sets = std::move(failures.slow_sender_sets)};
   }
   if (!status.ok()) {
     spdlog::warn("cannot repair {}_id={}: {}", entry.is_stripe ? "stripe" : "block",
@@ -200,6 +206,7 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
           .lost_nodes = outages_.ListLeavingNodes(group, topology()),
           .excluded_nodes = failures.excluded_nodes,
           .suspect_sets = failures.suspect_sets,
+          .slow_nodes = &slow_nodes_,
           .intact_ranges = failures.intact_ranges,
           .is_disk_serving =
               [&view = services_.cluster.view()](NodeId node, DiskIndex disk) {
@@ -242,6 +249,10 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
 
 Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, int loss_margin,
                                                         FailureHistory& failures) {
+  std::vector<NodeId> fast_senders;
+  for (const Flow& flow : ListFlows(step.plan)) {
+    if (!slow_nodes_.IsSlowSender(flow.source)) fast_senders.push_back(flow.source);
+  }
   CountPlan(step.plan, 1);
   space_.ReserveOutputs(step.plan);
   const std::optional<TransferId> grant =
@@ -251,7 +262,9 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
     space_.ReleaseOutputs(step.plan, /*are_written=*/false, Clock::now());
     co_return std::nullopt;
   }
-  absl::StatusOr<PlanResult> result = co_await RunPlan(step, *grant);
+  absl::StatusOr<PlanResult> result =
+      co_await RunPlan(step, *grant, ComputeTimeoutFactor(step.plan, failures.slow_sender_sets),
+                       std::move(fast_senders));
   services_.runner.ReleaseGrant(*grant);
   CountPlan(step.plan, -1);
   absl::Status status = result.status();
@@ -261,27 +274,37 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
   co_return status;
 }
 
-Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, TransferId grant) {
+Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, TransferId grant,
+                                                   double timeout_factor,
+                                                   std::vector<NodeId> fast_senders) {
   CO_RETURN_IF_ERROR((co_await services_.meta.Call(step.MakeOpenRequest(epoch()))).status());
   const auto execution = services_.runner.CreateExecution(step.plan, step.bindings, grant);
-  Spawn(services_.executor, CancelWhenStale(execution, step.commit));
+  execution->UseCumulativeTimeout(timeout_factor);
+  Spawn(services_.executor, CancelWhenStale(execution, step.commit, std::move(fast_senders)));
   co_return co_await execution->Run();
 }
 
 Task<void> Repairer::CancelWhenStale(std::weak_ptr<PlanExecution> execution,
-                                     proto::CommitRepairRequest commit) {
+                                     proto::CommitRepairRequest commit,
+                                     std::vector<NodeId> fast_senders) {
   proto::LookupBlocksRequest request;
   for (const proto::BlockRepair& repair : commit.repairs())
     request.add_block_ids(repair.block_id());
-  while (true) {
+  const auto is_slow = [this](NodeId node) { return slow_nodes_.IsSlowSender(node); };
+  const char* cause = nullptr;
+  while (cause == nullptr) {
     co_await Sleep(kRecheckInterval);
     if (execution.expired()) co_return;
+    if (std::ranges::any_of(fast_senders, is_slow)) {
+      cause = "another transfer has found one of the senders to be slow";
+      break;
+    }
     const auto found = co_await services_.meta.Call(request);
-    if (found.ok() && !AreBlocksUnchanged(commit, *found)) break;
+    if (found.ok() && !AreBlocksUnchanged(commit, *found)) {
+      cause = "a block changed or was deleted during the transfer";
+    }
   }
-  if (const auto running = execution.lock()) {
-    running->Cancel(absl::AbortedError("a block changed or was deleted during the transfer"));
-  }
+  if (const auto running = execution.lock()) running->Cancel(absl::AbortedError(cause));
 }
 
 Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult result,
@@ -293,12 +316,7 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
           co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
       failures.intact_ranges.erase(copy.copy_id());
     }
-    if (result.failure->GetFailedNode() != kNoNode) {
-      failures.excluded_nodes.push_back(result.failure->GetFailedNode());
-      std::vector<SuspectSet>& suspect_sets = failures.suspect_sets;
-      if (suspect_sets.size() == kMaxSuspectSetCount) suspect_sets.erase(suspect_sets.begin());
-      suspect_sets.push_back(ListSuspects(step.plan, *result.failure));
-    }
+    RecordFailure(step.plan, *result.failure, failures);
     co_return result.failure->status;
   }
   CO_RETURN_IF_ERROR(co_await Commit(step, std::move(result.copies)));
@@ -306,6 +324,27 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
     metrics_.written_bytes.Increment(static_cast<double>(output.length));
   }
   co_return absl::OkStatus();
+}
+
+void Repairer::RecordFailure(const Plan& plan, const PlanFailure& failure,
+                             FailureHistory& failures) {
+  if (failure.GetFailedNode() == kNoNode) return;
+  if (failure.slow_flows.empty()) {
+    failures.excluded_nodes.push_back(failure.GetFailedNode());
+    AppendSuspectSet(ListSuspects(plan, failure), failures.suspect_sets);
+    return;
+  }
+  SuspectSet senders;
+  for (const FlowTimes& flow : failure.slow_flows) {
+    slow_nodes_.AddSlowFlow(flow.source, flow.destination, Clock::now());
+    failures.excluded_nodes.push_back(flow.destination);
+    AppendSuspectSet({flow.source, flow.destination}, failures.suspect_sets);
+    // A flow into a slow sender may only have waited for that node's acknowledgements.
+    if (std::ranges::count(failure.slow_flows, flow.destination, &FlowTimes::source) == 0) {
+      senders.push_back(flow.source);
+    }
+  }
+  AppendSuspectSet(std::move(senders), failures.slow_sender_sets);
 }
 
 Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step, IntactRanges& intact_ranges) {

@@ -44,7 +44,8 @@ class Repairer {
   struct FailureHistory {
     std::vector<NodeId> excluded_nodes;  // Lasts for one turn.
     std::vector<SuspectSet> suspect_sets;
-    IntactRanges intact_ranges;  // Lasts for one turn.
+    std::vector<SuspectSet> slow_sender_sets;  // One per timeout.
+    IntactRanges intact_ranges;                // Lasts for one turn.
   };
 
   const Topology& topology() const { return services_.runner.directory().topology(); }
@@ -64,12 +65,15 @@ class Repairer {
                                             FailureHistory& failures);
   Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, int loss_margin,
                                                 FailureHistory& failures);
-  Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant);
-  // Cancels `execution` once a block has changed, so that `commit` would be refused.
+  Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant,
+                                           double timeout_factor, std::vector<NodeId> fast_senders);
+  // Cancels `execution` once a block has changed, so that `commit` would be refused, or once
+  // another transfer has found one of `fast_senders` to be slow.
   Task<void> CancelWhenStale(std::weak_ptr<PlanExecution> execution,
-                             proto::CommitRepairRequest commit);
+                             proto::CommitRepairRequest commit, std::vector<NodeId> fast_senders);
   Task<absl::Status> FinishPlan(const RepairStep& step, PlanResult result,
                                 FailureHistory& failures);
+  void RecordFailure(const Plan& plan, const PlanFailure& failure, FailureHistory& failures);
   // Runs a kAdopt or kScan step.
   Task<absl::Status> AdoptCopy(const RepairStep& step, IntactRanges& intact_ranges);
   Task<absl::Status> Commit(const RepairStep& step, std::vector<proto::VerifiedCopy> reports);
@@ -80,7 +84,8 @@ class Repairer {
   RepairQueue queue_;
   Condition queue_changed_;
   // By group ID, for the next turn of the groups whose last turn failed.
-  absl::flat_hash_map<std::string, std::vector<SuspectSet>> suspect_sets_;
+  absl::flat_hash_map<std::string, FailureHistory> failure_histories_;
+  SlowNodeTable slow_nodes_;
   OutageTable outages_;
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;

@@ -108,13 +108,20 @@ void FlowReceiver::Abort() {
 }
 
 Task<absl::Status> FlowReceiver::WaitForBytes(size_t size) {
+  wait_start_time_ = Clock::now();
   while (plaintext_.size() < size && !is_aborted_) co_await bytes_queued_.Wait();
+  wait_time_ = GetWaitTime();
+  wait_start_time_.reset();
   co_return is_aborted_ ? MakeAbortedError() : absl::OkStatus();
 }
 
 void FlowReceiver::Consume(size_t size) {
   plaintext_.consume(size);
   readable_.NotifyAll();
+}
+
+Duration FlowReceiver::GetWaitTime() const {
+  return wait_start_time_ ? wait_time_ + (Clock::now() - *wait_start_time_) : wait_time_;
 }
 
 }  // namespace stripeline

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -45,6 +46,8 @@ class FlowReceiver {
   Task<absl::Status> WaitForBytes(size_t size);
   std::string_view queued_bytes() const { return ViewBytes(plaintext_); }
   void Consume(size_t size);
+  // Returns the total time in WaitForBytes, including a call in progress.
+  Duration GetWaitTime() const;
 
  private:
   const std::string sender_name_;
@@ -54,6 +57,8 @@ class FlowReceiver {
   bool was_attached_ = false;
   bool has_long_frames_ = false;
   bool is_aborted_ = false;
+  Duration wait_time_{};
+  std::optional<TimePoint> wait_start_time_;
 
   ByteQueue plaintext_;
   std::unique_ptr<TlsSocket> connection_;

@@ -180,13 +180,19 @@ absl::StatusOr<TimePoint> FlowSender::SendFrame() {
   }
   ASSIGN_OR_RETURN(const size_t count, connection_->SendFrame(decision.write_bytes, sample));
   pacer_.RecordWrite(sample, count);
+  has_bytes_in_flight_ = true;
   options_.sent_bytes->Increment(static_cast<double>(count));
   return count > 0 ? TimePoint::min() : decision.retry_at;
 }
 
 absl::StatusOr<TransportSample> FlowSender::Sample() {
   RETURN_IF_ERROR(CheckMaySend(Clock::now()));
-  return connection_->Sample();
+  ASSIGN_OR_RETURN(const TransportSample sample, connection_->Sample());
+  // The kernel also counts the time in which it only holds a corked byte.
+  if (has_bytes_in_flight_) transmit_time_ += sample.busy_time - sampled_busy_time_;
+  sampled_busy_time_ = sample.busy_time;
+  has_bytes_in_flight_ = sample.unacknowledged_bytes > sample.unsent_bytes;
+  return sample;
 }
 
 }  // namespace stripeline

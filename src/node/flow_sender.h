@@ -50,6 +50,9 @@ class FlowSender {
   // Resets the connection, so that the kernel sends nothing more, and fails all waits.
   void Abort();
 
+  // How long the flow has had bytes in flight. Waits for the receiver's window do not count.
+  Duration transmit_time() const { return transmit_time_; }
+
   // The producer appends exactly the header's `payload_bytes`, waiting whenever the queue is full.
   bool has_capacity() const { return plaintext_.size() < options_.queue_bytes; }
   Task<absl::Status> WaitForCapacity();
@@ -71,6 +74,9 @@ class FlowSender {
   const uint64_t record_bytes_;
   uint64_t unencrypted_bytes_;
   bool is_aborted_ = false;
+  Duration transmit_time_{};
+  Duration sampled_busy_time_{};
+  bool has_bytes_in_flight_ = false;  // At the last sample or write.
 
   FlowPacer pacer_;
   ByteQueue plaintext_;

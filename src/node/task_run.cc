@@ -136,8 +136,14 @@ Task<absl::Status> TaskRun::WatchDisks() {
 void TaskRun::Fail(const absl::Status& status) {
   if (has_result()) return;
   ports_.status = status;
-  for (auto& [index, sender] : ports_.senders) sender.Abort();
-  for (auto& [index, receiver] : ports_.receivers) receiver.Abort();
+  for (auto& [index, sender] : ports_.senders) {
+    (*flow_times_.mutable_transmit_ms())[index] = sender.transmit_time() / 1ms;
+    sender.Abort();
+  }
+  for (auto& [index, receiver] : ports_.receivers) {
+    (*flow_times_.mutable_wait_ms())[index] = receiver.GetWaitTime() / 1ms;
+    receiver.Abort();
+  }
   progressed_.NotifyAll();
 }
 
@@ -172,7 +178,7 @@ Task<proto::RunTaskResponse> TaskRun::WaitForResult() {
 }
 
 proto::RunTaskResponse TaskRun::MakeResponse() const {
-  proto::RunTaskResponse response;
+  proto::RunTaskResponse response = flow_times_;
   response.set_incarnation(incarnation_);
   if (!ports_.status.ok()) {
     *response.mutable_failure() = ToTaskFailure(ports_.status);

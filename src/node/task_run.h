@@ -88,6 +88,7 @@ class TaskRun {
   size_t sent_flow_count_ = 0;
   bool is_finished_ = false;
   Event steps_ended_;
+  proto::RunTaskResponse flow_times_;  // As of the failure.
   std::vector<proto::CopyReport> output_reports_;
   std::vector<proto::CopyReport> source_reports_;
   Condition progressed_;

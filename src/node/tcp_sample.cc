@@ -35,7 +35,8 @@ absl::StatusOr<TransportSample> SampleTransport(int descriptor, uint64_t written
       .segment_bytes = std::max(info.tcpi_snd_mss, 1U),
       .header_bytes =
           static_cast<uint64_t>(kPacketHeaderBytes) + (is_ipv6 ? kExtraIpv6HeaderBytes : 0),
-      .min_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+      .min_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+      .busy_time = std::chrono::microseconds(info.tcpi_busy_time)};
 }
 
 }  // namespace stripeline

@@ -21,6 +21,7 @@ struct TransportSample {
   uint64_t segment_bytes = 1;
   uint64_t header_bytes = 0;
   Duration min_round_trip{};
+  Duration busy_time{};  // The total time with unacknowledged bytes.
 };
 
 // Decides when one flow may write, so that the guarantee of base/wire_cost.h holds.

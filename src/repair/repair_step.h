@@ -30,6 +30,7 @@ struct RepairContext {
   std::vector<NodeId> excluded_nodes;
   // Of the group's failed transfers, oldest first.
   std::vector<SuspectSet> suspect_sets;
+  const SlowNodeTable* slow_nodes = nullptr;
   // What the group's kAdopt and kScan steps have found. These copies are not verified again.
   IntactRanges intact_ranges;
   // False for a disk that is readable only because it failed by turning read-only.

@@ -43,7 +43,8 @@ struct Candidate {
 std::vector<Candidate> ListCandidates(const ProtectionGroup& group,
                                       const proto::BlockRecord& target, const Topology& topology,
                                       const IntactRanges& intact_ranges,
-                                      std::span<const SuspectSet> suspect_sets, uint64_t seed) {
+                                      std::span<const SuspectSet> suspect_sets, uint64_t seed,
+                                      const SlowNodeTable* slow_nodes) {
   std::vector<Candidate> candidates;
   for (const proto::BlockRecord& block : group.blocks) {
     for (const proto::BlockCopy& copy : block.copies()) {
@@ -60,7 +61,8 @@ std::vector<Candidate> ListCandidates(const ProtectionGroup& group,
     const auto failure_count = std::ranges::count_if(suspect_sets, [&](const SuspectSet& suspects) {
       return absl::c_linear_search(suspects, candidate.copy->node_id());
     });
-    return std::tuple(failure_count, candidate.block != &target,
+    const int64_t penalty = slow_nodes ? slow_nodes->GetPenalty(candidate.copy->node_id()) : 0;
+    return std::tuple(failure_count, penalty, candidate.block != &target,
                       candidate.copy->state() == proto::COPY_DAMAGED);
   });
   return candidates;
@@ -120,9 +122,10 @@ absl::StatusOr<Terms> ChooseTerms(const ProtectionGroup& group, const proto::Blo
 
 absl::StatusOr<std::vector<WeightedCopy>> ChooseSalvageSources(
     const ProtectionGroup& group, const proto::BlockRecord& target, const Topology& topology,
-    const IntactRanges& intact_ranges, std::span<const SuspectSet> suspect_sets, uint64_t seed) {
+    const IntactRanges& intact_ranges, std::span<const SuspectSet> suspect_sets, uint64_t seed,
+    const SlowNodeTable* slow_nodes) {
   std::vector<Candidate> candidates =
-      ListCandidates(group, target, topology, intact_ranges, suspect_sets, seed);
+      ListCandidates(group, target, topology, intact_ranges, suspect_sets, seed, slow_nodes);
   const std::set<uint64_t> boundaries = ListBoundaries(group, candidates, target.length());
   for (auto begin = boundaries.begin(), end = std::next(begin); end != boundaries.end();
        begin = end++) {

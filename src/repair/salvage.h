@@ -24,6 +24,7 @@ using IntactRanges = std::map<std::string, ByteRanges>;
 // `suspect_sets`. Returns Unavailable with the offset of a chunk that cannot be recovered.
 absl::StatusOr<std::vector<WeightedCopy>> ChooseSalvageSources(
     const ProtectionGroup& group, const proto::BlockRecord& target, const Topology& topology,
-    const IntactRanges& intact_ranges, std::span<const SuspectSet> suspect_sets, uint64_t seed);
+    const IntactRanges& intact_ranges, std::span<const SuspectSet> suspect_sets, uint64_t seed,
+    const SlowNodeTable* slow_nodes = nullptr);
 
 }  // namespace stripeline

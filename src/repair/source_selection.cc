@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "placement/random.h"
 #include "planning/plan_flows.h"
@@ -20,15 +22,33 @@ SuspectSet ListSuspects(const Plan& plan, const PlanFailure& failure) {
   return suspects;
 }
 
+double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets) {
+  constexpr double kGrowthFactor = 4;
+  constexpr double kMaxFactor = 256;
+  const std::vector<Flow> flows = ListFlows(plan);
+  const auto timeout_count =
+      std::ranges::count_if(slow_sender_sets, [&](const SuspectSet& senders) {
+        return std::ranges::any_of(
+            flows, [&](const Flow& flow) { return absl::c_linear_search(senders, flow.source); });
+      });
+  return std::min(std::pow(kGrowthFactor, static_cast<double>(timeout_count)), kMaxFactor);
+}
+
 // Tries every selection: a decode has at most 286, and a copy one for each holder.
 std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count,
-                                  std::span<const SuspectSet> suspect_sets, uint64_t seed) {
-  if (suspect_sets.empty() || nodes.size() <= count) return nodes;
+                                  std::span<const SuspectSet> suspect_sets, uint64_t seed,
+                                  const SlowNodeTable* slow_nodes) {
+  const auto sum_penalties = [&](std::span<const NodeId> some_nodes) {
+    int64_t sum = 0;
+    for (const NodeId node : some_nodes) sum += slow_nodes ? slow_nodes->GetPenalty(node) : 0;
+    return sum;
+  };
+  if (nodes.size() <= count || (suspect_sets.empty() && sum_penalties(nodes) == 0)) return nodes;
   SeededRandom(seed).Shuffle(nodes);
   std::vector<uint8_t> is_selected(nodes.size());
   std::fill_n(is_selected.begin(), count, 1);
   std::vector<NodeId> best_sources;
-  ptrdiff_t max_avoided_count = -1;
+  std::pair<ptrdiff_t, int64_t> max_score(-1, 0);
   do {
     std::vector<NodeId> sources;
     std::vector<NodeId> omitted_nodes;
@@ -38,8 +58,8 @@ std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count,
     const auto avoided_count = std::ranges::count_if(suspect_sets, [&](const SuspectSet& suspects) {
       return absl::c_find_first_of(suspects, omitted_nodes) != suspects.end();
     });
-    if (avoided_count > max_avoided_count) {
-      max_avoided_count = avoided_count;
+    if (const std::pair score(avoided_count, sum_penalties(omitted_nodes)); score > max_score) {
+      max_score = score;
       best_sources = std::move(sources);
     }
   } while (std::ranges::prev_permutation(is_selected).found);

@@ -8,17 +8,25 @@
 
 #include "archival/plan_result.h"
 #include "planning/plan.h"
+#include "repair/slow_node_table.h"
 
 namespace stripeline {
 
 // The nodes that one failed transfer implicates. At least one of them is the cause.
 using SuspectSet = std::vector<NodeId>;
 
+// For a failure without `slow_flows`.
 SuspectSet ListSuspects(const Plan& plan, const PlanFailure& failure);
 
+// Returns the factor for the timeout of `plan`, given the slow senders of each earlier timeout of
+// its group. A plan that still needs such a sender gets more time, or it could never finish.
+double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets);
+
 // Returns `count` of the `nodes`, such that the omitted ones are in as many of `suspect_sets` as
-// possible. Ties are broken by `seed`. Returns all `nodes` if `suspect_sets` is empty.
+// possible. Ties are broken by the penalties in `slow_nodes`, and then by `seed`. Returns all
+// `nodes` if there are no `suspect_sets` and none has a penalty.
 std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count,
-                                  std::span<const SuspectSet> suspect_sets, uint64_t seed);
+                                  std::span<const SuspectSet> suspect_sets, uint64_t seed,
+                                  const SlowNodeTable* slow_nodes = nullptr);
 
 }  // namespace stripeline

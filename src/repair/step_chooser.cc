@@ -255,7 +255,7 @@ absl::StatusOr<RepairStep> StepChooser::SalvageBlock(const proto::BlockRecord& b
   RepairStep step = MakeStep(RepairStep::Kind::kSalvage);
   ASSIGN_OR_RETURN(step.bindings.weighted_copies,
                    ChooseSalvageSources(group_, block, topology_, context_.intact_ranges,
-                                        context_.suspect_sets, DrawSeed()));
+                                        context_.suspect_sets, DrawSeed(), context_.slow_nodes));
   ASSIGN_OR_RETURN(const NodeId destination,
                    group_.stripe ? ChooseNodeForPiece(block.piece_index())
                                  : context_.placer->ChooseReplacement(DrawSeed(), block.length(),
@@ -407,7 +407,8 @@ absl::StatusOr<RepairStep> StepChooser::CopyBlock(const proto::BlockRecord& bloc
       holders.push_back(copy.node_id());
     }
   }
-  holders = SelectSources(std::move(holders), 1, context_.suspect_sets, DrawSeed());
+  holders =
+      SelectSources(std::move(holders), 1, context_.suspect_sets, DrawSeed(), context_.slow_nodes);
   holders.resize(source.holders.size(), kNoNode);
   std::ranges::copy(holders, source.holders.begin());
   RepairStep step = MakeStep(RepairStep::Kind::kCopy);
@@ -427,7 +428,8 @@ absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> pi
   for (const StripePiece& piece : pieces) {
     if (piece.node != kNoNode && piece.is_source) sources.push_back(piece.node);
   }
-  sources = SelectSources(std::move(sources), kDataPieceCount, context_.suspect_sets, DrawSeed());
+  sources = SelectSources(std::move(sources), kDataPieceCount, context_.suspect_sets, DrawSeed(),
+                          context_.slow_nodes);
   for (StripePiece& piece : pieces) piece.is_source = absl::c_linear_search(sources, piece.node);
   const auto plan_decode = [&](const PlanningContext& planning) {
     return PlanPieceRepair(pieces, piece_indexes, context_.excluded_nodes, planning, DrawSeed());
@@ -498,7 +500,8 @@ std::vector<NodeId> StepChooser::ListExcludedNodes(const proto::BlockRecord& blo
   }
   // A node that loses a copy with one disk may take its replacement on another, provided that some
   // other node remains as the source.
-  sources = SelectSources(std::move(sources), 1, context_.suspect_sets, DrawSeed());
+  sources =
+      SelectSources(std::move(sources), 1, context_.suspect_sets, DrawSeed(), context_.slow_nodes);
   const auto can_receive = [&](NodeId node) {
     return topology_.CanStore(node, block.length()) && !absl::c_linear_search(nodes, node);
   };
@@ -531,7 +534,9 @@ bool StepChooser::AreSourcesSuspect(const proto::BlockRecord& block) const {
   const auto recent_sets = std::span(context_.suspect_sets)
                                .last(std::min(context_.suspect_sets.size(), kRecentFailureCount));
   return std::ranges::all_of(block.copies(), [&](const proto::BlockCopy& copy) {
-    return !IsReadable(copy, topology_) ||
+    const bool is_slow = recent_sets.empty() && context_.slow_nodes != nullptr &&
+                         context_.slow_nodes->IsSlowSender(copy.node_id());
+    return !IsReadable(copy, topology_) || is_slow ||
            std::ranges::any_of(recent_sets, [&](const SuspectSet& suspects) {
              return absl::c_linear_search(suspects, copy.node_id());
            });

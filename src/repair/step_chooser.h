@@ -41,6 +41,7 @@ class StepChooser {
   // The nodes of the live copies, without those of the pieces `replaced_indexes`.
   StripePieces GetStripePieces(std::span<const uint8_t> replaced_indexes) const;
   // True if the latest failed transfers implicate every node with a readable copy of `block`.
+  // Before the group's first failure, those of other groups count.
   bool AreSourcesSuspect(const proto::BlockRecord& block) const;
   // Returns max_pieces_per_rack, or a higher limit that the stripe must have been placed under.
   int GetRackLimit() const;

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from stripeline_lab.linux import run_command
 from support.archival import run_job, upload_blocks
 from support.namespace_cluster import NamespaceCluster
@@ -13,7 +11,6 @@ from support.storage import list_stripes, wait_until_settled
 SLOW_NODES, DEAD_NODE = ["r1n0", "r3n0"], "r0n0"
 
 
-@pytest.mark.xfail(strict=False, reason="a timeout suspects all ten senders equally")
 def test_stripes_are_repaired(start_namespace_cluster: Callable[..., NamespaceCluster]) -> None:
     settings = '[maintenance]\nrepair_delay = "2s"\nrebalance_threshold = 0'
     cluster = start_namespace_cluster(
