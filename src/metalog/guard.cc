@@ -350,7 +350,7 @@ Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string pro
   if (environment_.config.FindProcess(proposer_name) == nullptr) {
     co_return absl::FailedPreconditionError("not a configured voter: name=" + proposer_name);
   }
-  if (const std::shared_ptr<Writer> writer = GetLocalWriter()) co_await writer->Drain();
+  if (const std::shared_ptr<Writer> writer = GetLocalWriter()) co_await writer->Drain(proposer_name);
   co_return pb::DrainWriterResponse();
 }
 
@@ -358,7 +358,7 @@ Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest r
   // A proposer of a release up to 0.2.0 has not compared its voters with this one's.
   if (request.voter_set() != voter_set_) {
     const absl::Status status =
-        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_));
+        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_), voter_set_);
     LogThrottledWarning(status);
     CO_RETURN_IF_ERROR(status);
   }

@@ -25,6 +25,8 @@ constexpr Duration kAdmissionTimeout = 2s;
 constexpr Duration kCommitTimeout = 4s;
 constexpr Duration kDrainTimeout = 500ms;
 constexpr Duration kDrainDuration = 1s;
+// A voter of a release up to 0.2.0 retries a refused proposal every 50 ms.
+constexpr Duration kMinDrainInterval = 1min;
 // A writer whose followers make no progress for this long resigns: they may be unable to reach it.
 constexpr Duration kStallTimeout = 3s;
 constexpr Duration kMemberSilenceTimeout = 2s;
@@ -130,7 +132,9 @@ void Writer::Stop() {
   entry_appended_.NotifyAll();
 }
 
-Task<void> Writer::Drain() {
+Task<void> Writer::Drain(std::string proposer_name) {
+  if (Clock::now() < next_drain_times_[proposer_name]) co_return;
+  next_drain_times_[proposer_name] = Clock::now() + kMinDrainInterval;
   draining_until_ = Clock::now() + kDrainDuration;
   // The first entry of the tenure belongs to no batch, and no batch starts before it commits.
   const TimePoint deadline = Clock::now() + kDrainTimeout;

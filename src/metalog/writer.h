@@ -33,7 +33,8 @@ class Writer {
 
   // Starts no further batch for a moment, and waits briefly until those in flight are acknowledged.
   // An entry that is in flight when the generation ends blocks reads until the next has a writer.
-  Task<void> Drain();
+  // A proposal that succeeds ends the tenure, so repeated calls of one `proposer_name` are ignored.
+  Task<void> Drain(std::string proposer_name);
 
   // See ReplicatedStore::Execute.
   Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run);
@@ -83,6 +84,7 @@ class Writer {
   int64_t revision_;
   TimePoint last_update_time_;
   TimePoint draining_until_;
+  std::map<std::string, TimePoint> next_drain_times_;  // By proposer.
   bool is_stopped_ = false;
 
   // Transactions read open_writes_, appending_writes_, applying_writes_ and then the database.
