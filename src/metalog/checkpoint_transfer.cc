@@ -131,13 +131,13 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles
 }
 
 CheckpointServer::CheckpointServer(Environment& environment, RpcServer& server,
-                                   std::function<void()> note_activity)
+                                   std::function<void(const std::string&)> note_activity)
     : environment_(environment),
       replica_(environment.replica),
       pool_(environment.pool),
       note_activity_(std::move(note_activity)) {
   server.Register<pb::CreateCheckpointRequest>(
-      [this](const pb::CreateCheckpointRequest& /*request*/) { return Create(); });
+      [this](const pb::CreateCheckpointRequest& /*request*/, ServerCall& call) { return Create(call.peer->name); });
   server.Register<pb::ReadCheckpointRequest>(
       [this](pb::ReadCheckpointRequest request, ServerCall& call) {
         return Read(std::move(request), call);
@@ -152,12 +152,12 @@ CheckpointServer::CheckpointServer(Environment& environment, RpcServer& server,
       });
 }
 
-Task<absl::StatusOr<pb::Checkpoint>> CheckpointServer::Create() {
+Task<absl::StatusOr<pb::Checkpoint>> CheckpointServer::Create(std::string caller_name) {
   if (expiry_times_.size() >= kMaxCheckpointCount) {
     co_return absl::UnavailableError(
         absl::StrCat("too many checkpoint transfers: max_count=", kMaxCheckpointCount));
   }
-  note_activity_();
+  note_activity_(caller_name);
   const std::string id = RawId::Generate().ToHex();
   expiry_times_[id] = Clock::now() + kCreateTimeout + kIdleTimeout;
   const fs::path directory = replica_.directory().GetCheckpointsPath() / id;
@@ -185,7 +185,7 @@ Task<absl::StatusOr<pb::ReadCheckpointResponse>> CheckpointServer::Read(
     co_return absl::NotFoundError("unknown checkpoint: id=" + request.id());
   }
   expiry->second = Clock::now() + kIdleTimeout;
-  note_activity_();
+  note_activity_(call.peer->name);
   CO_RETURN_IF_ERROR(CheckFileName(request.file_name()));
   const fs::path path =
       replica_.directory().GetCheckpointsPath() / request.id() / request.file_name();

@@ -19,15 +19,15 @@ absl::StatusOr<google::protobuf::RepeatedPtrField<pb::CheckpointFile>> ListFiles
 // the replica.
 class CheckpointServer {
  public:
-  // `note_activity` runs for each request.
+  // `note_activity` runs for each request, with the name of the caller.
   CheckpointServer(Environment& environment, RpcServer& server,
-                   std::function<void()> note_activity);
+                   std::function<void(const std::string&)> note_activity);
 
   // Deletes the checkpoints whose client has gone.
   Task<void> RemoveExpired();
 
  private:
-  Task<absl::StatusOr<pb::Checkpoint>> Create();
+  Task<absl::StatusOr<pb::Checkpoint>> Create(std::string caller_name);
   Task<absl::StatusOr<pb::ReadCheckpointResponse>> Read(pb::ReadCheckpointRequest request,
                                                         ServerCall& call);
   Task<absl::StatusOr<pb::ReleaseCheckpointResponse>> Release(std::string id);
@@ -36,7 +36,7 @@ class CheckpointServer {
   Environment& environment_;
   Replica& replica_;
   BlockingPool& pool_;
-  std::function<void()> note_activity_;
+  std::function<void(const std::string&)> note_activity_;
   std::map<std::string, TimePoint> expiry_times_;
   bool is_verifying_ = false;
 };

@@ -69,6 +69,7 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
       database_(environment.replica.database()),
       compacted_revision_(tail.revision),
       compacted_log_bytes_(environment.replica.position().log_bytes()) {
+  for (const auto& member : generation.members()) member_names_.insert(member.name());
   *head_.mutable_position() = environment.replica.position();
   pb::WriterId& writer = *head_.mutable_writer();
   writer.set_name(environment.self.name);
@@ -305,6 +306,10 @@ void Writer::CompactIfDue() {
   });
 }
 
+void Writer::NoteCheckpointRequest(const std::string& caller_name) {
+  if (member_names_.contains(caller_name)) NoteFollowerProgress();
+}
+
 void Writer::NoteSynced(const std::string& name, uint64_t index) {
   if (is_stopped_ || index <= synced_indexes_[name]) return;
   synced_indexes_[name] = index;
@@ -340,7 +345,12 @@ size_t Writer::CountLiveMembers() const {
 Task<absl::StatusOr<pb::FetchLogResponse>> Writer::ServeFetch(pb::FetchLogRequest request) {
   CO_RETURN_IF_ERROR(
       CheckClusterId(request.name(), request.cluster_id(), environment_.replica.cluster_id()));
-  if (request.member_generation() == id().generation()) fetch_times_[request.name()] = Clock::now();
+  if (request.member_generation() == id().generation()) {
+    fetch_times_[request.name()] = Clock::now();
+    member_names_.insert(request.name());
+  } else {
+    member_names_.erase(request.name());
+  }
   const pb::Position& position = request.position();
   if (position.generation() == id().generation() &&
       request.member_generation() == id().generation() &&

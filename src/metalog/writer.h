@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "metalog/environment.h"
@@ -41,9 +42,8 @@ class Writer {
 
   Task<absl::StatusOr<pb::FetchLogResponse>> ServeFetch(pb::FetchLogRequest request);
 
-  // Records that a follower is catching up, so missing acknowledgements are not this writer's
-  // fault.
-  void NoteFollowerProgress() { last_progress_ = Clock::now(); }
+  // Counts as progress if `caller_name` is a member: no other caller will acknowledge an entry.
+  void NoteCheckpointRequest(const std::string& caller_name);
 
   const pb::WriterId& id() const { return head_.writer(); }
   // True from the first successful append until Stop.
@@ -73,6 +73,8 @@ class Writer {
   Task<void> ApplyEntry(std::string entry, uint64_t index);
   Task<absl::Status> UpdateHead(const pb::Position& position, const std::string* entry);
   void CompactIfDue();
+  // Records that a member is catching up, so missing acknowledgements are not this writer's fault.
+  void NoteFollowerProgress() { last_progress_ = Clock::now(); }
   void NoteSynced(const std::string& name, uint64_t index);
   void CompleteBatches();
 
@@ -101,6 +103,7 @@ class Writer {
   absl::Status apply_status_;
   size_t waiting_count_ = 0;
 
+  std::set<std::string> member_names_;  // Without those whose last fetch was not a member's.
   std::map<std::string, uint64_t> synced_indexes_;
   std::map<std::string, TimePoint> fetch_times_;  // By member.
   uint64_t commit_index_ = 0;
