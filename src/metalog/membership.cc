@@ -20,6 +20,11 @@ constexpr Duration kHealthCheckInterval = 1s;
 constexpr Duration kTakeoverDelay = 600ms;
 // Added per rank in the generation, so that members rarely compete.
 constexpr Duration kTakeoverStagger = 50ms;
+// Added for a member that has resigned for lack of acknowledgements, since its followers may be
+// unable to reach it. Exceeds the staggers plus the delay with which members notice a head change.
+constexpr Duration kStallPenalty = 1s;
+// Outlasts one stalled tenure of each other member.
+constexpr Duration kStallPenaltyDuration = 15s;
 
 }  // namespace
 
@@ -84,11 +89,12 @@ Duration Membership::GetTakeoverDelay(const EtcdLog::Tail& tail) const {
   const std::string& name = environment_.self.name;
   if (tail.revision == 0 && generation_.source() == name) return 0s;
   const auto& members = generation_.members();
-  // A writer that has resigned goes last, since its followers may be unable to reach it.
-  if (tail.head.writer().name() == name) return kTakeoverDelay + members.size() * kTakeoverStagger;
+  const Duration delay = kTakeoverDelay + (Clock::now() < stall_penalty_until_ ? kStallPenalty : 0s);
+  // A writer that has resigned goes last, whatever the cause.
+  if (tail.head.writer().name() == name) return delay + members.size() * kTakeoverStagger;
   const auto rank =
       std::ranges::find(members, name, &pb::Generation::Member::name) - members.begin();
-  return kTakeoverDelay + rank * kTakeoverStagger;
+  return delay + rank * kTakeoverStagger;
 }
 
 Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {
@@ -102,6 +108,7 @@ Task<absl::Status> Membership::TakeOver(int64_t observed_revision) {
   writer_ = writer;
   const absl::Status cause = co_await writer->Run();
   last_progress_ = GetLastProgressTime();
+  if (writer->has_stalled()) stall_penalty_until_ = Clock::now() + kStallPenaltyDuration;
   writer->Stop();
   writer_ = nullptr;
   co_return cause;

@@ -47,6 +47,7 @@ class Membership : public std::enable_shared_from_this<Membership> {
   std::shared_ptr<EtcdLog> log_;
   std::shared_ptr<Writer> writer_;
   TimePoint last_progress_ = Clock::now();
+  TimePoint stall_penalty_until_;
   TimePoint etcd_response_time_;
   bool has_etcd_responded_ = false;
   bool is_stopped_ = false;

@@ -102,6 +102,7 @@ Task<absl::Status> Writer::AppendUntilStopped() {
     }
     if (commit_index_ == head_.position().index()) NoteFollowerProgress();
     if (Clock::now() - last_progress_ > kStallTimeout) {
+      has_stalled_ = true;
       co_return absl::UnavailableError(
           absl::StrFormat("no acknowledgements: index=%d commit_index=%d", head_.position().index(),
                           commit_index_));

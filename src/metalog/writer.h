@@ -50,6 +50,8 @@ class Writer {
   bool is_elected() const { return !is_stopped_ && head_.position().index() >= id().first_index(); }
   // True once its first entry is acknowledged.
   bool is_serving() const { return !is_stopped_ && commit_index_ != 0; }
+  // True if Run has returned for lack of acknowledgements.
+  bool has_stalled() const { return has_stalled_; }
   // Counts the members that have fetched recently, and this one.
   size_t CountLiveMembers() const;
   bool HasCommitQuorum() const { return is_serving() && CountLiveMembers() >= kCommitQuorum; }
@@ -88,6 +90,7 @@ class Writer {
   TimePoint draining_until_;
   std::map<std::string, TimePoint> next_drain_times_;  // By proposer.
   bool is_stopped_ = false;
+  bool has_stalled_ = false;
 
   // Transactions read open_writes_, appending_writes_, applying_writes_ and then the database.
   std::shared_ptr<Database> database_;
