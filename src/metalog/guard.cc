@@ -33,6 +33,8 @@ constexpr Duration kStartFailureBackoff = 10s;
 constexpr Duration kReplacementProbeInterval = 1s;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kRejoinTimeout = 4s;
+// Refusals by a writer that lacks connections, after which a voter also asks the other members.
+constexpr size_t kMaxUnreachableRefusals = 3;
 constexpr Duration kEtcdStartTimeout = 10s;
 constexpr int kMaxStartFailures = 3;
 constexpr int kMaxTimeoutFactor = 8;
@@ -239,7 +241,7 @@ Task<void> Guard::ProbeAndPropose() {
     // A writer of a release up to 0.2.0 reports no voter set and lacks the method.
     const bool supports_rejoin = writer != voters.end() && !writer->voter_set().empty();
     if (!is_retry && supports_rejoin && !follower_.IsWriterStalled()) {
-      co_await RequestRejoin(process->name);
+      co_await RequestRejoin(process->name, std::move(voters));
       co_return;
     }
     ExtendRejoinBackoff();
@@ -248,16 +250,25 @@ Task<void> Guard::ProbeAndPropose() {
   if (!generation.ok()) spdlog::warn("proposal failed: {}", generation.status().ToString());
 }
 
-Task<void> Guard::RequestRejoin(std::string writer_name) {
+Task<void> Guard::RequestRejoin(std::string writer_name, std::vector<pb::MemberStatus> voters) {
   pb::RejoinRequest request;
   request.set_name(environment_.self.name);
   request.set_uptime_ms(static_cast<uint64_t>((Clock::now() - start_time_) / 1ms));
+  request.set_reachable_voter_count(static_cast<uint32_t>(voters.size()));
+  std::erase_if(voters, [](const auto& voter) { return !voter.is_generation_serving(); });
+  const std::string proposer_name =
+      unreachable_refusal_count_ < kMaxUnreachableRefusals || voters.empty()
+          ? writer_name
+          : voters[unreachable_refusal_count_ % voters.size()].name();
   start_failure_count_ = 0;  // The others have a writer, and an exit would reset the backoff.
   const Duration previous_backoff = rejoin_backoff_;
   ExtendRejoinBackoff();
   const absl::StatusOr<pb::Generation> generation = co_await client_.Call<pb::Generation>(
-      environment_.config.FindProcess(writer_name)->address, request, {.timeout = kRejoinTimeout});
-  if (absl::IsFailedPrecondition(generation.status())) {  // A refusal pauses nothing.
+      environment_.config.FindProcess(proposer_name)->address, request, {.timeout = kRejoinTimeout});
+  const bool is_unreachable = absl::IsNotFound(generation.status());
+  unreachable_refusal_count_ = is_unreachable ? unreachable_refusal_count_ + 1 : 0;
+  // A refusal pauses nothing.
+  if (is_unreachable || absl::IsFailedPrecondition(generation.status())) {
     LogThrottledWarning(generation.status());
     rejoin_backoff_ = previous_backoff;
     next_rejoin_time_ = Clock::now() + kMinRejoinBackoff;
@@ -413,7 +424,7 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
 }
 
 // The writer proposes because it reaches a quorum. A voter with a bad link would lose answers, and
-// so exclude healthy members.
+// so exclude healthy members. Another member proposes for a writer that cannot open connections.
 Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest request) {
   const std::optional<Semaphore::Permit> lock = rejoin_mutex_.TryAcquire();
   if (!lock) co_return absl::FailedPreconditionError("Rejoin: another one is in progress");
@@ -423,12 +434,19 @@ Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest reque
   const auto requester = std::ranges::find(voters, request.name(), &pb::MemberStatus::name);
   const bool is_waiting = requester != voters.end() && !requester->is_active();
   // Promises would leave a new writer's first entry unacknowledged, which blocks reads.
-  const bool is_serving = writer != nullptr && writer->is_serving();
-  if (!is_serving || !is_waiting || voters.size() < writer->CountLiveMembers() ||
-      !CheckRecoveryQuorum(voters, RecoveryMode::kAllVoters).ok()) {
-    co_return absl::FailedPreconditionError(absl::StrFormat(
-        "Rejoin refused by %s: is_serving=%d is_requester_waiting=%d reachable_voters=%d",
-        environment_.self.name, is_serving, is_waiting, voters.size()));
+  const bool is_serving = writer != nullptr ? writer->is_serving() : IsGenerationServing();
+  const bool has_required_voters =
+      writer != nullptr ? voters.size() >= writer->CountLiveMembers()
+                        : voters.size() >= request.reachable_voter_count() &&
+                              std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
+  const bool has_connections = requester != voters.end() && has_required_voters &&
+                               CheckRecoveryQuorum(voters, RecoveryMode::kAllVoters).ok();
+  if (!is_serving || !is_waiting || !has_connections) {
+    co_return absl::Status(
+        has_connections ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kNotFound,
+        absl::StrFormat(
+            "Rejoin refused by %s: is_serving=%d is_requester_waiting=%d reachable_voters=%d",
+            environment_.self.name, is_serving, is_waiting, voters.size()));
   }
   if (const Duration required_uptime = rejoin_throttle_.GetRequiredUptime(*requester, Clock::now());
       std::cmp_less(request.uptime_ms(), required_uptime / 1ms)) {

@@ -42,7 +42,7 @@ class Guard {
   void SuperviseWriter();
   Task<void> DetectReplacement();
   Task<void> ProbeAndPropose();
-  Task<void> RequestRejoin(std::string writer_name);
+  Task<void> RequestRejoin(std::string writer_name, std::vector<pb::MemberStatus> voters);
   void ExtendRejoinBackoff();
   void DelayRejoinAfterStartFailure();
   void LogThrottledWarning(const absl::Status& status);
@@ -78,6 +78,7 @@ class Guard {
   int timeout_factor_ = 1;
   // Doubles with each proposal that fails by this timeout, until there is a writer.
   Duration promise_timeout_;
+  size_t unreachable_refusal_count_ = 0;  // Consecutive NotFound responses to rejoin requests.
   TimePoint next_rejoin_time_;
   Duration rejoin_backoff_;
   TimePoint deferring_since_ = TimePoint::max();
