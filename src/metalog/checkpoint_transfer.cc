@@ -137,7 +137,9 @@ CheckpointServer::CheckpointServer(Environment& environment, RpcServer& server,
       pool_(environment.pool),
       note_activity_(std::move(note_activity)) {
   server.Register<pb::CreateCheckpointRequest>(
-      [this](const pb::CreateCheckpointRequest& /*request*/, ServerCall& call) { return Create(call.peer->name); });
+      [this](const pb::CreateCheckpointRequest& /*request*/, ServerCall& call) {
+        return Create(call.peer->name);
+      });
   server.Register<pb::ReadCheckpointRequest>(
       [this](pb::ReadCheckpointRequest request, ServerCall& call) {
         return Read(std::move(request), call);

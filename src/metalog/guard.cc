@@ -263,8 +263,9 @@ Task<void> Guard::RequestRejoin(std::string writer_name, std::vector<pb::MemberS
   start_failure_count_ = 0;  // The others have a writer, and an exit would reset the backoff.
   const Duration previous_backoff = rejoin_backoff_;
   ExtendRejoinBackoff();
-  const absl::StatusOr<pb::Generation> generation = co_await client_.Call<pb::Generation>(
-      environment_.config.FindProcess(proposer_name)->address, request, {.timeout = kRejoinTimeout});
+  const absl::StatusOr<pb::Generation> generation =
+      co_await client_.Call<pb::Generation>(environment_.config.FindProcess(proposer_name)->address,
+                                            request, {.timeout = kRejoinTimeout});
   const bool is_unreachable = absl::IsNotFound(generation.status());
   unreachable_refusal_count_ = is_unreachable ? unreachable_refusal_count_ + 1 : 0;
   // A refusal pauses nothing.
@@ -361,15 +362,16 @@ Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string pro
   if (environment_.config.FindProcess(proposer_name) == nullptr) {
     co_return absl::FailedPreconditionError("not a configured voter: name=" + proposer_name);
   }
-  if (const std::shared_ptr<Writer> writer = GetLocalWriter()) co_await writer->Drain(proposer_name);
+  if (const std::shared_ptr<Writer> writer = GetLocalWriter())
+    co_await writer->Drain(proposer_name);
   co_return pb::DrainWriterResponse();
 }
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
   // A proposer of a release up to 0.2.0 has not compared its voters with this one's.
   if (request.voter_set() != voter_set_) {
-    const absl::Status status =
-        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_), voter_set_);
+    const absl::Status status = CheckProposedVoters(
+        request, co_await ProbeVoters(environment_.config, client_), voter_set_);
     LogThrottledWarning(status);
     CO_RETURN_IF_ERROR(status);
   }

@@ -89,7 +89,8 @@ Duration Membership::GetTakeoverDelay(const EtcdLog::Tail& tail) const {
   const std::string& name = environment_.self.name;
   if (tail.revision == 0 && generation_.source() == name) return 0s;
   const auto& members = generation_.members();
-  const Duration delay = kTakeoverDelay + (Clock::now() < stall_penalty_until_ ? kStallPenalty : 0s);
+  const Duration delay =
+      kTakeoverDelay + (Clock::now() < stall_penalty_until_ ? kStallPenalty : 0s);
   // A writer that has resigned goes last, whatever the cause.
   if (tail.head.writer().name() == name) return delay + members.size() * kTakeoverStagger;
   const auto rank =

@@ -43,7 +43,8 @@ class EtcdStore final : public ReplicatedStore {
         read_barrier_(environment_, context.tls, server),
         state_comparison_(environment_, context.tls, server),
         checkpoint_server_(environment_, server, [this](const std::string& caller_name) {
-          if (const auto writer = guard_.GetLocalWriter()) writer->NoteCheckpointRequest(caller_name);
+          if (const auto writer = guard_.GetLocalWriter())
+            writer->NoteCheckpointRequest(caller_name);
         }) {
     server.Register<pb::FetchLogRequest>(
         [this](pb::FetchLogRequest request,
