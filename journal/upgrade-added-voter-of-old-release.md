@@ -8,7 +8,7 @@
 voter proposed the new list, and counted voters that still had the old one.
 
 **Fix:** An upgraded voter applies to such a proposal the rule of its own: no empty voter while one with data reports
-no list.
+no list. That holds [until three voters with data report the same one](refused-old-voter-pauses-writes.md).
 
 **Open:** If the added voter and three kept ones run an earlier release, they start a generation without asking an
 upgraded voter. Afterwards the added voter has data, and nothing that those releases report tells the state from an

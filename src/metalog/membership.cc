@@ -22,9 +22,9 @@ constexpr Duration kTakeoverDelay = 600ms;
 constexpr Duration kTakeoverStagger = 50ms;
 // Added for a member that has resigned for lack of acknowledgements, since its followers may be
 // unable to reach it. Exceeds the staggers plus the delay with which members notice a head change.
-constexpr Duration kStallPenalty = 1s;
+constexpr Duration kStallPenalty = 1500ms;
 // Outlasts one stalled tenure of each other member.
-constexpr Duration kStallPenaltyDuration = 15s;
+constexpr Duration kStallPenaltyDuration = 20s;
 
 }  // namespace
 

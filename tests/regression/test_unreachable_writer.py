@@ -1,0 +1,77 @@
+"""Service resumes, and voters rejoin, while connections to or from the metadata writer fail."""
+
+import itertools
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import pytest
+
+from support.availability import AvailabilityProbe, is_serving
+from support.background import repeat_in_background
+from support.cluster import wait_until
+from support.metalog_cluster import VOTERS
+from support.monitoring import get_address, wait_for_writer, wait_until_healthy
+from support.namespace_cluster import NamespaceCluster
+
+
+def block_rpc_ports(
+    cluster: NamespaceCluster, sources: Sequence[str], targets: Sequence[str]
+) -> None:
+    ports = ", ".join(str(get_address(cluster, name)[1]) for name in targets)
+    cluster.drop_packets(sources, targets, f"tcp dport {{ {ports} }}")
+
+
+def list_other_voters(name: str) -> list[str]:
+    return [voter for voter in VOTERS if voter != name]
+
+
+def test_writer_resigns_during_backups(
+    start_namespace_cluster: Callable[..., NamespaceCluster], tmp_path: Path
+) -> None:
+    cluster = start_namespace_cluster()
+    writer = wait_for_writer(cluster)
+    paths = (tmp_path / f"backup-{index}" for index in itertools.count())
+
+    def run_backup() -> None:
+        cluster.run("metadata", "backup", "--output", next(paths), check=False)
+
+    with AvailabilityProbe(cluster), repeat_in_background(run_backup, interval_s=0.5):
+        wait_until(lambda: list(tmp_path.glob("backup-*/BACKUP")), "a complete backup")
+        block_rpc_ports(cluster, VOTERS, [writer])
+        wait_for_writer(cluster, list_other_voters(writer))
+        wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
+
+
+def test_each_unreachable_voter_stalls_at_most_once(
+    start_namespace_cluster: Callable[..., NamespaceCluster],
+) -> None:
+    cluster = start_namespace_cluster()
+    writer = wait_for_writer(cluster)
+    followers = list_other_voters(writer)
+    unreachable_voters = [writer, *followers[:2]]
+
+    def count_stalls(name: str) -> int:
+        return cluster.read_log(name).count("no acknowledgements")
+
+    with AvailabilityProbe(cluster):
+        initial_counts = {name: count_stalls(name) for name in unreachable_voters}
+        block_rpc_ports(cluster, VOTERS, unreachable_voters)
+        wait_for_writer(cluster, followers[2:])
+        wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
+    assert max(count_stalls(name) - count for name, count in initial_counts.items()) <= 1
+
+
+@pytest.mark.parametrize("blocked_indexes", [[0], [1, 2], [0, 1, 2, 3]], ids=str)
+def test_voter_rejoins_although_writer_cannot_connect(
+    start_namespace_cluster: Callable[..., NamespaceCluster], blocked_indexes: list[int]
+) -> None:
+    """The first follower restarts. The writer cannot connect to those at `blocked_indexes`."""
+    cluster = start_namespace_cluster()
+    writer = wait_for_writer(cluster)
+    followers = list_other_voters(writer)
+    block_rpc_ports(cluster, [writer], [followers[index] for index in blocked_indexes])
+    cluster.stop(followers[0])
+    cluster.start(followers[0], wait=False)
+    wait_until_healthy(cluster, *VOTERS)
+    cluster.stop(*followers[2:])
+    wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
