@@ -11,4 +11,4 @@
 **Cost:** If only such a voter can take over, the election takes 1.5 s longer. Each unreachable voter can still win once, and
 holds the role for the 3 s of the writer's timeout. A shorter timeout would depose writers on busy machines, and was not tried.
 
-**Tests:** `test_each_unreachable_voter_stalls_at_most_once` in `tests/regression/test_unreachable_writer.py`.
+**Tests:** `test_each_unreachable_voter_stalls_at_most_once` in `tests/regression/test_unreachable_writer.py`; `test_several_unreachable_voters_cause_one_pause` is the expected failure.

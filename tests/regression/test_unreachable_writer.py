@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from support.availability import AvailabilityProbe, is_serving
+from support.availability import AvailabilityProbe, is_serving, verify_availability
 from support.background import repeat_in_background
 from support.cluster import wait_until
 from support.metalog_cluster import VOTERS
@@ -75,3 +75,14 @@ def test_voter_rejoins_although_writer_cannot_connect(
     wait_until_healthy(cluster, *VOTERS)
     cluster.stop(*followers[2:])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
+
+
+@pytest.mark.xfail(strict=False, reason="each unreachable voter can become the writer once")
+def test_several_unreachable_voters_cause_one_pause(
+    start_namespace_cluster: Callable[..., NamespaceCluster],
+) -> None:
+    cluster = start_namespace_cluster()
+    writer = wait_for_writer(cluster)
+    with AvailabilityProbe(cluster) as probe:
+        block_rpc_ports(cluster, VOTERS, [writer, *list_other_voters(writer)[:2]])
+        verify_availability(probe, max_outage_s=6, duration_s=10)
