@@ -13,6 +13,7 @@
 #include "cli/meta_connection.h"
 #include "client/placement_options.h"
 #include "maintenance/fsck.h"
+#include "maintenance/fsck_replacements.h"
 
 namespace stripeline {
 namespace {
@@ -102,7 +103,10 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
   }
   co_await CheckDisks(context);
   CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
+  context.unchecked_storage = FindUncheckedStorage(context, config);
+  co_await AdoptProposedFiles(context, BlockEvidence::kManifests);
   co_await RebuildLostBlocks(context);
+  co_await AdoptProposedFiles(context, BlockEvidence::kSingleNode);
   CO_RETURN_IF_ERROR(co_await CheckRecords(context));
 
   if (!freeze_id || arguments.is_read_only) co_return absl::OkStatus();

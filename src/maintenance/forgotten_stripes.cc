@@ -19,7 +19,7 @@ void ForgottenStripes::AddFile(const std::string& block_id, FileLocation locatio
   files_.emplace(block_id, std::move(location));
 }
 
-void ForgottenStripes::AddParity(const std::string& block_id,
+void ForgottenStripes::AddParity(NodeId node, const std::string& block_id,
                                  const proto::ParityManifest& manifest) {
   if (manifest.blocks_size() != kDataPieceCount || manifest.row() >= kParityPieceCount) return;
   proto::ParityManifest blocks = manifest;
@@ -27,6 +27,15 @@ void ForgottenStripes::AddParity(const std::string& block_id,
   Stripe& stripe = stripes_[blocks.SerializeAsString()];
   stripe.manifest = std::move(blocks);
   stripe.parity_block_ids[manifest.row()] = block_id;
+  for (const proto::ParityManifest::Block& block : manifest.blocks()) {
+    NodeId& sole_node = manifest_nodes_.try_emplace(block.SerializeAsString(), node).first->second;
+    if (sole_node != node) sole_node = kNoNode;
+  }
+}
+
+bool ForgottenStripes::IsInManifestsOfTwoNodes(const proto::ParityManifest::Block& block) const {
+  const auto entry = manifest_nodes_.find(block.SerializeAsString());
+  return entry != manifest_nodes_.end() && entry->second == kNoNode;
 }
 
 std::vector<FileLocation> ForgottenStripes::ListFiles(const std::string& block_id) const {

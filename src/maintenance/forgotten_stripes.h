@@ -35,15 +35,18 @@ class ForgottenStripes {
 
   void AddFile(const std::string& block_id, FileLocation location);
   // Ignores a malformed `manifest`.
-  void AddParity(const std::string& block_id, const proto::ParityManifest& manifest);
+  void AddParity(NodeId node, const std::string& block_id, const proto::ParityManifest& manifest);
 
   std::vector<FileLocation> ListFiles(const std::string& block_id) const;
   std::vector<const Stripe*> ListStripes() const;
+  bool IsInManifestsOfTwoNodes(const proto::ParityManifest::Block& block) const;
 
  private:
   std::multimap<std::string, FileLocation> files_;  // By block ID.
   // By serialized blocks. Attempts with equal blocks have equal parities.
   std::map<std::string, Stripe> stripes_;
+  // By serialized ParityManifest::Block: the one node whose manifests have it, or else kNoNode.
+  std::map<std::string, NodeId> manifest_nodes_;
 };
 
 }  // namespace stripeline

@@ -20,6 +20,7 @@ namespace stripeline {
 // The kind of problem of a lost block whose decoding may succeed when it is repeated.
 inline constexpr const char* kFailedRebuild = "failed_rebuild";
 inline constexpr const char* kUnreadableObject = "unreadable_object";
+inline constexpr const char* kUnconfirmedFile = "unconfirmed_file";
 
 struct FsckOptions {
   bool verify_contents = true;           // Otherwise only the presence of files is checked.
@@ -50,6 +51,12 @@ struct FsckReport {
   std::vector<Problem> problems;  // The first kMaxListedProblems, and the first of each kind.
 };
 
+// A shortened file that its node has proposed as the replacement of an unreadable block.
+struct ProposedFile {
+  proto::VerifiedCopy copy;
+  proto::BlockOrigin origin;
+};
+
 // What the checks share. Safe on a cluster in use: a finding is confirmed against the current
 // metadata before it is reported.
 struct FsckContext {
@@ -65,7 +72,14 @@ struct FsckContext {
   std::set<std::string> protected_block_ids;
   // The blocks of unindexed files of version 0.1.0 without a manifest. Any may be a parity.
   std::vector<std::string> possible_parity_block_ids;
+  std::map<std::string, std::vector<ProposedFile>> proposed_files;  // By original block ID.
+  std::optional<std::string> unchecked_storage;  // FindUncheckedStorage after CheckDisks.
 };
+
+inline bool IsDiskChecked(const FsckContext& context, NodeId node, DiskIndex disk_index) {
+  const auto disks = context.checked_disks.find(node);
+  return disks != context.checked_disks.end() && disks->second[disk_index];
+}
 
 // Compares every node's files with the copy index and with the recorded checksums, and has the
 // nodes adopt the unindexed files that blocks need.
@@ -77,6 +91,10 @@ Task<void> RebuildLostBlocks(FsckContext& context);
 // Returns the names of the configured nodes that the metadata lacks.
 std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
                                                const proto::ClusterView& view);
+
+// Returns what the operator must do about the nodes and disks in use that CheckDisks has not seen.
+std::optional<std::string> FindUncheckedStorage(const FsckContext& context,
+                                                const ClusterConfig& config);
 
 // Runs after the other checks. Waits until every block of `protected_block_ids` survives the loss
 // of two nodes, and passes the number of awaited blocks to `on_wait` first. Returns why an end of

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "maintenance/fsck.h"
+#include "maintenance/fsck_replacements.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
 #include "metadata/disk_state.h"
@@ -57,6 +58,7 @@ class NodeCheck {
 
   // Runs when the absent copies of all nodes are known, because they decide which files are needed.
   Task<absl::Status> ResolveUnindexedFiles() {
+    std::set<std::string> proposed_ids;
     for (size_t index = 0; context_.options.report_to_meta && index < unindexed_ids_.size();) {
       proto::AdoptFilesRequest request;
       while (index < unindexed_ids_.size() && request.copy_ids_size() < kAdoptionBatchSize) {
@@ -67,14 +69,19 @@ class NodeCheck {
           co_await context_.rpc.Call<proto::AdoptFilesResponse>(
               context_.cluster.GetAddress(node_), request, {.timeout = kAdoptionTimeout}));
       context_.report.adopted_copy_count += response.adopted_count();
+      CO_ASSIGN_OR_RETURN(const auto copy_ids,
+                          co_await CollectProposals(context_, node_, response));
+      proposed_ids.insert(copy_ids.begin(), copy_ids.end());
       for (const proto::AdoptFilesResponse::File& file : response.files()) {
         AddUnlistedFile(file);
-        context_.forgotten_stripes.AddParity(file.block_id(), file.manifest());
+        context_.forgotten_stripes.AddParity(node_, file.block_id(), file.manifest());
         if (file.is_version_1() && !file.has_manifest()) {
           context_.possible_parity_block_ids.push_back(file.block_id());
         }
       }
     }
+    // AdoptProposedFiles reports these.
+    std::erase_if(unindexed_ids_, [&](const std::string& id) { return proposed_ids.contains(id); });
     CO_RETURN_IF_ERROR(co_await ReportOrphans());
     ++context_.report.node_count;
     context_.checked_disks[node_] = listed_disks_ & ~disks_with_skipped_copies_;

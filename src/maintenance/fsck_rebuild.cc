@@ -9,10 +9,10 @@
 #include "client/node_client.h"
 #include "coding/checksum.h"
 #include "maintenance/fsck.h"
+#include "maintenance/fsck_replacements.h"
 #include "maintenance/group_lookup.h"
 #include "metadata/block_copies.h"
 #include "packing/block_origin.h"
-#include "packing/trailer.h"
 
 namespace stripeline {
 namespace {
@@ -45,8 +45,7 @@ class StripeRebuild {
 
   // If such a disk has gone out of service since, a failed read does not prove a block undecodable.
   bool IsOnCheckedDisk(const proto::BlockCopy& copy) const {
-    const auto disks = context_.checked_disks.find(copy.node_id());
-    return disks != context_.checked_disks.end() && disks->second[copy.disk_index()];
+    return IsDiskChecked(context_, copy.node_id(), copy.disk_index());
   }
 
   Task<absl::Status> LocatePieces() {
@@ -82,7 +81,10 @@ class StripeRebuild {
   // Returns whether a known object is unreadable without data block `index`.
   Task<absl::StatusOr<bool>> IsNeeded(int index) {
     if (records_[index]) co_return co_await IsLost(*records_[index]);
-    CO_ASSIGN_OR_RETURN(const auto origin, co_await ReadOrigin(index));
+    const RangeReader read_range = std::bind_front(&StripeRebuild::ReadOrDecode, this, index);
+    CO_ASSIGN_OR_RETURN(const auto origin,
+                        co_await ReadOriginTrailer(stripe_.GetBlockId(index),
+                                                   stripe_.GetLength(index), read_range));
     if (!origin) co_return false;
     proto::LookupLiveRangesRequest request;
     request.add_block_ids(origin->block_id());
@@ -94,7 +96,24 @@ class StripeRebuild {
       co_return false;
     }
     source_ids_[index] = source.block().block_id();
-    co_return co_await IsLost(source.block());
+    CO_ASSIGN_OR_RETURN(const bool is_lost, co_await IsLost(source.block()));
+    if (!is_lost || IsProposed(index, origin->block_id())) co_return false;
+    // Before the write, because the new file would confirm the file that it was read from.
+    const BlockEvidence evidence = GetManifestEvidence(context_, stripe_.manifest.blocks(index));
+    CO_ASSIGN_OR_RETURN(const auto refusal,
+                        co_await FindReplacementRefusal(context_, source.block(), evidence));
+    if (refusal) co_return absl::FailedPreconditionError(*refusal);
+    co_return true;
+  }
+
+  bool IsProposed(int index, const std::string& original_id) const {
+    const proto::ParityManifest::Block& block = stripe_.manifest.blocks(index);
+    const auto files = context_.proposed_files.find(original_id);
+    return files != context_.proposed_files.end() &&
+           std::ranges::any_of(files->second, [&](const ProposedFile& file) {
+             return file.copy.block_id() == block.block_id() &&
+                    file.copy.crc32c() == block.crc32c();
+           });
   }
 
   Task<absl::StatusOr<bool>> IsLost(const proto::BlockRecord& block) {
@@ -104,21 +123,6 @@ class StripeRebuild {
     CO_ASSIGN_OR_RETURN(const auto groups,
                         co_await LookupBlockGroups(context_.meta, {block.block_id()}));
     co_return !groups.empty() && GetLossMargin(groups.front(), topology()) < 0;
-  }
-
-  Task<absl::StatusOr<std::optional<proto::BlockOrigin>>> ReadOrigin(int index) {
-    if (stripe_.GetLength(index) < kTrailerFooterBytes) co_return std::nullopt;
-    const uint64_t footer_offset = stripe_.GetLength(index) - kTrailerFooterBytes;
-    CO_ASSIGN_OR_RETURN(const std::string footer,
-                        co_await ReadOrDecode(index, footer_offset, kTrailerFooterBytes));
-    const std::optional<uint64_t> size =
-        DecodeTrailerFooter(TrailerKind::kOrigin, stripe_.GetBlockId(index), footer);
-    if (!size || *size > footer_offset) co_return std::nullopt;
-    CO_ASSIGN_OR_RETURN(const std::string bytes,
-                        co_await ReadOrDecode(index, footer_offset - *size, *size));
-    proto::BlockOrigin origin;
-    if (!origin.ParseFromString(bytes)) co_return std::nullopt;
-    co_return origin;
   }
 
   // Returns the part of the range that lies within the piece. NotFound if no file has it intact.
@@ -204,7 +208,9 @@ class StripeRebuild {
     adoption.add_copy_ids(request.copy_id());
     CO_ASSIGN_OR_RETURN(const auto response, co_await context_.rpc.Call<proto::AdoptFilesResponse>(
                                                  address, adoption, {.timeout = kTransferTimeout}));
-    context_.report.rebuilt_block_count += response.adopted_count();
+    CO_ASSIGN_OR_RETURN(const auto proposed_ids,
+                        co_await CollectProposals(context_, node, response));
+    context_.report.rebuilt_block_count += response.adopted_count() + proposed_ids.size();
     // Another file of the block may have been adopted meanwhile.
     if (!response.files().empty()) co_return absl::OkStatus();
     co_return absl::AbortedError("the new file is absent from node " + topology().node(node).name);

@@ -23,38 +23,6 @@ std::string FormatDisk(const proto::NodeRecord& node, int disk_index) {
   return absl::StrCat(node.declaration().name(), " ", node.disks(disk_index).path());
 }
 
-// The copies listed for an unchecked disk may not exist, and its unindexed files may be needed.
-// Only one that is out of service and no longer active may remain unchecked.
-Refusal FindUncheckedStorage(const FsckContext& context, const ClusterConfig& config) {
-  std::vector<std::string> node_names = ListUnregisteredNodes(config, context.cluster.view());
-  std::vector<std::string> disk_names;
-  for (const proto::NodeRecord& node : context.cluster.view().nodes()) {
-    const proto::NodeStatus& status = context.cluster.status(node.node_id());
-    const bool is_running = status.alive() && status.reported();
-    const auto checked = context.checked_disks.find(node.node_id());
-    if (checked == context.checked_disks.end()) {
-      if (node.mode() == proto::NODE_ACTIVE || is_running) {
-        node_names.push_back(node.declaration().name());
-      }
-      continue;
-    }
-    for (int index = 0; index < node.disks_size(); ++index) {
-      const proto::DiskMode mode = node.disks(index).mode();
-      if (checked->second[index] || mode == proto::DISK_RETIRED) continue;
-      if (mode == proto::DISK_ACTIVE ||
-          (is_running && GetDiskState(status.load(), index) == proto::DISK_SERVING)) {
-        disk_names.push_back(FormatDisk(node, index));
-      }
-    }
-  }
-  if (!node_names.empty()) {
-    return "start these nodes, or run `drain --no-wait` for each: " +
-           absl::StrJoin(node_names, " ");
-  }
-  if (disk_names.empty()) return std::nullopt;
-  return "mount these disks, or run `disk remove` for each: " + absl::StrJoin(disk_names, ", ");
-}
-
 // The lost entries may have put a drained node or a removed disk back in service, and a removed
 // disk may have been the only one to list those that were added. A drain after the recovery is the
 // operator's statement that a node which is down is lost.
@@ -167,6 +135,41 @@ std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
   return {names.begin(), names.end()};
 }
 
+// The copies listed for an unchecked disk may not exist, and its unindexed files may be needed.
+// Only one that is out of service and no longer active may remain unchecked.
+Refusal FindUncheckedStorage(const FsckContext& context, const ClusterConfig& config) {
+  std::vector<std::string> node_names = ListUnregisteredNodes(config, context.cluster.view());
+  std::vector<std::string> disk_names;
+  for (const proto::NodeRecord& node : context.cluster.view().nodes()) {
+    if (node.mode() == proto::NODE_DRAINED && !context.cluster.view().cluster().deletes_frozen()) {
+      continue;
+    }
+    const proto::NodeStatus& status = context.cluster.status(node.node_id());
+    const bool is_running = status.alive() && status.reported();
+    const auto checked = context.checked_disks.find(node.node_id());
+    if (checked == context.checked_disks.end()) {
+      if (node.mode() == proto::NODE_ACTIVE || is_running) {
+        node_names.push_back(node.declaration().name());
+      }
+      continue;
+    }
+    for (int index = 0; index < node.disks_size(); ++index) {
+      const proto::DiskMode mode = node.disks(index).mode();
+      if (checked->second[index] || mode == proto::DISK_RETIRED) continue;
+      if (mode == proto::DISK_ACTIVE ||
+          (is_running && GetDiskState(status.load(), index) == proto::DISK_SERVING)) {
+        disk_names.push_back(FormatDisk(node, index));
+      }
+    }
+  }
+  if (!node_names.empty()) {
+    return "start these nodes, or run `drain --no-wait` for each: " +
+           absl::StrJoin(node_names, " ");
+  }
+  if (disk_names.empty()) return std::nullopt;
+  return "mount these disks, or run `disk remove` for each: " + absl::StrJoin(disk_names, ", ");
+}
+
 Task<absl::StatusOr<Refusal>> FindUnfreezeRefusal(FsckContext& context, const ClusterConfig& config,
                                                   bool accept_data_loss,
                                                   std::function<void(size_t)> on_wait) {
@@ -175,6 +178,9 @@ Task<absl::StatusOr<Refusal>> FindUnfreezeRefusal(FsckContext& context, const Cl
   if (refusal || accept_data_loss) co_return refusal;
   if (context.report.problem_counts.contains(kFailedRebuild)) {
     co_return "lost blocks have yet to be rebuilt; run fsck again, or add --accept-data-loss";
+  }
+  if (context.report.problem_counts.contains(kUnconfirmedFile)) {
+    co_return "unreadable blocks may need unconfirmed files; resolve each unconfirmed_file, or add --accept-data-loss";
   }
   CO_ASSIGN_OR_RETURN(refusal, co_await WaitUntilParitiesAreUnneeded(context, std::move(on_wait)));
   // A node or a disk may have appeared during the wait.

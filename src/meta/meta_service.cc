@@ -7,6 +7,7 @@
 
 #include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
+#include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
 #include "metadata/cluster_view_pages.h"
 #include "metadata/history.h"
@@ -93,6 +94,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
                                                                       proto::MetaRequest request) {
+  CO_RETURN_IF_ERROR(FilterNodeRequest(request));
   if (!IsMarkAuthentic(*store_.GetLocalSnapshot(), node_name, request.known_mark())) {
     request.clear_known_mark();
   }

@@ -1,7 +1,6 @@
 // Adds files that the copy index does not list to the blocks that need them. Metadata that was
 // restored or rolled back names replicas that archival, repair and compaction have since replaced.
 
-#include "coding/reed_solomon.h"
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
@@ -10,12 +9,14 @@
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
-#include "packing/block_origin.h"
+#include "metadata/replacement_proposals.h"
 
 namespace stripeline::metadata {
 namespace {
 
 constexpr size_t kMaxOfferedFiles = 1000;
+// Bounds the copy list, and with it the cost of every change of the block.
+constexpr int kMaxCopiesPerNode = 8;
 
 // Returns the state in which an intact file on `node_id` joins `block`. A piece becomes a spare,
 // which repair makes live if it fits the stripe's placement. A surplus replica is kept as DAMAGED
@@ -34,6 +35,11 @@ bool IsFileNeeded(Transaction& state, const proto::BlockRecord& block,
                   const proto::VerifiedCopy& file) {
   if (block.deleted() && !IsStriped(block)) return false;
   const std::optional<proto::CopyRecord> entry = state.FindCopy(file.node_id(), file.copy_id());
+  if (FindBlockCopy(block, file.node_id(), file.copy_id()) == nullptr &&
+      std::ranges::count(block.copies(), file.node_id(), &proto::BlockCopy::node_id) >=
+          kMaxCopiesPerNode) {
+    return false;
+  }
   if (!state.AreDeletesFrozen()) {
     return !entry && !state.Contains(MakeKey(Table::kReservation, file.copy_id())) &&
            !IsFullyProtected(state, block);
@@ -57,24 +63,11 @@ absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
   }
   // Only while deletes are frozen, so no node is acting on the tombstone.
   state.EraseTombstone(file.node_id(), file.copy_id());
+  EraseProposal(state, file.node_id(), file.copy_id());
   proto::BlockRecord adopter = block;
   SetBlockCopy(adopter, file, ChooseCopyState(block, file.node_id()));
   UpdateBlock(state, block, adopter, proto::TOMBSTONE_CAUSE_UNSPECIFIED);
   return absl::OkStatus();
-}
-
-// While deletes are frozen, a listed copy may be on a node that has left since the backup.
-bool IsBlockReadable(Transaction& state, const proto::BlockRecord& block) {
-  const auto has_readable_copy = [&](const proto::BlockRecord& piece) {
-    return std::ranges::any_of(piece.copies(), [&](const proto::BlockCopy& copy) {
-      return copy.state() != proto::COPY_DAMAGED &&
-             (!state.AreDeletesFrozen() || state.IsCopyAvailable(copy));
-    });
-  };
-  if (has_readable_copy(block)) return true;
-  const std::optional<proto::StripeRecord> stripe = state.FindStripe(block.stripe_id());
-  return stripe && std::ranges::count_if(state.GetStripeDetail(*stripe).pieces(),
-                                         has_readable_copy) >= kDataPieceCount;
 }
 
 // A sealed block only loses live bytes, so any shortened file of it, even of an aborted attempt,
@@ -83,9 +76,7 @@ std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
                                                   const proto::BlockRecord& source,
                                                   const proto::BlockOrigin& origin,
                                                   const proto::VerifiedCopy& file) {
-  if (GetOriginalId(source) != origin.block_id() || IsBlockReadable(state, source))
-    return std::nullopt;
-  if (file.fingerprint().empty()) {
+  if (file.fingerprint().empty() || origin.kept_runs().empty()) {
     proto::BlockRecord unverified;
     unverified.set_length(file.length());
     return unverified;
@@ -107,19 +98,30 @@ absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
   for (int index = 0; index < request.files_size(); ++index) {
     proto::VerifiedCopy file = request.files(index);
     RETURN_IF_ERROR(CheckId("copy_id", file.copy_id()));
+    // fsck names only the copy ID, to read the node's proposal.
+    if (file.block_id().empty()) {
+      if (auto proposed = RevalidateProposal(state, request.node_id(), file.copy_id())) {
+        *response.add_needed_files() = *std::move(proposed);
+      }
+      continue;
+    }
     file.set_node_id(request.node_id());
     file.set_incarnation(request.incarnation());
     std::optional<proto::BlockRecord> block = state.FindBlock(file.block_id());
     std::optional<proto::BlockRecord> replaced;
     if (!block && request.origins().contains(index)) {
       const proto::BlockOrigin& origin = request.origins().at(index);
-      replaced = state.FindCurrentBlock(origin.block_id());
+      replaced = FindReplaceableBlock(state, origin.block_id());
       if (replaced) block = MakeReplacement(state, *replaced, origin, file);
     }
     if (!block || !IsFileNeeded(state, *block, file)) continue;
     if (file.fingerprint().empty()) {
       file.set_length(block->length());
       *response.add_needed_files() = std::move(file);
+    } else if (replaced && block->block_id().empty()) {
+      // A node's offer has no kept_runs; see meta/node_request_filter.h.
+      RETURN_IF_ERROR(CheckHolderIsCurrent(node, GetCopyHolder(file)));
+      RETURN_IF_ERROR(PutProposal(state, file, request.origins().at(index).block_id()));
     } else if (CheckContents(*block, file).ok()) {
       // An error, because the node reports a file that is not adopted as garbage.
       RETURN_IF_ERROR(CheckHolderIsCurrent(node, GetCopyHolder(file)));

@@ -51,6 +51,42 @@ TEST_F(AdoptionTest, ASurplusReplicaIsKeptWhileTheListedOnesMayNotExist) {
   EXPECT_EQ(Offer(file), proto::COPY_LIVE);
 }
 
+TEST_F(AdoptionTest, ANodeAddsABoundedNumberOfCopies) {
+  const proto::BlockRecord block = PutObject("key");
+  RestartNode(0);
+  for (int index = 0; index < 20; ++index) Offer(MakeReport(block, 0, MakeId()));
+  EXPECT_EQ(state().GetBlock(block.block_id()).copies_size(), 2 + 8);
+  FreezeDeletes();
+  for (int index = 0; index < 20; ++index) Offer(MakeReport(block, 20, MakeId()));
+  EXPECT_EQ(state().GetBlock(block.block_id()).copies_size(), 2 + 8 + 8);
+}
+
+TEST_F(AdoptionTest, AProposedFileStaysWhileItsBlockIsUnreadable) {
+  const proto::BlockRecord block = PutObject("key");
+  for (const auto& copy : block.copies()) ReportBadCopy(copy.node_id(), copy.copy_id());
+  proto::OfferFilesRequest offer;
+  offer.set_node_id(20);
+  offer.set_incarnation(1);
+  proto::VerifiedCopy& file = *offer.add_files() = MakeReport(block, 20, MakeId());
+  file.set_block_id(MakeId());
+  (*offer.mutable_origins())[0].set_block_id(block.block_id());
+  EXPECT_EQ(Call(offer).adopted_count(), 0);
+  proto::ReconcileNodeRequest report = MakeReconcile(20);
+  report.add_unknown_copy_ids(file.copy_id());
+  Call(report);
+  AdvanceTime(100h);
+  CollectAllGarbage();
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), 0);
+  file.clear_block_id();
+  EXPECT_EQ(Call(offer).needed_files_size(), 1);
+
+  DeleteObject("key");
+  AdvanceTime(1h);
+  CollectAllGarbage();
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), kLiveReplicaCount + 1);
+  EXPECT_EQ(Call(offer).needed_files_size(), 0);
+}
+
 TEST_F(AdoptionTest, FilesOfAnAttemptWhoseCommitWasLostAreAdopted) {
   const proto::BlockRecord piece = GetPiece(CommitStripe(), 0);
   const std::vector files = {MakeReport(piece, 21, MakeId()), MakeReport(piece, 22, MakeId())};

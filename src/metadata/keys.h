@@ -42,6 +42,7 @@ enum class Table : char {
   kQuarantine = 'Q',       // node ID, copy ID -> nothing
   kQuarantineQueue = 'Y',  // start time, node ID, copy ID -> CopyRecord
   kAttemptOutput = 'X',    // node ID, copy ID -> nothing
+  kProposal = 'O',         // node ID, copy ID -> OfferFilesRequest with one file
   kOperation = 'w',        // operation ID -> OperationRecord
   kListedCopy = 'p',       // operation ID, copy ID -> ListedCopyRecord
   kReservation = 'v',      // copy ID -> operation ID

@@ -183,9 +183,11 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
 
 absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
                                              const proto::ReconcileNodeRequest& request) {
-  for (const int count : {request.unknown_copy_ids_size(), request.missing_copy_ids_size(),
-                          request.present_pending_copy_ids_size(), request.moved_copies_size()}) {
-    RETURN_IF_ERROR(CheckCount("a list of copy IDs", count, kMaxReportedCopies));
+  for (const int count :
+       {request.unknown_copy_ids_size(), request.missing_copy_ids_size(),
+        request.present_pending_copy_ids_size(), request.moved_copies_size(),
+        request.present_pending_lengths_size(), request.retired_disk_indexes_size()}) {
+    RETURN_IF_ERROR(CheckCount("a list of the report", count, kMaxReportedCopies));
   }
   ASSIGN_OR_RETURN(proto::NodeRecord node,
                    GetCurrentNode(state, request.node_id(), request.incarnation()));

@@ -6,6 +6,7 @@
 
 #include "metadata/disk_state.h"
 #include "metadata/disks.h"
+#include "metadata/replacement_proposals.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 // The node of an abandoned copy's entry.
 constexpr NodeId kUnboundNodeId = std::numeric_limits<NodeId>::max();
 constexpr size_t kMaxEndedQuarantines = 1000;
+// Keeps a quarantine of zero length from restarting in every transaction.
+constexpr Duration kProposalRecheckDelay = 1min;
 
 void AddEntry(Transaction& state, const proto::CopyRecord& file, Duration start_delay = {}) {
   if (IsQuarantined(state, file.node_id(), file.copy_id())) return;
@@ -69,6 +72,10 @@ proto::CopyRecord MakeUnownedCopy(NodeId node_id, const std::string& copy_id) {
 }
 
 void QuarantineFile(Transaction& state, proto::CopyRecord file) {
+  if (RevalidateProposal(state, file.node_id(), file.copy_id())) {
+    AddEntry(state, file);
+    return;
+  }
   if (state.Contains(MakeKey(Table::kAttemptOutput, kUnboundNodeId, file.copy_id()))) {
     QuarantineAttemptOutput(state, file.node_id(), file.copy_id());
   } else if (const auto condition = state.Find<proto::DeleteCondition>(
@@ -126,7 +133,12 @@ bool EndQuarantines(Transaction& state) {
     state.Delete(MakeKey(Table::kQuarantine, file.node_id(), file.copy_id()));
     std::string output_key = MakeKey(Table::kAttemptOutput, file.node_id(), file.copy_id());
     if (state.Contains(output_key)) state.Delete(std::move(output_key));
-    TombstoneIfUnknown(state, std::move(file), proto::TOMBSTONE_UNKNOWN_FILE);
+    // The file may hold the last bytes of an unreadable block, so it stays until fsck has decided.
+    if (RevalidateProposal(state, file.node_id(), file.copy_id())) {
+      AddEntry(state, file, kProposalRecheckDelay);
+    } else {
+      TombstoneIfUnknown(state, std::move(file), proto::TOMBSTONE_UNKNOWN_FILE);
+    }
   }
   return keys.size() == kMaxEndedQuarantines;
 }
