@@ -212,7 +212,8 @@ def test_files_on_nodes_added_after_the_backup(create_cluster, tmp_path: Path) -
         cluster.run("drain", name)
 
     restore_metadata(cluster, tmp_path / "backup")
-    cluster.start("gateway0", "archiver0", "r0n0", "r1n0", "r2n0")
+    # A gateway is not ready while only nodes that were drained since the backup run.
+    cluster.start("archiver0", "r0n0", "r1n0", "r2n0")
     report = run_fsck(cluster, "--force-unfreeze")
     assert report["problem_counts"]["unreadable_object"] == len(objects)
     assert report["deletes_frozen"] and report["problem_counts"]["unchecked_node"] == 3
@@ -234,9 +235,11 @@ def test_a_stopped_node_that_the_backup_has_as_drained(create_cluster, tmp_path:
         cluster.run("drain", name)
 
     restore_metadata(cluster, tmp_path / "backup")
-    cluster.start("gateway0", "archiver0", *second_nodes)
+    cluster.start("archiver0", *second_nodes)
     report = run_fsck(cluster, "--force-unfreeze")
     assert report["deletes_frozen"] and "r0n0" in report["problems"][-1]["detail"]
+    for name in second_nodes:
+        cluster.run("drain", name, "--no-wait")
     cluster.start()
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
