@@ -18,6 +18,7 @@ from support.restore import restore_metadata
 from support.storage import flip_byte, list_blocks, wait_until_settled
 
 OTHER_NODES = ("r1n0", "r2n0")
+CHUNK_BYTES = 4096
 TRAILER_FOOTER_BYTES = 28
 
 
@@ -82,6 +83,8 @@ def test_single_shortened_file(start_cluster: Callable[..., Cluster], other_node
     cluster.start("gateway0", "r0n0")
     if other_nodes == "are-corrupt":
         for block in map(original_blocks.__getitem__, replaced_ids):
+            if block["length"] < 4 * CHUNK_BYTES:  # One object could span both corrupt chunks.
+                continue
             copies = [copy for copy in block["copies"] if copy["node"] in OTHER_NODES]
             for index, copy in enumerate(copies):
                 flip_byte(copy["file"], (1 + 2 * index) * block["length"] // 4)
