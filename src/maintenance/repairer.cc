@@ -185,6 +185,8 @@ PlanningContext Repairer::GetPlanningContext() {
   }
   if (state_revision_ != directory.state_revision()) {
     state_revision_ = directory.state_revision();
+    // Otherwise a node that has returned counts as lost, and as a destination.
+    UpdateOutages();
     space_.UpdateStates(topology(), services_.cluster.view(), Clock::now());
   }
   return {.topology = &space_.compaction_topology(),
