@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <optional>
 
 namespace stripeline {
@@ -19,6 +20,16 @@ std::optional<ip::address> ResolveHost(const std::string& host) {
   return endpoints.begin()->endpoint().address();
 }
 
+// Connecting a UDP socket sends nothing, and chooses a local destination as its own source.
+bool IsLocalAddress(const ip::address& address) {
+  if (address.is_loopback()) return true;
+  boost::asio::io_context context;
+  ip::udp::socket socket(context);
+  boost::system::error_code error;
+  socket.connect({address, 1}, error);
+  return !error && socket.local_endpoint(error).address() == address;
+}
+
 }  // namespace
 
 std::string ChooseBindHost(const ClusterConfig& config, const ProcessConfig& process) {
@@ -28,7 +39,7 @@ std::string ChooseBindHost(const ClusterConfig& config, const ProcessConfig& pro
   for (const ProcessConfig* other : config.ListProcesses()) {
     // A name that does not resolve yet is not in /etc/hosts, and so denotes another machine.
     const std::optional<ip::address> address = ResolveHost(other->address.host);
-    if (address && address->is_loopback()) continue;
+    if (address && IsLocalAddress(*address)) continue;
     spdlog::warn("listening on all addresses, because host={} resolves to {} on this machine",
                  process.address.host, own_address->to_string());
     return own_address->is_v6() || (address && address->is_v6()) ? "::" : "0.0.0.0";

@@ -74,3 +74,26 @@ def test_cluster_of_one_machine_stays_on_loopback(directory: Path) -> None:
     assert result.returncode == 0, result.stderr
     lines = subprocess.check_output(["ss", "-Hltun"], text=True).splitlines()
     assert lines and all(line.split()[4].startswith("127.") for line in lines)
+
+
+def test_gateway_on_a_local_address_exposes_no_other_role(directory: Path) -> None:
+    gateway_host = "192.0.2.1"
+    subprocess.run(["ip", "address", "add", gateway_host, "dev", "lo"], check=True)
+    cluster = Cluster(
+        directory,
+        rack_count=3,
+        nodes_per_rack=1,
+        settings="[cluster]\ntest_stand_in = true\n[gateway]\nplain_http = true",
+    )
+    entry = 'name = "gateway0"\nhost = '
+    edit_topology(
+        cluster,
+        lambda text: text.replace(cluster.host, "machine").replace(
+            f'{entry}"machine"', f'{entry}"{gateway_host}"'
+        ),
+    )
+    result = run_with_hosts(cluster, {"machine": "127.0.1.1"}, "cluster", "up", "--dir", directory)
+    assert result.returncode == 0, result.stderr
+    lines = subprocess.check_output(["ss", "-Hltun"], text=True).splitlines()
+    hosts = {line.split()[4].rpartition(":")[0] for line in lines}
+    assert {host for host in hosts if not host.startswith("127.")} == {gateway_host}
