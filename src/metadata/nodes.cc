@@ -86,7 +86,7 @@ absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previ
       if (latest->incarnation() > previous.incarnation()) return absl::OkStatus();
     } else if (latest->incarnation() >= previous.incarnation()) {
       last_rack_name = latest->rack_name();
-      may_hold_unrecorded_blocks = previous.mode() != proto::NODE_DRAINED;
+      may_hold_unrecorded_blocks = true;  // Even if drained: a cancellation may be lost.
     }
   }
   const proto::NodeDeclaration& declaration = request.declaration();
@@ -96,7 +96,8 @@ absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previ
   }
   return absl::FailedPreconditionError(
       absl::StrCat("node ", declaration.name(), " holds blocks in rack ", last_rack_name,
-                   "; drain it before moving it to rack ", declaration.rack_name()));
+                   "; drain it before moving it to rack ", declaration.rack_name(),
+                   state.AreDeletesFrozen() ? ", and end the freeze of deletes" : ""));
 }
 
 void ConfirmPendingCopy(Transaction& state, const proto::ReconcileNodeRequest& request, int index) {

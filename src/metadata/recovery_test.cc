@@ -129,7 +129,7 @@ TEST_F(RackChangeTest, ANodeThatWasDrainedSinceTheBackupMoves) {
   EXPECT_TRUE(Try(request).ok());
 }
 
-TEST_F(RackChangeTest, UnrecordedPiecesPreventAMoveUntilADrain) {
+TEST_F(RackChangeTest, UnrecordedPiecesPreventAMoveUntilTheFreezeEnds) {
   Recover();
   EXPECT_TRUE(IsRefused(MakeRequest(rack_, "other")));
   for (const proto::NodeMode mode : {proto::NODE_DRAINING, proto::NODE_DRAINED}) {
@@ -137,6 +137,8 @@ TEST_F(RackChangeTest, UnrecordedPiecesPreventAMoveUntilADrain) {
     drain.set_mode(mode);
     Call(drain);
   }
+  EXPECT_TRUE(IsRefused(MakeRequest(rack_, "other")));
+  store_.Delete(std::string(kDeletesFrozenKey));
   EXPECT_TRUE(Try(MakeRequest(rack_, "other")).ok());
 }
 

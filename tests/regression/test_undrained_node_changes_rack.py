@@ -44,3 +44,19 @@ def test_node_that_was_drained_since_the_backup_moves(
     restore_backup(cluster, backup)
     move_node(cluster, "r0", "r1")
     assert try_start(cluster, "r0n1")
+
+
+def test_node_whose_drain_was_cancelled_keeps_its_rack(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(nodes_per_rack=2)
+    upload_blocks(cluster, [100_000] * 30)
+    cluster.run("drain", "r0n1")
+    backup = create_backup(cluster)
+    cluster.run("drain", "--cancel", "r0n1")
+    cluster.run("drain", "r0n0")
+    cluster.stop()
+    restore_backup(cluster, backup)
+    move_node(cluster, "r0", "r1")
+    assert not try_start(cluster, "r0n1")
+    assert "holds blocks in rack r0" in cluster.read_log("r0n1")
