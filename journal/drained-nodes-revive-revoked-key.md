@@ -12,6 +12,10 @@ for half of the nodes of the backup. The two sets had no node in common.
 answered, until it is active and current outside a recovery. A node that was dead throughout its drain cannot know, and
 still counts; so does one that was merely down while more nodes were added than the backup has.
 
+The first version also made that record from the restored metadata's modes, and so waited for ever after a cancelled drain;
+test_restore_adoption.py showed it. A node whose drain was cancelled now answers for a drained one. Two of those tests no
+longer wait for the gateway while only drained nodes run.
+
 **Cost:** If over half of a backup's nodes have been drained since, S3 waits until they are drained again.
 
 **Tests:** `test_drained_nodes_do_not_revive_revoked_key`; its case with nodes that are down is an expected failure. The

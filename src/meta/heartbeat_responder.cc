@@ -26,7 +26,7 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
     response_.set_record_checksum(ComputeRecordChecksum(**node));
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
     response_.set_is_policy_holder(metadata::IsPolicyHolder(**node));
-    if (is_policy_recovering_ && response_.is_policy_holder()) response_.clear_is_policy_holder();
+    if (is_policy_recovering_) response_.clear_is_policy_holder();
     return response_.SerializeAsString();
   }
   return absl::FailedPreconditionError(

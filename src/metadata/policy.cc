@@ -113,20 +113,30 @@ int RecoverCandidates(Transaction& state) {
 
 // Returns whether a record that a write quorum has stored may still be missing.
 bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
-  const int64_t latest_unix_ms =
-      state.GetOrDefault<proto::ClusterRecord>(kClusterKey).latest_policy_unix_ms();
-  const std::vector<NodeId> node_ids = ListPolicyHolders(state);
+  const auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  const std::vector<NodeId> holders = ListPolicyHolders(state);
   const std::vector<PolicyCandidate> candidates = ListPolicyCandidates(state);
-  const auto pending_count = std::ranges::count_if(node_ids, [&](NodeId node_id) {
+  int pending_count = 0;
+  // A node whose drain the lost entries have cancelled answers for one that they have drained.
+  int former_holder_count = 0;
+  for (NodeId node_id = 0; node_id < cluster.node_count(); ++node_id) {
     const proto::NodeStatus status = state.environment().get_node_status(node_id);
-    const int64_t stored_unix_ms = status.load().stored_policy_unix_ms();
+    const int64_t stored_unix_ms =
+        status.reported() ? status.load().stored_policy_unix_ms() : kPolicyNotLoaded;
     const auto is_latest_record = [&](const PolicyCandidate& candidate) {
       return candidate.record.unix_ms() == stored_unix_ms && candidate.HasVote(node_id);
     };
-    return !status.reported() || stored_unix_ms == kPolicyNotLoaded ||
-           (stored_unix_ms > latest_unix_ms && std::ranges::none_of(candidates, is_latest_record));
-  });
-  return pending_count + max_vote_count >= GetPolicyWriteQuorum(static_cast<int>(node_ids.size()));
+    const bool has_answered =
+        stored_unix_ms >= 0 && (stored_unix_ms <= cluster.latest_policy_unix_ms() ||
+                                std::ranges::any_of(candidates, is_latest_record));
+    if (!std::ranges::binary_search(holders, node_id)) {
+      if (has_answered) --former_holder_count;
+    } else if (!has_answered) {
+      ++(stored_unix_ms == kFormerPolicyHolder ? former_holder_count : pending_count);
+    }
+  }
+  return pending_count + std::max(former_holder_count, 0) + max_vote_count >=
+         GetPolicyWriteQuorum(static_cast<int>(holders.size()));
 }
 
 }  // namespace

@@ -11,9 +11,10 @@ namespace stripeline::metadata {
 
 inline constexpr int kPolicyPageSize = 100;
 
-// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet, or that has been
-// drained and may lack later ones.
+// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
 inline constexpr int64_t kPolicyNotLoaded = -1;
+// The same of a node that was last told that it is drained, and so may lack later records.
+inline constexpr int64_t kFormerPolicyHolder = -2;
 
 // A backup may predate the secret, or have another one than the lost entries. A record whose
 // signature does not match is recovered only if a majority of the nodes returns it.

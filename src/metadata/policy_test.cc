@@ -150,7 +150,7 @@ TEST_F(PolicyTest, ARecoveryWaitsForANodeOfEveryWriteQuorum) {
   const NodeId read_quorum = (GetNodeCount() + 1) / 2;
   SetReportingNodes(read_quorum - 1);
   EXPECT_FALSE(TryFinishRecovery());
-  for (const int64_t stored_unix_ms : {kPolicyNotLoaded, int64_t{1}}) {
+  for (const int64_t stored_unix_ms : {kPolicyNotLoaded, kFormerPolicyHolder, int64_t{1}}) {
     SetReportingNodes(read_quorum, stored_unix_ms);
     EXPECT_FALSE(TryFinishRecovery());
   }

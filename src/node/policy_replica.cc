@@ -106,7 +106,7 @@ Task<void> PolicyReplica::StoreFiles() {
       file.is_former_holder = is_former_holder_;
     }
     const int64_t latest_unix_ms = records_.empty() ? 0 : records_.rbegin()->first;
-    const int64_t unix_ms = is_former_holder_ ? metadata::kPolicyNotLoaded : latest_unix_ms;
+    const int64_t unix_ms = is_former_holder_ ? metadata::kFormerPolicyHolder : latest_unix_ms;
     if (std::exchange(stored_unix_ms_, unix_ms) != unix_ms) on_stored_();
   }
 }
