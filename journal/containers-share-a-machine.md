@@ -17,3 +17,6 @@ still not detected. No container runtime was tried, only `unshare`.
 **Cost:** A cluster with such containers must set `test_stand_in` before it is upgraded.
 
 **Tests:** `tests/regression/test_containers_share_a_machine.py`.
+
+**Still open:** Network namespaces within one PID namespace, which the lab uses as machines, and containers that share neither
+lock. `test_second_node_in_a_network_namespace_is_refused` is an expected failure.

@@ -15,3 +15,6 @@ The estimate remains for nodes and metadata writers of earlier releases.
 **Cost:** One more field in each heartbeat.
 
 **Tests:** `tests/regression/test_drain_uses_whole_reserve.py`; `src/store/disk_space_test.cc`.
+
+**Measured by an independent tester (a model):** On file systems of 100 MiB that other files fill to 95%, repair now stops, as in
+0.2.0. It works at 93%.
