@@ -26,8 +26,8 @@ bool IsLocalAddress(const ip::address& address) {
   boost::asio::io_context context;
   ip::udp::socket socket(context);
   boost::system::error_code error;
-  socket.connect({address, 1}, error);
-  return !error && socket.local_endpoint(error).address() == address;
+  if (socket.connect({address, 1}, error)) return false;
+  return socket.local_endpoint(error).address() == address;
 }
 
 }  // namespace

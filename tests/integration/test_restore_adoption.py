@@ -238,8 +238,6 @@ def test_a_stopped_node_that_the_backup_has_as_drained(create_cluster, tmp_path:
     cluster.start("archiver0", *second_nodes)
     report = run_fsck(cluster, "--force-unfreeze")
     assert report["deletes_frozen"] and "r0n0" in report["problems"][-1]["detail"]
-    for name in second_nodes:
-        cluster.run("drain", name, "--no-wait")
     cluster.start()
     assert not run_fsck(cluster, "--force-unfreeze")["deletes_frozen"]
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
