@@ -44,9 +44,7 @@ def restart_processes(cluster: Cluster, *names: str) -> None:
     time.sleep(STEP_DURATION_S)
 
 
-def upgrade_backend(cluster: Cluster) -> None:
-    for meta in cluster.list_processes("meta"):
-        restart_processes(cluster, meta["name"])
+def upgrade_nodes(cluster: Cluster) -> None:
     nodes = cluster.list_processes("node")
     for rack in sorted({node["rack"] for node in nodes}):
         restart_processes(cluster, *(node["name"] for node in nodes if node["rack"] == rack))
@@ -83,11 +81,14 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     send_for_each_key(client, client.put_object)
     run_previous("archive", "run", "--older-than", "0s")
 
-    with repeat_in_background(create_load(list(gateways.values()), "backend")):
-        upgrade_backend(cluster)
     version = subprocess.check_output([previous_binary, "--version"], text=True)
-    # The metas refuse the jobs of version 0.1.0.
+    # From version 0.1.0, the nodes precede the gateways, and the metas refuse its jobs.
     is_initial_release = "0.1.0" in version.split()
+    with repeat_in_background(create_load(list(gateways.values()), "metas")):
+        for meta in cluster.list_processes("meta"):
+            restart_processes(cluster, meta["name"])
+        if is_initial_release:
+            upgrade_nodes(cluster)
     # A load balancer takes each gateway out while it restarts.
     for name in gateways:
         others = [gateway for other, gateway in gateways.items() if other != name]
@@ -95,6 +96,8 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
         with repeat_in_background([*create_load(others, name), job]):
             restart_processes(cluster, name)
     with repeat_in_background(create_load(list(gateways.values()), "archivers")):
+        if not is_initial_release:
+            upgrade_nodes(cluster)
         for archiver in cluster.list_processes("archiver"):
             restart_processes(cluster, archiver["name"])
 
