@@ -35,7 +35,12 @@ class CopyHolderTest : public MetadataTest {
 
   void ReplaceDisk(NodeId node) {
     environment_.is_disk_serving = [node](NodeId other, DiskIndex) { return other != node; };
+    proto::NodeStatus failed = environment_.get_node_status(node);
+    failed.mutable_load()->add_disks()->set_state(proto::DISK_FAILED);
+    const auto get_status =
+        std::exchange(environment_.get_node_status, [&](NodeId) { return failed; });
     EXPECT_TRUE(SetDiskMode(node, proto::DISK_RETIRED).ok());
+    environment_.get_node_status = get_status;
   }
 
   // Returns the status of node 0, which the test may change.

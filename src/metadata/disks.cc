@@ -301,6 +301,18 @@ class DiskMatcher {
   std::set<DiskIndex> accepted_indexes_;
 };
 
+// Returns whether the disk of a running node may be intact although it does not serve yet: it is
+// being opened, or no heartbeat has listed it.
+bool IsDiskOpening(const Environment& environment, const proto::NodeRecord& node, DiskIndex index) {
+  if (!environment.is_node_alive(node.node_id())) return false;
+  // A node reports a drained disk as absent until it serves.
+  if (!IsInUse(GetDiskMode(node, index))) return !node.reconciled();
+  // The status omits the disks if all that the heartbeat lists are healthy.
+  const proto::DiskState state =
+      GetDiskState(environment.get_node_status(node.node_id()).load(), index);
+  return state == proto::DISK_OPENING || state == proto::DISK_SERVING;
+}
+
 absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex index,
                          proto::DiskMode mode) {
   if (std::cmp_greater_equal(index, node.disks_size())) {
@@ -323,11 +335,13 @@ absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex 
   }
   RETURN_IF_ERROR(
       CheckLivenessIsKnown(state.environment().get_node_status(node.node_id()), node.node_id()));
-  // A disk that does not serve is given up as lost, and one that does as empty.
+  // A disk that serves or is opening is given up as empty, and any other as lost.
+  const bool is_serving = state.environment().is_disk_serving(node.node_id(), index);
   if (disk.mode() != proto::DISK_RETIRED &&
-      state.environment().is_disk_serving(node.node_id(), index)) {
+      (is_serving || IsDiskOpening(state.environment(), node, index))) {
     if (!IsDrained(node, index) || HoldsBlocks(state, node.node_id(), index)) {
-      return absl::AbortedError(name + " is serving; drain it first");
+      return absl::AbortedError(
+          absl::StrCat(name, " is ", is_serving ? "serving" : "opening", "; drain it first"));
     }
     if (state.AreDeletesFrozen()) {
       return absl::FailedPreconditionError(

@@ -204,6 +204,35 @@ TEST_F(DisksTest, AServingDiskCannotBeRetired) {
   EXPECT_TRUE(absl::IsAborted(Try(request).status()));
 }
 
+TEST_F(DisksTest, ADiskOfARunningNodeIsRetiredOnlyAfterAReportedFault) {
+  dead_nodes_.clear();
+  proto::NodeStatus status = environment_.get_node_status(0);
+  environment_.get_node_status = [&](NodeId) { return status; };
+  proto::ChangeDisksRequest request;
+  request.set_node_id(node_.node_id());
+  request.add_disk_indexes(1);
+  request.set_mode(proto::DISK_RETIRED);
+  // No heartbeat lists disk 1, first with a healthy disk 0 and then with a failed one.
+  EXPECT_THAT(Try(request).status().ToString(), HasSubstr("is opening"));
+  status.mutable_load()->add_disks()->set_state(proto::DISK_FAILED);
+  EXPECT_THAT(Try(request).status().ToString(), HasSubstr("is opening"));
+  status.mutable_load()->add_disks()->set_state(proto::DISK_OPENING);
+  EXPECT_THAT(Try(request).status().ToString(), HasSubstr("is opening"));
+  status.mutable_load()->mutable_disks(1)->set_state(proto::DISK_STALLED);
+  EXPECT_TRUE(Try(request).ok());
+}
+
+TEST_F(DisksTest, AnOpeningDiskCanBeRetiredAfterADrain) {
+  dead_nodes_.clear();
+  proto::ChangeDisksRequest request;
+  request.set_node_id(node_.node_id());
+  request.add_disk_indexes(1);
+  for (const auto mode : {proto::DISK_DRAINING, proto::DISK_DRAINED, proto::DISK_RETIRED}) {
+    request.set_mode(mode);
+    EXPECT_TRUE(Try(request).ok()) << mode;
+  }
+}
+
 TEST_F(DisksTest, OlderDisksDoNotDisplaceANodeThatMayBeAlive) {
   EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
   environment_.get_node_status = [](NodeId) {
