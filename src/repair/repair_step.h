@@ -36,6 +36,8 @@ struct RepairContext {
   // False for a disk that is readable only because it failed by turning read-only.
   std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };
   bool are_deletes_frozen = false;  // No copy is then dropped without a replacement.
+  // Whether a damaged copy is verified when no other step is possible, as for lack of room.
+  bool allows_fallback_adoption = true;
   // Also the source of seeds.
   std::function<RawId()> generate_id = RawId::Generate;
 };

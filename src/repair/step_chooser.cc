@@ -35,6 +35,12 @@ int ComputeMinRackLimit(const Topology& topology) {
 
 bool IsParity(const proto::BlockRecord& block) { return block.piece_index() >= kDataPieceCount; }
 
+bool HasLiveCopyOn(const proto::BlockRecord& block, NodeId node) {
+  return std::ranges::any_of(block.copies(), [&](const proto::BlockCopy& copy) {
+    return copy.state() == proto::COPY_LIVE && copy.node_id() == node;
+  });
+}
+
 InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& holders,
                        const Topology& topology) {
   InputBinding binding{.block_id = *BlockId::FromBytes(block.block_id()), .crc32c = block.crc32c()};
@@ -68,6 +74,18 @@ auto StepChooser::PlanWithinRackLimit(Function plan) const {
 }
 
 StepChooser::Choice StepChooser::Choose() const {
+  Choice choice = ChoosePreferredStep();
+  if ((choice.ok() && *choice) || !context_.allows_fallback_adoption) return choice;
+  // No new copy can be made, as on a full cluster. An adoption needs no space.
+  for (const proto::BlockRecord& block : group_.blocks) {
+    if (std::cmp_greater_equal(ListRetainedNodes(block).size(), GetRequiredCopyCount(block)))
+      continue;
+    if (auto adoption = AdoptCopy(block, proto::COPY_DAMAGED)) return adoption;
+  }
+  return choice;
+}
+
+StepChooser::Choice StepChooser::ChoosePreferredStep() const {
   if (!group_.stripe) return RepairReplicas(group_.blocks.front());
   std::vector<uint8_t> missing_indexes;
   for (const proto::BlockRecord& piece : group_.blocks) {
@@ -267,10 +285,7 @@ absl::StatusOr<RepairStep> StepChooser::SalvageBlock(const proto::BlockRecord& b
   step.plan = PlanSalvage(block.length(), holders, destination, topology_);
   step.bindings.outputs.push_back(BindOutput(block));
   // As in AdoptCopy, unless the destination's copy is live, as on a disk that is lost.
-  const bool is_displacing = std::ranges::any_of(block.copies(), [&](const auto& copy) {
-    return copy.state() == proto::COPY_LIVE && copy.node_id() == destination;
-  });
-  AddRepair(block, group_.stripe || is_displacing ? 1 : 0, step);
+  AddRepair(block, group_.stripe || HasLiveCopyOn(block, destination) ? 1 : 0, step);
   return step;
 }
 
@@ -337,6 +352,7 @@ std::optional<RepairStep> StepChooser::AdoptCopy(const proto::BlockRecord& block
     if (state == proto::COPY_SPARE && node.draining) continue;
     if (state == proto::COPY_DAMAGED && context_.intact_ranges.contains(copy.copy_id())) continue;
     if (group_.stripe && !FitsInStripe(block.piece_index(), copy.node_id(), rack_limit)) continue;
+    if (!group_.stripe && HasLiveCopyOn(block, copy.node_id())) continue;
     candidates.push_back(&copy);
   }
   if (candidates.empty()) return std::nullopt;

@@ -51,6 +51,7 @@ class StepChooser {
   bool FitsInStripe(uint8_t piece_index, NodeId node, int rack_limit) const;
   bool KeepsSpread(const proto::BlockRecord& block, NodeId source, NodeId destination) const;
 
+  Choice ChoosePreferredStep() const;
   Choice RepairReplicas(const proto::BlockRecord& block) const;
   Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;

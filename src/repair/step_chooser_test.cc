@@ -304,6 +304,44 @@ TEST_F(RepairTest, WronglyReportedCopiesAreTakenBackAsALastResort) {
   EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
 }
 
+TEST_F(RepairTest, WronglyReportedReplicasAreAdoptedOnAFullCluster) {
+  const proto::BlockRecord block = PutObject("key");
+  for (const int index : {0, 1}) {
+    ReportBadCopy(block.copies(index).node_id(), block.copies(index).copy_id());
+  }
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  EXPECT_THAT(RunSteps(block.block_id()).value_or(std::vector<Kind>()),
+              ElementsAre(Kind::kAdopt, Kind::kAdopt));
+  EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
+}
+
+TEST_F(RepairTest, WronglyReportedPiecesAreAdoptedOnAFullCluster) {
+  const std::string stripe_id = CommitStripe();
+  for (int index = 0; index < 6; ++index) {
+    ReportBadCopy(index, GetPiece(stripe_id, index).copies(0).copy_id());
+  }
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  EXPECT_TRUE(RunSteps(stripe_id).ok());
+  EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
+}
+
+TEST_F(RepairTest, WronglyReportedPieceOfASparseStripeIsAdoptedOnAFullCluster) {
+  const std::string stripe_id = CommitStripe();
+  for (int index = 0; index < 9; ++index) DeleteObject(std::to_string(index));
+  const proto::BlockCopy copy = GetPiece(stripe_id, 13).copies(0);
+  ReportBadCopy(copy.node_id(), copy.copy_id());
+  for (NodeId node = 0; node < topology_.node_count(); ++node) {
+    topology_.SetNodeState(node, {.free_bytes = 0});
+  }
+  // The compaction still has no room.
+  EXPECT_TRUE(absl::IsResourceExhausted(RunSteps(stripe_id).status()));
+  EXPECT_EQ(GetSpace().damaged_copy_count(), 0);
+}
+
 TEST_F(RepairTest, ADrainingNodeIsCopiedFromAndADamagedSpareIsDropped) {
   const std::string stripe_id = CommitStripe(/*reclaim_spares=*/false);
   ReportBadCopy(4, GetPiece(stripe_id, 0).copies(1).copy_id());
