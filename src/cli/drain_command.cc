@@ -42,6 +42,14 @@ struct DrainTarget {
   DiskIndex disk = kAnyDisk;
 };
 
+// What a drain still waits for. The counts are complete only if `block_ids` is empty, and include
+// the node's copies whose disk is unknown.
+struct RemainingCopies {
+  std::vector<std::string> block_ids;
+  uint64_t tombstone_count = 0;
+  uint64_t pending_count = 0;
+};
+
 proto::NodeMode GetMode(const ClusterViewWatcher& cluster, DrainTarget target) {
   if (target.disk == kAnyDisk) return cluster.node(target.node).mode();
   const proto::DiskMode mode = GetDiskMode(cluster.node(target.node), target.disk);
@@ -63,32 +71,59 @@ Task<absl::Status> SetDraining(MetaClient& meta, DrainTarget target, bool is_dra
   co_return (co_await meta.Call(request)).status();
 }
 
-// Returns the IDs of the target's first kGroupPageSize blocks. The index is by node, so a disk's
-// copies may begin on any page.
-Task<absl::StatusOr<std::vector<std::string>>> ListFirstBlockIds(MetaClient& meta,
-                                                                 DrainTarget target) {
+// Reads the copy index up to the target's first kGroupPageSize blocks. The index is by node, so a
+// disk's copies may begin on any page.
+Task<absl::StatusOr<RemainingCopies>> ListRemainingCopies(MetaClient& meta, DrainTarget target) {
   const DiskMask disks = target.disk == kAnyDisk ? ~DiskMask() : DiskMask().set(target.disk);
   proto::ListNodeCopiesRequest request;
   request.set_node_id(target.node);
   request.set_limit(kGroupPageSize);
-  std::vector<std::string> block_ids;
+  RemainingCopies remaining;
+  std::vector<std::string>& block_ids = remaining.block_ids;
   do {
     CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(request));
     std::ranges::move(ListBlockIds(page, disks), std::back_inserter(block_ids));
+    for (const proto::CopyRecord& copy : page.copies()) {
+      if (!copy.block_id().empty() && !disks[copy.disk_index()]) continue;
+      if (copy.state() == proto::COPY_TOMBSTONED) ++remaining.tombstone_count;
+      if (copy.state() == proto::COPY_PENDING) ++remaining.pending_count;
+    }
     request.set_page_token(page.next_page_token());
   } while (block_ids.size() < kGroupPageSize && !request.page_token().empty());
   block_ids.resize(std::min<size_t>(block_ids.size(), kGroupPageSize));
-  co_return block_ids;
+  co_return remaining;
+}
+
+// Returns whether the archiver waits for the target's tombstoned and pending copies.
+bool HasReachableFiles(const ClusterViewWatcher& cluster, DrainTarget target) {
+  const proto::NodeStatus& status = cluster.status(target.node);
+  const proto::NodeLoad& load = status.load();
+  if (!status.alive()) return false;
+  if (target.disk == kAnyDisk) return load.copy_count() > 0;
+  return std::cmp_less(target.disk, load.disks_size()) &&
+         GetDiskState(load, target.disk) == proto::DISK_SERVING &&
+         load.disks(static_cast<int>(target.disk)).copy_count() > 0;
+}
+
+absl::Status MakeFrozenError() {
+  return absl::FailedPreconditionError(
+      "the remaining copies await their deletion, and deletes are frozen; run `stripeline fsck`");
 }
 
 // Plans the moves of the target's first copies as the archiver would. Returns the cause if there is
-// no node for any of them.
+// no node for any of them, or if only deletes are left and those are frozen.
 Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnection& connection,
-                                         DrainTarget target) {
+                                         DrainTarget target, const RemainingCopies& remaining) {
+  const bool are_deletes_frozen = connection.cluster.view().cluster().deletes_frozen();
+  if (remaining.block_ids.empty()) {
+    const bool awaits_deletes =
+        remaining.tombstone_count > 0 && HasReachableFiles(connection.cluster, target);
+    if (are_deletes_frozen && awaits_deletes) co_return MakeFrozenError();
+    co_return absl::OkStatus();
+  }
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions options, ParseMaintenanceOptions(config));
-  CO_ASSIGN_OR_RETURN(auto block_ids, co_await ListFirstBlockIds(connection.meta, target));
   CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(connection.meta, std::move(block_ids)));
+                      co_await LookupBlockGroups(connection.meta, remaining.block_ids));
   const Topology& topology = connection.cluster.topology();
   const ReplicaPlacer placer(topology, options.placement);
   const LinkPrices prices = ComputeIdlePrices(topology, topology.GetLinkCaps());
@@ -96,15 +131,29 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
                                            .prices = prices,
                                            .max_pieces_per_rack = options.max_pieces_per_rack},
                               .placer = &placer,
-                              .lost_nodes = {target.node}};
+                              .lost_nodes = {target.node},
+                              .are_deletes_frozen = are_deletes_frozen,
+                              .allows_fallback_adoption = false};
   absl::Status planning_status;
   for (const ProtectionGroup& group : groups) {
-    planning_status =
-        AddContext(ChooseRepairStep(group, context).status(),
-                   (group.stripe ? "stripe_id=" : "block_id=") + EncodeHex(group.id()));
-    if (planning_status.ok()) break;
+    const auto step = ChooseRepairStep(group, context);
+    if (step.ok() && (*step || !are_deletes_frozen)) co_return absl::OkStatus();
+    planning_status = step.ok()
+                          ? MakeFrozenError()
+                          : AddContext(step.status(), (group.stripe ? "stripe_id=" : "block_id=") +
+                                                          EncodeHex(group.id()));
   }
-  co_return AddContext(planning_status, "the drain cannot progress now, and stays in force");
+  co_return planning_status;
+}
+
+void PrintAwaitedOperations(const RemainingCopies& remaining) {
+  if (!remaining.block_ids.empty() || remaining.tombstone_count + remaining.pending_count == 0) {
+    return;
+  }
+  absl::FPrintF(stderr,
+                "no block has a copy left; waiting for %d deletes and for %d copies of open "
+                "writes, which expire after 10 idle minutes\n",
+                remaining.tombstone_count, remaining.pending_count);
 }
 
 void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTarget>& targets) {
@@ -139,10 +188,17 @@ Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& conn
     if (draining == targets.end()) co_return absl::OkStatus();
     if (Clock::now() >= next_report_time) {
       const TimePoint start_time = Clock::now();
-      CO_RETURN_IF_ERROR(co_await CheckDrainCanProgress(context.config, connection, *draining));
+      CO_ASSIGN_OR_RETURN(const RemainingCopies remaining,
+                          co_await ListRemainingCopies(connection.meta, *draining));
+      CO_RETURN_IF_ERROR(AddContext(
+          co_await CheckDrainCanProgress(context.config, connection, *draining, remaining),
+          "the drain cannot progress now, and stays in force"));
       const Duration idle_time = kCheckIdleFactor * (Clock::now() - start_time);
       next_report_time = Clock::now() + std::max(kProgressInterval, idle_time);
-      if (!context.is_json) PrintProgress(connection.cluster, targets);
+      if (!context.is_json) {
+        PrintProgress(connection.cluster, targets);
+        PrintAwaitedOperations(remaining);
+      }
     }
     co_await Sleep(kPollInterval);
     CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
