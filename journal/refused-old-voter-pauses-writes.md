@@ -7,12 +7,12 @@
 **Cause:** [An earlier fix](upgrade-added-voter-of-old-release.md) made upgraded voters refuse its proposal. It retried every
 50 ms, and each attempt first stopped the writer for another second.
 
-**Fix:** A writer drains at most once a minute for each proposer; a proposal that succeeds ends its tenure anyway. The
-proposal is also accepted again once three voters with data report the same list. They belong to any previous list too,
-and join no generation with a process outside their own, so a previous list has no quorum left. The model does not cover
-voters that report no list.
+**Fix:** A writer drains at most once a minute for each proposer; a proposal that succeeds ends its tenure anyway.
+
+**Failed attempt:** Accepting the proposal once three voters with data report the same list. An independent tester (a model), voters, then
+[lost writes](reverted-voter-change-loses-writes.md), and that rule was removed. So the empty voter stays out until it is upgraded.
 
 **Cost:** A proposer that keeps being refused pauses writes for 1 s each minute. If it then succeeds without a drain, reads may
 wait for the new generation. Both are unmeasured. While it is refused, the other old voters that promise it stay out.
 
-**Tests:** `RecoveryQuorumTest`; `tests/regression/test_refused_old_voter_pauses_writes.py`.
+**Tests:** `tests/regression/test_refused_old_voter_pauses_writes.py`; the voter's return is an expected failure.

@@ -370,8 +370,8 @@ Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string pro
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
   // A proposer of a release up to 0.2.0 has not compared its voters with this one's.
   if (request.voter_set() != voter_set_) {
-    const absl::Status status = CheckProposedVoters(
-        request, co_await ProbeVoters(environment_.config, client_), voter_set_);
+    const absl::Status status =
+        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_));
     LogThrottledWarning(status);
     CO_RETURN_IF_ERROR(status);
   }

@@ -67,15 +67,8 @@ std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberSta
 }
 
 absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
-                                 const std::vector<pb::MemberStatus>& voters,
-                                 const std::string& voter_set) {
-  // Voters with data belong to any previous set too, and these join no generation with a process
-  // outside `voter_set`. Three of them leave the previous set without a quorum.
-  const auto reporting_count = std::ranges::count_if(voters, [&](const pb::MemberStatus& voter) {
-    return voter.has_joined() && voter.voter_set() == voter_set;
-  });
-  const std::vector<pb::MemberStatus> confirmed_voters =
-      reporting_count >= kCommitQuorum ? voters : ExcludeUnconfirmedVoters(voters);
+                                 const std::vector<pb::MemberStatus>& voters) {
+  const std::vector<pb::MemberStatus> confirmed_voters = ExcludeUnconfirmedVoters(voters);
   const auto is_voter = [&](const std::string& incarnation) {
     return std::ranges::count(confirmed_voters, incarnation, &pb::MemberStatus::incarnation) > 0;
   };

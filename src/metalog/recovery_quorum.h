@@ -39,11 +39,10 @@ std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus>
 // voters have replaced in this one. Returns `voters` without the empty ones while it has data.
 std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters);
 
-// Returns FailedPrecondition unless each process that `request` names is one of `voters`. It must
-// also remain after ExcludeUnconfirmedVoters, unless three voters with data report `voter_set`.
+// Returns FailedPrecondition unless each process that `request` names is one of `voters`, and
+// remains after ExcludeUnconfirmedVoters.
 absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
-                                 const std::vector<pb::MemberStatus>& voters,
-                                 const std::string& voter_set);
+                                 const std::vector<pb::MemberStatus>& voters);
 
 // Returns OK if `voters` may start a generation, otherwise Unavailable with the reason.
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode);

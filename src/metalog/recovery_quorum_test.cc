@@ -65,9 +65,9 @@ TEST(RecoveryQuorumTest, RefusesMemberThatIsAnotherProcessOfTheSameName) {
   voters[0].set_incarnation("old address");
   pb::PromiseRequest request;
   request.add_incarnations("old address");
-  EXPECT_TRUE(CheckProposedVoters(request, voters, "set").ok());
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
   voters[0].set_incarnation("new address");
-  EXPECT_FALSE(CheckProposedVoters(request, voters, "set").ok());
+  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
 }
 
 TEST(RecoveryQuorumTest, RefusesProposalOfEmptyVoterWhileOneWithDataReportsNoSet) {
@@ -77,33 +77,11 @@ TEST(RecoveryQuorumTest, RefusesProposalOfEmptyVoterWhileOneWithDataReportsNoSet
   voters[1].set_incarnation("added");
   pb::PromiseRequest request;
   request.add_incarnations("kept");
-  EXPECT_TRUE(CheckProposedVoters(request, voters, "set").ok());
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
   request.add_incarnations("added");
-  EXPECT_FALSE(CheckProposedVoters(request, voters, "set").ok());
+  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
   voters[0].set_voter_set("set");
-  EXPECT_TRUE(CheckProposedVoters(request, voters, "set").ok());
-}
-
-TEST(RecoveryQuorumTest, AcceptsProposalOfEmptyVoterOnceThreeWithDataReportOwnSet) {
-  std::vector<pb::MemberStatus> voters(5);
-  pb::PromiseRequest request;
-  for (size_t index = 0; index < voters.size(); ++index) {
-    voters[index].set_incarnation(std::to_string(index));
-    voters[index].set_has_joined(index < 4);
-    voters[index].set_voter_set(index < 3 ? "set" : "");
-    request.add_incarnations(voters[index].incarnation());
-  }
-  EXPECT_TRUE(CheckProposedVoters(request, voters, "set").ok());
-  for (const char* voter_set : {"", "other"}) {
-    voters[2].set_voter_set(voter_set);
-    EXPECT_FALSE(CheckProposedVoters(request, voters, "set").ok());
-  }
-  voters[2].set_voter_set("set");
-  voters[2].set_has_joined(false);
-  EXPECT_FALSE(CheckProposedVoters(request, voters, "set").ok());
-  voters[2].set_has_joined(true);
-  request.add_incarnations("removed");
-  EXPECT_FALSE(CheckProposedVoters(request, voters, "set").ok());
+  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
 }
 
 std::vector<pb::MemberStatus> MakeJoinedVoters(std::string_view cluster_ids) {

@@ -4,6 +4,8 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.archival import upload_blocks
 from support.availability import AvailabilityProbe, is_serving, verify_availability
 from support.cluster import Cluster, wait_until
@@ -21,9 +23,9 @@ def restart_as_empty_old_voter(binary: Path, cluster: Cluster, name: str) -> Non
     run_old_binary(binary, cluster, "cluster", "up", *arguments)
 
 
-def test_empty_old_voter_rejoins_three_upgraded_voters(
-    old_binary: Path, create_cluster: Callable[..., Cluster]
-) -> None:
+@pytest.fixture
+def mixed_cluster(old_binary: Path, create_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three voters are upgraded, and one of the other two has restarted with an empty disk."""
     cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
     start_old_release(old_binary, cluster)
     upload_blocks(cluster, [1000])
@@ -31,8 +33,19 @@ def test_empty_old_voter_rejoins_three_upgraded_voters(
         restart_processes(cluster, name)
         wait_until_healthy(cluster, *VOTERS)
     restart_as_empty_old_voter(old_binary, cluster, VOTERS[4])
-    wait_until_healthy(cluster, *VOTERS)
-    wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
+    return cluster
+
+
+def test_writes_continue_beside_empty_old_voter(mixed_cluster: Cluster) -> None:
+    wait_until(lambda: "proposal failed" in mixed_cluster.read_log(VOTERS[4]), "a refused proposal")
+    wait_until(lambda: is_serving(mixed_cluster), "a PUT and a GET succeed")
+    restart_processes(mixed_cluster, *VOTERS[3:])
+    wait_until_healthy(mixed_cluster, *VOTERS)
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a voter of another list")
+def test_empty_old_voter_rejoins_three_upgraded_voters(mixed_cluster: Cluster) -> None:
+    mixed_cluster.start(*VOTERS, timeout_s=10)
 
 
 def test_refused_proposals_do_not_stop_writes(
