@@ -95,6 +95,20 @@ absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCa
   return absl::OkStatus();
 }
 
+// A gateway appends to a block that deletes have erased until it is refused. That `append` proves
+// that the files hold nothing acknowledged beyond its previous_length.
+void ClearDeleteConditions(Transaction& state, const proto::BlockAppend& append) {
+  for (const proto::SyncedCopy& synced : append.block().copies()) {
+    const std::optional<proto::CopyRecord> copy =
+        state.FindCopy(synced.node_id(), synced.copy_id());
+    if (!copy || !copy->has_delete_condition() || copy->block_id() != append.block().block_id() ||
+        copy->delete_condition().max_length() < append.previous_length()) {
+      continue;
+    }
+    state.ClearDeleteCondition(*copy);
+  }
+}
+
 bool IsAppended(const AppendedRanges& ranges, const std::string& bucket,
                 const proto::Extent& frame) {
   const auto range = ranges.find(frame.block_id());
@@ -175,6 +189,7 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       ranges[block_id].append = &append;
     } else {
       response.add_refused_block_ids(block_id);
+      ClearDeleteConditions(state, append);
       RETURN_IF_ERROR(SealOrAbort(
           state, block_id,
           append.previous_length() == 0 ? SealCause::kFirstAppendRefused : SealCause::kAbandoned));

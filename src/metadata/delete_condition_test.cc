@@ -73,6 +73,23 @@ TEST_F(DeleteConditionTest, AnOpenBlockIsConfirmedUpToItsLastAppend) {
   EXPECT_EQ(GetFirstTombstone().delete_condition().max_length(), block.bytes().size());
 }
 
+TEST_F(DeleteConditionTest, ARefusedAppendConfirmsAnErasedBlock) {
+  TestPackedBlock block = CreateBlock();
+  RestartVoters();
+  DeleteObject("key");
+  EXPECT_EQ(Call(block.Append({{"next", "contents"}})).refused_block_ids_size(), 1);
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(DeleteConditionTest, ARefusedAppendAfterALostOneConfirmsNothing) {
+  TestPackedBlock block = CreateBlock();
+  block.Append({{"lost", "contents"}});
+  RestartVoters();
+  DeleteObject("key");
+  EXPECT_EQ(Call(block.Append({{"next", "contents"}})).refused_block_ids_size(), 1);
+  ExpectConditionTime(0);
+}
+
 TEST_F(DeleteConditionTest, ABlockThatItsGatewayClosedNeedsNoCondition) {
   CloseBlock(CreateBlock());
   RestartVoters();

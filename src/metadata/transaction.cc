@@ -50,6 +50,12 @@ void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cau
   tombstones_.push_back(std::move(copy));
 }
 
+void Transaction::ClearDeleteCondition(proto::CopyRecord tombstone) {
+  tombstone.clear_delete_condition();
+  Put(MakeKey(Table::kCopy, tombstone.node_id(), tombstone.copy_id()), tombstone);
+  Put(MakeKey(Table::kTombstone, tombstone.node_id(), tombstone.copy_id()), tombstone);
+}
+
 std::optional<proto::CopyRecord> Transaction::EraseTombstone(NodeId node_id,
                                                              std::string_view copy_id) {
   std::string key = MakeKey(Table::kTombstone, node_id, copy_id);

@@ -96,6 +96,9 @@ class Transaction : public Reader {
   // Queues `copy` for deletion.
   void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);
 
+  // Makes the deletion of `tombstone` unconditional.
+  void ClearDeleteCondition(proto::CopyRecord tombstone);
+
   // Removes a tombstoned copy from the queue and the copy index, and returns it, if there is one.
   std::optional<proto::CopyRecord> EraseTombstone(NodeId node_id, std::string_view copy_id);
 
