@@ -12,6 +12,7 @@ import pytest
 from support import archival
 from support.cluster import Cluster, wait_until
 from support.compaction import delete_sample, wait_for_compaction
+from support.monitoring import wait_for_node_state
 from support.objects import verify_objects
 from support.restore import restore_metadata
 from support.s3 import delete_objects
@@ -196,6 +197,8 @@ def test_parities_stay_until_repair_has_made_replicas(create_cluster, tmp_path: 
     assert report["deletes_frozen"] and "unfreeze_refused" in report["problem_counts"]
     cluster.stop(*dead_nodes)
     cluster.start("archiver0")
+    # Until then, fsck rightly refuses to unfreeze past a node that it could not check.
+    wait_for_node_state(cluster, "down", *dead_nodes)
     for name in dead_nodes:
         cluster.run("drain", name, "--no-wait")
     wait_until(lambda: run_fsck(cluster)["rebuilt_block_count"], "the lost blocks to be rebuilt")
