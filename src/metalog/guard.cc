@@ -267,9 +267,12 @@ Task<void> Guard::RequestRejoin(std::string writer_name, std::vector<pb::MemberS
       co_await client_.Call<pb::Generation>(environment_.config.FindProcess(proposer_name)->address,
                                             request, {.timeout = kRejoinTimeout});
   const bool is_unreachable = absl::IsNotFound(generation.status());
-  unreachable_refusal_count_ = is_unreachable ? unreachable_refusal_count_ + 1 : 0;
-  // A refusal pauses nothing.
-  if (is_unreachable || absl::IsFailedPrecondition(generation.status())) {
+  // Other refusals, as during another voter's request, say nothing about the connections.
+  if (!is_unreachable && !absl::IsFailedPrecondition(generation.status())) {
+    unreachable_refusal_count_ = 0;
+  } else {
+    if (is_unreachable) ++unreachable_refusal_count_;
+    // A refusal pauses nothing.
     LogThrottledWarning(generation.status());
     rejoin_backoff_ = previous_backoff;
     next_rejoin_time_ = Clock::now() + kMinRejoinBackoff;

@@ -10,7 +10,7 @@ from support.availability import AvailabilityProbe, is_serving, verify_availabil
 from support.background import repeat_in_background
 from support.cluster import wait_until
 from support.metalog_cluster import VOTERS
-from support.monitoring import get_address, wait_for_writer, wait_until_healthy
+from support.monitoring import get_address, is_healthy, wait_for_writer, wait_until_healthy
 from support.namespace_cluster import NamespaceCluster
 
 
@@ -74,6 +74,20 @@ def test_voter_rejoins_although_writer_cannot_connect(
     cluster.start(followers[0], wait=False)
     wait_until_healthy(cluster, *VOTERS)
     cluster.stop(*followers[2:])
+    wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
+
+
+def test_two_voters_rejoin_although_writer_cannot_connect(
+    start_namespace_cluster: Callable[..., NamespaceCluster],
+) -> None:
+    cluster = start_namespace_cluster()
+    writer = wait_for_writer(cluster)
+    followers = list_other_voters(writer)
+    block_rpc_ports(cluster, [writer], followers[:2])
+    cluster.stop(*followers[:2])
+    cluster.start(*followers[:2], wait=False)
+    wait_until(lambda: all(is_healthy(cluster, name) for name in VOTERS), "both rejoin", 90)
+    cluster.stop(followers[2])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
 
 
