@@ -9,5 +9,5 @@
   independent of the number of damaged ranges. The commit checks the block's checksums, and only then drops a damaged copy.
   The read errors of such a scan do not count toward the failure of the disk.
 - Cost: Two additions to the node protocol; older nodes list no chunks and refuse the task. A block that cannot be salvaged has its
-  damaged copies read at each retry, every 30 s. Unmeasured.
+  damaged copies [read repeatedly](unsalvageable-blocks-starve-repair.md). Unmeasured.
 - Test: `tests/regression/test_scattered_corruption.py`, `src/repair/salvage_test.cc`.

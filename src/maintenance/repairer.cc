@@ -104,7 +104,7 @@ size_t Repairer::GetConcurrencyLimit() const {
 Task<void> Repairer::RunForever() {
   while (true) {
     while (queue_.running_count() < GetConcurrencyLimit()) {
-      std::optional<RepairQueue::Entry> entry = queue_.TakeNext();
+      std::optional<RepairQueue::Entry> entry = queue_.TakeNext(GetUnreadableLimit());
       if (!entry) break;
       Spawn(services_.executor, ProcessEntry(*std::move(entry)));
     }
@@ -120,7 +120,8 @@ Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
   if (!status.ok() && !failures.suspect_sets.empty()) {
     if (failure_histories_.size() >= kQueueCapacity) failure_histories_.clear();
     failure_histories_[entry.id] = {.suspect_sets = std::move(failures.suspect_sets),
-                                    .slow_sender_sets = std::move(failures.slow_sender_sets)};
+                                    .slow_sender_sets = std::move(failures.slow_sender_sets),
+                                    .destination_sets = std::move(failures.destination_sets)};
   }
   if (!status.ok()) {
     spdlog::warn("cannot repair {}_id={}: {}", entry.is_stripe ? "stripe" : "block",
@@ -138,6 +139,7 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
     // A block that has joined a stripe is found again under the stripe's ID.
     if (groups.empty() || groups.front().id() != entry.id) co_return absl::OkStatus();
     const ProtectionGroup& group = groups.front();
+    failures.intact_ranges.merge(scan_cache_.FindResults(group, Clock::now()));
     const auto step = ChooseStep(group, failures);
     if (!step.ok() && !failures.excluded_nodes.empty()) {
       // The only possible destination may have been blamed for its source's fault.
@@ -156,6 +158,9 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
 
     const char* name = GetStepName((*step)->kind);
     const int loss_margin = GetLossMargin(group, topology());
+    if (loss_margin < 0 && !queue_.MarkUnreadable(entry.id, GetUnreadableLimit())) {
+      co_return absl::UnavailableError("it has become unreadable, and waits for a repair slot");
+    }
     const size_t scanned_count = failures.intact_ranges.size();
     const std::optional<absl::Status> result = co_await RunStep(group, **step, failures);
     if (!result) continue;
@@ -264,9 +269,10 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
     space_.ReleaseOutputs(step.plan, /*are_written=*/false, Clock::now());
     co_return std::nullopt;
   }
+  const double timeout_factor =
+      ComputeTimeoutFactor(step.plan, failures.slow_sender_sets, failures.destination_sets);
   absl::StatusOr<PlanResult> result =
-      co_await RunPlan(step, *grant, ComputeTimeoutFactor(step.plan, failures.slow_sender_sets),
-                       std::move(fast_senders));
+      co_await RunPlan(step, *grant, timeout_factor, std::move(fast_senders));
   services_.runner.ReleaseGrant(*grant);
   CountPlan(step.plan, -1);
   absl::Status status = result.status();
@@ -317,6 +323,7 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
       CO_RETURN_IF_ERROR(
           co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
       failures.intact_ranges.erase(copy.copy_id());
+      scan_cache_.Remove(copy.copy_id());
     }
     RecordFailure(step.plan, *result.failure, failures);
     co_return result.failure->status;
@@ -334,6 +341,10 @@ void Repairer::RecordFailure(const Plan& plan, const PlanFailure& failure,
   if (failure.slow_flows.empty()) {
     failures.excluded_nodes.push_back(failure.GetFailedNode());
     AppendSuspectSet(ListSuspects(plan, failure), failures.suspect_sets);
+    // A destination with a slow disk makes no flow slow: its sender only waits for the window.
+    if (failure.kind == PlanFailure::Kind::kTimeout) {
+      AppendSuspectSet(ListDestinations(plan), failures.destination_sets);
+    }
     return;
   }
   SuspectSet senders;
@@ -352,13 +363,18 @@ void Repairer::RecordFailure(const Plan& plan, const PlanFailure& failure,
 Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step, IntactRanges& intact_ranges) {
   ByteRanges& ranges = intact_ranges[step.adopted_copy.source.copy_id()] = {};
   const std::array copies = {step.adopted_copy};
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await VerifyCopies(services_.runner.channel(), step.adopted_node,
                                             MakeScanRequest(step.adopted_copy)));
   CO_ASSIGN_OR_RETURN(const std::vector<BadCopy> bad_copies, FindBadCopies(copies, response));
   ranges = GetIntactRanges(step.adopted_copy, response);
-  if (step.kind == RepairStep::Kind::kScan) co_return absl::OkStatus();
   const proto::SourceCopy& source = step.adopted_copy.source;
+  if (step.kind == RepairStep::Kind::kScan || !bad_copies.empty()) {
+    const TimePoint now = Clock::now();
+    scan_cache_.Add(source.copy_id(), step.adopted_node, ranges, now - start_time, now);
+  }
+  if (step.kind == RepairStep::Kind::kScan) co_return absl::OkStatus();
   if (!bad_copies.empty()) {
     const std::string& cause = bad_copies.front().cause;
     CO_RETURN_IF_ERROR(

@@ -12,6 +12,7 @@
 #include "repair/outage_table.h"
 #include "repair/repair_queue.h"
 #include "repair/repair_step.h"
+#include "repair/scan_cache.h"
 #include "repair/space_budget.h"
 
 namespace stripeline {
@@ -45,6 +46,7 @@ class Repairer {
     std::vector<NodeId> excluded_nodes;  // Lasts for one turn.
     std::vector<SuspectSet> suspect_sets;
     std::vector<SuspectSet> slow_sender_sets;  // One per timeout.
+    std::vector<SuspectSet> destination_sets;  // One per timeout without a slow flow.
     IntactRanges intact_ranges;                // Lasts for one turn.
   };
 
@@ -52,6 +54,8 @@ class Repairer {
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
 
   size_t GetConcurrencyLimit() const;
+  // The scans of unreadable groups can take minutes, and may repair nothing.
+  size_t GetUnreadableLimit() const { return GetConcurrencyLimit() / 2; }
   Task<void> ProcessEntry(RepairQueue::Entry entry);
   Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry, FailureHistory& failures);
   RepairContext MakeContext(const ProtectionGroup& group, const FailureHistory& failures);
@@ -85,6 +89,7 @@ class Repairer {
   Condition queue_changed_;
   // By group ID, for the next turn of the groups whose last turn failed.
   absl::flat_hash_map<std::string, FailureHistory> failure_histories_;
+  ScanCache scan_cache_;
   SlowNodeTable slow_nodes_;
   OutageTable outages_;
   // Derived from the topology of this revision.

@@ -28,16 +28,26 @@ void RepairQueue::Add(Entry entry, TimePoint now) {
   }
 }
 
-std::optional<RepairQueue::Entry> RepairQueue::TakeNext() {
-  if (entries_.empty()) return std::nullopt;
-  Entry entry = std::move(entries_.extract(entries_.begin()).value());
+std::optional<RepairQueue::Entry> RepairQueue::TakeNext(size_t max_unreadable_count) {
+  const auto next = running_unreadable_ids_.size() < max_unreadable_count
+                        ? entries_.begin()
+                        : entries_.lower_bound(Entry{.loss_margin = 0});
+  if (next == entries_.end()) return std::nullopt;
+  Entry entry = std::move(entries_.extract(next).value());
+  if (entry.loss_margin < 0) running_unreadable_ids_.insert(entry.id);
   queued_margins_.erase(entry.id);
   running_ids_.insert(entry.id);
   return entry;
 }
 
+bool RepairQueue::MarkUnreadable(const std::string& id, size_t max_unreadable_count) {
+  if (running_unreadable_ids_.size() < max_unreadable_count) running_unreadable_ids_.insert(id);
+  return running_unreadable_ids_.contains(id);
+}
+
 void RepairQueue::Finish(const std::string& id, bool has_succeeded, TimePoint now) {
   running_ids_.erase(id);
+  running_unreadable_ids_.erase(id);
   if (has_succeeded) {
     backoffs_.erase(id);
     return;

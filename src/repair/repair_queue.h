@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -35,8 +36,13 @@ class RepairQueue {
     if (!queued_margins_.contains(entry.id)) Add(std::move(entry), now);
   }
 
-  // Returns the entry with the lowest margin, which counts as running until Finish.
-  std::optional<Entry> TakeNext();
+  // Returns the entry with the lowest margin, which counts as running until Finish. Skips
+  // the groups with a negative margin while `max_unreadable_count` of them are running.
+  std::optional<Entry> TakeNext(size_t max_unreadable_count = SIZE_MAX);
+
+  // Counts a running group, whose margin has become negative, as unreadable. Returns false if
+  // `max_unreadable_count` others are running.
+  bool MarkUnreadable(const std::string& id, size_t max_unreadable_count);
 
   // After a failure the group is not accepted for a time that doubles with each further one, so
   // that a group that always fails does not hold up the others.
@@ -55,6 +61,7 @@ class RepairQueue {
   absl::btree_set<Entry> entries_;
   absl::flat_hash_map<std::string, int> queued_margins_;
   absl::flat_hash_set<std::string> running_ids_;
+  absl::flat_hash_set<std::string> running_unreadable_ids_;
   absl::flat_hash_map<std::string, Backoff> backoffs_;
 };
 

@@ -23,6 +23,23 @@ TEST(RepairQueueTest, KeepsAndReturnsTheMostEndangeredFirst) {
   EXPECT_EQ(TakeId(queue), "");
 }
 
+TEST(RepairQueueTest, LimitsTheRunningUnreadableGroups) {
+  RepairQueue queue(/*capacity=*/10);
+  queue.Add({.loss_margin = -2, .id = "first"}, kStart);
+  queue.Add({.loss_margin = -1, .id = "second"}, kStart);
+  queue.Add({.loss_margin = 0, .id = "readable"}, kStart);
+  const auto take_id = [&] {
+    return queue.TakeNext(/*max_unreadable_count=*/1).value_or(RepairQueue::Entry{}).id;
+  };
+  EXPECT_EQ(take_id(), "first");
+  EXPECT_EQ(take_id(), "readable");
+  EXPECT_EQ(take_id(), "");
+  EXPECT_TRUE(queue.MarkUnreadable("first", /*max_unreadable_count=*/1));
+  EXPECT_FALSE(queue.MarkUnreadable("readable", /*max_unreadable_count=*/1));
+  queue.Finish("first", /*has_succeeded=*/false, kStart);
+  EXPECT_EQ(take_id(), "second");
+}
+
 TEST(RepairQueueTest, IgnoresARunningGroupAndBacksOffAFailingOne) {
   RepairQueue queue(/*capacity=*/10);
   const auto try_at = [&](Duration time) {

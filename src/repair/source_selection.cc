@@ -22,15 +22,25 @@ SuspectSet ListSuspects(const Plan& plan, const PlanFailure& failure) {
   return suspects;
 }
 
-double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets) {
+SuspectSet ListDestinations(const Plan& plan) {
+  SuspectSet nodes;
+  for (const PlanOutput& output : plan.outputs) nodes.push_back(output.node);
+  return nodes;
+}
+
+double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets,
+                            std::span<const SuspectSet> destination_sets) {
   constexpr double kGrowthFactor = 4;
   constexpr double kMaxFactor = 256;
   const std::vector<Flow> flows = ListFlows(plan);
-  const auto timeout_count =
-      std::ranges::count_if(slow_sender_sets, [&](const SuspectSet& senders) {
-        return std::ranges::any_of(
-            flows, [&](const Flow& flow) { return absl::c_linear_search(senders, flow.source); });
-      });
+  const SuspectSet destinations = ListDestinations(plan);
+  auto timeout_count = std::ranges::count_if(slow_sender_sets, [&](const SuspectSet& senders) {
+    return std::ranges::any_of(
+        flows, [&](const Flow& flow) { return absl::c_linear_search(senders, flow.source); });
+  });
+  timeout_count += std::ranges::count_if(destination_sets, [&](const SuspectSet& nodes) {
+    return absl::c_find_first_of(nodes, destinations) != nodes.end();
+  });
   return std::min(std::pow(kGrowthFactor, static_cast<double>(timeout_count)), kMaxFactor);
 }
 

@@ -18,9 +18,15 @@ using SuspectSet = std::vector<NodeId>;
 // For a failure without `slow_flows`.
 SuspectSet ListSuspects(const Plan& plan, const PlanFailure& failure);
 
+// Returns the nodes that store the outputs of `plan`.
+SuspectSet ListDestinations(const Plan& plan);
+
 // Returns the factor for the timeout of `plan`, given the slow senders of each earlier timeout of
-// its group. A plan that still needs such a sender gets more time, or it could never finish.
-double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets);
+// its group. A plan that still needs such a sender gets more time, or it could never finish. So
+// does one that writes to a node in `destination_sets`, which are of the timeouts without a slow
+// sender.
+double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets,
+                            std::span<const SuspectSet> destination_sets = {});
 
 // Returns `count` of the `nodes`, such that the omitted ones are in as many of `suspect_sets` as
 // possible. Ties are broken by the penalties in `slow_nodes`, and then by `seed`. Returns all

@@ -51,6 +51,15 @@ TEST(SourceSelectionTest, TimeoutGrowsOnlyForAPlanThatKeepsASlowSender) {
   EXPECT_EQ(ComputeTimeoutFactor(plan, slow_sender_sets), 16);
 }
 
+TEST(SourceSelectionTest, TimeoutGrowsOnlyForAPlanThatKeepsItsDestination) {
+  Plan plan{.kind = PlanKind::kCopy, .inputs = {{.length = 1}}, .outputs = {{0, 1, 5}}};
+  AppendChain({.rows = 1, .end = 1, .hops = {{.node = 1, .local_inputs = 1}}}, plan);
+  std::vector<SuspectSet> destination_sets = {{1}, {2}};
+  EXPECT_EQ(ComputeTimeoutFactor(plan, {}, destination_sets), 1);
+  destination_sets = {ListDestinations(plan), {2, 5}};
+  EXPECT_EQ(ComputeTimeoutFactor(plan, {}, destination_sets), 16);
+}
+
 // Each attempt reveals only the chain's first broken flow.
 TEST(SourceSelectionTest, EveryThreeUnreachableSourcesAreFound) {
   constexpr NodeId kDestination = 13;

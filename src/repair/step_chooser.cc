@@ -19,6 +19,8 @@ namespace {
 // A piece whose holder is a suspect in any of this many latest failed transfers is decoded. If the
 // decodes fail too, it is copied again.
 constexpr size_t kRecentFailureCount = 6;
+// A salvage may replace a decode whose source is a suspect in all of this many latest failures.
+constexpr size_t kRepeatedFailureCount = 3;
 
 // Returns the lowest max_pieces_per_rack under which the racks have a node for every piece,
 // whatever the nodes' states.
@@ -91,7 +93,14 @@ StepChooser::Choice StepChooser::ChoosePreferredStep() const {
   for (const proto::BlockRecord& piece : group_.blocks) {
     if (ListRetainedNodes(piece).empty()) missing_indexes.push_back(piece.piece_index());
   }
-  if (!missing_indexes.empty()) return RepairStripe(missing_indexes);
+  if (!missing_indexes.empty()) {
+    Choice choice = RepairStripe(missing_indexes);
+    if (const auto step = choice.value_or(std::nullopt);
+        step && step->kind == RepairStep::Kind::kDecode) {
+      if (auto alternative = AvoidFailingSource(*step)) return alternative;
+    }
+    return choice;
+  }
   if (group_.stripe->compacting()) return Compact();
   return DropObsoleteCopies();
 }
@@ -237,6 +246,34 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
       return replication;
   }
   return UseDamagedCopies(unreadable_indexes, step.status());
+}
+
+std::optional<RepairStep> StepChooser::AvoidFailingSource(const RepairStep& decode) const {
+  if (context_.suspect_sets.size() < kRepeatedFailureCount) return std::nullopt;
+  const auto recent_sets = std::span(context_.suspect_sets).last(kRepeatedFailureCount);
+  std::vector<NodeId> failing_nodes;
+  for (const PlanInput& input : decode.plan.inputs) {
+    const NodeId node = input.holders.front();
+    const auto has_node = [&](const SuspectSet& nodes) {
+      return absl::c_linear_search(nodes, node);
+    };
+    if (std::ranges::all_of(recent_sets, has_node)) failing_nodes.push_back(node);
+  }
+  if (failing_nodes.empty()) return std::nullopt;
+  std::vector<uint8_t> indexes;
+  for (const PlanOutput& output : decode.plan.outputs) {
+    if (!HasReadableCopy(group_.blocks[output.piece_index])) indexes.push_back(output.piece_index);
+  }
+  std::optional<RepairStep> step =
+      UseDamagedCopies(indexes, absl::UnavailableError("no damaged copy is usable"))
+          .value_or(std::nullopt);
+  if (!step) return std::nullopt;
+  // A verification, which precedes the salvage, has no weighted copies.
+  const auto is_source = [&](NodeId node) {
+    return std::ranges::count(step->bindings.weighted_copies, node, &WeightedCopy::node) > 0;
+  };
+  if (std::ranges::all_of(failing_nodes, is_source)) return std::nullopt;
+  return step;
 }
 
 StepChooser::Choice StepChooser::UseDamagedCopies(std::span<const uint8_t> indexes,

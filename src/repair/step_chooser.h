@@ -55,6 +55,9 @@ class StepChooser {
   Choice RepairReplicas(const proto::BlockRecord& block) const;
   Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
+  // Returns a step toward a salvage that omits a source of `decode` that is a suspect in each of
+  // the latest failed transfers, if there is such a source and such a step.
+  std::optional<RepairStep> AvoidFailingSource(const RepairStep& decode) const;
   // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
   bool CanCompactInsteadOfRepair() const;
   // True if more than four pieces have no copy that is readable or waited for.

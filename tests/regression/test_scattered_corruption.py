@@ -8,9 +8,11 @@ import pytest
 from support.archival import BUCKET, run_job, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.objects import verify_objects
+from support.polling import poll_until
 from support.storage import (
     Record,
     flip_byte,
+    get_space,
     list_blocks,
     list_stripes,
     run_fsck,
@@ -49,8 +51,17 @@ def test_get_combines_intact_chunks(
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
+def test_repair_combines_intact_chunks(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(rack_count=5, pack_objects=False)
+    upload_blocks(cluster, [200_000])
+    for index, copy in enumerate(list_blocks(cluster)[0]["copies"]):
+        flip_byte(copy["file"], 30_000 * (index + 1))
+    run_fsck(cluster)
+    assert poll_until(lambda: get_space(cluster)["damaged_copy_count"] == 0, 15)
+
+
 @pytest.mark.parametrize("rack_count", [3, 5])
-def test_repair_combines_intact_chunks(
+def test_repair_combines_densely_damaged_replicas(
     start_cluster: Callable[..., Cluster], rack_count: int
 ) -> None:
     """Each of the 1,465 chunks is intact in one replica only. Three nodes leave no spare one."""
