@@ -8,7 +8,8 @@ listeners bound the wildcard address.
 **Cause:** The fix for [hosts that resolve to loopback](host-resolves-to-loopback.md) took every other address for
 another machine.
 
-**Fix:** An address of this machine no longer counts as one.
+**Fix:** An address of this machine no longer counts as one. Asking the kernel for a source address was tried first, and
+another tester showed that it misses secondary addresses.
 
 **Cost:** None.
 

@@ -77,8 +77,14 @@ def test_cluster_of_one_machine_stays_on_loopback(directory: Path) -> None:
 
 
 def test_gateway_on_a_local_address_exposes_no_other_role(directory: Path) -> None:
-    gateway_host = "192.0.2.1"
-    subprocess.run(["ip", "address", "add", gateway_host, "dev", "lo"], check=True)
+    gateway_host = "192.0.2.2"  # A secondary address.
+    for command in (
+        "link add lan type veth",
+        "link set lan up",
+        "address add 192.0.2.1/24 dev lan",
+        f"address add {gateway_host}/24 dev lan",
+    ):
+        subprocess.run(["ip", *command.split()], check=True)
     cluster = Cluster(
         directory,
         rack_count=3,
