@@ -7,7 +7,7 @@
 
 **Cause:** The nodes recorded the first backup's modes as their [drain](drained-nodes-revive-revoked-key.md).
 
-**Fix:** A node records no mode while the metadata is recovering.
+**Fix:** A node records no mode from before the recovery while the metadata is recovering.
 
 **Cost:** None.
 

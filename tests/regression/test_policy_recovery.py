@@ -8,7 +8,7 @@ import pytest
 
 from integration.test_stored_formats import start_fixture
 from support.archival import get_job_status
-from support.backups import create_backup, restore_backup
+from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster, wait_until
 from support.monitoring import list_names
 from support.polling import poll_until
@@ -17,7 +17,7 @@ from support.raw_s3 import NO_RESPONSE, RawS3Client
 
 NODE = "r0n0"
 DRAINED_WHILE_DOWN = pytest.param(
-    False, marks=pytest.mark.xfail(strict=False, reason="the nodes never learn of their drain")
+    "down", marks=pytest.mark.xfail(strict=False, reason="the nodes never learn of their drain")
 )
 
 
@@ -85,19 +85,22 @@ def test_revocation_survives_a_second_restore(create_cluster: Callable[..., Clus
     assert wait_for_final_status_code(cluster) == 403
 
 
-@pytest.mark.parametrize("is_running", [True, DRAINED_WHILE_DOWN])
+@pytest.mark.parametrize("state", ["running", "frozen", DRAINED_WHILE_DOWN])
 def test_drained_nodes_do_not_revive_revoked_key(
-    start_cluster: Callable[..., Cluster], is_running: bool
+    start_cluster: Callable[..., Cluster], state: str
 ) -> None:
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
     backup = create_backup(cluster)
     drained_nodes = ["r0n0", "r1n0", "r2n0"]
-    if not is_running:
+    if state == "frozen":
+        restore_backup(cluster, backup)
+        wait_for_fsck_report(cluster, "--read-only")
+    if state == "down":
         cluster.stop(*drained_nodes)
     for node in drained_nodes:
         cluster.run("drain", node, "--no-wait")
     policy_files = [cluster.directory / node / "policy" for node in drained_nodes]
-    if is_running:
+    if state != "down":
         poll_until(lambda: all(path.exists() for path in policy_files), 30)
     cluster.stop(*drained_nodes)
     cluster.run("key", "revoke", cluster.get_summary()["access_key"])
