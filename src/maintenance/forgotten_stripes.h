@@ -19,6 +19,7 @@ struct FileLocation {
   NodeId node = kNoNode;
   DiskIndex disk_index = 0;
   std::string copy_id;
+  bool is_tombstoned = false;  // It can be read for a rebuild, but no block adopts it.
 };
 
 // Collects the files that no block record lists as intact.

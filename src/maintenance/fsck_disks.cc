@@ -8,6 +8,7 @@
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
 #include "metadata/disk_state.h"
+#include "metadata/recovery.h"
 
 namespace stripeline {
 namespace {
@@ -32,7 +33,9 @@ class NodeCheck {
   Task<void> RunPhase(Task<absl::Status> (NodeCheck::*phase)()) {
     if (!status_.ok()) co_return;
     status_ = co_await (this->*phase)();
-    if (status_.ok()) co_return;
+    // A drained node may be switched off at any time.
+    const bool is_drained = context_.cluster.node(node_).mode() == proto::NODE_DRAINED;
+    if (status_.ok() || (is_drained && !AreDeletesFrozen())) co_return;
     context_.report.AddProblem("unchecked_node", absl::StrCat(name_, ": ", status_.message()));
   }
 
@@ -73,7 +76,7 @@ class NodeCheck {
                           co_await CollectProposals(context_, node_, response));
       proposed_ids.insert(copy_ids.begin(), copy_ids.end());
       for (const proto::AdoptFilesResponse::File& file : response.files()) {
-        AddUnlistedFile(file);
+        AddUnlistedFile(file, /*is_tombstoned=*/false);
         context_.forgotten_stripes.AddParity(node_, file.block_id(), file.manifest());
         if (file.is_version_1() && !file.has_manifest()) {
           context_.possible_parity_block_ids.push_back(file.block_id());
@@ -90,9 +93,10 @@ class NodeCheck {
 
  private:
   template <typename File>
-  void AddUnlistedFile(const File& file) {
+  void AddUnlistedFile(const File& file, bool is_tombstoned) {
     context_.forgotten_stripes.AddFile(
-        file.block_id(), {node_, static_cast<DiskIndex>(file.disk_index()), file.copy_id()});
+        file.block_id(),
+        {node_, static_cast<DiskIndex>(file.disk_index()), file.copy_id(), is_tombstoned});
   }
 
   bool IsDiskReadable(DiskIndex index) const {
@@ -147,7 +151,9 @@ class NodeCheck {
       const auto file = std::ranges::lower_bound(file_ids_, copy.copy_id());
       if (file != file_ids_.end() && *file == copy.copy_id()) {
         is_indexed_[file - file_ids_.begin()] = true;
-        if (AreDeletesFrozen() && copy.state() == proto::COPY_TOMBSTONED) AddUnlistedFile(copy);
+        if (AreDeletesFrozen() && copy.state() == proto::COPY_TOMBSTONED) {
+          AddUnlistedFile(copy, /*is_tombstoned=*/true);
+        }
       }
     }
     CO_ASSIGN_OR_RETURN(std::vector<ExpectedCopy> copies,
@@ -289,10 +295,13 @@ Task<void> CheckDisks(FsckContext& context) {
   std::vector<NodeCheck> checks;
   for (NodeId node = 0; node < context.cluster.topology().node_count(); ++node) {
     const proto::NodeMode mode = context.cluster.node(node).mode();
-    const bool is_alive = context.cluster.status(node).alive();
-    // The entries that a recovery has lost may have put a drained node back in service.
-    if (mode != proto::NODE_DRAINED ||
-        (is_alive && context.cluster.view().cluster().deletes_frozen())) {
+    const proto::NodeStatus& status = context.cluster.status(node);
+    const proto::ClusterRecord& cluster = context.cluster.view().cluster();
+    // The entries that a recovery has lost may have put a drained node back in service. One that
+    // was declared lost may return with shortened files after the freeze.
+    const bool may_hold_blocks = cluster.deletes_frozen() || (GetRecoveryNumber(cluster) != 0 &&
+                                                              status.load().copy_count() > 0);
+    if (mode != proto::NODE_DRAINED || (status.alive() && may_hold_blocks)) {
       checks.emplace_back(context, node);
     }
   }

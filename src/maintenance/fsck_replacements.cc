@@ -39,13 +39,13 @@ Task<absl::StatusOr<std::string>> ReadFileRange(FsckContext& context, FileLocati
   co_return std::move(read.bytes).value_or("");
 }
 
-// Returns a file of `block`, intact or not, that a checked disk has not proved to be absent.
+// Returns a usable file of `block`, intact or not, that a checked disk has not proved to be absent.
 Task<std::optional<FileLocation>> FindRemainingFile(FsckContext& context,
                                                     const proto::BlockRecord& block) {
   std::vector<FileLocation> files = context.forgotten_stripes.ListFiles(block.block_id());
   for (const proto::BlockCopy& copy : block.copies()) files.push_back(GetLocation(copy));
   for (const FileLocation& file : files) {
-    if (!IsDiskChecked(context, file.node, file.disk_index)) continue;
+    if (file.is_tombstoned || !IsDiskChecked(context, file.node, file.disk_index)) continue;
     const auto read = co_await ReadFileRange(context, file, block.block_id(), 0, 1);
     if (!absl::IsNotFound(read.status())) co_return file;
   }

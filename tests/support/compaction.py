@@ -29,7 +29,9 @@ def delete_sample(
     return deleted
 
 
-def wait_for_compaction(cluster: Cluster, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+def wait_for_compaction(
+    cluster: Cluster, timeout_s: float = DEFAULT_TIMEOUT_S, waits_for_deletes: bool = True
+) -> None:
     """Waits for a whole pass that finds nothing to do, and for the deletion of the old files."""
     leader = get_leader(cluster)
 
@@ -46,4 +48,5 @@ def wait_for_compaction(cluster: Cluster, timeout_s: float = DEFAULT_TIMEOUT_S) 
         return get_rewritten_bytes(cluster) == rewritten_bytes and not is_replicating
 
     wait_until(run_idle_pass, "the end of compaction", timeout_s)
-    wait_until_settled(cluster)
+    if waits_for_deletes:
+        wait_until_settled(cluster)
