@@ -73,8 +73,16 @@ def test_holders_that_were_declared_lost_return(create_cluster: Callable[..., Cl
         lambda: not wait_for_fsck_report(cluster, "--force-unfreeze")["deletes_frozen"],
         "the end of the freeze",
     )
+    cluster.start()
+    # A file that was not compacted is adopted at once, which resumes the drain.
+    wait_until(
+        lambda: all(
+            "reconciled" in cluster.read_log(name).rpartition("starting:")[2]
+            for name in LATER_NODES
+        ),
+        "the nodes offer their files",
+    )
     for name in LATER_NODES:
         cluster.run("drain", name)
-    cluster.start()
     wait_until_readable(cluster)
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
