@@ -27,10 +27,10 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
     response_.set_record_checksum(ComputeRecordChecksum(**node));
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
     response_.set_is_policy_holder(metadata::IsPolicyHolder(**node));
-    const bool is_drained_since_recovery =
-        !response_.is_policy_holder() &&
-        (*node)->drain_recovery_number() == GetRecoveryNumber(cluster_);
-    if (is_policy_recovering_ && !is_drained_since_recovery) response_.clear_is_policy_holder();
+    // Only a drain since the recovery, even a cancelled one, makes the node's mode current.
+    if (is_policy_recovering_ && (*node)->drain_recovery_number() != GetRecoveryNumber(cluster_)) {
+      response_.clear_is_policy_holder();
+    }
     return response_.SerializeAsString();
   }
   return absl::FailedPreconditionError(

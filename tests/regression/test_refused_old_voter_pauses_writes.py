@@ -10,9 +10,10 @@ from support.archival import upload_blocks
 from support.availability import AvailabilityProbe, is_serving, verify_availability
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
-from support.monitoring import get_address, wait_until_healthy
+from support.monitoring import get_address, is_healthy, wait_until_healthy
 from support.namespace_cluster import NamespaceCluster
 from support.old_release import run_old_binary, start_old_release
+from support.polling import poll_until
 from support.processes import restart_processes
 
 
@@ -43,9 +44,11 @@ def test_writes_continue_beside_empty_old_voter(mixed_cluster: Cluster) -> None:
     wait_until_healthy(mixed_cluster, *VOTERS)
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a voter of another list")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it cannot be told from a voter of another list"
+)
 def test_empty_old_voter_rejoins_three_upgraded_voters(mixed_cluster: Cluster) -> None:
-    mixed_cluster.start(*VOTERS, timeout_s=10)
+    assert poll_until(lambda: all(is_healthy(mixed_cluster, name) for name in VOTERS), 15)
 
 
 def test_refused_proposals_do_not_stop_writes(
