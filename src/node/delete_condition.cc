@@ -21,7 +21,8 @@ Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_cl
       co_return GetStoredLength(*size) > condition.max_length() ? DeleteDecision::kKeep
                                                                 : DeleteDecision::kDelete;
     }
-    if (absl::IsNotFound(size.status())) --unsearched_disk_count;
+    // As for the reconciler, a file that cannot be examined on a working disk holds no data.
+    if (!absl::IsUnavailable(size.status())) --unsearched_disk_count;
   }
   co_return unsearched_disk_count == 0 ? DeleteDecision::kDelete : DeleteDecision::kUnknown;
 }
