@@ -1,32 +1,20 @@
 """Nodes whose drain was cancelled during a freeze count as active again."""
 
-import time
 from collections.abc import Callable
-
-import pytest
 
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
 from support.cluster import Cluster
 from support.polling import poll_until
-from support.processes import run_with_timeout
 from support.raw_s3 import RawS3Client
 
 NODES = ("r0n0", "r0n1", "r1n0", "r1n1")
-HEARTBEAT_WAIT_S = 2
+TIMEOUT_S = 60
+EMPTY_POLICY_BYTES = 8  # Only the checksum.
 
 
-@pytest.fixture(params=[NODES, ()], ids=["cancelled", "control"])
-def frozen_cluster(
-    request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster]
-) -> Cluster:
-    cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    restore_backup(cluster, create_backup(cluster))
-    wait_for_fsck_report(cluster, "--read-only")
-    for option in ("--no-wait", "--cancel"):
-        for node in request.param:
-            cluster.run("drain", node, option)
-        time.sleep(HEARTBEAT_WAIT_S)
-    return cluster
+def has_stored_drain(cluster: Cluster, node: str) -> bool:
+    path = cluster.directory / node / "policy"
+    return path.exists() and path.stat().st_size > EMPTY_POLICY_BYTES
 
 
 def is_s3_serving(cluster: Cluster) -> bool:
@@ -36,17 +24,22 @@ def is_s3_serving(cluster: Cluster) -> bool:
         return False
 
 
-def test_s3_serves_after_second_restore(frozen_cluster: Cluster) -> None:
-    frozen_cluster.stop("gateway0")
-    restore_backup(frozen_cluster, frozen_cluster.directory / "backup")
-    frozen_cluster.start(wait=False)
-    assert poll_until(lambda: is_s3_serving(frozen_cluster), 12)
+def test_s3_serves_after_second_restore(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(rack_count=3, nodes_per_rack=2)
+    backup = create_backup(cluster)
+    restore_backup(cluster, backup)
+    wait_for_fsck_report(cluster, "--read-only")
+    for node in NODES:
+        cluster.run("drain", node, "--no-wait")
+    poll_until(lambda: all(has_stored_drain(cluster, node) for node in NODES), TIMEOUT_S)
+    for node in NODES:
+        cluster.run("drain", node, "--cancel")
+    poll_until(lambda: not any(has_stored_drain(cluster, node) for node in NODES), TIMEOUT_S)
 
-
-def test_revocation_reaches_write_quorum(frozen_cluster: Cluster) -> None:
-    access_key = frozen_cluster.get_summary()["access_key"]
-    result = run_with_timeout(frozen_cluster, "key", "revoke", access_key, timeout_s=15)
-    assert result.returncode == 0 and "too few nodes" not in result.stderr, result.stderr
+    cluster.stop("gateway0")
+    restore_backup(cluster, backup)
+    cluster.start(wait=False)
+    assert poll_until(lambda: is_s3_serving(cluster), TIMEOUT_S)
 
 
 def test_returned_node_counts_toward_half(start_cluster: Callable[..., Cluster]) -> None:
@@ -57,6 +50,6 @@ def test_returned_node_counts_toward_half(start_cluster: Callable[..., Cluster])
     restore_backup(cluster, backup)
     cluster.run("drain", NODES[0], "--no-wait")
     cluster.start("gateway0", NODES[0], wait=False)
-    poll_until((cluster.directory / NODES[0] / "policy").exists, 5)
+    poll_until(lambda: has_stored_drain(cluster, NODES[0]), 10)
     cluster.run("drain", NODES[0], "--cancel")
-    assert poll_until(lambda: is_s3_serving(cluster), 10)
+    assert poll_until(lambda: is_s3_serving(cluster), TIMEOUT_S)

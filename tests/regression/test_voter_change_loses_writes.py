@@ -65,8 +65,10 @@ def test_one_voter_set_serves(start_cluster: Callable[..., Cluster], replaced_co
         )
 
         objects = upload_blocks(cluster, [1000] * 10)
-        cluster.stop("gateway0", *unchanged)
-        cluster.start("gateway0", *unchanged, *restarted, *added)
+        # An added voter may become the writer, so its clients need the new list.
+        clients = ["gateway0", *(node["name"] for node in cluster.list_processes("node"))]
+        cluster.stop(*clients, *unchanged)
+        cluster.start(*clients, *unchanged, *restarted, *added)
         objects |= upload_blocks(cluster, [1000] * 10, prefix="later-")
         verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
