@@ -9,9 +9,11 @@ marks. The upload expired, its 15 files were deleted at once, and a restore of a
 With the defaults, the files go before a quarantine would have ended only if the upload has been idle for four days in
 the old metadata.
 
-**Fix:** Open, and not attempted. Delaying expiry after each voter's restart would break `upload_expiry`; the parts'
-tombstones need a delete condition instead.
+**Fix:** Expiry marks each block of the upload's parts, so that for one quarantine its files get a conditional delete.
+A node that has had a gap since the part was stored keeps the file, which is then quarantined. Delaying the expiry itself
+after each voter's restart was rejected, since it would break `upload_expiry`.
 
-**Cost:** None.
+**Cost:** After a gap, the files of an expired upload stay three days longer, and so do those of a packed block with one of
+its parts that is removed within three days. Parity pieces get no condition. Two new fields; no new format version.
 
-**Tests:** tests/regression/test_rollback_expires_completed_upload.py, an expected failure.
+**Tests:** tests/regression/test_rollback_expires_completed_upload.py, and `ExpiredUploadTest`.

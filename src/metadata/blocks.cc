@@ -1,5 +1,8 @@
 #include "metadata/blocks.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/colocated_blocks.h"
@@ -47,6 +50,22 @@ proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::B
   return record;
 }
 
+bool IsInEffect(const Transaction& state, const proto::BlockRecord::UnconfirmedTail& tail) {
+  return tail.has_condition() && tail.start_unix_ms() > GetQuarantineCutoffUnixMs(state);
+}
+
+// Returns a tail that keeps every file that `tail` or the tail of `block` keeps.
+proto::BlockRecord::UnconfirmedTail MergeUnconfirmedTail(const Transaction& state,
+                                                         const proto::BlockRecord& block,
+                                                         proto::BlockRecord::UnconfirmedTail tail) {
+  if (!IsInEffect(state, block.unconfirmed_tail())) return tail;
+  const proto::DeleteCondition& stored = block.unconfirmed_tail().condition();
+  proto::DeleteCondition& merged = *tail.mutable_condition();
+  merged.set_max_length(std::min(merged.max_length(), stored.max_length()));
+  merged.set_since_unix_ms(std::min(merged.since_unix_ms(), stored.since_unix_ms()));
+  return tail;
+}
+
 // Only its gateway knows whether an open block has all the appends that were acknowledged.
 proto::BlockRecord::UnconfirmedTail MakeUnconfirmedTail(const Transaction& state,
                                                         const proto::BlockRecord& open_block) {
@@ -57,7 +76,7 @@ proto::BlockRecord::UnconfirmedTail MakeUnconfirmedTail(const Transaction& state
   tail.mutable_condition()->set_max_length(open_block.length());
   tail.mutable_condition()->set_since_unix_ms(
       MayHaveLostEntries(state, write) ? 0 : open_block.written_at_unix_ms());
-  return tail;
+  return MergeUnconfirmedTail(state, open_block, std::move(tail));
 }
 
 // Every removal of a block's copy ends here, so the unconfirmed tail is kept whatever the cause.
@@ -65,7 +84,7 @@ void TombstoneCopy(Transaction& state, const proto::BlockRecord& block,
                    const proto::BlockCopy& copy, proto::TombstoneCause cause) {
   proto::CopyRecord record = MakeCopyRecord(block, copy);
   const auto tail = block.is_open() ? MakeUnconfirmedTail(state, block) : block.unconfirmed_tail();
-  if (tail.has_condition() && tail.start_unix_ms() > GetQuarantineCutoffUnixMs(state)) {
+  if (IsInEffect(state, tail)) {
     *record.mutable_delete_condition() = tail.condition();
   }
   state.PutTombstone(std::move(record), cause);
@@ -218,10 +237,19 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
 }
 
 void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block) {
-  if (!block.has_unconfirmed_tail()) return;
+  // The gateway cannot confirm a condition on the whole file.
+  if (block.unconfirmed_tail().condition().max_length() == 0) return;
   proto::BlockRecord after = block;
   after.clear_unconfirmed_tail();
   StoreBlock(state, block, after);
+}
+
+void MarkUnconfirmedRelease(const Transaction& state, int64_t since_unix_ms,
+                            proto::BlockRecord& block) {
+  proto::BlockRecord::UnconfirmedTail tail;
+  tail.set_start_unix_ms(state.now_unix_ms());
+  tail.mutable_condition()->set_since_unix_ms(since_unix_ms);
+  *block.mutable_unconfirmed_tail() = MergeUnconfirmedTail(state, block, std::move(tail));
 }
 
 void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write) {

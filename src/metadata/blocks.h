@@ -30,6 +30,12 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
 // DeleteCondition.
 void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block);
 
+// Prepares `block` for ReleaseBlock or ReleaseRange of bytes that an entry lost after
+// `since_unix_ms` may have published. For a quarantine, the tombstones of its copies then have a
+// DeleteCondition that covers the whole file.
+void MarkUnconfirmedRelease(const Transaction& state, int64_t since_unix_ms,
+                            proto::BlockRecord& block);
+
 // Records that the files of the packed block of `write` may end with an append that was not
 // committed. Its objects were repeated elsewhere and may be deleted at any time, so for
 // `max_deleted_age` the block counts as having a hole from now on. If MayHaveLostEntries, the

@@ -13,63 +13,79 @@ constexpr size_t kMaxRemovedKeys = 1000;
 constexpr size_t kMaxWrittenBytes = 512 * kKiB;
 
 // Calls `remove` for the keys under `prefix` for which the transaction has room. If some remain,
-// stores `queue_key`.
-void RemoveOrEnqueue(Transaction& state, const std::string& prefix, std::string queue_key,
-                     absl::FunctionRef<void(const std::string&)> remove) {
+// returns false.
+bool RemoveKeys(Transaction& state, const std::string& prefix,
+                absl::FunctionRef<void(const std::string&)> remove) {
   size_t removed_count = 0;
   for (const std::string& key : state.ListKeys(prefix, GetPrefixEnd(prefix), kMaxRemovedKeys + 1)) {
     if (removed_count++ == kMaxRemovedKeys || state.written_bytes() > kMaxWrittenBytes) {
-      state.PutBytes(std::move(queue_key));
-      return;
+      return false;
     }
     remove(key);
   }
+  return true;
 }
 
-void ReleaseParts(Transaction& state, std::string_view upload_id) {
-  RemoveOrEnqueue(state, MakeKey(Table::kPart, upload_id), MakeKey(Table::kClosedUpload, upload_id),
-                  [&](const std::string& key) {
-                    ReleaseExtents(state, state.Get<proto::PartRecord>(key).extents());
-                    state.Delete(key);
-                  });
+void ReleaseParts(Transaction& state, std::string_view upload_id, bool is_expired) {
+  const auto release_part = [&](const std::string& key) {
+    const auto part = state.Get<proto::PartRecord>(key);
+    ReleaseExtents(state, part.extents(), is_expired ? part.modified_at_unix_ms() : 0);
+    state.Delete(key);
+  };
+  if (RemoveKeys(state, MakeKey(Table::kPart, upload_id), release_part)) return;
+  proto::ClosedUploadRecord record;
+  record.set_is_expired(is_expired);
+  state.Put(MakeKey(Table::kClosedUpload, upload_id), record);
 }
 
-void RemoveUpload(Transaction& state, const std::string& upload_key) {
+void RemoveUpload(Transaction& state, const std::string& upload_key, bool is_expired) {
   state.Delete(upload_key);
-  ReleaseParts(state, GetTrailingId(upload_key));
+  ReleaseParts(state, GetTrailingId(upload_key), is_expired);
 }
 
-// Deletes the first key of `queue`, and returns it without the table's byte.
-std::optional<std::string> PopQueueEntry(Transaction& state, Table queue) {
+struct QueueEntry {
+  std::string id;  // The key without the table's byte.
+  std::string value;
+};
+
+// Deletes and returns the first entry of `queue`.
+std::optional<QueueEntry> PopQueueEntry(Transaction& state, Table queue) {
   const std::vector<std::string> keys =
       state.ListKeys(MakeKey(queue), GetPrefixEnd(MakeKey(queue)), 1);
   if (keys.empty()) return std::nullopt;
+  QueueEntry entry{.id = keys.front().substr(1),
+                   .value = state.store().Get(keys.front()).value_or("")};
   state.Delete(keys.front());
-  return keys.front().substr(1);
+  return entry;
 }
 
 }  // namespace
 
 void CloseUpload(Transaction& state, std::string_view bucket, std::string_view key,
-                 std::string_view upload_id) {
-  RemoveUpload(state, MakeUploadKey(bucket, key, upload_id));
+                 std::string_view upload_id, bool is_expired) {
+  RemoveUpload(state, MakeUploadKey(bucket, key, upload_id), is_expired);
 }
 
 void CloseUploadsOfBucket(Transaction& state, std::string_view bucket) {
-  RemoveOrEnqueue(state, MakeKey(Table::kUpload, bucket, kSeparator),
-                  MakeKey(Table::kDeletedBucket, bucket),
-                  [&](const std::string& key) { RemoveUpload(state, key); });
+  const auto remove_upload = [&](const std::string& key) {
+    RemoveUpload(state, key, /*is_expired=*/false);
+  };
+  if (!RemoveKeys(state, MakeKey(Table::kUpload, bucket, kSeparator), remove_upload)) {
+    state.PutBytes(MakeKey(Table::kDeletedBucket, bucket));
+  }
 }
 
 bool CollectClosedUploads(Transaction& state) {
   if (const auto bucket = PopQueueEntry(state, Table::kDeletedBucket)) {
     // A writer of an earlier release may have created the bucket again.
-    if (!state.HasBucket(*bucket)) CloseUploadsOfBucket(state, *bucket);
+    if (!state.HasBucket(bucket->id)) CloseUploadsOfBucket(state, bucket->id);
     return true;
   }
-  const auto upload_id = PopQueueEntry(state, Table::kClosedUpload);
-  if (upload_id) ReleaseParts(state, *upload_id);
-  return upload_id.has_value();
+  const auto upload = PopQueueEntry(state, Table::kClosedUpload);
+  if (!upload) return false;
+  ReleaseParts(state, upload->id,
+               ParseRecord<proto::ClosedUploadRecord>(upload->value).is_expired());
+  return true;
 }
 
 }  // namespace stripeline::metadata

@@ -8,9 +8,10 @@
 
 namespace stripeline::metadata {
 
-// Removes an upload, and releases or queues the parts that it still has.
+// Removes an upload, and releases or queues the parts that it still has. An expired upload may
+// have a completion that a rollback has lost, so the deletes of its files are conditional.
 void CloseUpload(Transaction& state, std::string_view bucket, std::string_view key,
-                 std::string_view upload_id);
+                 std::string_view upload_id, bool is_expired = false);
 
 // Closes uploads of a bucket that does not exist. If some remain, queues it in kDeletedBucket.
 void CloseUploadsOfBucket(Transaction& state, std::string_view bucket);

@@ -176,5 +176,96 @@ TEST_F(DeleteConditionTest, AKeptOutputOfAnAttemptStaysUntilEveryBlockIsIntact) 
   EXPECT_THAT(ListConditionTimes(), ElementsAre(kUnconditional));
 }
 
+class ExpiredUploadTest : public DeleteConditionTest {
+ protected:
+  void SetUp() override {
+    AdvanceTime(100h);
+    Call(MakeRequest<proto::CreateUploadRequest>());
+    part_unix_ms_ = environment_.now_unix_ms;
+  }
+
+  template <typename Request>
+  Request MakeRequest() {
+    Request request;
+    request.set_bucket(kBucket);
+    request.set_key("video");
+    request.set_upload_id(upload_id_);
+    return request;
+  }
+
+  void AddPart(uint32_t part_number, size_t block_count) {
+    auto part = OpenObject("video", std::vector<std::string>(block_count, "payload"));
+    part.set_upload_id(upload_id_);
+    part.set_part_number(part_number);
+    ASSERT_EQ(Call(part).outcome(), proto::OBJECT_OK);
+  }
+
+  // Returns an open block with a part and the object "key".
+  TestPackedBlock AddPackedPart() {
+    TestPackedBlock block(OpenObject("unused", {"payload"}));
+    auto group = block.Append({{"video", "part"}, {"key", "contents"}});
+    group.mutable_writes(0)->set_upload_id(upload_id_);
+    group.mutable_writes(0)->set_part_number(1);
+    Call(group);
+    return block;
+  }
+
+  void ExpireUpload() {
+    AdvanceTime(1s);
+    auto abort = MakeRequest<proto::AbortUploadRequest>();
+    abort.set_if_idle_since_unix_ms(environment_.now_unix_ms);
+    ASSERT_EQ(Call(abort).outcome(), proto::OBJECT_OK);
+    CollectAllGarbage();
+  }
+
+  const std::string upload_id_ = MakeId();
+  int64_t part_unix_ms_ = 0;
+};
+
+TEST_F(ExpiredUploadTest, QueuedPartsAndBlocksGetTheCondition) {
+  AddPart(1, 300);
+  for (uint32_t part_number = 2; part_number <= 1002; ++part_number) AddPart(part_number, 1);
+  ExpireUpload();
+  int conditional_count = 0;
+  for (const auto& copy : state().List<proto::CopyRecord>(MakeKey(Table::kCopy))) {
+    conditional_count += copy.delete_condition().since_unix_ms() == part_unix_ms_ &&
+                         copy.delete_condition().max_length() == 0;
+  }
+  EXPECT_EQ(conditional_count, 3 * 1301);
+}
+
+TEST_F(ExpiredUploadTest, AnAbortByTheClientIsUnconditional) {
+  AddPart(1, 1);
+  Call(MakeRequest<proto::AbortUploadRequest>());
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(ExpiredUploadTest, APackedBlockKeepsTheConditionWhenItsGatewayClosesIt) {
+  const TestPackedBlock block = AddPackedPart();
+  ExpireUpload();
+  CloseBlock(block);
+  CollectAfter(71h);
+  DeleteObject("key");
+  ExpectConditionTime(part_unix_ms_);
+  EXPECT_EQ(GetFirstTombstone().delete_condition().max_length(), 0);
+}
+
+TEST_F(ExpiredUploadTest, TheConditionOfAPackedBlockEndsAfterAQuarantine) {
+  CloseBlock(AddPackedPart());
+  ExpireUpload();
+  CollectAfter(73h);
+  DeleteObject("key");
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(ExpiredUploadTest, ExpiryDoesNotWeakenAnEarlierCondition) {
+  const TestPackedBlock block = AddPackedPart();
+  RestartVoters();
+  CloseBlock(block);
+  ExpireUpload();
+  DeleteObject("key");
+  ExpectConditionTime(0);
+}
+
 }  // namespace
 }  // namespace stripeline::metadata

@@ -21,7 +21,7 @@ enum class Table : char {
   kUpload = 'U',           // bucket, NUL, key, NUL, upload ID -> UploadRecord
   kPart = 'P',             // upload ID, part number -> PartRecord
   kRelease = 'z',          // first block ID, offset if packed -> ReleaseRecord
-  kClosedUpload = 'Z',     // upload ID -> nothing
+  kClosedUpload = 'Z',     // upload ID -> ClosedUploadRecord
   kCompletion = 'C',       // upload ID, bucket -> ObjectRecord, without extents and headers
   kCompletionQueue = 'E',  // Unix time, upload ID, bucket -> nothing
   kDeletedBucket = 'D',    // bucket -> nothing

@@ -23,30 +23,41 @@ std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
 // Queues what the transaction has no room for.
 void Release(Transaction& state, const proto::ReleaseRecord& record) {
   proto::ReleaseRecord remainder;
+  remainder.set_unconfirmed_since_unix_ms(record.unconfirmed_since_unix_ms());
+  const auto find_block = [&](const std::string& block_id) {
+    std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id);
+    if (block && record.unconfirmed_since_unix_ms() != 0) {
+      MarkUnconfirmedRelease(state, record.unconfirmed_since_unix_ms(), *block);
+    }
+    return block;
+  };
   // A block may be absent: an object that fsck reports as broken can still be deleted.
   for (const std::string& block_id : record.block_ids()) {
     if (state.written_bytes() > kMaxWrittenBytes) {
       remainder.add_block_ids(block_id);
-    } else if (const auto block = state.FindCurrentBlock(block_id)) {
+    } else if (const auto block = find_block(block_id)) {
       ReleaseBlock(state, *block, proto::TOMBSTONE_OBJECT_DELETED);
     }
   }
   for (const proto::Extent& frame : record.frames()) {
     if (state.written_bytes() > kMaxWrittenBytes) {
       *remainder.add_frames() = frame;
-    } else if (const auto block = state.FindCurrentBlock(frame.block_id())) {
+    } else if (const auto block = find_block(frame.block_id())) {
       ReleaseRange(state, *block, frame.offset() - frame.header_length(),
                    frame.header_length() + frame.length());
     }
   }
-  if (remainder.ByteSizeLong() > 0) state.Put(MakeReleaseKey(remainder), remainder);
+  if (!remainder.block_ids().empty() || !remainder.frames().empty()) {
+    state.Put(MakeReleaseKey(remainder), remainder);
+  }
 }
 
 }  // namespace
 
-void ReleaseExtents(Transaction& state, const Extents& extents) {
+void ReleaseExtents(Transaction& state, const Extents& extents, int64_t unconfirmed_since_unix_ms) {
   for (int begin = 0; begin < extents.size(); begin += kMaxReleasedExtents) {
     proto::ReleaseRecord record;
+    record.set_unconfirmed_since_unix_ms(unconfirmed_since_unix_ms);
     for (int index = begin; index < std::min(begin + kMaxReleasedExtents, extents.size());
          ++index) {
       if (extents[index].header_length() == 0) {

@@ -113,14 +113,15 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
                                                         const proto::AbortUploadRequest& request) {
   const proto::ObjectOutcome outcome =
       CheckUploadExists(state, request.bucket(), request.key(), request.upload_id());
+  const bool is_expiry = request.if_idle_since_unix_ms() != 0;
   // A recovery may have lost the completion, so expiry waits as long as a quarantine would.
-  if (outcome == proto::OBJECT_OK && request.if_idle_since_unix_ms() != 0 &&
+  if (outcome == proto::OBJECT_OK && is_expiry &&
       (GetQuarantineCutoffUnixMs(state) == 0 ||
        HasPartSince(state, request.upload_id(), request.if_idle_since_unix_ms()))) {
     return MakeChangeResponse(state, proto::OBJECT_PRECONDITION_FAILED);
   }
   if (outcome == proto::OBJECT_OK) {
-    CloseUpload(state, request.bucket(), request.key(), request.upload_id());
+    CloseUpload(state, request.bucket(), request.key(), request.upload_id(), is_expiry);
   }
   return MakeChangeResponse(state, outcome);
 }

@@ -3,8 +3,6 @@
 import shutil
 from collections.abc import Callable
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
@@ -12,7 +10,6 @@ from support.s3 import KIB
 from support.storage import get_space, list_piece_files
 
 
-@pytest.mark.xfail(strict=False, reason="an upload does not record its branch")
 def test_expired_parts_are_quarantined(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(pack_objects=False, settings='[gateway]\nupload_expiry = "10s"')
     s3 = cluster.create_s3_client()
