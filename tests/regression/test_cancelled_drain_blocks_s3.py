@@ -1,14 +1,20 @@
-"""Nodes whose drain was cancelled during a freeze count as active again."""
+"""Nodes whose drain was cancelled during a freeze count as active again.
+
+Otherwise they do not count until the freeze ends, which nothing here causes. So no result depends
+on the length of a timeout.
+"""
 
 from collections.abc import Callable
 
+import pytest
+
 from support.backups import create_backup, restore_backup, wait_for_fsck_report
-from support.cluster import Cluster
-from support.polling import poll_until
+from support.cluster import Cluster, wait_until
+from support.monitoring import wait_for_node_state
 from support.raw_s3 import RawS3Client
 
 NODES = ("r0n0", "r0n1", "r1n0", "r1n1")
-TIMEOUT_S = 60
+OTHER_NODES = ("r2n0", "r2n1")
 EMPTY_POLICY_BYTES = 8  # Only the checksum.
 
 
@@ -24,22 +30,35 @@ def is_s3_serving(cluster: Cluster) -> bool:
         return False
 
 
-def test_s3_serves_after_second_restore(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.fixture(params=[NODES, ()], ids=["cancelled", "control"])
+def frozen_cluster(
+    request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster]
+) -> Cluster:
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    backup = create_backup(cluster)
-    restore_backup(cluster, backup)
+    restore_backup(cluster, create_backup(cluster))
+    # A node's first request can start another recovery, which an earlier drain would precede.
+    wait_for_node_state(cluster, "up", *NODES, *OTHER_NODES)
     wait_for_fsck_report(cluster, "--read-only")
-    for node in NODES:
+    nodes = request.param
+    for node in nodes:
         cluster.run("drain", node, "--no-wait")
-    poll_until(lambda: all(has_stored_drain(cluster, node) for node in NODES), TIMEOUT_S)
-    for node in NODES:
+    wait_until(lambda: all(has_stored_drain(cluster, node) for node in nodes), "stored drains")
+    for node in nodes:
         cluster.run("drain", node, "--cancel")
-    poll_until(lambda: not any(has_stored_drain(cluster, node) for node in NODES), TIMEOUT_S)
+    wait_until(lambda: not any(has_stored_drain(cluster, node) for node in nodes), "no drains")
+    return cluster
 
-    cluster.stop("gateway0")
-    restore_backup(cluster, backup)
-    cluster.start(wait=False)
-    assert poll_until(lambda: is_s3_serving(cluster), TIMEOUT_S)
+
+def test_s3_serves_after_second_restore(frozen_cluster: Cluster) -> None:
+    frozen_cluster.stop("gateway0")
+    restore_backup(frozen_cluster, frozen_cluster.directory / "backup")
+    frozen_cluster.start(wait=False)
+    wait_until(lambda: is_s3_serving(frozen_cluster), "S3 serves")
+
+
+def test_revocation_reaches_write_quorum(frozen_cluster: Cluster) -> None:
+    result = frozen_cluster.run("key", "revoke", frozen_cluster.get_summary()["access_key"])
+    assert "too few nodes" not in result.stderr
 
 
 def test_returned_node_counts_toward_half(start_cluster: Callable[..., Cluster]) -> None:
@@ -48,8 +67,9 @@ def test_returned_node_counts_toward_half(start_cluster: Callable[..., Cluster])
     backup = create_backup(cluster)
     cluster.stop("gateway0", *NODES)
     restore_backup(cluster, backup)
+    wait_for_node_state(cluster, "up", *OTHER_NODES)
     cluster.run("drain", NODES[0], "--no-wait")
     cluster.start("gateway0", NODES[0], wait=False)
-    poll_until(lambda: has_stored_drain(cluster, NODES[0]), 10)
+    wait_until(lambda: has_stored_drain(cluster, NODES[0]), "a stored drain")
     cluster.run("drain", NODES[0], "--cancel")
-    assert poll_until(lambda: is_s3_serving(cluster), TIMEOUT_S)
+    wait_until(lambda: is_s3_serving(cluster), "S3 serves")
