@@ -215,7 +215,6 @@ class ExpiredUploadTest : public DeleteConditionTest {
     auto abort = MakeRequest<proto::AbortUploadRequest>();
     abort.set_if_idle_since_unix_ms(environment_.now_unix_ms);
     ASSERT_EQ(Call(abort).outcome(), proto::OBJECT_OK);
-    CollectAllGarbage();
   }
 
   const std::string upload_id_ = MakeId();
@@ -223,15 +222,16 @@ class ExpiredUploadTest : public DeleteConditionTest {
 };
 
 TEST_F(ExpiredUploadTest, QueuedPartsAndBlocksGetTheCondition) {
-  AddPart(1, 300);
-  for (uint32_t part_number = 2; part_number <= 1002; ++part_number) AddPart(part_number, 1);
+  for (uint32_t part_number = 1; part_number <= 6; ++part_number) AddPart(part_number, 300);
   ExpireUpload();
+  ASSERT_TRUE(state().Contains(MakeKey(Table::kClosedUpload, upload_id_)));
+  CollectAllGarbage();
   int conditional_count = 0;
   for (const auto& copy : state().List<proto::CopyRecord>(MakeKey(Table::kCopy))) {
     conditional_count += copy.delete_condition().since_unix_ms() == part_unix_ms_ &&
                          copy.delete_condition().max_length() == 0;
   }
-  EXPECT_EQ(conditional_count, 3 * 1301);
+  EXPECT_EQ(conditional_count, 3 * 6 * 300);
 }
 
 TEST_F(ExpiredUploadTest, AnAbortByTheClientIsUnconditional) {
