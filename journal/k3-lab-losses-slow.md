@@ -16,7 +16,7 @@ rebalancing, which is why it passed without a fix. A move during a scan also sho
 before the timeout, and has them again in two consecutive scans, the first within 60 s of the violation's start. Spares, garbage,
 repairs and compaction keep the timeout. The archiver logs each move. The scenario, its seed and its limits are unchanged.
 An independent check found that endless moves passed, and so did a file that never named its block. Such a file is now reported, and a run
-needs a scan without any violation within 30 min of the timeout. The runs below predate that, and how long rebalancing takes is unmeasured.
+needs a scan without any violation within 30 min of the timeout. Only the last run below has that, and how long rebalancing takes is unmeasured.
 
 | Run, on 32 shared cores | Load average | Result |
 |---|---|---|
@@ -24,6 +24,7 @@ needs a scan without any violation within 30 min of the timeout. The runs below 
 | The first version of the new check | | Stopped before the job, because that version also accepted repairs |
 | The new check | 40 to 140 | **Failed** with 11 `orphan`, after it accepted 5 violations as moves. The job took 282 s; no read and 267 writes failed. |
 | The new check, on e8d2eb8 | 0 to 17 | Passed: a clean scan after 144 s of the 300. The job took 141 s; no read failed, and the cap peaked at 0.927. |
+| The new check with both corrections | Under 30 | Passed: a clean scan after about 129 s. The job took 134 s. |
 
 In the first run, rebalancing began 305 s after the job and no later scan was clean. In eight scans without compaction or repair,
 every block in violation had a logged move between 20 s before and 40 s after the scan. Replayed with the timeout at each scan, the old
@@ -56,7 +57,7 @@ answer was wrong. The product was not changed.
 
 - That the audit's orphans were the rebalancer's. Their small number fits: a compaction attempt leaves about ten entries.
 - Which role was starved in the audit's run. The 503s were not reproduced in the scenario itself.
-- Whether compaction always ends within the 300 s on an idle machine: there was one such run.
+- Whether compaction always ends within the 300 s on an idle machine: there were two such runs.
 
 **Cost:** One log line for each move. A run with only moves at the settle timeout lasts until a scan is clean.
 
