@@ -24,29 +24,45 @@ constexpr int kMaxPiecesInRack = 4;
 // A remainder of under ten blocks stays replicated.
 constexpr int kMaxUnarchivedBlocks = kDataPieces - 1;
 
-// A job skips ten blocks if their four parities would be as large as their spare replicas.
-bool HasStripeThatFreesNoSpace(const Reader& state) {
-  std::vector<uint64_t> lengths;
-  for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
-    if (block.stripe_id().empty()) lengths.push_back(block.length());
-  }
-  if (lengths.size() < kDataPieces) return false;
-  std::ranges::sort(lengths);
-  return 2 * std::accumulate(lengths.begin(), lengths.begin() + kDataPieces - 1, lengths.back()) <=
-         4 * lengths.back();
+// Returns whether ten of `lengths` add up to `total_bytes`, and their four parities would be as
+// large as their spare replicas.
+bool HasStripeThatFreesNoSpace(const std::vector<uint64_t>& lengths, uint64_t total_bytes) {
+  std::vector<uint8_t> is_member(lengths.size());
+  std::fill_n(is_member.begin(), kDataPieces, 1);
+  do {
+    uint64_t bytes = 0;
+    uint64_t max_length = 0;
+    for (size_t index = 0; index < lengths.size(); ++index) {
+      if (is_member[index] == 0) continue;
+      bytes += lengths[index];
+      max_length = std::max(max_length, lengths[index]);
+    }
+    if (bytes == total_bytes && 2 * bytes <= 4 * max_length) return true;
+  } while (std::ranges::prev_permutation(is_member).found);
+  return false;
 }
 
-uint64_t CountNoSpaceSkipsOfLastJob(const Reader& state) {
+// Returns whether the skips of the last job account for every replicated block and byte: one stripe
+// that frees no space, and the remainder.
+bool AreReplicatedBlocksSkipped(const Reader& state) {
   proto::JobRecord last_job;
   for (const auto& stored : state.List<proto::StoredJob>(MakeKey(Table::kJob))) {
     const auto job = metadata::ParseRecord<proto::JobRecord>(stored.description());
     if (job.finished_ms() > last_job.finished_ms()) last_job = job;
   }
-  if (last_job.state() != proto::JOB_STATE_DONE) return 0;
-  for (const proto::SkippedBlocks& skipped : last_job.skipped()) {
-    if (skipped.reason() == "no-space-freed") return skipped.blocks();
+  std::map<std::string, proto::SkippedBlocks> skips;
+  for (const proto::SkippedBlocks& skipped : last_job.skipped()) skips[skipped.reason()] = skipped;
+  const proto::SkippedBlocks& stripe = skips["no-space-freed"];
+  const proto::SkippedBlocks& remainder = skips["remainder"];
+  std::vector<uint64_t> lengths;
+  for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+    if (block.stripe_id().empty()) lengths.push_back(block.length());
   }
-  return 0;
+  return last_job.state() == proto::JOB_STATE_DONE && skips.size() == 2 &&
+         stripe.blocks() == kDataPieces && remainder.blocks() <= kMaxUnarchivedBlocks &&
+         stripe.blocks() + remainder.blocks() == lengths.size() &&
+         stripe.bytes() + remainder.bytes() == std::reduce(lengths.begin(), lengths.end()) &&
+         HasStripeThatFreesNoSpace(lengths, stripe.bytes());
 }
 
 std::string GetEtag(const Reader& state, const std::string& key) {
@@ -237,13 +253,12 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
   const Reader state = world_.meta->state();
   const auto space = state.GetSpace();
-  const bool has_skipped_stripe = is_last_check && HasStripeThatFreesNoSpace(state) &&
-                                  CountNoSpaceSkipsOfLastJob(state) == kDataPieces;
+  const bool is_archived = space.replicated_block_count() <= kMaxUnarchivedBlocks ||
+                           (is_last_check && AreReplicatedBlocksSkipped(state));
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
               space.pending_copy_count() >
           0 ||
-      space.replicated_block_count() >
-          kMaxUnarchivedBlocks + (has_skipped_stripe ? kDataPieces : 0)) {
+      !is_archived) {
     return "copies are not settled: " + space.ShortDebugString();
   }
   for (const auto& stripe : state.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {
