@@ -70,7 +70,9 @@ Task<absl::Status> CheckBlocks(FsckContext& context, MarginVerifier& margins,
     if (IsStriped(block)) continue;
     const auto group = ProtectionGroup::FromBlock(block);
     co_await CheckMargin(context, margins, group);
-    if (CheckRackSpread(context, block)) misplaced.add_block_ids(block.block_id());
+    if (CheckRackSpread(context, block) || HasSurplusReplicas(block)) {
+      misplaced.add_block_ids(block.block_id());
+    }
   }
   if (misplaced.block_ids().empty() || !context.options.report_to_meta) co_return absl::OkStatus();
   co_return (co_await context.meta.Call(std::move(misplaced))).status();

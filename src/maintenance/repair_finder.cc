@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "maintenance/group_lookup.h"
+#include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
 #include "metadata/disk_state.h"
 
@@ -85,7 +86,7 @@ Task<absl::Status> RepairFinder::ScanDamagedBlocks() {
 Task<absl::Status> RepairFinder::ScanMisplacedBlocks() {
   const size_t rack_limit =
       GetReplicasPerRack(services_.cluster.topology(), services_.options.placement);
-  for (size_t replica_count = kReplicaCount; replica_count > rack_limit; --replica_count) {
+  for (size_t replica_count = kSurplusReplicaCount; replica_count > rack_limit; --replica_count) {
     proto::ListColocatedBlocksRequest request;
     request.set_limit(kGroupPageSize);
     request.set_replicas_in_rack(replica_count);
@@ -99,7 +100,11 @@ Task<absl::Status> RepairFinder::EnqueueMisplacedBlocks(const proto::ListBlocksR
                                                         size_t replicas_in_rack) {
   proto::IndexColocatedBlocksRequest stale;
   for (const proto::BlockRecord& block : page.blocks()) {
-    if (CountMaxCopiesInRack(block, services_.cluster.topology()) < replicas_in_rack) {
+    const bool is_stale =
+        replicas_in_rack == kSurplusReplicaCount
+            ? !HasSurplusReplicas(block)
+            : CountMaxCopiesInRack(block, services_.cluster.topology()) < replicas_in_rack;
+    if (is_stale) {
       stale.add_block_ids(block.block_id());
     } else {
       repairer_.EnqueueIfRepairable(ProtectionGroup::FromBlock(block));

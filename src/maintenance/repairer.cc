@@ -275,8 +275,14 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
       co_await RunPlan(step, *grant, timeout_factor, std::move(fast_senders));
   services_.runner.ReleaseGrant(*grant);
   CountPlan(step.plan, -1);
+  const bool has_suspect =
+      result.ok() && result->failure && result->failure->GetFailedNode() != kNoNode;
   absl::Status status = result.status();
   if (result.ok()) status = co_await FinishPlan(step, *std::move(result), failures);
+  // Otherwise a salvage that keeps failing would keep replacing a copy or decode that works again.
+  if (!status.ok() && !has_suspect && step.kind == RepairStep::Kind::kSalvage) {
+    AppendSuspectSet({}, failures.suspect_sets);
+  }
   space_.ReleaseOutputs(step.plan, /*are_written=*/status.ok(), Clock::now());
   if (!status.ok()) co_await AbortAttempt(step.commit.attempt_id());
   co_return status;

@@ -12,6 +12,8 @@ namespace stripeline {
 
 // Live copies that a block outside a stripe needs.
 inline constexpr int kLiveReplicaCount = 3;
+// The index of colocated blocks lists those with surplus replicas under this count.
+inline constexpr int kSurplusReplicaCount = kLiveReplicaCount + 1;
 
 inline bool IsStriped(const proto::BlockRecord& block) { return !block.stripe_id().empty(); }
 
@@ -68,6 +70,10 @@ int RemoveBlockCopies(proto::BlockRecord& block, Predicate should_remove) {
 
 inline int CountBlockCopies(const proto::BlockRecord& block, proto::CopyState state) {
   return static_cast<int>(std::ranges::count(block.copies(), state, &proto::BlockCopy::state));
+}
+
+inline bool HasSurplusReplicas(const proto::BlockRecord& block) {
+  return !IsStriped(block) && CountBlockCopies(block, proto::COPY_LIVE) >= kSurplusReplicaCount;
 }
 
 }  // namespace stripeline

@@ -24,9 +24,11 @@ void SetEntry(Transaction& state, uint8_t copy_count, const std::string& block_i
   if (copy_count < 2) return;
   std::string key = MakeKey(Table::kColocated, copy_count, block_id);
   if (state.Contains(key) == is_listed) return;
-  state.AddSpace(copy_count == 2 ? proto::SpaceCounters::kTwoInRackBlockCountFieldNumber
-                                 : proto::SpaceCounters::kThreeInRackBlockCountFieldNumber,
-                 is_listed ? 1 : -1);
+  if (copy_count != kSurplusReplicaCount) {
+    state.AddSpace(copy_count == 2 ? proto::SpaceCounters::kTwoInRackBlockCountFieldNumber
+                                   : proto::SpaceCounters::kThreeInRackBlockCountFieldNumber,
+                   is_listed ? 1 : -1);
+  }
   if (is_listed) {
     state.PutBytes(std::move(key));
   } else {
@@ -52,6 +54,11 @@ void UpdateColocatedIndex(Transaction& state, const proto::BlockRecord& before,
   const uint8_t new_count = CountColocatedCopies(state, after);
   if (old_count != new_count) SetEntry(state, old_count, before.block_id(), false);
   SetEntry(state, new_count, after.block_id(), true);
+  if (HasSurplusReplicas(after)) {
+    SetEntry(state, kSurplusReplicaCount, after.block_id(), true);
+  } else if (HasSurplusReplicas(before)) {
+    SetEntry(state, kSurplusReplicaCount, before.block_id(), false);
+  }
 }
 
 absl::StatusOr<proto::ListBlocksResponse> ListColocatedBlocks(
@@ -74,6 +81,7 @@ absl::StatusOr<proto::MetaAck> IndexColocatedBlocks(
     const std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
     const uint8_t copy_count = block ? CountColocatedCopies(state, *block) : 0;
     for (const uint8_t count : {2, 3}) SetEntry(state, count, block_id, count == copy_count);
+    SetEntry(state, kSurplusReplicaCount, block_id, block && HasSurplusReplicas(*block));
   }
   return proto::MetaAck();
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // The index of replicated blocks with several live copies in one rack. It does not depend on the
-// placement policy, which decides only which of its entries need repair.
+// placement policy, which decides only which of its entries need repair. A block with more than
+// three live copies, in whatever racks, has a second entry under kSurplusReplicaCount.
 
 #include "metadata/transaction.h"
 

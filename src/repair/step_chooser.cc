@@ -19,7 +19,7 @@ namespace {
 // A piece whose holder is a suspect in any of this many latest failed transfers is decoded. If the
 // decodes fail too, it is copied again.
 constexpr size_t kRecentFailureCount = 6;
-// A salvage may replace a decode whose source is a suspect in all of this many latest failures.
+// A salvage may replace a transfer whose source is a suspect in all of this many latest failures.
 constexpr size_t kRepeatedFailureCount = 3;
 
 // Returns the lowest max_pieces_per_rack under which the racks have a node for every piece,
@@ -111,9 +111,13 @@ StepChooser::Choice StepChooser::RepairReplicas(const proto::BlockRecord& block)
     if (auto step = DropObsoleteCopies()) return step;
     return SpreadReplicas(block, holders);
   }
-  if (HasReadableCopy(block)) return AddReplicas(block, holders);
-  return UseDamagedCopies(std::array<uint8_t, 1>{0},
-                          absl::UnavailableError("no replica is readable"));
+  if (!HasReadableCopy(block)) {
+    return UseDamagedCopies(std::array<uint8_t, 1>{0},
+                            absl::UnavailableError("no replica is readable"));
+  }
+  ASSIGN_OR_RETURN(RepairStep step, AddReplicas(block, holders));
+  if (auto alternative = AvoidFailingSource(step)) return alternative;
+  return step;
 }
 
 // Drops a surplus replica, or else moves one out of a rack that holds too many.
@@ -140,7 +144,10 @@ StepChooser::Choice StepChooser::SpreadReplicas(const proto::BlockRecord& block,
   holders.erase(surplus);
   RepairStep step = MakeStep(RepairStep::Kind::kDrop);
   if (holders.size() >= kLiveReplicaCount) {
-    if (std::ranges::count_if(holders, is_alive) < kLiveReplicaCount) return std::nullopt;
+    if (context_.are_deletes_frozen ||
+        std::ranges::count_if(holders, is_alive) < kLiveReplicaCount) {
+      return std::nullopt;
+    }
     AddRepair(block, 0, step);
   } else {
     const absl::StatusOr<NodeId> node = context_.placer->ChooseReplacement(
@@ -248,11 +255,11 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   return UseDamagedCopies(unreadable_indexes, step.status());
 }
 
-std::optional<RepairStep> StepChooser::AvoidFailingSource(const RepairStep& decode) const {
+std::optional<RepairStep> StepChooser::AvoidFailingSource(const RepairStep& transfer) const {
   if (context_.suspect_sets.size() < kRepeatedFailureCount) return std::nullopt;
   const auto recent_sets = std::span(context_.suspect_sets).last(kRepeatedFailureCount);
   std::vector<NodeId> failing_nodes;
-  for (const PlanInput& input : decode.plan.inputs) {
+  for (const PlanInput& input : transfer.plan.inputs) {
     const NodeId node = input.holders.front();
     const auto has_node = [&](const SuspectSet& nodes) {
       return absl::c_linear_search(nodes, node);
@@ -261,8 +268,13 @@ std::optional<RepairStep> StepChooser::AvoidFailingSource(const RepairStep& deco
   }
   if (failing_nodes.empty()) return std::nullopt;
   std::vector<uint8_t> indexes;
-  for (const PlanOutput& output : decode.plan.outputs) {
-    if (!HasReadableCopy(group_.blocks[output.piece_index])) indexes.push_back(output.piece_index);
+  if (group_.stripe) {
+    for (const PlanOutput& output : transfer.plan.outputs) {
+      if (!HasReadableCopy(group_.blocks[output.piece_index]))
+        indexes.push_back(output.piece_index);
+    }
+  } else {
+    indexes.push_back(0);
   }
   std::optional<RepairStep> step =
       UseDamagedCopies(indexes, absl::UnavailableError("no damaged copy is usable"))
@@ -286,9 +298,12 @@ StepChooser::Choice StepChooser::UseDamagedCopies(std::span<const uint8_t> index
   }
   bool has_intact_ranges = false;
   for (const proto::BlockRecord& block : group_.blocks) {
-    if (indexes.empty() || HasReadableCopy(block)) continue;
+    if (indexes.empty() || (group_.stripe && HasReadableCopy(block))) continue;
     for (const proto::BlockCopy& copy : block.copies()) {
-      if (!topology_.CanRead(copy.node_id(), copy.disk_index())) continue;
+      if (copy.state() != proto::COPY_DAMAGED ||
+          !topology_.CanRead(copy.node_id(), copy.disk_index())) {
+        continue;
+      }
       const auto ranges = context_.intact_ranges.find(copy.copy_id());
       if (ranges == context_.intact_ranges.end()) {
         return RepairStep{.kind = RepairStep::Kind::kScan,

@@ -55,9 +55,9 @@ class StepChooser {
   Choice RepairReplicas(const proto::BlockRecord& block) const;
   Choice SpreadReplicas(const proto::BlockRecord& block, std::vector<NodeId> holders) const;
   Choice RepairStripe(const std::vector<uint8_t>& missing_indexes) const;
-  // Returns a step toward a salvage that omits a source of `decode` that is a suspect in each of
+  // Returns a step toward a salvage that omits a source of `transfer` that is a suspect in each of
   // the latest failed transfers, if there is such a source and such a step.
-  std::optional<RepairStep> AvoidFailingSource(const RepairStep& decode) const;
+  std::optional<RepairStep> AvoidFailingSource(const RepairStep& transfer) const;
   // True if the stripe is sparse or undecodable, and every block that is not deleted is readable.
   bool CanCompactInsteadOfRepair() const;
   // True if more than four pieces have no copy that is readable or waited for.
@@ -66,8 +66,8 @@ class StepChooser {
   // Adds spares to one readable data block that is on fewer than three nodes, if there is one.
   Choice ReplicateBlocks() const;
 
-  // The last resort for the blocks `indexes` of the group, which have no readable copy. Returns
-  // `cause` if the group has no damaged copy that can be read.
+  // The last resort for the blocks `indexes` of the group, which have no copy that can be sent.
+  // Returns `cause` if the group has no damaged copy that can be read.
   Choice UseDamagedCopies(std::span<const uint8_t> indexes, const absl::Status& cause) const;
   absl::StatusOr<RepairStep> SalvageBlock(const proto::BlockRecord& block) const;
   absl::StatusOr<NodeId> ChooseNodeForPiece(uint8_t piece_index) const;

@@ -43,21 +43,18 @@ class RepairTest : public MetadataTest {
                                        .prices = prices,
                                        .max_pieces_per_rack = max_pieces_per_rack_},
                           .placer = &placer,
-                          .lost_nodes = lost_nodes_,
                           .suspect_sets = suspect_sets_,
                           .is_disk_serving = environment_.is_disk_serving,
+                          .are_deletes_frozen = are_deletes_frozen_,
                           .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
     std::vector<Kind> kinds;
     while (const std::optional<ProtectionGroup> group = FindGroup(id)) {
+      context.lost_nodes = ListLostNodes(*group);
       ASSIGN_OR_RETURN(const auto step, ChooseRepairStep(*group, context));
       if (!step || HasFailure()) break;
       kinds.push_back(step->kind);
       last_plan_ = step->plan;
       RunStep(id, *step);
-      // A new copy is on a serving disk.
-      for (const PlanOutput& output : step->plan.outputs) {
-        if (topology_.node_state(output.node).alive) context.lost_nodes.erase(output.node);
-      }
     }
     return kinds;
   }
@@ -71,11 +68,26 @@ class RepairTest : public MetadataTest {
   Topology topology_ =
       *BuildTopology({{.count = 6, .nodes_per_rack = 4, .node_rate = 1e8, .uplink_rate = 1e8}});
   std::set<NodeId> lost_nodes_;
+  std::set<std::string> leaving_copy_ids_;  // The copies on draining disks.
+  bool are_deletes_frozen_ = false;
   std::vector<SuspectSet> suspect_sets_;
   int max_pieces_per_rack_ = 4;
   Plan last_plan_;
 
  private:
+  // As in OutageTable, a draining disk makes its node lost only while it holds a live copy.
+  std::set<NodeId> ListLostNodes(const ProtectionGroup& group) const {
+    std::set<NodeId> nodes = lost_nodes_;
+    for (const proto::BlockRecord& block : group.blocks) {
+      for (const proto::BlockCopy& copy : block.copies()) {
+        if (copy.state() == proto::COPY_LIVE && leaving_copy_ids_.contains(copy.copy_id())) {
+          nodes.insert(copy.node_id());
+        }
+      }
+    }
+    return nodes;
+  }
+
   std::optional<ProtectionGroup> FindGroup(const std::string& id) const {
     if (auto block = state().FindBlock(id)) return ProtectionGroup::FromBlock(*block);
     const auto stripe = state().FindStripe(id);
@@ -277,18 +289,75 @@ TEST_F(RepairTest, PieceLeavesItsDiskWithoutAnotherNode) {
   for (NodeId node = 1; node < topology_.node_count(); ++node) {
     topology_.SetNodeState(node, {.free_bytes = 0});
   }
-  lost_nodes_ = {0};
+  leaving_copy_ids_ = {GetPiece(stripe_id, 0).copies(0).copy_id()};
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
   EXPECT_EQ(last_plan_.outputs.front().node, 0);
 }
 
 TEST_F(RepairTest, AllReplicasLeaveTheirDisksWithoutAnotherNode) {
-  const std::string block_id = PutObject("key").block_id();
-  lost_nodes_ = {0, 4, 8};
+  const proto::BlockRecord block = PutObject("key");
   for (NodeId node = 0; node < topology_.node_count(); ++node) {
-    if (!lost_nodes_.contains(node)) topology_.SetNodeState(node, {.free_bytes = 0});
+    topology_.SetNodeState(node, {.free_bytes = 0});
   }
-  EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy, Kind::kCopy));
+  for (const proto::BlockCopy& copy : block.copies()) {
+    leaving_copy_ids_.insert(copy.copy_id());
+    topology_.SetNodeState(copy.node_id(), {});
+  }
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre(Kind::kCopy, Kind::kCopy));
+  const proto::BlockRecord repaired = state().GetBlock(block.block_id());
+  EXPECT_EQ(repaired.copies_size(), 3);
+  for (const proto::BlockCopy& copy : repaired.copies()) {
+    EXPECT_FALSE(leaving_copy_ids_.contains(copy.copy_id())) << copy.node_id();
+  }
+}
+
+TEST_F(RepairTest, DamagedReplicaIsVerifiedOnceTheOnlySourceKeepsFailing) {
+  const proto::BlockRecord block = PutObject("key");
+  for (const int index : {1, 2}) {
+    ReportBadCopy(block.copies(index).node_id(), block.copies(index).copy_id());
+  }
+  suspect_sets_ = {{0, 12}, {0, 16}, {0, 20}};
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre(Kind::kAdopt, Kind::kCopy));
+  EXPECT_FALSE(IsReadByLastPlan(0));
+}
+
+TEST_F(RepairTest, FailingSourceIsCopiedAgainAfterAFailureWithoutSuspects) {
+  const proto::BlockRecord block = PutObject("key");
+  for (const int index : {1, 2}) {
+    ReportBadCopy(block.copies(index).node_id(), block.copies(index).copy_id());
+  }
+  suspect_sets_ = {{0, 12}, {0, 16}, {0, 20}, {}};
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, FailingSourceIsCopiedWithoutADamagedReplica) {
+  const std::string block_id = PutObject("key").block_id();
+  LoseNodes({4, 8});
+  suspect_sets_ = {{0, 12}, {0, 16}, {0, 20}};
+  EXPECT_THAT(*RunSteps(block_id), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, SurplusReplicaIsListedUntilItCanBeDropped) {
+  const proto::BlockRecord block = PutObject("key");
+  proto::ListColocatedBlocksRequest surplus;
+  surplus.set_replicas_in_rack(kSurplusReplicaCount);
+  EXPECT_EQ(Call(surplus).blocks_size(), 0);
+  proto::CommitRepairRequest addition = PrepareReplacement(block, 20);
+  addition.mutable_repairs(0)->clear_replaced();
+  ASSERT_EQ(Call(addition).cause(), "");
+  EXPECT_EQ(Call(surplus).blocks_size(), 1);
+  EXPECT_EQ(GetSpace().three_in_rack_block_count(), 0);
+
+  are_deletes_frozen_ = true;
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre());
+  are_deletes_frozen_ = false;
+  for (const NodeId node : {4, 8}) topology_.SetNodeState(node, {.alive = false});
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre());
+  topology_.SetNodeState(4, {});
+  EXPECT_THAT(*RunSteps(block.block_id()), ElementsAre(Kind::kDrop));
+  const proto::BlockRecord repaired = state().GetBlock(block.block_id());
+  for (const proto::BlockCopy& copy : repaired.copies()) EXPECT_NE(copy.node_id(), 8);
+  EXPECT_EQ(Call(surplus).blocks_size(), 0);
 }
 
 TEST_F(RepairTest, AParitySharesARackWithAnotherIfOnlyThatHasRoom) {
