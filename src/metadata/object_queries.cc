@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "metadata/block_copies.h"
 #include "metadata/completed_uploads.h"
@@ -12,6 +13,7 @@
 #include "metadata/objects.h"
 #include "metadata/recovery.h"
 #include "packing/block_origin.h"
+#include "packing/object_page.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -19,26 +21,68 @@ namespace {
 constexpr int kMaxLookupBlocks = 1024;
 // A page of large objects ends early, which bounds the time spent decoding their records.
 constexpr size_t kMaxListedValueBytes = 32 * kMiB;
+// These bound the memory that a download or copy holds for its object's record.
+constexpr size_t kMaxUnpagedRecordBytes = 16 * kKiB;
+constexpr int kMaxPageExtentCount = 512;
 
-bool IsArchived(const Reader& state, const proto::ObjectRecord& object) {
-  if (object.extents().empty()) return false;
-  const std::optional<proto::BlockRecord> block =
-      state.FindCurrentBlock(object.extents(0).block_id());
+struct RequestedRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;  // 0 for the rest of the object.
+
+  bool EndsBefore(uint64_t position) const {
+    return length != 0 && position > offset && position - offset >= length;
+  }
+};
+
+// `first_extent` is empty if the object is.
+bool IsArchived(const Reader& state, const proto::Extent& first_extent) {
+  if (first_extent.block_id().empty()) return false;
+  const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(first_extent.block_id());
   return block && IsStriped(*block);
+}
+
+// Sets `object` and `page` of `response`. Returns `range`, or that of the requested part.
+RequestedRange SetObjectPage(ObjectIndex index, const proto::LookupObjectRequest& request,
+                             RequestedRange range, proto::LookupObjectResponse& response) {
+  proto::ObjectRecord& object = *response.mutable_object();
+  object = std::move(index.object);
+  proto::ObjectPage& page = *response.mutable_page();
+  page.set_part_count(index.parts.size());
+  if (!index.extents.empty()) {
+    *page.mutable_first_extent() = ParseRecord<proto::Extent>(index.extents.front().message);
+  }
+  if (request.part_number() != 0 && request.part_number() <= index.parts.size()) {
+    for (const EncodedSegment& part : std::span(index.parts).first(request.part_number() - 1)) {
+      page.set_part_offset(page.part_offset() + part.length);
+    }
+    const EncodedSegment& part = index.parts[request.part_number() - 1];
+    *object.add_parts() = ParseRecord<proto::ObjectPart>(part.message);
+    range = {.offset = page.part_offset(), .length = part.length};
+  }
+  if (request.max_block_count() == 0) return range;
+  uint64_t extent_end = 0;
+  for (const EncodedSegment& extent : index.extents) {
+    if (range.EndsBefore(extent_end) || object.extents_size() == kMaxPageExtentCount) break;
+    extent_end += extent.length;
+    if (extent_end <= range.offset) {
+      page.set_extent_offset(extent_end);
+    } else {
+      *object.add_extents() = ParseRecord<proto::Extent>(extent.message);
+    }
+  }
+  return range;
 }
 
 // An absent block fails only this lookup. Aborting would stop each member that the client tries.
 absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRequest& request,
-                                proto::LookupObjectResponse& response) {
+                                RequestedRange range, proto::LookupObjectResponse& response) {
   const auto max_block_count = std::min<int64_t>(request.max_block_count(), kMaxLookupBlocks);
-  uint64_t extent_end = 0;
+  uint64_t extent_end = response.page().extent_offset();
   for (const proto::Extent& extent : response.object().extents()) {
     const uint64_t extent_begin = extent_end;
     extent_end += extent.length();
-    if (extent_end <= request.offset()) continue;
-    const bool is_past_range = request.length() != 0 && extent_begin > request.offset() &&
-                               extent_begin - request.offset() >= request.length();
-    if (is_past_range || response.blocks_size() >= max_block_count) break;
+    if (extent_end <= range.offset) continue;
+    if (range.EndsBefore(extent_begin) || response.blocks_size() >= max_block_count) break;
     std::optional<proto::BlockRecord> block = state.FindCurrentBlock(extent.block_id());
     if (!block) {
       return absl::DataLossError("the object's block has no record: block_id=" +
@@ -158,19 +202,26 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
     *response.mutable_object() = *std::move(completion);
     return response;
   }
-  std::optional<proto::ObjectRecord> object = FindObject(state, request.bucket(), request.key());
-  if (!object) {
+  const std::optional<std::string> value =
+      FindEncodedObject(state, request.bucket(), request.key());
+  if (!value) {
     return MakeResponse<proto::LookupObjectResponse>(state.HasBucket(request.bucket())
                                                          ? proto::OBJECT_NO_SUCH_KEY
                                                          : proto::OBJECT_NO_SUCH_BUCKET);
   }
-  *response.mutable_object() = *std::move(object);
-  RETURN_IF_ERROR(AddRequestedBlocks(state, request, response));
+  const std::string store_key = MakeObjectKey(request.bucket(), request.key());
+  RequestedRange range{.offset = request.offset(), .length = request.length()};
+  if (request.allows_partial() && value->size() > kMaxUnpagedRecordBytes) {
+    range = SetObjectPage(IndexObject(store_key, *value), request, range, response);
+  } else {
+    *response.mutable_object() = DecodeObject(store_key, *value);
+  }
+  RETURN_IF_ERROR(AddRequestedBlocks(state, request, range, response));
+  const proto::Extent& first_extent = GetFirstExtent(response);
   const bool has_first_block =
-      !response.blocks().empty() &&
-      GetOriginalId(response.blocks(0)) == response.object().extents(0).block_id();
+      !response.blocks().empty() && GetOriginalId(response.blocks(0)) == first_extent.block_id();
   response.set_archived(has_first_block ? IsStriped(response.blocks(0))
-                                        : IsArchived(state, response.object()));
+                                        : IsArchived(state, first_extent));
   if (request.with_stripes()) AddStripes(state, response);
   if (request.with_version()) {
     response.set_version(ComputeObjectVersion(state, request.bucket(), request.key()));
@@ -200,7 +251,7 @@ absl::StatusOr<proto::ListObjectsResponse> ListObjects(const Reader& state,
     listed.set_etag(object.etag());
     listed.set_modified_at_unix_ms(object.modified_at_unix_ms());
     listed.set_storage_class(object.attributes().storage_class());
-    listed.set_archived(IsArchived(state, object));
+    listed.set_archived(IsArchived(state, GetFirstExtent(object)));
   });
   SetListingPage(page, response);
   if (page.is_truncated) response.set_next_start_after(page.last_name);

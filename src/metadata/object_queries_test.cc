@@ -91,6 +91,38 @@ TEST_F(ObjectQueriesTest, LookupReturnsTheBlocksOfARange) {
   EXPECT_THAT(get_lengths(0, 0, 0), ElementsAre());
 }
 
+TEST_F(ObjectQueriesTest, PartialLookupReturnsABoundedPageOfALargeRecord) {
+  Call(OpenObject("key", std::vector<std::string>(1000, "ab")));
+  proto::LookupObjectRequest request;
+  request.set_bucket(kBucket);
+  request.set_key("key");
+  const proto::LookupObjectResponse whole = Call(request);
+  ASSERT_EQ(whole.object().extents_size(), 1000);
+  EXPECT_FALSE(whole.has_page());
+
+  request.set_allows_partial(true);
+  EXPECT_THAT(Call(request).object().extents(), testing::IsEmpty());
+  request.set_max_block_count(1);
+  const auto expect_page = [&](uint64_t offset, uint64_t length, int extent_count) {
+    request.set_offset(offset);
+    request.set_length(length);
+    const proto::LookupObjectResponse found = Call(request);
+    EXPECT_EQ(found.object().size(), 2000);
+    EXPECT_EQ(found.page().first_extent().block_id(), whole.object().extents(0).block_id());
+    ASSERT_EQ(found.object().extents_size(), extent_count);
+    if (extent_count == 0) return;
+    EXPECT_EQ(found.page().extent_offset(), offset / 2 * 2);
+    const std::string& block_id = whole.object().extents(static_cast<int>(offset / 2)).block_id();
+    EXPECT_EQ(found.object().extents(0).block_id(), block_id);
+    EXPECT_EQ(found.blocks(0).block_id(), block_id);
+  };
+  expect_page(0, 0, 512);
+  expect_page(1500, 2, 1);
+  expect_page(1501, 2, 2);
+  expect_page(1999, UINT64_MAX, 1);
+  expect_page(2000, 0, 0);
+}
+
 TEST_F(ObjectQueriesTest, ColdSelectionFiltersAndPagesInWriteOrder) {
   CommitStripe();
   PutObject("logs/2");

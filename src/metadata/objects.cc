@@ -43,15 +43,19 @@ absl::Status CheckObjectKey(std::string_view key) {
   return CheckCount("key", key.size(), kMaxKeyBytes);
 }
 
-std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
-                                              std::string_view key) {
+std::optional<std::string> FindEncodedObject(const Reader& state, std::string_view bucket,
+                                             std::string_view key) {
   // Such a name would alias a key of another bucket.
   if (bucket.find(kSeparator) != std::string_view::npos) return std::nullopt;
-  const std::string store_key = MakeObjectKey(bucket, key);
-  const std::optional<std::string> value = state.store().Get(store_key);
+  return state.store().Get(MakeObjectKey(bucket, key));
+}
+
+std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
+                                              std::string_view key) {
+  const std::optional<std::string> value = FindEncodedObject(state, bucket, key);
   if (!value) return std::nullopt;
   state.AddDecodedObjectBytes(value->size());
-  return DecodeObject(store_key, *value);
+  return DecodeObject(MakeObjectKey(bucket, key), *value);
 }
 
 proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondition,

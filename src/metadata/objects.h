@@ -17,6 +17,9 @@ proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
 // Returns InvalidArgument unless `key` has 1 to 1,024 bytes.
 absl::Status CheckObjectKey(std::string_view key);
 
+// Returns the stored form of the object's record. See metadata/object_codec.h.
+std::optional<std::string> FindEncodedObject(const Reader& state, std::string_view bucket,
+                                             std::string_view key);
 std::optional<proto::ObjectRecord> FindObject(const Reader& state, std::string_view bucket,
                                               std::string_view key);
 

@@ -5,8 +5,6 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
@@ -16,7 +14,6 @@ DOWNLOAD_COUNT = 100
 SETTINGS = '[cluster]\nmax_block_size = "4KiB"'
 
 
-@pytest.mark.xfail(strict=True, reason="a download keeps every extent of its object")
 def test_download_memory_is_independent_of_block_count(
     cleanup: contextlib.ExitStack, start_cluster: Callable[..., Cluster]
 ) -> None:

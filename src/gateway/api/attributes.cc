@@ -146,4 +146,12 @@ void AddAccountFields(XmlWriter& xml) {
   xml.Add("DisplayName", kAccountName);
 }
 
+void LimitLookupToRange(const std::optional<RangeSpec>& range,
+                        proto::LookupObjectRequest& request) {
+  request.set_allows_partial(true);
+  if (!range || !range->first) return;
+  request.set_offset(*range->first);
+  if (range->last) request.set_length(*range->last - *range->first + 1);
+}
+
 }  // namespace stripeline::gateway

@@ -51,4 +51,8 @@ std::string FormatTimestamp(int64_t unix_ms);
 void AddAccountElement(absl::string_view name, XmlWriter& xml);
 void AddAccountFields(XmlWriter& xml);
 
+// Lets the response omit the extents that are outside `range` or far from its start. ObjectReader
+// looks up those that it needs, so the range that is finally read may differ.
+void LimitLookupToRange(const std::optional<RangeSpec>& range, proto::LookupObjectRequest& request);
+
 }  // namespace stripeline::gateway

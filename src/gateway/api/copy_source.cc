@@ -68,6 +68,7 @@ Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   request.set_key(target.key);
   request.set_max_block_count(1);
   request.set_with_version(true);
+  LimitLookupToRange(ParseRange(call.headers.Get("x-amz-copy-source-range")), request);
   CO_ASSIGN_OR_RETURN(auto lookup, co_await call.CallMeta(std::move(request)));
   CO_RETURN_IF_ERROR(CheckSourceConditions(call, lookup.object()));
   CO_ASSIGN_OR_RETURN(const ByteRange range,
@@ -80,7 +81,7 @@ CopySource::CopySource(Backend& backend, Target target, proto::LookupObjectRespo
     : target_(std::move(target)),
       lookup_(std::move(lookup)),
       size_(range.length),
-      reader_(backend, lookup_, range.offset, range.length) {}
+      reader_(backend, lookup_, range.offset, range.length, target_.bucket) {}
 
 proto::SourceVersion CopySource::GetVersion() const {
   proto::SourceVersion source;

@@ -18,6 +18,7 @@ class CopySource final : public ByteSource {
   CopySource(Backend& backend, Target target, proto::LookupObjectResponse lookup, ByteRange range);
 
   const Target& target() const { return target_; }
+  // Its extents and parts may be incomplete.
   const proto::ObjectRecord& object() const { return lookup_.object(); }
   uint64_t size() const { return size_; }
   // Returns the condition with which the copy must commit.

@@ -9,6 +9,7 @@
 #include "gateway/http/date.h"
 #include "gateway/s3/error.h"
 #include "gateway/storage/object_reader.h"
+#include "packing/object_page.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -23,14 +24,18 @@ struct Selection {
   const NamedValues* checksums = nullptr;  // Null unless stored checksums cover exactly `range`.
 };
 
-absl::StatusOr<Selection> SelectPart(const proto::ObjectRecord& object, uint32_t part_number) {
-  if (object.parts().empty() && part_number == 1) {
+absl::StatusOr<Selection> SelectPart(const proto::LookupObjectResponse& lookup,
+                                     uint32_t part_number) {
+  const proto::ObjectRecord& object = lookup.object();
+  const uint32_t part_count = GetPartCount(lookup);
+  if (part_count == 0 && part_number == 1) {
     return Selection{{0, object.size()}, object.size() > 0, &object.attributes().checksums()};
   }
-  uint64_t offset = 0;
-  uint32_t part_count = 0;  // Parts are renumbered from 1 on completion.
+  // Parts are renumbered from 1 on completion. A page has only the requested one.
+  uint64_t offset = lookup.page().part_offset();
+  uint32_t current_number = lookup.has_page() ? part_number : 1;
   for (const proto::ObjectPart& part : object.parts()) {
-    if (++part_count == part_number) {
+    if (current_number++ == part_number) {
       return Selection{{offset, part.size()}, part.size() > 0, &part.checksums()};
     }
     offset += part.size();
@@ -40,13 +45,14 @@ absl::StatusOr<Selection> SelectPart(const proto::ObjectRecord& object, uint32_t
       absl::StrCat("partNumber=", part_number, " exceeds part_count=", std::max(part_count, 1U)));
 }
 
-absl::StatusOr<Selection> SelectBytes(const Call& call, const proto::ObjectRecord& object,
+absl::StatusOr<Selection> SelectBytes(const Call& call, const proto::LookupObjectResponse& lookup,
                                       const std::optional<RangeSpec>& range_spec) {
+  const proto::ObjectRecord& object = lookup.object();
   ASSIGN_OR_RETURN(const uint32_t part_number, call.GetPartNumber());
   if (part_number != 0 && range_spec) {
     return MakeS3Error(kInvalidRequest, "a request cannot have both Range and partNumber");
   }
-  if (part_number != 0) return SelectPart(object, part_number);
+  if (part_number != 0) return SelectPart(lookup, part_number);
   if (!range_spec || !IsRangeApplicable(call.headers, GetValidators(object))) {
     return Selection{{0, object.size()}, false, &object.attributes().checksums()};
   }
@@ -95,8 +101,8 @@ HttpResponse MakeResponse(const Call& call, const proto::LookupObjectResponse& l
   if (selection.checksums != nullptr && call.headers.Get("x-amz-checksum-mode") == "ENABLED") {
     AddHeaders(*selection.checksums, headers);
   }
-  if (call.target.query.Contains("partNumber") && !object.parts().empty()) {
-    headers.Set("x-amz-mp-parts-count", std::to_string(object.parts_size()));
+  if (call.target.query.Contains("partNumber") && GetPartCount(lookup) != 0) {
+    headers.Set("x-amz-mp-parts-count", std::to_string(GetPartCount(lookup)));
   }
   if (lookup.archived()) headers.Set("x-amz-storage-class", std::string(GetStorageClass(true)));
   return response;
@@ -118,10 +124,8 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   const std::optional<RangeSpec> range_spec = ParseRange(call.headers.Get("range"));
   auto request = call.MakeRequest<proto::LookupObjectRequest>();
   request.set_max_block_count(needs_body ? kBlockLookupCount : 0);
-  if (range_spec && range_spec->first) {
-    request.set_offset(*range_spec->first);
-    if (range_spec->last) request.set_length(*range_spec->last - *range_spec->first + 1);
-  }
+  request.set_part_number(call.GetPartNumber().value_or(0));  // SelectBytes reports the error.
+  LimitLookupToRange(range_spec, request);
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
@@ -135,12 +139,13 @@ Task<absl::Status> LookUpAndSend(Call& call) {
     case ConditionResult::kProceed:
       break;
   }
-  CO_ASSIGN_OR_RETURN(const Selection selection, SelectBytes(call, object, range_spec));
+  CO_ASSIGN_OR_RETURN(const Selection selection, SelectBytes(call, lookup, range_spec));
   HttpResponse response = MakeResponse(call, lookup, selection);
   const ByteRange range = selection.range;
   if (!needs_body || range.length == 0) co_return co_await call.Send(std::move(response));
-  co_return co_await SendWithBody(call, std::move(response),
-                                  ObjectReader(call.backend, lookup, range.offset, range.length));
+  co_return co_await SendWithBody(
+      call, std::move(response),
+      ObjectReader(call.backend, lookup, range.offset, range.length, call.target.bucket));
 }
 
 }  // namespace

@@ -10,8 +10,9 @@ Task<absl::Status> SendIfTargetExists(Call& call, XmlWriter xml) {
   if (call.target.key.empty()) {
     CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
   } else {
-    CO_RETURN_IF_ERROR(
-        (co_await call.CallMeta(call.MakeRequest<proto::LookupObjectRequest>())).status());
+    auto request = call.MakeRequest<proto::LookupObjectRequest>();
+    request.set_allows_partial(true);
+    CO_RETURN_IF_ERROR((co_await call.CallMeta(std::move(request))).status());
   }
   co_return co_await call.Send(xml.Finish());
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "packing/block_origin.h"
+#include "packing/object_page.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -36,20 +37,21 @@ ExtentBlock::ExtentBlock(const proto::BlockRecord& block, bool is_cached)
           std::make_shared<BlockLocation>(BlockLocation{.block = block, .is_cached = is_cached})) {}
 
 ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& lookup,
-                           uint64_t offset, uint64_t length)
+                           uint64_t offset, uint64_t length, std::string bucket)
     : backend_(backend),
-      object_(lookup.object()),
+      first_page_(lookup),
+      bucket_(std::move(bucket)),
       is_cached_(lookup.archived() &&
-                 backend.slice_cache().CountRequest(object_.key(), Clock::now())),
+                 backend.slice_cache().CountRequest(lookup.object().key(), Clock::now())),
       window_(backend.transfer_budget()),
-      offset_in_extent_(offset),
+      offset_in_object_(offset),
       unrequested_bytes_(length) {
-  AddLocations(lookup.blocks());
-  SkipFinishedExtents();
+  SeekInPage(lookup);
 }
 
 Task<absl::StatusOr<std::string>> ObjectReader::ReadNextSlice() {
   while (unrequested_bytes_ > 0) {
+    if (!HasCurrentExtent()) CO_RETURN_IF_ERROR(co_await LookUpExtents());
     TransferWindow::Slot slot = slices_.empty() ? co_await window_.Acquire(GetNextSliceLength())
                                                 : window_.TryAcquire(GetNextSliceLength());
     if (slot == nullptr) break;
@@ -66,11 +68,22 @@ uint64_t ObjectReader::GetNextSliceLength() const {
       {kSliceBytes, unrequested_bytes_, GetCurrentExtent().length() - offset_in_extent_});
 }
 
+// Leaves no current extent if `page` lacks the next byte.
+void ObjectReader::SeekInPage(const proto::LookupObjectResponse& page) {
+  extents_ = &page.object().extents();
+  extent_index_ = extents_->size();
+  if (offset_in_object_ < page.page().extent_offset()) return;
+  extent_index_ = 0;
+  offset_in_extent_ = offset_in_object_ - page.page().extent_offset();
+  AddLocations(page.blocks());
+  SkipFinishedExtents();
+}
+
 void ObjectReader::SkipFinishedExtents() {
-  while (unrequested_bytes_ > 0 && offset_in_extent_ >= GetCurrentExtent().length()) {
+  while (HasCurrentExtent() && offset_in_extent_ >= GetCurrentExtent().length()) {
     offset_in_extent_ -= GetCurrentExtent().length();
     locations_.erase(GetCurrentExtent().block_id());
-    STRIPELINE_CHECK(++extent_index_ < object_.extents_size());
+    ++extent_index_;
   }
 }
 
@@ -97,17 +110,38 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
         });
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));
   offset_in_extent_ += length;
+  offset_in_object_ += length;
   unrequested_bytes_ -= length;
   SkipFinishedExtents();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ObjectReader::LookUpExtents() {
+  STRIPELINE_CHECK(first_page_.has_page() && !bucket_.empty());
+  proto::LookupObjectRequest request;
+  request.set_bucket(bucket_);
+  request.set_key(first_page_.object().key());
+  request.set_offset(offset_in_object_);
+  request.set_length(unrequested_bytes_);
+  request.set_max_block_count(kBlockLookupCount);
+  request.set_allows_partial(true);
+  CO_ASSIGN_OR_RETURN(auto page, co_await backend_.meta().Call(std::move(request)));
+  if (!HasSameData(first_page_, page)) {
+    co_return absl::NotFoundError(absl::StrCat(
+        "LookUpExtents: the object is replaced or deleted: offset=", offset_in_object_));
+  }
+  later_page_ = std::make_unique<proto::LookupObjectResponse>(std::move(page));
+  SeekInPage(*later_page_);
+  STRIPELINE_CHECK(HasCurrentExtent());
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> ObjectReader::LookUpBlocks() {
   proto::LookupBlocksRequest request;
   request.set_follow_forwarding(true);
-  const int end_index = std::min(object_.extents_size(), extent_index_ + kBlockLookupCount);
+  const int end_index = std::min(extents_->size(), extent_index_ + kBlockLookupCount);
   for (int index = extent_index_; index < end_index; ++index) {
-    request.add_block_ids(object_.extents(index).block_id());
+    request.add_block_ids(extents_->Get(index).block_id());
   }
   CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));
   AddLocations(found.blocks());

@@ -11,6 +11,7 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "gateway/storage/object_reader.h"
 #include "net/certificates.h"
 #include "tests/support/reference_encoder.h"
 #include "tests/support/test_data.h"
@@ -75,6 +76,39 @@ class SliceReaderTest : public testing::Test {
     return requested_indexes_;
   }
 
+  // Returns one page of an object whose two extents are pieces 0 and 1.
+  proto::LookupObjectResponse MakePage(int extent_index) const {
+    proto::LookupObjectResponse page;
+    page.mutable_object()->set_size(2 * kChunkBytes);
+    page.mutable_object()->set_etag("etag");
+    page.mutable_page()->set_extent_offset(extent_index * kChunkBytes);
+    page.mutable_page()->mutable_first_extent()->set_block_id(stripe_.pieces(0).block_id());
+    proto::Extent& extent = *page.mutable_object()->add_extents();
+    extent.set_block_id(stripe_.pieces(extent_index).block_id());
+    extent.set_length(kChunkBytes);
+    *page.add_blocks() = stripe_.pieces(extent_index);
+    page.mutable_blocks(0)->clear_stripe_id();
+    return page;
+  }
+
+  // Reads the object of MakePage, starting with `first_page`. `meta` answers with `later_page`.
+  absl::Status ReadPagedObject(const proto::LookupObjectResponse& first_page,
+                               proto::LookupObjectResponse later_page) {
+    later_page_ = std::move(later_page);
+    if (backend_ == nullptr) {
+      backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
+      loop_.Run(backend_->Start());
+    }
+    ObjectReader reader(*backend_, first_page, 0, 2 * kChunkBytes, "bucket");
+    std::string bytes;
+    while (!reader.is_finished()) {
+      ASSIGN_OR_RETURN(const std::string slice, loop_.Run(reader.ReadNextSlice()));
+      bytes += slice;
+    }
+    EXPECT_EQ(bytes, payloads_[0] + payloads_[1]);
+    return absl::OkStatus();
+  }
+
   void ExhaustDecodeLimit() {
     while (shared_.decode_limiter.CanDecode()) shared_.decode_limiter.RecordDecode();
   }
@@ -105,7 +139,7 @@ class SliceReaderTest : public testing::Test {
 
   Address StartServer(const std::string& name) {
     RpcServer& server = servers_.emplace_back(loop_.executor(), CreateTls(name));
-    server.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeView, this));
+    server.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeMeta, this));
     server.Register<proto::ReadPieceRequest>(
         [this](proto::ReadPieceRequest request, ServerCall& call) {
           return ServePiece(std::move(request), call);
@@ -141,9 +175,10 @@ class SliceReaderTest : public testing::Test {
     copy.set_state(proto::COPY_LIVE);
   }
 
-  Task<absl::StatusOr<proto::MetaResponse>> ServeView(proto::MetaRequest /*request*/) {
+  Task<absl::StatusOr<proto::MetaResponse>> ServeMeta(proto::MetaRequest request) {
     proto::MetaResponse response;
-    response.set_body(view_.SerializeAsString());
+    const bool is_lookup = request.method() == proto::LookupObjectRequest::descriptor()->name();
+    response.set_body(is_lookup ? later_page_.SerializeAsString() : view_.SerializeAsString());
     co_return response;
   }
 
@@ -165,6 +200,7 @@ class SliceReaderTest : public testing::Test {
   const std::vector<std::string> payloads_ = EncodePayloads();
   proto::StripeDetail stripe_;
   proto::ClusterView view_;
+  proto::LookupObjectResponse later_page_;
   std::vector<int> requested_indexes_;
   std::vector<uint32_t> busy_us_;
   const KeyPair authority_ = CreateCertificateAuthority().value();
@@ -215,6 +251,32 @@ TEST_F(SliceReaderTest, TheDecodeLimitDoesNotApplyWithoutAUsableCopy) {
   SetPieceSeconds(0.01);
   StopNode(0);
   EXPECT_THAT(ReadFirstPiece(/*slowdown=*/1), SizeIs(testing::Ge(kDataPieceCount)));
+}
+
+TEST_F(SliceReaderTest, ObjectReaderAcceptsPagesAndWholeRecordsOfTheSameData) {
+  proto::LookupObjectResponse updated = MakePage(1);
+  updated.mutable_object()->set_modified_at_unix_ms(1);
+  EXPECT_EQ(ReadPagedObject(MakePage(0), updated), absl::OkStatus());
+
+  // A member of an earlier release returns the whole record.
+  proto::LookupObjectResponse whole = MakePage(0);
+  whole.MergeFrom(MakePage(1));
+  whole.clear_page();
+  EXPECT_EQ(ReadPagedObject(MakePage(0), whole), absl::OkStatus());
+  EXPECT_EQ(ReadPagedObject(MakePage(1), whole), absl::OkStatus());
+}
+
+TEST_F(SliceReaderTest, ObjectReaderRefusesAPageOfOtherData) {
+  std::vector<proto::LookupObjectResponse> pages(5, MakePage(1));
+  pages[0].mutable_page()->mutable_first_extent()->set_block_id("other");
+  pages[1].mutable_page()->mutable_first_extent()->set_offset(1);
+  pages[2].mutable_object()->set_etag("other");
+  pages[3].mutable_object()->set_size(3 * kChunkBytes);
+  pages[4].Clear();
+  pages[4].set_outcome(proto::OBJECT_NO_SUCH_KEY);
+  for (const proto::LookupObjectResponse& page : pages) {
+    EXPECT_TRUE(absl::IsNotFound(ReadPagedObject(MakePage(0), page))) << page.DebugString();
+  }
 }
 
 }  // namespace
