@@ -109,7 +109,8 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     operation_count = sum(len(history.operations[key]) for key in KEYS)
     print(f"operation_count={operation_count} failed_requests={history.failed_requests}")
     assert not (violations := history.list_violations()), violations
-    assert not history.failed_requests, history.failed_requests
+    # docs/s3.md allows one failure: a GET is truncated if its object is replaced or deleted.
+    assert history.count_unexplained_failures() == 0, history.failed_requests
     assert cluster.list_crashes() == []
 
 

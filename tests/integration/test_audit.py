@@ -6,6 +6,7 @@ AUDIT_SEED and AUDIT_ROUND_COUNT select another or a longer fault schedule.
 import io
 import math
 import os
+import time
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -154,6 +155,37 @@ def test_client_finds_a_wrong_body(body: bytes, expected: list[str]) -> None:
     gateway.get_object.return_value = {"ETag": "etag", "Body": stream}
     Client([gateway], history, SEED).get_object(KEYS[0])
     assert [violation.partition(":")[0] for violation in history.violations] == expected
+
+
+# Each write is (start_s, end_s, written), relative to a truncated GET of "a" at time 0.
+@pytest.mark.parametrize(
+    "failure_count, writes",
+    [
+        (0, [(-9, -8, "a"), (-1, 60, "b")]),
+        (0, [(-9, -8, "a"), (-1, 60, ABSENT)]),
+        (1, [(-9, -8, "a")]),
+        (1, [(-9, 60, "a")]),
+        (1, [(-9, -8, "b"), (-7, -6, "a")]),
+        (1, [(-9, -8, "a"), (60, 61, "b")]),
+        # The read of "a" at time 70 proves that "b" took effect before "a".
+        (1, [(-9, -8, "a"), (-9, 60, "b"), (70, 71, None)]),
+    ],
+)
+def test_truncated_get_needs_a_concurrent_write(
+    failure_count: int, writes: list[tuple[float, float, str | None]]
+) -> None:
+    history = History()
+    history.contents["a"] = b"abcd"
+    gateway = Mock()
+    gateway.get_object.return_value = {"ETag": "a", "Body": StreamingBody(io.BytesIO(b"ab"), 4)}
+    client = Client([gateway], history, SEED)
+    now_s = time.monotonic()
+    assert not client.try_request(client.get_object, KEYS[0])
+    for start_s, end_s, written in writes:
+        operation = Operation("", now_s + start_s, now_s + end_s, None if written else "a", written)
+        history.add_operation(KEYS[0], operation)
+    assert history.list_violations() == []
+    assert history.count_unexplained_failures() == failure_count
 
 
 # Each operation is (start_s, end_s, observed, written).

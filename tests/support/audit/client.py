@@ -14,7 +14,12 @@ import boto3
 import botocore.config
 import botocore.exceptions
 
-from support.audit.history import ABSENT, Operation, find_unexplained_operations
+from support.audit.history import (
+    ABSENT,
+    Operation,
+    find_unexplained_operations,
+    is_replaced_during,
+)
 
 BUCKET = "audit"
 KIB = 1024
@@ -92,11 +97,20 @@ class History:
         self.contents: dict[str, bytes] = {}  # Of every version that was sent, by ETag.
         self.last_etags: dict[str, str] = defaultdict(lambda: ABSENT)
         self.failed_requests: list[str] = []
+        # The key, start time and body transfer of each failed request that was a truncated GET.
+        self.truncated_gets: list[tuple[str, float, Operation]] = []
         self.violations: list[str] = []
 
     def add_operation(self, key: str, operation: Operation) -> None:
         self.operations[key].append(operation)
         self.last_etags[key] = operation.written or operation.observed or ABSENT
+
+    def count_unexplained_failures(self) -> int:
+        """Leaves out each GET whose connection closed early after its object was replaced."""
+        return len(self.failed_requests) - sum(
+            is_replaced_during(self.operations[key], start_s, transfer)
+            for key, start_s, transfer in self.truncated_gets
+        )
 
     def list_violations(self) -> list[str]:
         return self.violations + [
@@ -271,15 +285,22 @@ class Client:
 
     def _download(self, key: str, byte_range: slice, **arguments: str) -> None:
         """Compares the body chunk by chunk, so one that breaks off must be a correct prefix."""
+        start_s = time.monotonic()
         if not (response := self._look_up("get_object", key, **arguments)):
             return
+        body_start_s = time.monotonic()
         expected = self.history.contents.get(response["ETag"], b"")[byte_range]
         description = f"key={key} etag={response['ETag']} {arguments}"
         offset = 0
-        for chunk in response["Body"].iter_chunks(BLOCK_SIZE):
-            if chunk != expected[offset : offset + len(chunk)]:
-                self.history.violations.append(f"wrong bytes: {description} offset={offset}")
-            offset += len(chunk)
+        try:
+            for chunk in response["Body"].iter_chunks(BLOCK_SIZE):
+                if chunk != expected[offset : offset + len(chunk)]:
+                    self.history.violations.append(f"wrong bytes: {description} offset={offset}")
+                offset += len(chunk)
+        except botocore.exceptions.IncompleteReadError:
+            transfer = Operation("body", body_start_s, time.monotonic(), response["ETag"])
+            self.history.truncated_gets.append((key, start_s, transfer))
+            raise
         if offset != len(expected):
             self.history.violations.append(f"wrong length: {description} length={offset}")
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 # The value of a key is its object's ETag, or ABSENT.
 ABSENT = "absent"
@@ -67,3 +67,22 @@ def find_unexplained_operations(operations: list[Operation]) -> list[Operation]:
         for index in list_next_steps(pending, value):
             stack.append((pending[:index] + pending[index + 1 :], pending[index].written or value))
     return [shortest[index] for index in list_candidates(shortest)]
+
+
+def is_replaced_during(
+    operations: list[Operation], request_start_s: float, transfer: Operation
+) -> bool:
+    """Returns whether some order of `operations` gives the key another value during `transfer`.
+
+    `transfer` spans the body of a GET that was sent at `request_start_s`, and its `observed` is
+    the ETag that the GET returned.
+    """
+    values = {
+        write.written
+        for write in operations
+        if write.start_s < transfer.end_s and write.end_s > request_start_s
+    }
+    return any(
+        not find_unexplained_operations([*operations, replace(transfer, observed=value)])
+        for value in values - {None, transfer.observed}
+    )
