@@ -20,3 +20,5 @@ longer wait for the gateway while only drained nodes run.
 
 **Tests:** `test_drained_nodes_do_not_revive_revoked_key`; its case with nodes that are down is an expected failure. The
 restored metadata cannot tell that case from the loss of the other nodes, so only waiting for every node would fix it.
+`test_node_drained_while_down_before_backup_does_not_revive_revoked_key` is another: a node that was dead throughout a drain
+before the backup looks like one whose drain was cancelled, and answers for a drained one.

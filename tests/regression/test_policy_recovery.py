@@ -116,6 +116,32 @@ def test_drained_nodes_do_not_revive_revoked_key(
     assert wait_for_final_status_code(cluster) == 403
 
 
+@pytest.mark.xfail(strict=True, reason="the node looks like one whose drain was cancelled")
+def test_node_drained_while_down_before_backup_does_not_revive_revoked_key(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(rack_count=4, nodes_per_rack=1)
+    replaced_nodes, dead_node = ["r0n0", "r1n0", "r2n0"], "r3n0"
+    cluster.stop(dead_node)
+    cluster.run("drain", dead_node)
+    backup = create_backup(cluster)
+    cluster.initialize(rack_count=7, nodes_per_rack=1)
+    cluster.start("r4n0", "r5n0", "r6n0")
+    for node in replaced_nodes:
+        cluster.run("drain", node)
+    policy_files = [cluster.directory / node / "policy" for node in replaced_nodes]
+    wait_until(lambda: all(path.exists() for path in policy_files), "the nodes store their drain")
+    cluster.stop(*replaced_nodes)
+    cluster.run("key", "revoke", cluster.get_summary()["access_key"])
+    cluster.stop()
+
+    restore_backup(cluster, backup)
+    cluster.start("gateway0", *replaced_nodes, dead_node, wait=False)
+    client = RawS3Client(cluster)
+    poll_until(lambda: get_final_status_code(client) is not None, 30)
+    assert get_final_status_code(client) != 200
+
+
 def test_stale_node_does_not_revive_revoked_key(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
     backup = create_backup(cluster)
