@@ -1,18 +1,24 @@
-# PUTs failed during the rolling upgrade from 0.2.0
+# PUTs failed during a rolling upgrade
 
-**Found by:** an independent tester (a model), operator's tools.
+**Found by:** an independent tester (a model), operator's tools, for 0.2.0; a developer (a model), for 0.1.0.
 
-**Symptom:** In the documented order, 5 and 9 of 20 multi-block PUTs got 503 while the nodes restarted. No data was lost.
+**Symptom:** In the order of 0.2.0's manual, 5 and 9 of 20 multi-block PUTs got 503 while the nodes restarted. From 0.1.0,
+12 of 12 PUTs that spanned a rack's upgrade got 503, even after the nodes were healthy. No data was lost.
 
-**Cause:** A gateway of 0.2.0 has [this bug](put-fails-on-node-restart.md), and the order restarted every node under it.
+**Cause:** `meta` refuses a copy whose node [is down](put-commits-on-dead-nodes.md), or [has restarted](put-fails-on-node-restart.md)
+and not yet confirmed it, and an old gateway cannot rewrite the block. An upgraded node never confirmed a file of format 1.
 
-**Fix:** From 0.2.0, the gateways are upgraded before the nodes. No program changed, so the previous order still fails
-such PUTs.
+**Fix:** A reconcile confirms such a file by its footer. `meta` answers a refused commit of 0.1.0 with Unavailable, which
+that gateway repeats for 15 s. From 0.2.0, the gateways are upgraded before the nodes.
 
-**Rejected:** `meta` cannot accept the commit, because a restarted node may have lost the file. It could make the gateway
-retry until the reconcile, but that gateway gives up after 15 s, a reconcile grows with the node's files, and the retry of
-a group commit would stall or fail other clients' PUTs.
+**Still open:** A gateway of 0.2.0 fails such PUTs, and one of 0.1.0 does if the node takes over 15 s.
 
-**Cost:** The order now differs between 0.1.0 and 0.2.0.
+**Failed attempt:** Answering 0.2.0 with Unavailable too passed the tester's script. But that gateway commits in groups: with a
+rack down for 25 s, unrelated small PUTs took up to 21 s instead of 0.07 s, and two of four large PUTs still failed. Accepting the
+commit would acknowledge a copy that may be gone.
 
-**Test:** `tools/check_rolling_upgrade.py`, which follows the new order. CI does not build 0.2.0, so it runs by hand.
+**Cost:** Through 0.1.0, a PUT with a block on a dead or drained node fails after 15 s instead of at once. Beside 48 such PUTs,
+small ones took at most 0.07 s. The order of the upgrade differs between 0.1.0 and 0.2.0.
+
+**Tests:** `tests/regression/test_upgrade_fails_puts.py`, whose expected failures are the open cases, and
+`tools/check_rolling_upgrade.py`. CI does not build 0.2.0, so its cases run by hand.

@@ -9,6 +9,7 @@
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
+#include "meta/upgrade_gate.h"
 #include "metadata/cluster_view_pages.h"
 #include "metadata/history.h"
 #include "metadata/maintenance.h"
@@ -86,6 +87,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
     result = co_await GetClusterView(request);
   } else {
     result = co_await RunTransaction(request);
+    if (!result.ok()) co_return ConvertCommitError(request, result.status());
   }
   CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
   *response.mutable_mark() = store_.GetHistoryMark();

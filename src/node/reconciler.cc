@@ -20,6 +20,13 @@ constexpr uint32_t kPageCopyCount = 1'000;
 
 using Copies = std::vector<proto::CopyRecord>;
 
+// Returns nullopt unless `store` has a file of `copy_id` with an intact footer. Blocks.
+std::optional<uint64_t> ReadVersion1Length(const PieceStore& store, CopyId copy_id) {
+  if (!store.ContainsPiece(copy_id).value_or(false)) return std::nullopt;
+  const absl::StatusOr<PieceReader> reader = store.OpenPiece(copy_id);
+  return reader.ok() ? std::optional(reader->info().length) : std::nullopt;
+}
+
 // Returns what is to be reported about `copies`. Blocks.
 absl::StatusOr<proto::ReconcileNodeRequest> ExamineCopies(const PieceStore& store,
                                                           const Copies& copies) {
@@ -29,13 +36,15 @@ absl::StatusOr<proto::ReconcileNodeRequest> ExamineCopies(const PieceStore& stor
     const absl::StatusOr<uint64_t> size = GetFileSize(store.GetPiecePath(copy_id));
     if (absl::IsUnavailable(size.status())) return size.status();
     if (copy.state() == proto::COPY_PENDING) {
-      if (!size.ok()) continue;
+      const std::optional<uint64_t> length =
+          size.ok() ? GetStoredLength(*size) : ReadVersion1Length(store, copy_id);
+      if (!length) continue;
       // It may be visible before its writer has synced the directory.
       const absl::Status status = store.SyncPieceEntry(copy_id);
       if (IsDeletedCopy(status)) continue;
       RETURN_IF_ERROR(status);
       report.add_present_pending_copy_ids(copy.copy_id());
-      report.add_present_pending_lengths(GetStoredLength(*size));
+      report.add_present_pending_lengths(*length);
       continue;
     }
     // A file of version 1 is elsewhere, and never grows.
