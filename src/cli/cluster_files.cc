@@ -10,6 +10,7 @@
 #include "config/failure_domains.h"
 #include "config/files.h"
 #include "config/hidden_settings.h"
+#include "net/certificate_validity.h"
 #include "net/certificates.h"
 #include "net/privileges.h"
 #include "net/process_lock.h"
@@ -97,11 +98,7 @@ absl::Status WriteCertificates(const ClusterConfig& config) {
   RETURN_IF_ERROR(CreateDirectories(config.GetCaCertificatePath().parent_path()));
   ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
   // A new CA has to reach every host and S3 client, so replacing it is left to the operator.
-  if (IsCertificateExpired(authority.certificate)) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("the cluster CA has expired: delete ", config.GetCaCertificatePath().string(),
-                     ", run `stripeline init` again and redeploy every host"));
-  }
+  RETURN_IF_ERROR(CheckCaNotAfter(config.GetCaCertificatePath(), authority.certificate));
   for (const ProcessConfig* process : config.ListProcesses()) {
     RETURN_IF_ERROR(WriteCertificate(config, authority, process));
   }

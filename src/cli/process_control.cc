@@ -11,6 +11,7 @@
 #include <csignal>
 #include <fstream>
 #include <iostream>
+#include <sstream>
 
 #include "base/argument_vector.h"
 #include "cli/cluster_files.h"
@@ -32,6 +33,15 @@ constexpr Duration kStopTimeout = 60s;
 Task<absl::StatusOr<PageResponse>> FetchHealth(const ProcessConfig& process) {
   co_return co_await FetchPage(process.address.WithPortOffset(kMetricsPortOffset), "/health",
                                kHealthCheckTimeout);
+}
+
+// Prints the lines of RoleContext::describe_problems, which follow the first one of `health_body`.
+void PrintProblems(const ProcessConfig& process, const std::string& health_body) {
+  std::istringstream lines(health_body);
+  std::string line;
+  std::getline(lines, line);
+  while (std::getline(lines, line))
+    std::cerr << "stripeline: " << process.name << ": " << line << '\n';
 }
 
 std::string ReadLastLine(const std::filesystem::path& path) {
@@ -123,7 +133,10 @@ class Launcher {
       const absl::StatusOr<PageResponse> health = co_await FetchHealth(process);
       // The lock shows that the answer came from this process, not from another on its port.
       if (health.ok() && FindKnownProcess(process)) {
-        if (health->status_code == 200) co_return absl::OkStatus();
+        if (health->status_code == 200) {
+          PrintProblems(process, health->body);
+          co_return absl::OkStatus();
+        }
         co_await FindMissingVoter();
         if (missing_voter_ != nullptr) co_return absl::OkStatus();
       }

@@ -10,11 +10,13 @@
 #include <utility>
 
 #include "client/placement_options.h"
+#include "config/files.h"
 #include "gateway/api/service.h"
 #include "gateway/http/connection_backlog.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
 #include "gateway/storage/upload_expiry.h"
+#include "net/certificate_validity.h"
 #include "net/time_slice.h"
 
 namespace stripeline::gateway {
@@ -23,6 +25,7 @@ namespace {
 constexpr Duration kStartPollInterval = 20ms;
 constexpr Duration kFlushPollInterval = 1ms;
 constexpr Duration kMetaProbeInterval = 1s;
+constexpr Duration kCertificateCheckInterval = 1s;
 // Longer than a failover, so that a load balancer does not drop every gateway during one.
 constexpr Duration kMaxMetaSilence = 10s;
 // An upload computes up to two slow digests at once.
@@ -112,9 +115,32 @@ class Worker {
   std::thread thread_;
 };
 
-absl::StatusOr<TlsContext> LoadHttps(const RoleContext& context, const GatewayOptions& options) {
+// Logs an error and adds a line to /health while `chain` is outside its validity period. The
+// gateway stays healthy: a load balancer that does not verify it would otherwise drop every gateway
+// at once, and only this machine's clock may be wrong.
+Task<void> MonitorCertificate(RoleContext& context, std::filesystem::path path, std::string chain) {
+  bool was_valid = true;
+  while (true) {
+    const absl::Status status = CheckChainValidity(path, chain);
+    std::string problem;
+    if (!status.ok()) {
+      problem = absl::StrCat(status.message(),
+                             "; clients that verify it fail: replace it and "
+                             "restart the gateway, or correct the clock");
+      if (was_valid) spdlog::error("{}", problem);
+      problem += '\n';
+    }
+    was_valid = status.ok();
+    context.describe_problems = [problem] { return problem; };
+    co_await Sleep(kCertificateCheckInterval);
+  }
+}
+
+absl::StatusOr<TlsContext> LoadHttps(RoleContext& context, const GatewayOptions& options) {
   const auto files = GetHttpsCertificate(context.config, options, context.process);
   if (!files) return TlsContext();
+  ASSIGN_OR_RETURN(std::string chain, ReadWholeFile(files->certificate_path, kMaxPemFileBytes));
+  Spawn(context.executor, MonitorCertificate(context, files->certificate_path, std::move(chain)));
   return LoadServerTls(files->certificate_path, files->private_key_path);
 }
 

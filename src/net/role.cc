@@ -13,6 +13,7 @@
 #include "config/files.h"
 #include "net/async.h"
 #include "net/bind_host.h"
+#include "net/certificate_validity.h"
 #include "net/http_server.h"
 #include "net/logging.h"
 #include "net/machine_lock.h"
@@ -50,16 +51,15 @@ Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request
 
 // A process that finds the CA expired makes no new connection, but its old ones would keep it the
 // writer or the leader. No certificate expires before the CA. Only etcd also checks the start.
-Task<absl::Status> WaitUntilCaIsInvalid(std::string ca_certificate, bool runs_etcd) {
-  while (!IsCertificateExpired(ca_certificate)) {
-    if (runs_etcd && IsCertificateNotYetValid(ca_certificate)) {
-      co_return absl::FailedPreconditionError(
-          "the cluster CA is not yet valid by this machine's clock: correct the clock");
+Task<absl::Status> WaitUntilCaIsInvalid(std::filesystem::path path, std::string ca_certificate,
+                                        bool runs_etcd) {
+  while (true) {
+    CO_RETURN_IF_ERROR(CheckCaNotAfter(path, ca_certificate));
+    if (runs_etcd) {
+      CO_RETURN_IF_ERROR(AddContext(CheckNotBefore(path, ca_certificate), "correct the clock"));
     }
     co_await Sleep(1s);
   }
-  co_return absl::FailedPreconditionError(
-      "the cluster CA has expired by this machine's clock: correct the clock, or replace the CA");
 }
 
 // Exits inside the event loop, while the role's other tasks are still intact.
@@ -123,7 +123,8 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   });
   const bool runs_etcd = role == Role::kMeta && context.process.is_voter;
   Spawn(loop.executor(),
-        RunUntilFailure(name, WaitUntilCaIsInvalid(std::move(ca_certificate), runs_etcd)));
+        RunUntilFailure(name, WaitUntilCaIsInvalid(context.config.GetCaCertificatePath(),
+                                                   std::move(ca_certificate), runs_etcd)));
   loop.Run(RunUntilFailure(name, function(context)));
   return absl::InternalError("the event loop stopped");
 }

@@ -3,6 +3,7 @@
 #include <boost/asio/ssl/context.hpp>
 
 #include "config/files.h"
+#include "net/certificate_validity.h"
 #include "net/certificates.h"
 
 namespace stripeline {
@@ -55,6 +56,7 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
 absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std::string& identity) {
   ASSIGN_OR_RETURN(const std::string ca_certificate,
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
+  RETURN_IF_ERROR(CheckCaNotAfter(config.GetCaCertificatePath(), ca_certificate));
   ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(config.GetCertificatePath(identity),
                                                        config.GetPrivateKeyPath(identity)));
   const auto refuse = [&](const std::string& cause) {
@@ -69,6 +71,12 @@ absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std:
   }
   if (!IsCertificateSignedBy(key_pair.certificate, ca_certificate)) {
     return refuse(" is from another cluster's CA");
+  }
+  // Every peer would refuse it. Peers do not check not_before: see AcceptBeforeStartTime.
+  if (const auto status = CheckNotAfter(config.GetCertificatePath(identity), key_pair.certificate);
+      !status.ok()) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(status.message(), "; correct the clock, or run `stripeline init` again"));
   }
   absl::StatusOr<TlsContext> context = CreateMutualTls(key_pair, ca_certificate);
   RETURN_IF_ERROR(AddContext(context.status(), config.GetCertificatePath(identity).string()));

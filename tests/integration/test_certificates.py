@@ -1,5 +1,6 @@
 """What each role's certificate permits."""
 
+import re
 import shutil
 import socket
 import ssl
@@ -8,10 +9,15 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import DEFAULT_TIMEOUT_S, Cluster, run_stripeline
+from support.cluster import DEFAULT_TIMEOUT_S, Cluster, run_stripeline, wait_until
+from support.fake_clock import FakeClock
+from support.monitoring import fetch_monitoring_page
 
 SMALL_TOPOLOGY = {"rack_count": 3, "nodes_per_rack": 1}
 ETCD_PORT_OFFSETS = (1, 2)
+DATES_PATTERN = r"not_before=\S+Z not_after=\S+Z now=\S+Z"
+HTTPS_SETTINGS = '[gateway]\ntls_certificate = "s3.crt"\ntls_private_key = "certs/gateway0.key"'
+DAY_S = 86400
 
 
 def exchange_with_etcd(cluster: Cluster, identity: str, port_offset: int) -> bytes:
@@ -118,3 +124,63 @@ def test_gateway_serves_https_with_its_cluster_certificate(create_cluster, monke
     assert f"AWS_CA_BUNDLE='{summary['ca_bundle']}'" in (cluster.directory / "env").read_text()
     monkeypatch.setenv("AWS_CA_BUNDLE", summary["ca_bundle"])
     cluster.create_s3_client().create_bucket(Bucket="encrypted")
+
+
+def has_validity_error(text: str, file_name: str, cause: str) -> bool:
+    return (
+        re.search(f"{file_name} {cause} by this machine's clock: .*{DATES_PATTERN}", text)
+        is not None
+    )
+
+
+def test_roles_and_commands_name_an_expired_cluster_certificate(create_cluster) -> None:
+    cluster = create_cluster(start=False, **SMALL_TOPOLOGY)
+    certificates = cluster.directory / "certs"
+    commands = {"admin": ["status"]} | {
+        name: [cluster.get_process(name)["role"], "--name", name]
+        for name in ("meta0", "r0n0", "gateway0", "archiver0")
+    }
+    for name, command in commands.items():
+        expire_certificate(certificates, name)
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1
+        assert has_validity_error(result.stderr, f"{name}.crt", "has expired"), result.stderr
+
+    expire_certificate(certificates, "ca")
+    for command in commands.values():
+        assert has_validity_error(
+            cluster.run(*command, check=False).stderr, "ca.crt", "has expired"
+        )
+
+
+def test_gateway_reports_an_invalid_https_certificate(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(start=False, settings=HTTPS_SETTINGS, **SMALL_TOPOLOGY)
+
+    def create_certificate(day_count: int) -> bytes:
+        command = ["openssl", "x509", "-in", "gateway0.crt", "-key", "gateway0.key", "-days"]
+        return subprocess.check_output([*command, str(day_count)], cwd=cluster.directory / "certs")
+
+    def get_health() -> str:
+        response = fetch_monitoring_page(cluster, "gateway0", "/health")
+        assert response.status_code == 200
+        return response.body.decode()
+
+    # The second file has a valid certificate and an expired intermediate one.
+    for chain in (create_certificate(0), create_certificate(10) + create_certificate(0)):
+        (cluster.directory / "s3.crt").write_bytes(chain)
+        cluster.stop("gateway0")
+        result = cluster.run("cluster", "up", "--dir", cluster.directory)
+        for text in (result.stderr, get_health()):
+            assert has_validity_error(text, "s3.crt", "has expired"), text
+    wait_until(
+        lambda: has_validity_error(cluster.read_log("gateway0"), "s3.crt", "has expired"), "the log"
+    )
+
+    (cluster.directory / "s3.crt").write_bytes(create_certificate(10))
+    clock = FakeClock(cluster, tmp_path / "clock")
+    clock.restart("gateway0")
+    for offset_days, cause in [(20, "has expired"), (-20, "is not yet valid")]:
+        clock.set_offset(offset_days * DAY_S)
+        wait_until(lambda: has_validity_error(get_health(), "s3.crt", cause), f"cause={cause}")
+    clock.set_offset(0)
+    wait_until(lambda: get_health() == "ok\n", "a health page without problems")
