@@ -127,6 +127,21 @@ class DiskMatcher {
            });
   }
 
+  // Returns whether any node has a record of `disk_id`, which must be one of `found_`.
+  bool IsRecordedForAnyNode(const std::string& disk_id) const {
+    if (!recorded_disk_ids_) {
+      recorded_disk_ids_.emplace();
+      for (const auto& node : state_.List<proto::NodeRecord>(MakeKey(Table::kNode))) {
+        for (const proto::DiskRecord& record : node.disks()) {
+          if (std::ranges::count(found_, record.disk_id(), &proto::FoundDisk::disk_id) > 0) {
+            recorded_disk_ids_->insert(record.disk_id());
+          }
+        }
+      }
+    }
+    return recorded_disk_ids_->contains(disk_id);
+  }
+
   // Every file of a foreign disk would be deleted as unknown.
   absl::Status CheckOwner(const proto::FoundDisk& disk) const {
     if (disk.cluster_id().empty()) return absl::OkStatus();
@@ -142,6 +157,11 @@ class DiskMatcher {
         ((state_.AreDeletesFrozen() || previous_.is_placeholder()) &&
          !HoldsBlocks(state_, node_id) && !IsRecordedForOwner(disk)) ||
         (node_id == cluster_.node_count() && disk.node_id() >= cluster_.node_count())) {
+      return absl::OkStatus();
+    }
+    // This node had another ID after the restore of another backup.
+    if (disk.node_name() == node_.declaration().name() &&
+        (disk.disk_id().empty() || !IsRecordedForAnyNode(disk.disk_id()))) {
       return absl::OkStatus();
     }
     return absl::FailedPreconditionError(
@@ -299,6 +319,7 @@ class DiskMatcher {
   proto::NodeRecord& node_;
   const proto::NodeRecord previous_;
   std::set<DiskIndex> accepted_indexes_;
+  mutable std::optional<std::set<std::string>> recorded_disk_ids_;  // Reads all nodes, so is lazy.
 };
 
 // Returns whether the disk of a running node may be intact although it does not serve yet: it is

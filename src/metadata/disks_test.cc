@@ -76,6 +76,22 @@ class DisksTest : public MetadataTest {
   std::vector<proto::FoundDisk> disks_;
 };
 
+TEST_F(DisksTest, ADiskWithAnotherNodeIdNeedsTheNodeNameAndNoOtherRecord) {
+  proto::FoundDisk disk = MakeEmptyDisk("/srv/c");
+  disk.set_cluster_id(disks_[0].cluster_id());
+  disk.set_node_id(0);
+  for (const char* name : {"", "other"}) {
+    disk.set_node_name(name);
+    EXPECT_THAT(Register({disks_[0], disk}), ElementsAre("0", HasSubstr("belongs to node_id=0")));
+  }
+  disk.set_node_name("server");
+  EXPECT_THAT(Register({disks_[0], disk}), ElementsAre("0", "2"));
+
+  registration_.mutable_declaration()->set_name("other");
+  disk.set_node_name("other");
+  EXPECT_THAT(Register({disk}), ElementsAre(HasSubstr("belongs to node_id=0")));
+}
+
 TEST_F(DisksTest, SwappedDisksKeepTheirIndexes) {
   EXPECT_THAT(Register({MoveDisk(disks_[1], "/srv/a"), MoveDisk(disks_[0], "/srv/b")}),
               ElementsAre("1", "0"));

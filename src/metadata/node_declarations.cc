@@ -64,6 +64,7 @@ absl::Status CheckFoundDisks(std::span<const proto::FoundDisk> disks) {
   for (const proto::FoundDisk& disk : disks) {
     RETURN_IF_ERROR(CheckDiskFields(disk));
     RETURN_IF_ERROR(CheckCount("rack_name", disk.rack_name().size(), kMaxDeclarationBytes));
+    RETURN_IF_ERROR(CheckCount("node_name", disk.node_name().size(), kMaxDeclarationBytes));
     RETURN_IF_ERROR(CheckCount("listed_disks", disk.listed_disks_size(), kAnyDisk));
     for (const auto& listed : disk.listed_disks()) RETURN_IF_ERROR(CheckDiskFields(listed));
   }

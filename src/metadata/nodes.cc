@@ -81,10 +81,13 @@ absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previ
         std::ranges::count_if(node.disks(), is_attachable, &proto::DiskRecord::mode)) {
       return absl::OkStatus();
     }
+    const bool is_disk_later =
+        latest->incarnation() > previous.incarnation() ||
+        MayBeFromOtherRestore(state, latest->incarnation(), previous.incarnation());
     if (latest->rack_name().empty()) {
       // An earlier release has registered since, in an unknown rack. A refusal could lose data.
-      if (latest->incarnation() > previous.incarnation()) return absl::OkStatus();
-    } else if (latest->incarnation() >= previous.incarnation()) {
+      if (is_disk_later) return absl::OkStatus();
+    } else if (is_disk_later || latest->incarnation() == previous.incarnation()) {
       last_rack_name = latest->rack_name();
       may_hold_unrecorded_blocks = true;  // Even if drained: a cancellation may be lost.
     }

@@ -50,4 +50,13 @@ uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::No
   return std::max(node.incarnation() + 1, cluster.topology_version());
 }
 
+bool MayBeFromOtherRestore(const metadata::Reader& state, uint64_t disk_incarnation,
+                           uint64_t recorded_incarnation) {
+  const uint64_t disk_number = disk_incarnation >> kRecoveryNumberShift;
+  const uint64_t recorded_number = recorded_incarnation >> kRecoveryNumberShift;
+  // Number 0 precedes every recovery, and the current number follows all others.
+  return disk_number != 0 && disk_number != recorded_number &&
+         recorded_number != ReadRecoveryNumber(state);
+}
+
 }  // namespace stripeline

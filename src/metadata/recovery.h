@@ -30,4 +30,9 @@ uint32_t ReadRecoveryNumber(const metadata::Reader& state);
 // ID to another node. No two nodes then get equal incarnations, so a commit refuses such a copy.
 uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
 
+// Returns whether `disk_incarnation` may be later than `recorded_incarnation`, although it can be
+// smaller: the restores of different backups yield unordered recovery numbers.
+bool MayBeFromOtherRestore(const metadata::Reader& state, uint64_t disk_incarnation,
+                           uint64_t recorded_incarnation);
+
 }  // namespace stripeline

@@ -107,6 +107,27 @@ TEST_F(RackChangeTest, OnlyTheRackOnTheDisksIsAccepted) {
   EXPECT_TRUE(Try(MakeRequest("other", "other")).ok());
 }
 
+TEST_F(RackChangeTest, ASmallerIncarnationFromAnotherRestoreTakesPrecedence) {
+  PutObject("key");
+  Recover();
+  Recover();
+  RestartNode(0);
+  const uint64_t recorded_incarnation = state().GetNode(0)->incarnation();
+  const auto is_move_refused = [&](uint64_t disk_incarnation) {
+    proto::RegisterNodeRequest request = MakeRequest("other", "other");
+    request.mutable_disks(0)->set_incarnation(disk_incarnation);
+    return IsRefused(request);
+  };
+  constexpr uint64_t kOtherRestoreIncarnation = (uint64_t{1} << 32U) + 1;
+  dead_nodes_.insert(0);
+  EXPECT_TRUE(is_move_refused(kOtherRestoreIncarnation));  // The record postdates every restore.
+  Recover();
+  EXPECT_TRUE(is_move_refused(1));
+  EXPECT_TRUE(is_move_refused(recorded_incarnation - 1));
+  EXPECT_FALSE(is_move_refused(kOtherRestoreIncarnation));
+  EXPECT_EQ(state().GetNode(0)->declaration().rack_name(), "other");
+}
+
 TEST_F(RackChangeTest, ARefusedDiskIsIgnored) {
   PutObject("key");
   Recover();

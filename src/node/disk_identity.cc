@@ -20,8 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "identity";
-// A separate file, because version 0.2.0 refuses unknown keys in the identity.
+// Separate files, because version 0.2.0 refuses unknown keys in the identity.
 constexpr const char* kRackFileName = "rack";
+constexpr const char* kNodeFileName = "node";
 constexpr size_t kChecksumDigitCount = 8;
 constexpr int kFormatVersion = 2;
 constexpr uint64_t kMaxFileBytes = 4096;
@@ -107,21 +108,32 @@ fs::path GetStablePath(const File& directory) {
   return absl::StrCat("/proc/self/fd/", directory.descriptor());
 }
 
-std::string EncodeRackName(const std::string& rack_name) {
-  return absl::StrFormat("%08x%s", ComputeCrc32c(rack_name), rack_name);
+std::string PrependChecksum(const std::string& text) {
+  return absl::StrFormat("%08x%s", ComputeCrc32c(text), text);
 }
 
-// Returns an empty name if the file is absent or damaged.
-std::string LoadRackName(const fs::path& directory) {
-  const std::string contents = ReadWholeFile(directory / kRackFileName, kMaxFileBytes).value_or("");
-  const std::string rack_name = contents.substr(std::min(contents.size(), kChecksumDigitCount));
-  return EncodeRackName(rack_name) == contents ? rack_name : "";
+// Returns an empty string if the file is absent or damaged.
+std::string LoadChecksummedText(const fs::path& path) {
+  const std::string contents = ReadWholeFile(path, kMaxFileBytes).value_or("");
+  const std::string text = contents.substr(std::min(contents.size(), kChecksumDigitCount));
+  return PrependChecksum(text) == contents ? text : "";
 }
 
-absl::Status SaveRackName(const fs::path& directory, const std::string& rack_name) {
-  if (LoadRackName(directory) == rack_name) return absl::OkStatus();
-  return WriteFileAtomically(directory / kRackFileName, EncodeRackName(rack_name),
-                             FileAccess::kOwnerOnly);
+absl::Status SaveChecksummedText(const fs::path& path, const std::string& text) {
+  if (LoadChecksummedText(path) == text) return absl::OkStatus();
+  return WriteFileAtomically(path, PrependChecksum(text), FileAccess::kOwnerOnly);
+}
+
+// Ties the node's name to the identity, which an earlier release rewrites without the name.
+std::string FormatNodeNamePrefix(const proto::FoundDisk& disk) {
+  return absl::StrCat(disk.node_id(), " ");
+}
+
+// Returns an empty name unless it was saved with the node_id of `disk`.
+std::string LoadNodeName(const fs::path& directory, const proto::FoundDisk& disk) {
+  const std::string text = LoadChecksummedText(directory / kNodeFileName);
+  const std::string prefix = FormatNodeNamePrefix(disk);
+  return text.starts_with(prefix) ? text.substr(prefix.size()) : "";
 }
 
 absl::Status ReadOrCreateIdentity(const File& directory, proto::FoundDisk& disk) {
@@ -135,7 +147,8 @@ absl::Status ReadOrCreateIdentity(const File& directory, proto::FoundDisk& disk)
   if (disk.cluster_id().empty()) {
     RETURN_IF_ERROR(emptiness);
   } else {
-    disk.set_rack_name(LoadRackName(directory.path()));
+    disk.set_rack_name(LoadChecksummedText(directory.path() / kRackFileName));
+    disk.set_node_name(LoadNodeName(directory.path(), disk));
   }
   if (table.ok()) return absl::OkStatus();
   if (!absl::IsNotFound(GetFileSize(GetStablePath(directory) / kFileName).status())) {
@@ -165,7 +178,13 @@ absl::Status SaveDiskIdentity(const proto::FoundDisk& disk) {
   ASSIGN_OR_RETURN(const File directory, File::Open(disk.path(), O_PATH));
   absl::Status status = CheckIdentityFile(GetStablePath(directory), disk);
   // The rack comes first, so that it is never older than the incarnation.
-  if (status.ok()) status = SaveRackName(GetStablePath(directory), disk.rack_name());
+  if (status.ok()) {
+    status = SaveChecksummedText(GetStablePath(directory) / kRackFileName, disk.rack_name());
+  }
+  if (status.ok()) {
+    status = SaveChecksummedText(GetStablePath(directory) / kNodeFileName,
+                                 FormatNodeNamePrefix(disk) + disk.node_name());
+  }
   if (status.ok()) status = WriteIdentityFile(GetStablePath(directory), disk);
   return AddContext(status, disk.path());
 }

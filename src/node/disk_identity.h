@@ -1,7 +1,7 @@
 #pragma once
 
-// The files `identity` and `rack` of a disk. See docs/on-disk-format.md. These functions block on
-// the disk.
+// The files `identity`, `node` and `rack` of a disk. See docs/on-disk-format.md. These functions
+// block on the disk.
 
 #include <filesystem>
 

@@ -27,6 +27,23 @@ TEST(DiskIdentityTest, IsSavedOnlyToTheDirectoryThatHoldsTheDisk) {
   EXPECT_TRUE(CheckDiskIdentity(other).ok());
 }
 
+TEST(DiskIdentityTest, TheNodeNameAppliesOnlyToTheNodeIdThatItWasSavedWith) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.path() / "disk";
+  fs::create_directory(path);
+  proto::FoundDisk disk = IdentifyDisk(path).value();
+  disk.set_cluster_id(disk.disk_id());
+  disk.set_node_id(1);
+  ASSERT_TRUE(SaveDiskIdentity(disk).ok());
+  fs::copy_file(path / "identity", directory.path() / "identity");
+  disk.set_node_id(12);
+  disk.set_node_name("server");
+  ASSERT_TRUE(SaveDiskIdentity(disk).ok());
+  EXPECT_EQ(IdentifyDisk(path)->node_name(), "server");
+  fs::rename(directory.path() / "identity", path / "identity");
+  EXPECT_EQ(IdentifyDisk(path)->node_name(), "");
+}
+
 TEST(DiskIdentityTest, ASnapshotWithTheSameIdentityIsNotTheOpenDirectory) {
   const TemporaryDirectory directory;
   const fs::path path = directory.path() / "disk";

@@ -158,6 +158,7 @@ void DiskManager::ApplyDecisions(const std::vector<proto::FoundDisk>& offered,
     identity.set_node_id(response.node().node_id());
     identity.set_incarnation(response.node().incarnation());
     identity.set_rack_name(process_.rack);
+    identity.set_node_name(process_.name);
     identity.clear_is_empty();
     // Restored metadata may give an open disk another index.
     std::erase_if(monitors_, [&](const auto& entry) {
