@@ -73,12 +73,12 @@ Task<void> SendInput(Address address, absl::string_view input) {
 class Servers {
  public:
   Servers() {
-    const auto acceptor =
-        std::make_shared<Acceptor>(Listen(loop_.executor(), gateway_address_).value());
+    const auto acceptor = Listen(loop_.executor(), gateway_address_).value().front();
     gateway_address_.port = acceptor->local_endpoint().port();
     Spawn(loop_.executor(),
           AcceptConnections(acceptor, std::bind_front(&HttpServer::Serve, &gateway_)));
-    page_address_.port = Listen(loop_.executor(), page_address_).value().local_endpoint().port();
+    page_address_.port =
+        Listen(loop_.executor(), page_address_).value().front()->local_endpoint().port();
     STRIPELINE_CHECK(ServePages(loop_.executor(), page_address_, nullptr, EchoRequest).ok());
   }
 

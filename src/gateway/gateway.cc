@@ -37,14 +37,20 @@ HttpLimits GetWorkerLimits(const GatewayOptions& options) {
   return limits;
 }
 
+asio::ip::tcp GetProtocol(int descriptor) {
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  STRIPELINE_CHECK(getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0);
+  return domain == AF_INET6 ? asio::ip::tcp::v6() : asio::ip::tcp::v4();
+}
+
 // An event loop on its own thread, with its own connections to clients and to the cluster. It runs
 // until the process exits.
 class Worker {
  public:
   Worker(SharedResources& shared, const GatewayOptions& options, const Credentials& credentials,
-         const TlsContext& https, ConnectionTable& connections, asio::ip::tcp protocol)
-      : protocol_(protocol),
-        backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
+         const TlsContext& https, ConnectionTable& connections)
+      : backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
         service_(backend_, credentials),
         server_(GetWorkerLimits(options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
@@ -96,11 +102,10 @@ class Worker {
 
   Task<void> Serve(int descriptor) {
     ++connection_count_;
-    co_await server_.Serve(Socket(loop_.executor(), protocol_, descriptor));
+    co_await server_.Serve(Socket(loop_.executor(), GetProtocol(descriptor), descriptor));
     --connection_count_;
   }
 
-  const asio::ip::tcp protocol_;
   EventLoop loop_;
   Backend backend_;
   S3Service service_;
@@ -152,9 +157,8 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const PlacementOptions placement, GetPlacementOptions(context.config));
   CO_ASSIGN_OR_RETURN(const TlsContext https, LoadHttps(context, options));
   // The HTTP timeouts apply instead: the user timeout also ends a client that pauses reading.
-  CO_ASSIGN_OR_RETURN(Acceptor acceptor, Listen(context.executor, context.process.address,
-                                                {.user_timeout = Duration::zero()}));
-  const asio::ip::tcp protocol = acceptor.local_endpoint().protocol();
+  CO_ASSIGN_OR_RETURN(const auto acceptors, Listen(context.executor, context.process.address,
+                                                   {.user_timeout = Duration::zero()}));
 
   SharedResources shared{
       .config = context.config,
@@ -168,7 +172,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (int index = 0; index < options.thread_count; ++index) {
-    workers.emplace_back(shared, options, credentials, https, connections, protocol);
+    workers.emplace_back(shared, options, credentials, https, connections);
   }
   for (Worker& worker : workers) shared.packers.push_back(&worker.packer());
   while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
@@ -200,14 +204,17 @@ Task<absl::Status> RunGateway(RoleContext& context) {
                context.process.address.ToString(), options.thread_count);
   // Ties go round-robin.
   size_t next_index = 0;
-  co_await AcceptConnections(
-      std::make_shared<Acceptor>(std::move(acceptor)), [&](Socket socket) -> Task<void> {
-        Worker& next = workers[next_index++ % workers.size()];
-        Worker& least_loaded = *std::ranges::min_element(workers, {}, &Worker::connection_count);
-        (least_loaded.connection_count() < next.connection_count() ? least_loaded : next)
-            .Adopt(std::move(socket));
-        co_return;
-      });
+  const auto adopt_connection = [&](Socket socket) -> Task<void> {
+    Worker& next = workers[next_index++ % workers.size()];
+    Worker& least_loaded = *std::ranges::min_element(workers, {}, &Worker::connection_count);
+    (least_loaded.connection_count() < next.connection_count() ? least_loaded : next)
+        .Adopt(std::move(socket));
+    co_return;
+  };
+  for (size_t index = 1; index < acceptors.size(); ++index) {
+    Spawn(context.executor, AcceptConnections(acceptors[index], adopt_connection));
+  }
+  co_await AcceptConnections(acceptors.front(), adopt_connection);
   AbortOnFailedCheck("the S3 listener stays open", __FILE__, __LINE__);
 }
 

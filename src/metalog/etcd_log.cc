@@ -1,10 +1,12 @@
 #include "metalog/etcd_log.h"
 
+#include <absl/strings/strip.h>
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
+#include <boost/asio/ip/address.hpp>
 #include <utility>
 
 #include "config/files.h"
@@ -83,9 +85,12 @@ absl::StatusOr<std::unique_ptr<EtcdLog>> EtcdLog::Connect(const ClusterConfig& c
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectBackoffMs);
   // gRPC's resolver waits for a DNS server even if /etc/hosts has the name.
   Address target = self.address.WithPortOffset(kEtcdClientPortOffset);
-  if (target.host != ip_address) {
-    arguments.SetSslTargetNameOverride(std::exchange(target.host, ip_address));
-  }
+  const std::string host = std::exchange(target.host, ip_address);
+  // gRPC compares a certificate's IP address as text, so it must have the form of `ip_address`.
+  // etcd refuses a server name with a final dot, which gRPC ignores in the certificate.
+  boost::system::error_code error;
+  asio::ip::make_address(host, error);
+  if (error) arguments.SetSslTargetNameOverride(std::string(absl::StripSuffix(host, ".")));
   auto channel = std::make_unique<Channel>(
       grpc::CreateCustomChannel(target.ToString(), grpc::SslCredentials(tls), arguments));
   return std::unique_ptr<EtcdLog>(new EtcdLog(std::move(channel), generation, pool));

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/asio/this_coro.hpp>
 #include <csignal>
 
 #include "base/argument_vector.h"
@@ -28,8 +29,25 @@ std::string MakeUrl(const Address& address, int port_offset) {
   return "https://" + address.WithPortOffset(port_offset).ToString();
 }
 
+std::string JoinUrls(std::span<const Endpoint> endpoints) {
+  return absl::StrJoin(endpoints, ",", [](std::string* output, const Endpoint& endpoint) {
+    output->append(MakeUrl({.host = endpoint.address().to_string(), .port = endpoint.port()}, 0));
+  });
+}
+
+// etcd binds only to IP addresses, and exits if it cannot bind one of them.
+Task<absl::StatusOr<std::string>> ResolveListenUrls(const Address& address, int port_offset) {
+  Address bind_address = address.WithPortOffset(port_offset);
+  bind_address.host = address.GetBindHost();
+  const auto endpoints = co_await ResolveAddress(bind_address);
+  CO_RETURN_IF_ERROR(AddContext(endpoints.status(), "cannot resolve host=" + address.host));
+  const Executor executor = co_await asio::this_coro::executor;
+  co_return JoinUrls(SelectListenEndpoints(executor, *endpoints));
+}
+
 std::vector<std::string> MakeArguments(const std::string& program, const ClusterConfig& config,
-                                       const ProcessConfig& self, const Address& listen_address,
+                                       const ProcessConfig& self, const std::string& client_urls,
+                                       const std::string& peer_urls,
                                        const std::vector<const ProcessConfig*>& members,
                                        const pb::Generation& generation,
                                        const std::filesystem::path& directory) {
@@ -47,9 +65,9 @@ std::vector<std::string> MakeArguments(const std::string& program, const Cluster
       // append.
       absl::StrFormat("--initial-election-tick-advance=%s",
                       generation.source() == self.name ? "true" : "false"),
-      "--listen-client-urls=" + MakeUrl(listen_address, kEtcdClientPortOffset),
+      "--listen-client-urls=" + client_urls,
       "--advertise-client-urls=" + MakeUrl(self.address, kEtcdClientPortOffset),
-      "--listen-peer-urls=" + MakeUrl(listen_address, kEtcdPeerPortOffset),
+      "--listen-peer-urls=" + peer_urls,
       "--initial-advertise-peer-urls=" + MakeUrl(self.address, kEtcdPeerPortOffset),
       // A peer's source address may differ from its host; its certificate is still required.
       "--experimental-peer-skip-client-san-verification",
@@ -105,16 +123,15 @@ EtcdProcess::~EtcdProcess() {
 Task<absl::Status> EtcdProcess::Start(std::string program, const ClusterConfig& config,
                                       const ProcessConfig& self, const pb::Generation& generation,
                                       std::filesystem::path directory, Duration timeout) {
-  // etcd binds only to IP addresses.
-  const Address bind_address{.host = self.address.GetBindHost(), .port = self.address.port};
-  const auto endpoint = co_await ResolveAddress(bind_address);
-  CO_RETURN_IF_ERROR(AddContext(endpoint.status(), "cannot resolve host=" + self.address.host));
-  const Address listen_address{.host = endpoint->address().to_string(), .port = endpoint->port()};
+  CO_ASSIGN_OR_RETURN(const std::string client_urls,
+                      co_await ResolveListenUrls(self.address, kEtcdClientPortOffset));
+  CO_ASSIGN_OR_RETURN(const std::string peer_urls,
+                      co_await ResolveListenUrls(self.address, kEtcdPeerPortOffset));
   CO_ASSIGN_OR_RETURN(const auto members, ListMembers(config, generation));
   const std::filesystem::path log_path = directory.string() + ".log";
-  CO_RETURN_IF_ERROR(
-      Launch(MakeArguments(program, config, self, listen_address, members, generation, directory),
-             log_path));
+  CO_RETURN_IF_ERROR(Launch(
+      MakeArguments(program, config, self, client_urls, peer_urls, members, generation, directory),
+      log_path));
   const TimePoint deadline = Clock::now() + timeout;
   while (!std::filesystem::exists(directory / "member/wal")) {
     if (!IsRunning() || Clock::now() > deadline) {

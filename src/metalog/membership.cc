@@ -35,10 +35,10 @@ Task<absl::Status> Membership::Start(EtcdProcess& etcd, Duration timeout) {
   CO_RETURN_IF_ERROR(co_await etcd.Start(environment_.replica.options().etcd_program,
                                          environment_.config, environment_.self, generation_,
                                          directory, timeout));
-  CO_ASSIGN_OR_RETURN(const auto endpoint, co_await ResolveAddress(environment_.self.address));
-  CO_ASSIGN_OR_RETURN(
-      log_, EtcdLog::Connect(environment_.config, environment_.self, endpoint.address().to_string(),
-                             generation_.number(), environment_.pool));
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await ResolveAddress(environment_.self.address));
+  CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
+                                             endpoints.front().address().to_string(),
+                                             generation_.number(), environment_.pool));
   etcd_response_time_ = last_progress_ = Clock::now();
   Spawn(environment_.executor,
         [self = shared_from_this()]() -> Task<void> { co_await self->RunElection(); });

@@ -115,6 +115,8 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);
   std::string alternative_names = (error ? "DNS:" : "IP:") + host;
+  // S3 clients remove the final dot of a name before they compare it.
+  if (host.ends_with('.')) alternative_names += ",DNS:" + host.substr(0, host.size() - 1);
   for (const std::string& privilege : privileges) alternative_names += ",DNS:" + privilege;
   return CreateKeyPair(name,
                        {{NID_subject_alt_name, alternative_names},

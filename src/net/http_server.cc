@@ -69,10 +69,11 @@ Task<void> ServeConnection(std::shared_ptr<PageServer> server, Socket socket) {
 
 absl::Status ServePages(const Executor& executor, const Address& address, TlsContext tls,
                         PageHandler handler) {
-  ASSIGN_OR_RETURN(Acceptor acceptor, Listen(executor, address));
-  auto server = std::make_shared<PageServer>(std::move(tls), std::move(handler));
-  Spawn(executor, AcceptConnections(std::make_shared<Acceptor>(std::move(acceptor)),
-                                    std::bind_front(ServeConnection, std::move(server))));
+  ASSIGN_OR_RETURN(const auto acceptors, Listen(executor, address));
+  const auto server = std::make_shared<PageServer>(std::move(tls), std::move(handler));
+  for (const auto& acceptor : acceptors) {
+    Spawn(executor, AcceptConnections(acceptor, std::bind_front(ServeConnection, server)));
+  }
   return absl::OkStatus();
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
+#include <span>
+#include <vector>
 
 #include "base/address.h"
 #include "base/status.h"
@@ -8,7 +10,15 @@
 
 namespace stripeline {
 
-// Returns the first endpoint of `address.host`, as Listen would choose it, or Unavailable.
-Task<absl::StatusOr<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
+using Endpoint = asio::ip::tcp::endpoint;
+
+// Returns the endpoints of `address.host`, the preferred one first, or Unavailable if it has none.
+Task<absl::StatusOr<std::vector<Endpoint>>> ResolveAddress(Address address);
+
+// Returns the first of `resolved`, which must not be empty, and each other one that this machine
+// can bind now. Omits wildcard, link-local and IPv4-mapped addresses, and after a loopback address
+// all but loopback addresses.
+std::vector<Endpoint> SelectListenEndpoints(const Executor& executor,
+                                            std::span<const Endpoint> resolved);
 
 }  // namespace stripeline

@@ -146,12 +146,13 @@ Task<void> RpcServer::ServeConnection(Socket socket) {
 absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_window_bytes) {
   SocketOptions options = state_->socket_options;
   options.receive_window_bytes = receive_window_bytes;
-  ASSIGN_OR_RETURN(Acceptor bound, stripeline::Listen(state_->executor, address, options));
-  const auto acceptor = std::make_shared<Acceptor>(std::move(bound));
-  state_->acceptors.push_back(acceptor);
-  Spawn(state_->executor,
-        AcceptConnections(acceptor, std::bind_front(State::Serve, state_, receive_window_bytes)));
-  return acceptor->local_endpoint().port();
+  ASSIGN_OR_RETURN(const auto acceptors, stripeline::Listen(state_->executor, address, options));
+  for (const auto& acceptor : acceptors) {
+    state_->acceptors.push_back(acceptor);
+    Spawn(state_->executor,
+          AcceptConnections(acceptor, std::bind_front(State::Serve, state_, receive_window_bytes)));
+  }
+  return acceptors.front()->local_endpoint().port();
 }
 
 }  // namespace stripeline

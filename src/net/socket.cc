@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -23,6 +24,8 @@ using Resolver = asio::ip::tcp::resolver;
 constexpr int kKeepAliveIdleSeconds = 30;
 constexpr int kKeepAliveIntervalSeconds = 5;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// Short, so that a stopped process is noticed soon even if its other addresses drop packets.
+constexpr Duration kAlternativeEndpointTimeout = 100ms;
 
 bool SetSocketOption(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
@@ -38,6 +41,19 @@ bool LimitReceiveWindow(int descriptor, int window_bytes) {
          SetSocketOption(descriptor, IPPROTO_TCP, TCP_MAXSEG,
                          window_bytes / kMinSegmentsPerWindow) &&
          SetSocketOption(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, window_bytes);
+}
+
+Task<absl::StatusOr<Socket>> ConnectEndpoint(Endpoint endpoint, Duration timeout,
+                                             SocketOptions options, std::string operation) {
+  const Executor executor = co_await asio::this_coro::executor;
+  error_code error;
+  Socket socket(executor);
+  CO_RETURN_IF_ERROR(ToStatus(socket.open(endpoint.protocol(), error), operation));
+  CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle(), options));
+  const TimeoutGuard guard(executor, timeout, [&socket] { ResetSocket(socket); });
+  co_await socket.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
+  CO_RETURN_IF_ERROR(ToStatus(socket.is_open() ? error : asio::error::timed_out, operation));
+  co_return socket;
 }
 
 }  // namespace
@@ -80,19 +96,23 @@ void RestoreReceiveWindow(Socket& socket, int receive_window_bytes) {
   SetSocketOption(socket.native_handle(), IPPROTO_TCP, TCP_WINDOW_CLAMP, receive_window_bytes);
 }
 
-absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,
-                                const SocketOptions& options) {
+absl::StatusOr<std::vector<std::shared_ptr<Acceptor>>> Listen(const Executor& executor,
+                                                              const Address& address,
+                                                              const SocketOptions& options) {
   try {
-    const auto endpoint = Resolver(executor)
-                              .resolve(address.GetBindHost(), std::to_string(address.port))
-                              .begin()
-                              ->endpoint();
-    Acceptor acceptor(executor, endpoint.protocol());
-    acceptor.set_option(Acceptor::reuse_address(true));
-    RETURN_IF_ERROR(ConfigureSocket(acceptor.native_handle(), options));
-    acceptor.bind(endpoint);
-    acceptor.listen();
-    return acceptor;
+    const auto results =
+        Resolver(executor).resolve(address.GetBindHost(), std::to_string(address.port));
+    const std::vector<Endpoint> resolved(results.begin(), results.end());
+    std::vector<std::shared_ptr<Acceptor>> acceptors;
+    for (const Endpoint& endpoint : SelectListenEndpoints(executor, resolved)) {
+      Acceptor& acceptor =
+          *acceptors.emplace_back(std::make_shared<Acceptor>(executor, endpoint.protocol()));
+      acceptor.set_option(Acceptor::reuse_address(true));
+      RETURN_IF_ERROR(ConfigureSocket(acceptor.native_handle(), options));
+      acceptor.bind(endpoint);
+      acceptor.listen();
+    }
+    return acceptors;
   } catch (const boost::system::system_error& error) {
     return ToStatus(error.code(), "cannot listen on " + address.ToString());
   }
@@ -114,20 +134,19 @@ Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
 }
 
 Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options) {
-  const Executor executor = co_await asio::this_coro::executor;
   const std::string operation = "cannot connect to " + address.ToString();
-  error_code error;
-  auto token = asio::redirect_error(asio::use_awaitable, error);
   const auto resolved = co_await ResolveAddress(address);
   CO_RETURN_IF_ERROR(AddContext(resolved.status(), operation));
-  const asio::ip::tcp::endpoint& endpoint = *resolved;
-  Socket socket(executor);
-  CO_RETURN_IF_ERROR(ToStatus(socket.open(endpoint.protocol(), error), operation));
-  CO_RETURN_IF_ERROR(ConfigureSocket(socket.native_handle(), options));
-  const TimeoutGuard guard(executor, timeout, [&socket] { ResetSocket(socket); });
-  co_await socket.async_connect(endpoint, token);
-  CO_RETURN_IF_ERROR(ToStatus(socket.is_open() ? error : asio::error::timed_out, operation));
-  co_return socket;
+  const TimePoint deadline = Clock::now() + timeout;
+  absl::Status first_error;
+  for (const Endpoint& endpoint : *resolved) {
+    absl::StatusOr<Socket> socket = co_await ConnectEndpoint(endpoint, timeout, options, operation);
+    if (socket.ok()) co_return socket;
+    first_error.Update(socket.status());
+    timeout = std::min<Duration>(deadline - Clock::now(), kAlternativeEndpointTimeout);
+    if (timeout <= Duration::zero()) break;
+  }
+  co_return first_error;
 }
 
 void ResetSocket(Socket& socket) {

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "base/address.h"
 #include "base/clock.h"
@@ -34,14 +35,17 @@ absl::Status ConfigureSocket(int descriptor, const SocketOptions& options);
 // Does nothing if `receive_window_bytes` is 0.
 void RestoreReceiveWindow(Socket& socket, int receive_window_bytes);
 
-// Binds to `address`; port 0 picks a free port. Accepted sockets inherit `options`.
-absl::StatusOr<Acceptor> Listen(const Executor& executor, const Address& address,
-                                const SocketOptions& options = {});
+// Returns one acceptor for each endpoint of `address` that SelectListenEndpoints selects, and so at
+// least one. Port 0 picks a free port for each. Accepted sockets inherit `options`.
+absl::StatusOr<std::vector<std::shared_ptr<Acceptor>>> Listen(const Executor& executor,
+                                                              const Address& address,
+                                                              const SocketOptions& options = {});
 
 // Spawns `serve` for each connection, until `acceptor` is closed.
 Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
                              std::function<Task<void>(Socket)> serve);
 
+// Tries the endpoints of `address` in order, within one `timeout`. Returns the first one's error.
 Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options = {});
 
 // Closes `socket` with a reset, so that the kernel discards unsent data and retransmits nothing.

@@ -25,9 +25,10 @@ int GetLowPriorityOption(Socket& socket, int level, int name) {
 TEST(SocketTest, ALimitedWindowHoldsFourSegmentsAndKeepsALargeBuffer) {
   constexpr int kWindowBytes = 6000;
   const EventLoop loop;
-  Acceptor acceptor =
+  const auto acceptors =
       Listen(loop.executor(), {.host = "127.0.0.1"}, {.receive_window_bytes = kWindowBytes})
           .value();
+  Acceptor& acceptor = *acceptors.front();
   Socket sender(loop.executor());
   sender.connect(acceptor.local_endpoint());
   Socket receiver = acceptor.accept();

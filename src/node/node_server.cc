@@ -53,13 +53,14 @@ absl::Status NodeServer::ListenForTasks(const Address& address, TaskClass task_c
   pieces_.RegisterMaintenanceMethods(server, GetIoClass(task_class));
   tasks_.RegisterMethods(server, task_class);
   ASSIGN_OR_RETURN(
-      Acceptor acceptor,
+      const auto acceptors,
       Listen(context_.executors.task, address.WithPortOffset(static_cast<int>(task_class)),
              {.user_timeout = kFlowUserTimeout, .is_low_priority = true}));
-  Spawn(context_.executors.task,
-        AcceptConnections(
-            std::make_shared<Acceptor>(std::move(acceptor)),
-            [this, &server](Socket socket) { return RouteConnection(std::move(socket), server); }));
+  for (const auto& acceptor : acceptors) {
+    Spawn(context_.executors.task, AcceptConnections(acceptor, [this, &server](Socket socket) {
+            return RouteConnection(std::move(socket), server);
+          }));
+  }
   return absl::OkStatus();
 }
 
