@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "cli/command.h"
 #include "client/meta_client.h"
 #include "config/files.h"
 #include "packing/block_origin.h"
@@ -126,8 +127,9 @@ void AddSelectionFlags(CLI::App& command, SelectionFlags& flags) {
   CLI::Option* unread_for = command.add_option("--unread-for", flags.unread_for,
                                                "Minimum time since a block was last read");
   CLI::Option* bucket = command.add_option("--bucket", flags.bucket, "Only this bucket");
-  CLI::Option* prefix =
-      command.add_option("--prefix", flags.prefix, "Only keys with this prefix")->needs(bucket);
+  CLI::Option* prefix = command.add_option("--prefix", flags.prefix, "Only keys with this prefix")
+                            ->type_name(kTextTypeName)
+                            ->needs(bucket);
   CLI::Option* policy =
       command.add_option("--stripe-policy", flags.stripe_policy,
                          "locality, sequential or random; the default is the configuration's");

@@ -20,6 +20,20 @@ std::vector<void (*)(CLI::App&)>& GetCommandDefinitions() {
 
 void PrintError(std::string_view cause) { std::cerr << "stripeline: " << cause << '\n'; }
 
+// An empty value, as from an unset shell variable, would look like an absent option, and so select
+// the whole cluster. A flag with a value, such as `=false`, would still count as given.
+void AddValueChecks(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_min() == 0) {
+      if (option->get_required()) option->disable_flag_override();
+    } else if (option->get_type_name() != kTextTypeName) {
+      option->check(
+          [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) AddValueChecks(*subcommand);
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(void (*define)(CLI::App& root)) noexcept {
@@ -32,6 +46,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   root.set_version_flag("--version", kVersion);
   root.require_subcommand(1);
   for (const auto define : GetCommandDefinitions()) define(root);
+  AddValueChecks(root);
   std::vector<std::string> reversed_arguments;
   for (int index = argument_count - 1; index > 0; --index) {
     std::string_view argument = arguments[index];

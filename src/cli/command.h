@@ -26,6 +26,9 @@ struct CommandRegistration {
   explicit CommandRegistration(void (*define)(CLI::App& root)) noexcept;
 };
 
+// The type name of an option whose value may be empty.
+inline constexpr const char* kTextTypeName = "STRING";
+
 // Parses the command line, runs the chosen action and returns the exit status.
 int RunCommandLine(int argument_count, char** arguments);
 

@@ -111,7 +111,8 @@ void DefineKey(CLI::App& root) {
   CLI::App& create = *key.add_subcommand("create", "Create a key and print its secret");
   create.add_flag("--read-only", flags->is_read_only, "Permit only GET and HEAD");
   create.add_option("--bucket", flags->buckets, "Permit only this bucket; repeatable");
-  create.add_option("--description", flags->description, "Shown by `key list`");
+  create.add_option("--description", flags->description, "Shown by `key list`")
+      ->type_name(kTextTypeName);
   SetClientAction(create, [flags](ClientContext& context) { return CreateKey(context, *flags); });
 
   SetClientAction(*key.add_subcommand("list", "List the keys, without their secrets"), ListKeys);
