@@ -1,5 +1,7 @@
 #include "node/delete_condition.h"
 
+#include <set>
+
 #include "node/disk_calls.h"
 #include "store/file.h"
 #include "store/piece_format.h"
@@ -11,7 +13,7 @@ Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_cl
   if (context.heartbeats.IsContinuousSince(condition.since_unix_ms(), Clock::now())) {
     co_return DeleteDecision::kDelete;
   }
-  size_t unsearched_disk_count = context.disks.ListIndexes().size();
+  std::set<DiskIndex> unsearched_indexes = context.disks.ListIndexes();
   for (const IndexedDisk& disk : context.disks.ListDisks()) {
     if (!IsWorking(*disk.disk)) continue;
     const absl::StatusOr<uint64_t> size = co_await RunOnStore(
@@ -22,9 +24,10 @@ Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_cl
                                                                 : DeleteDecision::kDelete;
     }
     // As for the reconciler, a file that cannot be examined on a working disk holds no data.
-    if (!absl::IsUnavailable(size.status())) --unsearched_disk_count;
+    if (!absl::IsUnavailable(size.status())) unsearched_indexes.erase(disk.index);
   }
-  co_return unsearched_disk_count == 0 ? DeleteDecision::kDelete : DeleteDecision::kUnknown;
+  for (const DiskIndex index : unsearched_indexes) context.disks.NoteSkippedDelete(index);
+  co_return unsearched_indexes.empty() ? DeleteDecision::kDelete : DeleteDecision::kUnknown;
 }
 
 }  // namespace stripeline

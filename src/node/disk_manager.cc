@@ -194,7 +194,10 @@ void DiskManager::OpenDisk(DiskIndex index, proto::FoundDisk identity, bool is_n
   retry->second.last_time = now;
   last_generation_ = std::max(last_generation_, identity.generation());
   const auto on_change = [this, index] {
-    if (IsOpening(index)) callbacks_.request_reconcile();
+    const bool is_serving =
+        monitors_.contains(index) && monitors_.at(index)->state() == proto::DISK_SERVING;
+    if (IsOpening(index) || (is_serving && context_.disks.TakeSkippedDelete(index)))
+      callbacks_.request_reconcile();
     SaveDiskLists();
     state_changed_.NotifyAll();
     callbacks_.on_state_change();

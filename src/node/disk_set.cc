@@ -136,6 +136,16 @@ bool DiskSet::IsDeleteDeferred(DiskIndex index, CopyId copy_id) {
   return deferred_deletes_[index].contains(copy_id);
 }
 
+void DiskSet::NoteSkippedDelete(DiskIndex index) {
+  const std::scoped_lock lock(mutex_);
+  skipped_delete_indexes_.insert(index);
+}
+
+bool DiskSet::TakeSkippedDelete(DiskIndex index) {
+  const std::scoped_lock lock(mutex_);
+  return skipped_delete_indexes_.erase(index) > 0;
+}
+
 bool DiskSet::MayHaveDeferredDelete(DiskIndex index, CopyId copy_id) {
   const std::scoped_lock lock(mutex_);
   const auto& deferred = deferred_deletes_[index];

@@ -59,6 +59,10 @@ class DiskSet {
   // Also true for every copy once the limit is reached.
   bool MayHaveDeferredDelete(DiskIndex index, CopyId copy_id);
 
+  // Remember that a conditional delete could not examine the disk, which then needs a reconcile.
+  void NoteSkippedDelete(DiskIndex index);
+  bool TakeSkippedDelete(DiskIndex index);
+
  private:
   struct Entry {
     std::shared_ptr<Disk> disk;
@@ -73,6 +77,7 @@ class DiskSet {
   absl::flat_hash_map<CopyId, DiskIndex> recent_choices_;
   std::deque<CopyId> choice_order_;
   std::map<DiskIndex, absl::flat_hash_set<CopyId>> deferred_deletes_;
+  std::set<DiskIndex> skipped_delete_indexes_;
   absl::InsecureBitGen generator_;
 };
 
