@@ -39,17 +39,18 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
-// Keeps an unexpired certificate from `authority` that has the name, host and privileges of
-// `process`, which is null for the admin.
+// Keeps an unexpired certificate from `authority` that has its key and the name, host and
+// privileges of `process`, which is null for the admin.
 absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
                               const ProcessConfig* process) {
   const std::string name = process != nullptr ? process->name : kAdminIdentity;
   const std::string host = process != nullptr ? process->address.host : "localhost";
   const std::vector<std::string> privileges = ListPrivileges(process);
   const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
-  if (existing.ok() && IsCertificateSignedBy(*existing, authority.certificate) &&
-      !IsCertificateExpired(*existing) && IsCertificateValidFor(*existing, host) &&
-      ReadCommonName(*existing) == name && ReadPrivileges(*existing) == privileges) {
+  if (existing.ok() && fs::exists(config.GetPrivateKeyPath(name)) &&
+      IsCertificateSignedBy(*existing, authority.certificate) && !IsCertificateExpired(*existing) &&
+      IsCertificateValidFor(*existing, host) && ReadCommonName(*existing) == name &&
+      ReadPrivileges(*existing) == privileges) {
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));

@@ -1,5 +1,7 @@
 #include "net/tls.h"
 
+#include <openssl/err.h>
+
 #include <boost/asio/ssl/context.hpp>
 
 #include "config/files.h"
@@ -18,6 +20,11 @@ absl::StatusOr<TlsContext> CreateContext(const KeyPair& identity) {
     context->use_private_key(boost::asio::buffer(identity.private_key), ssl::context::pem);
   } catch (const boost::system::system_error& error) {
     return absl::InvalidArgumentError(error.what());
+  }
+  // OpenSSL has a slot for each key type, and has compared the two only if they share one.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    ERR_clear_error();
+    return absl::InvalidArgumentError("the private key does not match the certificate");
   }
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   return context;
