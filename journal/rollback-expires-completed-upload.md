@@ -14,6 +14,6 @@ A node that has had a gap since the part was stored keeps the file, which is the
 after each voter's restart was rejected, since it would break `upload_expiry`.
 
 **Cost:** After a gap, the files of an expired upload stay three days longer, and so do those of a packed block with one of
-its parts that is removed within three days. Parity pieces get no condition. Two new fields; no new format version.
+its parts that is removed within three days. Two new fields; no new format version.
 
 **Tests:** tests/regression/test_rollback_expires_completed_upload.py, and `ExpiredUploadTest`.

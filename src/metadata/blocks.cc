@@ -202,8 +202,8 @@ void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64
     PutStripe(state, stripe);
     return;
   }
-  for (const std::string& block_id : stripe.block_ids()) {
-    EraseBlock(state, state.GetBlock(block_id), proto::TOMBSTONE_STRIPE_RETIRED);
+  for (const proto::BlockRecord& piece : ListRetiringPieces(state, stripe)) {
+    EraseBlock(state, piece, proto::TOMBSTONE_STRIPE_RETIRED);
   }
   EraseStripe(state, stripe);
 }
@@ -283,6 +283,21 @@ void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
   if (stripe.deleted_bytes() > 0 || stripe.first_deleted_at_unix_ms() != 0) {
     state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
   }
+}
+
+std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
+                                                   const proto::StripeRecord& stripe) {
+  std::vector<proto::BlockRecord> pieces;
+  std::optional<int64_t> since_unix_ms;
+  for (const std::string& block_id : stripe.block_ids()) {
+    const auto& tail = pieces.emplace_back(state.GetBlock(block_id)).unconfirmed_tail();
+    if (IsInEffect(state, tail) && tail.condition().max_length() == 0) {
+      since_unix_ms = std::min(since_unix_ms.value_or(INT64_MAX), tail.condition().since_unix_ms());
+    }
+  }
+  if (!since_unix_ms) return pieces;
+  for (proto::BlockRecord& piece : pieces) MarkUnconfirmedRelease(state, *since_unix_ms, piece);
+  return pieces;
 }
 
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {

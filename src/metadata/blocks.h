@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "metadata/transaction.h"
 
@@ -50,6 +51,11 @@ void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::Tomb
 
 // Stores a stripe, and queues it for compaction if it has deleted blocks.
 void PutStripe(Transaction& state, const proto::StripeRecord& stripe);
+
+// Returns the pieces of a stripe that is about to be erased. If one has an unconfirmed release, all
+// get it, because the others are its redundancy.
+std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
+                                                   const proto::StripeRecord& stripe);
 
 // Removes a stripe whose pieces have been erased or turned into replicated blocks.
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);

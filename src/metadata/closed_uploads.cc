@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "metadata/quarantine.h"
+#include "metadata/recovery.h"
 #include "metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -26,10 +28,21 @@ bool RemoveKeys(Transaction& state, const std::string& prefix,
   return true;
 }
 
+// Returns the since_unix_ms of a DeleteCondition if a lost completion may have published `part`.
+std::optional<int64_t> GetUnconfirmedSince(const Transaction& state, const proto::PartRecord& part,
+                                           bool is_expired) {
+  // After a restore, a cleanup script or a gateway of 0.2.0 may abort the upload as abandoned.
+  if (part.recovery_number() != ReadRecoveryNumber(state) &&
+      GetQuarantineCutoffUnixMs(state) == 0) {
+    return 0;
+  }
+  return is_expired ? std::optional(part.modified_at_unix_ms()) : std::nullopt;
+}
+
 void ReleaseParts(Transaction& state, std::string_view upload_id, bool is_expired) {
   const auto release_part = [&](const std::string& key) {
     const auto part = state.Get<proto::PartRecord>(key);
-    ReleaseExtents(state, part.extents(), is_expired ? part.modified_at_unix_ms() : 0);
+    ReleaseExtents(state, part.extents(), GetUnconfirmedSince(state, part, is_expired));
     state.Delete(key);
   };
   if (RemoveKeys(state, MakeKey(Table::kPart, upload_id), release_part)) return;

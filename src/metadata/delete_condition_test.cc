@@ -1,5 +1,6 @@
 #include "metadata/history.h"
 #include "metadata/packed_block_test_support.h"
+#include "metadata/recovery.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -238,6 +239,20 @@ TEST_F(ExpiredUploadTest, AnAbortByTheClientIsUnconditional) {
   AddPart(1, 1);
   Call(MakeRequest<proto::AbortUploadRequest>());
   ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(ExpiredUploadTest, AnAbortAfterARecoveryKeepsOnlyTheRestoredParts) {
+  AddPart(1, 1);
+  proto::UnfreezeDeletesRequest unfreeze;
+  unfreeze.set_freeze_id(MakeId());
+  BeginRecovery(store_, unfreeze.freeze_id());
+  CollectAfter(3s);
+  CollectAfter(3s);
+  Call(unfreeze);
+  AddPart(2, 1);
+  Call(MakeRequest<proto::AbortUploadRequest>());
+  EXPECT_THAT(ListConditionTimes(), testing::UnorderedElementsAre(0, 0, 0, kUnconditional,
+                                                                  kUnconditional, kUnconditional));
 }
 
 TEST_F(ExpiredUploadTest, APackedBlockKeepsTheConditionWhenItsGatewayClosesIt) {

@@ -22,11 +22,12 @@ std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
 
 // Queues what the transaction has no room for.
 void Release(Transaction& state, const proto::ReleaseRecord& record) {
-  proto::ReleaseRecord remainder;
-  remainder.set_unconfirmed_since_unix_ms(record.unconfirmed_since_unix_ms());
+  proto::ReleaseRecord remainder = record;
+  remainder.clear_block_ids();
+  remainder.clear_frames();
   const auto find_block = [&](const std::string& block_id) {
     std::optional<proto::BlockRecord> block = state.FindCurrentBlock(block_id);
-    if (block && record.unconfirmed_since_unix_ms() != 0) {
+    if (block && record.has_unconfirmed_since_unix_ms()) {
       MarkUnconfirmedRelease(state, record.unconfirmed_since_unix_ms(), *block);
     }
     return block;
@@ -54,10 +55,11 @@ void Release(Transaction& state, const proto::ReleaseRecord& record) {
 
 }  // namespace
 
-void ReleaseExtents(Transaction& state, const Extents& extents, int64_t unconfirmed_since_unix_ms) {
+void ReleaseExtents(Transaction& state, const Extents& extents,
+                    std::optional<int64_t> unconfirmed_since_unix_ms) {
   for (int begin = 0; begin < extents.size(); begin += kMaxReleasedExtents) {
     proto::ReleaseRecord record;
-    record.set_unconfirmed_since_unix_ms(unconfirmed_since_unix_ms);
+    if (unconfirmed_since_unix_ms) record.set_unconfirmed_since_unix_ms(*unconfirmed_since_unix_ms);
     for (int index = begin; index < std::min(begin + kMaxReleasedExtents, extents.size());
          ++index) {
       if (extents[index].header_length() == 0) {

@@ -195,8 +195,7 @@ absl::StatusOr<proto::MetaAck> RetireStripe(Transaction& state,
   const std::optional<proto::StripeRecord> stripe = state.FindStripe(request.stripe_id());
   if (!stripe) return proto::MetaAck();
   if (state.AreDeletesFrozen()) return absl::FailedPreconditionError("deletes are frozen");
-  for (const std::string& block_id : stripe->block_ids()) {
-    const proto::BlockRecord piece = state.GetBlock(block_id);
+  for (const proto::BlockRecord& piece : ListRetiringPieces(state, *stripe)) {
     if (piece.deleted() || piece.piece_index() >= kDataPieceCount) {
       EraseBlock(state, piece, proto::TOMBSTONE_STRIPE_RETIRED);
     } else {
