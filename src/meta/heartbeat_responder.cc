@@ -15,6 +15,7 @@ absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadS
     nodes_.Validate(cluster_);
     is_policy_recovering_ = metadata::IsPolicyRecovering(state);
     response_.set_policy_digest(cluster_.policy_digest());
+    response_.set_is_policy_incomplete(!metadata::CheckPolicyIsCurrent(state).ok());
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
   return nodes_.GetNode(state, node_id);
@@ -27,8 +28,9 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
     response_.set_record_checksum(ComputeRecordChecksum(**node));
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
     response_.set_is_policy_holder(metadata::IsPolicyHolder(**node));
-    // Only a drain since the recovery, even a cancelled one, makes the node's mode current.
-    if (is_policy_recovering_ && (*node)->drain_recovery_number() != GetRecoveryNumber(cluster_)) {
+    // The lost entries may have cancelled a drain that precedes the recovery.
+    if (is_policy_recovering_ && !response_.is_policy_holder() &&
+        (*node)->drain_recovery_number() != GetRecoveryNumber(cluster_)) {
       response_.clear_is_policy_holder();
     }
     return response_.SerializeAsString();

@@ -91,7 +91,10 @@ Task<absl::Status> RunMeta(RoleContext& context) {
                       co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
-  MetaService service(*store, options.quarantine_duration);
+  std::vector<std::string> node_names;
+  node_names.reserve(context.config.nodes.size());
+  for (const ProcessConfig& node : context.config.nodes) node_names.push_back(node.name);
+  MetaService service(*store, std::move(node_names), options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
   const auto handle = [&service](proto::MetaRequest request, const ServerCall& call) {
     return call.peer->has_control_privilege

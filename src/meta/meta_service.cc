@@ -43,12 +43,13 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 }  // namespace
 
-MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
-                         Duration write_timeout)
+MetaService::MetaService(ReplicatedStore& store, std::vector<std::string> configured_node_names,
+                         Duration quarantine_duration, Duration write_timeout)
     : store_(store),
       scan_pool_(kScanThreadCount),
       view_pool_(kViewThreadCount),
       query_pool_(kQueryThreadCount) {
+  environment_.configured_node_names = std::move(configured_node_names);
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };

@@ -116,7 +116,11 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
   const auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
   const std::vector<NodeId> holders = ListPolicyHolders(state);
   const std::vector<PolicyCandidate> candidates = ListPolicyCandidates(state);
-  int pending_count = 0;
+  // The lost entries may have registered these nodes, and counted them toward a write quorum.
+  const auto unregistered_count = static_cast<int>(std::ranges::count_if(
+      state.environment().configured_node_names,
+      [&](const std::string& name) { return !state.Contains(MakeKey(Table::kNodeName, name)); }));
+  int pending_count = unregistered_count;
   // A node whose drain the lost entries have cancelled answers for one that they have drained.
   int former_holder_count = 0;
   for (NodeId node_id = 0; node_id < cluster.node_count(); ++node_id) {
@@ -136,7 +140,7 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
     }
   }
   return pending_count + std::max(former_holder_count, 0) + max_vote_count >=
-         GetPolicyWriteQuorum(static_cast<int>(holders.size()));
+         GetPolicyWriteQuorum(static_cast<int>(holders.size()) + unregistered_count);
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ inline constexpr int kPolicyPageSize = 100;
 
 // NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
 inline constexpr int64_t kPolicyNotLoaded = -1;
-// The same of a node that was last told that it is drained, and so may lack later records.
+// The same of a node that may lack records, since it was told that it is drained or has only new
+// disks.
 inline constexpr int64_t kFormerPolicyHolder = -2;
 
 // A backup may predate the secret, or have another one than the lost entries. A record whose

@@ -158,6 +158,17 @@ TEST_F(PolicyTest, ARecoveryWaitsForANodeOfEveryWriteQuorum) {
   EXPECT_TRUE(TryFinishRecovery());
 }
 
+TEST_F(PolicyTest, ARecoveryWaitsForConfiguredNodesThatTheBackupLacks) {
+  BeginRecovery(store_, MakeId());
+  const NodeId read_quorum = (GetNodeCount() + 1) / 2;
+  environment_.configured_node_names = {"added0", "added1",
+                                        state().GetNode(0)->declaration().name()};
+  SetReportingNodes(read_quorum);
+  EXPECT_FALSE(TryFinishRecovery());
+  SetReportingNodes(read_quorum + 1);
+  EXPECT_TRUE(TryFinishRecovery());
+}
+
 TEST_F(PolicyTest, SharesDoNotChangeUntilTheRecoveryEnds) {
   BeginRecovery(store_, MakeId());
   EXPECT_TRUE(absl::IsUnavailable(Try(MakeShareChange(0.5)).status()));

@@ -37,6 +37,16 @@ Duration AddJitter(Duration delay) {
   return FromSeconds(ToSeconds(delay) * absl::Uniform(absl::BitGen(), 0.5, 1.5));
 }
 
+bool HasAcceptedUsedDisk(const proto::RegisterNodeRequest& request,
+                         const proto::RegisterNodeResponse& response) {
+  for (int index = 0; index < std::min(request.disks_size(), response.decisions_size()); ++index) {
+    if (response.decisions(index).refusal().empty() && !request.disks(index).cluster_id().empty()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks)
@@ -61,6 +71,9 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
   CO_RETURN_IF_ERROR(AddInitialDiskDecisions(request, *response));
+  if (context_.incarnation == 0 && !HasAcceptedUsedDisk(request, *response)) {
+    policy_.NoteAllDisksAreNew();
+  }
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
   reconcile_request_count_ = response->reconcile_request_count();

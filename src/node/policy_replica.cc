@@ -40,6 +40,7 @@ absl::StatusOr<proto::PolicyFile> ReadRecords(const PieceStore& store) {
 void PolicyReplica::NoteHeartbeat(const proto::NodeHeartbeatResponse& response) {
   if (!response.has_policy_digest()) return;
   meta_digest_ = response.policy_digest();
+  is_meta_incomplete_ = response.is_policy_incomplete();
   is_holder_.reset();
   if (response.has_is_policy_holder()) is_holder_ = response.is_policy_holder();
   has_digest_.Set();
@@ -55,10 +56,19 @@ Task<void> PolicyReplica::RunForever() {
       const absl::Status status = co_await Synchronize();
       if (!status.ok()) spdlog::warn("cannot exchange the policy: {}", status.ToString());
     }
-    if (is_holder_)
-      is_former_holder_ = !*is_holder_ || (is_former_holder_ && meta_digest_ != digest_);
+    UpdateHolderState();
     co_await StoreFiles();
   }
+}
+
+void PolicyReplica::UpdateHolderState() {
+  was_holder_before_recovery_ =
+      is_meta_incomplete_ && (was_holder_before_recovery_ || !is_former_holder_);
+  if (!is_holder_) return;
+  // Agreement with metadata that lacks records proves nothing.
+  const bool has_all_records =
+      meta_digest_ == digest_ && (!is_meta_incomplete_ || was_holder_before_recovery_);
+  is_former_holder_ = !*is_holder_ || (is_former_holder_ && !has_all_records);
 }
 
 void PolicyReplica::SetRecords(Records records) {
@@ -81,6 +91,7 @@ Task<void> PolicyReplica::LoadFiles() {
     DiskFile& file =
         files_[disk.index] = {.disk = disk.disk, .is_former_holder = list->is_former_holder()};
     is_former_holder_ |= file.is_former_holder;
+    was_holder_before_recovery_ &= !file.is_former_holder;
     Records records = records_;
     for (const proto::PolicyRecord& record : list->records()) {
       file.digest ^= record.signature();

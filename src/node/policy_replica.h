@@ -24,6 +24,9 @@ class PolicyReplica {
 
   void NoteHeartbeat(const proto::NodeHeartbeatResponse& response);
 
+  // Called if the node starts without any of its previous disks, and so without their records.
+  void NoteAllDisksAreNew() { is_former_holder_ = true; }
+
   int64_t stored_unix_ms() const { return stored_unix_ms_; }
 
  private:
@@ -36,6 +39,7 @@ class PolicyReplica {
   };
 
   void SetRecords(Records records);
+  void UpdateHolderState();
   Task<void> LoadFiles();
   Task<void> StoreFiles();
   Task<absl::Status> Synchronize();
@@ -49,6 +53,9 @@ class PolicyReplica {
   Records records_;
   uint64_t digest_ = 0;  // Of `records_`.
   bool is_former_holder_ = false;
+  // The node was a holder when the current recovery began, and so lacks none of the lost records.
+  bool was_holder_before_recovery_ = false;
+  bool is_meta_incomplete_ = false;
   std::optional<uint64_t> meta_digest_;
   std::optional<bool> is_holder_;  // According to the latest heartbeat.
   // While `meta` lacks some of `records_`, they are offered again when its digest changes, and at

@@ -61,15 +61,25 @@ def test_revocation_reaches_write_quorum(frozen_cluster: Cluster) -> None:
     assert "too few nodes" not in result.stderr
 
 
-def test_returned_node_counts_toward_half(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("has_later_recovery", [False, True])
+def test_returned_node_counts_toward_half(
+    start_cluster: Callable[..., Cluster], has_later_recovery: bool
+) -> None:
     """One restore: a node that was declared lost returns, and is the third of six that runs."""
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
+    cluster.stop(*NODES)
     backup = create_backup(cluster)
-    cluster.stop("gateway0", *NODES)
+    marks = {path: path.read_bytes() for path in cluster.directory.glob("r2n*/history")}
+    cluster.create_s3_client().create_bucket(Bucket="lost")
+    wait_until(lambda: all(path.read_bytes() != marks[path] for path in marks), "later marks")
+    cluster.stop()
     restore_backup(cluster, backup)
-    wait_for_node_state(cluster, "up", *OTHER_NODES)
+    # The first request of these nodes starts another recovery.
+    if not has_later_recovery:
+        cluster.start(*OTHER_NODES)
     cluster.run("drain", NODES[0], "--no-wait")
     cluster.start("gateway0", NODES[0], wait=False)
     wait_until(lambda: has_stored_drain(cluster, NODES[0]), "a stored drain")
+    cluster.start(*OTHER_NODES)
     cluster.run("drain", NODES[0], "--cancel")
     wait_until(lambda: is_s3_serving(cluster), "S3 serves")
