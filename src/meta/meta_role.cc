@@ -7,6 +7,7 @@
 #include <string>
 
 #include "meta/clock_poller.h"
+#include "meta/gateway_gate.h"
 #include "meta/meta_service.h"
 #include "meta/request_forwarder.h"
 #include "meta/response_budget.h"
@@ -96,10 +97,15 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   for (const ProcessConfig& node : context.config.nodes) node_names.push_back(node.name);
   MetaService service(*store, std::move(node_names), options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
-  const auto handle = [&service](proto::MetaRequest request, const ServerCall& call) {
-    return call.peer->has_control_privilege
-               ? service.Handle(std::move(request))
-               : service.HandleFromNode(call.peer->name, std::move(request));
+  GatewayGate gateway_gate(context.config);
+  const auto handle = [&](proto::MetaRequest request,
+                          const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+    // Voters without a writer need the gateways' marks, and answer nothing.
+    if (!gateway_gate.is_open() && store->GetWriter()) {
+      CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
+    }
+    if (call.peer->has_control_privilege) co_return co_await service.Handle(std::move(request));
+    co_return co_await service.HandleFromNode(call.peer->name, std::move(request));
   };
   UpgradeGate upgrade_gate(context, *store);
   const auto handle_for_writer =

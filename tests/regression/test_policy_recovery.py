@@ -116,7 +116,6 @@ def test_drained_nodes_do_not_revive_revoked_key(
     assert wait_for_final_status_code(cluster) == 403
 
 
-@pytest.mark.xfail(strict=True, reason="the node looks like one whose drain was cancelled")
 def test_node_drained_while_down_before_backup_does_not_revive_revoked_key(
     start_cluster: Callable[..., Cluster],
 ) -> None:
