@@ -10,7 +10,7 @@ for half of the nodes of the backup. The two sets had no node in common.
 
 **Fix:** A node records on its disks that it is being drained. From then on it does not count among the nodes that have
 answered, until it is active and current outside a recovery. A node that was dead throughout its drain cannot know, and
-still counts; so does one that was merely down while more nodes were added than the backup has.
+still counts.
 
 The first version also made that record from the restored metadata's modes, and so waited for ever after a cancelled drain;
 test_restore_adoption.py showed it. A node whose drain was cancelled now answers for a drained one. Two of those tests no
@@ -20,5 +20,6 @@ longer wait for the gateway while only drained nodes run.
 
 **Tests:** `test_drained_nodes_do_not_revive_revoked_key`; its case with nodes that are down is an expected failure. The
 restored metadata cannot tell that case from the loss of the other nodes, so only waiting for every node would fix it.
-`test_node_drained_while_down_before_backup_does_not_revive_revoked_key` is another: a node that was dead throughout a drain
-before the backup looks like one whose drain was cancelled, and answers for a drained one.
+`test_node_drained_while_down_before_backup_does_not_revive_revoked_key` passes since
+[added nodes count as pending](stale-node-quorum-revives-key.md). A node that was dead throughout a drain before the backup still
+looks like one whose drain was cancelled, and answers for a drained one.
