@@ -18,6 +18,7 @@
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"
 #include "metadata/disk_state.h"
+#include "monitoring/drain_state.h"
 #include "pricing/link_prices.h"
 #include "repair/repair_step.h"
 
@@ -35,6 +36,11 @@ struct DrainArguments {
   bool cancel = false;
   bool no_wait = false;
 };
+
+constexpr const char* kBlockedContext = "the drain cannot progress now, and stays in force";
+constexpr const char* kFreezeNotice =
+    "files that no block lists may be needed, so keep the node and its disks in service unless "
+    "they are lost: deletes are frozen; run `stripeline fsck`";
 
 // A whole node, or one of its disks.
 struct DrainTarget {
@@ -55,6 +61,12 @@ proto::NodeMode GetMode(const ClusterViewWatcher& cluster, DrainTarget target) {
   const proto::DiskMode mode = GetDiskMode(cluster.node(target.node), target.disk);
   if (!IsInUse(mode)) return proto::NODE_DRAINED;
   return mode == proto::DISK_ACTIVE ? proto::NODE_ACTIVE : proto::NODE_DRAINING;
+}
+
+// Returns whether the archiver has finished the drain, but the target must not be retired yet.
+bool AwaitsFsck(const ClusterViewWatcher& cluster, DrainTarget target) {
+  return GetMode(cluster, target) == proto::NODE_DRAINED &&
+         MayHoldUnindexedFiles(cluster.view(), target.node, target.disk);
 }
 
 Task<absl::Status> SetDraining(MetaClient& meta, DrainTarget target, bool is_draining) {
@@ -179,20 +191,28 @@ void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTar
 Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& connection,
                                     std::vector<DrainTarget> targets) {
   const auto get_mode = [&](DrainTarget target) { return GetMode(connection.cluster, target); };
+  const auto awaits_fsck = [&](DrainTarget target) {
+    return AwaitsFsck(connection.cluster, target);
+  };
   TimePoint next_report_time = Clock::now() + kProgressInterval;
   while (true) {
     if (std::ranges::count(targets, proto::NODE_ACTIVE, get_mode) > 0) {
       co_return absl::CancelledError("the drain was cancelled");
     }
     const auto draining = std::ranges::find(targets, proto::NODE_DRAINING, get_mode);
-    if (draining == targets.end()) co_return absl::OkStatus();
+    if (draining == targets.end() && std::ranges::none_of(targets, awaits_fsck)) {
+      co_return absl::OkStatus();
+    }
     if (Clock::now() >= next_report_time) {
+      if (draining == targets.end()) {
+        co_return AddContext(absl::FailedPreconditionError(kFreezeNotice), kBlockedContext);
+      }
       const TimePoint start_time = Clock::now();
       CO_ASSIGN_OR_RETURN(const RemainingCopies remaining,
                           co_await ListRemainingCopies(connection.meta, *draining));
       CO_RETURN_IF_ERROR(AddContext(
           co_await CheckDrainCanProgress(context.config, connection, *draining, remaining),
-          "the drain cannot progress now, and stays in force"));
+          kBlockedContext));
       const Duration idle_time = kCheckIdleFactor * (Clock::now() - start_time);
       next_report_time = Clock::now() + std::max(kProgressInterval, idle_time);
       if (!context.is_json) {
@@ -285,6 +305,12 @@ Task<absl::Status> Drain(ClientContext& context, DrainArguments arguments) {
   CO_ASSIGN_OR_RETURN(const std::vector<DrainTarget> targets, started);
   if (!arguments.cancel && !arguments.no_wait) {
     CO_RETURN_IF_ERROR(co_await WaitUntilDrained(context, connection, targets));
+  }
+  const auto may_hold_files = [&](DrainTarget target) {
+    return MayHoldUnindexedFiles(connection.cluster.view(), target.node, target.disk);
+  };
+  if (!arguments.cancel && std::ranges::any_of(targets, may_hold_files)) {
+    std::cerr << "Note: " << kFreezeNotice << ".\n";
   }
   for (const DrainTarget target : targets) PrintState(context, connection.cluster, target);
   co_return absl::OkStatus();

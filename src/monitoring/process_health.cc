@@ -8,6 +8,7 @@
 
 #include "base/version.h"
 #include "metadata/disk_state.h"
+#include "monitoring/drain_state.h"
 #include "net/http_client.h"
 #include "net/role.h"
 
@@ -58,7 +59,9 @@ Task<RoleHealth> ProbeRole(std::string title, const std::vector<ProcessConfig>& 
 
 std::string GetNodeStateName(const ClusterViewWatcher& cluster, NodeId node_id) {
   const proto::NodeRecord& node = cluster.node(node_id);
-  if (node.mode() == proto::NODE_DRAINED) return "drained";
+  if (node.mode() == proto::NODE_DRAINED) {
+    return MayHoldUnindexedFiles(cluster.view(), node_id, kAnyDisk) ? "draining" : "drained";
+  }
   const proto::NodeStatus& status = cluster.status(node_id);
   const bool is_in_maintenance = status.maintenance_remaining_ms() > 0;
   if (!status.alive()) return is_in_maintenance ? "maintenance-down" : "down";
@@ -72,7 +75,9 @@ std::string GetDiskStateName(const ClusterViewWatcher& cluster, NodeId node_id, 
   const proto::DiskMode mode = GetDiskMode(cluster.node(node_id), index);
   const proto::NodeStatus& status = cluster.status(node_id);
   if (mode == proto::DISK_RETIRED) return "retired";
-  if (mode == proto::DISK_DRAINED) return "drained";
+  if (mode == proto::DISK_DRAINED) {
+    return MayHoldUnindexedFiles(cluster.view(), node_id, index) ? "draining" : "drained";
+  }
   if (!status.alive() || !status.reported()) return "unknown";
   const proto::DiskState state = GetDiskState(status.load(), index);
   if (state != proto::DISK_SERVING) return FormatDiskState(state);
@@ -96,9 +101,10 @@ std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,
                                           const ClusterViewWatcher& cluster) {
   std::vector<ProcessHealth> nodes;
   for (const proto::NodeRecord& node : cluster.view().nodes()) {
-    if (node.mode() == proto::NODE_DRAINED && !cluster.status(node.node_id()).alive()) continue;
+    std::string state = GetNodeStateName(cluster, node.node_id());
+    if (state == "drained" && !cluster.status(node.node_id()).alive()) continue;
     nodes.push_back({.name = node.declaration().name(),
-                     .state = GetNodeStateName(cluster, node.node_id()),
+                     .state = std::move(state),
                      .version = node.declaration().version()});
   }
   for (const ProcessConfig& node : config.nodes) {

@@ -1,0 +1,21 @@
+# `drain` before `fsck` released nodes with the only files of objects
+
+**Found by:** an independent tester (a model), operator's tools.
+
+**Symptom:** After a restore and before `fsck`, `drain` reported three running nodes as drained. They held the only files of
+blocks that were compacted since the backup, so every object was unreadable once they were retired.
+
+**Cause:** A drain ends when the copy index lists nothing for the node or disk. While deletes are frozen, that index lacks
+compacted files, which only `fsck` adopts, and orphaned parities.
+
+**Fix:** While deletes are frozen, `drain`, `status`, `disk list` and the status page report `drained` only for storage that
+serves and is empty (`MayHoldUnindexedFiles`). Anything else is `draining`, and `drain` fails with "run `stripeline fsck`".
+This covers a node that was stopped after its drain began, and one that the backup has as drained. The recorded mode is
+unchanged, because `fsck` needs it to end the freeze without the lost nodes.
+
+**Not changed:** `fsck --force-unfreeze` still takes a draining node that is down as lost, even if it ran when the drain
+began; the metadata does not record that. Its files are adopted if it returns.
+
+**Cost:** No further requests. During a freeze, `drain` of a lost node needs `--no-wait`, and `status` lists retired nodes.
+
+**Test:** `tests/regression/test_drain_before_fsck.py`, `src/monitoring/drain_state_test.cc`.
