@@ -67,6 +67,12 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
                                                  (source / name).string(), file.size_bytes(),
                                                  error ? error.message() : "the size differs"));
     }
+    // The copy has the mode of the backup's file, which may be write-protected.
+    fs::permissions(target / name, fs::perms::owner_read | fs::perms::owner_write,
+                    fs::perm_options::add, error);
+    if (error)
+      return absl::InternalError(
+          absl::StrCat("chmod ", (target / name).string(), ": ", error.message()));
     ASSIGN_OR_RETURN(const File copy, File::Open(target / name, O_RDONLY));
     RETURN_IF_ERROR(copy.Sync());
   }

@@ -380,10 +380,17 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
       }
     }
     if (holders.size() >= kLiveReplicaCount) continue;
-    ASSIGN_OR_RETURN(RepairStep step, AddReplicas(piece, holders));
-    step.commit.mutable_repairs(0)->set_add_as_spares(true);
-    step.commit.mutable_repairs(0)->clear_replaced();
-    return step;
+    absl::StatusOr<RepairStep> step = absl::UnavailableError("no decode is needed");
+    // A suspect holder may be unable to send. One decoded spare is the source of the other.
+    if (AreSourcesSuspect(piece) && CountBlockCopies(piece, proto::COPY_SPARE) == 0) {
+      const auto index = static_cast<uint8_t>(piece.piece_index());
+      step = DecodePieces({&index, 1});
+    }
+    if (!step.ok()) step = AddReplicas(piece, holders);
+    RETURN_IF_ERROR(step.status());
+    step->commit.mutable_repairs(0)->set_add_as_spares(true);
+    step->commit.mutable_repairs(0)->clear_replaced();
+    return *std::move(step);
   }
   return std::nullopt;
 }

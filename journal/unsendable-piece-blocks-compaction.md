@@ -1,0 +1,14 @@
+# Compaction kept copying from a holder that could not send
+
+**Found by:** an independent tester (a model), repair fixes.
+
+**How it showed:** The holder of a stripe's last live block reached no other node. Twelve copies failed in 60 s, and the
+deleted bytes stayed.
+
+**Cause:** Compaction always copied a remaining block, where repair decodes it once its holder is suspect.
+
+**Fix:** Compaction decodes one spare from the other pieces, and copies the second from it.
+
+**Cost:** Such a decode reads ten pieces; not measured.
+
+**Tests:** tests/regression/test_unsendable_piece_blocks_compaction.py.
