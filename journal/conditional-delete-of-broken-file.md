@@ -7,7 +7,8 @@
 **Cause:** The block was open, so the delete was [conditional](deleted-block-drops-lost-appends.md), and the node could
 not read the file's length.
 
-**Fix:** On a working disk such a file is deleted.
+**Fix:** A file whose entry is corrupt is deleted. The first version also did that after an I/O error, and
+[lost data](io-error-skips-quarantine.md).
 
 **Cost:** None.
 

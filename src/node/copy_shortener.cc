@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coding/fingerprint.h"
+#include "node/disk_calls.h"
 #include "node/output_stream.h"
 #include "node/source_stream.h"
 #include "node/task_failure.h"
@@ -74,6 +75,14 @@ Task<absl::StatusOr<proto::CopyReport>> CopyRanges(ScannedCopy source, const Byt
       absl::DataLossError("the shortened copy differs from what was written"));
 }
 
+// Owns its arguments, so that it can be abandoned.
+Task<absl::StatusOr<proto::CopyReport>> WriteShortenedCopy(ScannedCopy source, ByteRanges ranges,
+                                                           std::string trailer, OutputFile file) {
+  auto report = co_await CopyRanges(std::move(source), ranges, trailer, file);
+  co_await file.Close();
+  co_return report;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(NodeContext& context,
@@ -92,8 +101,11 @@ Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(NodeContext& contex
                                           /*needs_digests=*/false));
   CO_ASSIGN_OR_RETURN(OutputFile file,
                       OutputFile::Create(context.disks, kIoClass, request.output()));
-  auto report = co_await CopyRanges(std::move(source), ranges, request.trailer(), file);
-  co_await file.Close();
+  const std::shared_ptr<Disk> source_disk = source.disk.disk;
+  const std::shared_ptr<Disk> output_disk = file.shared_disk();
+  auto work = WriteShortenedCopy(std::move(source), ranges, request.trailer(), std::move(file));
+  auto report = co_await AbandonIfUnavailable(source_disk,
+                                              AbandonIfUnavailable(output_disk, std::move(work)));
   if (report.ok()) {
     *response.mutable_report() = *std::move(report);
   } else {

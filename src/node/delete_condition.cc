@@ -16,15 +16,19 @@ Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_cl
   std::set<DiskIndex> unsearched_indexes = context.disks.ListIndexes();
   for (const IndexedDisk& disk : context.disks.ListDisks()) {
     if (!IsWorking(*disk.disk)) continue;
-    const absl::StatusOr<uint64_t> size = co_await RunOnStore(
-        disk.disk, io_class,
-        [copy_id](const PieceStore& store) { return GetFileSize(store.GetPiecePath(copy_id)); });
+    const auto get_size = [copy_id](const PieceStore& store) -> absl::StatusOr<uint64_t> {
+      absl::StatusOr<uint64_t> size = GetFileSize(store.GetPiecePath(copy_id));
+      if (absl::IsNotFound(size.status())) RETURN_IF_ERROR(store.ConfirmAbsence());
+      return size;
+    };
+    const absl::StatusOr<uint64_t> size = co_await RunOnStore(disk.disk, io_class, get_size);
     if (size.ok()) {
       co_return GetStoredLength(*size) > condition.max_length() ? DeleteDecision::kKeep
                                                                 : DeleteDecision::kDelete;
     }
-    // As for the reconciler, a file that cannot be examined on a working disk holds no data.
-    if (!absl::IsUnavailable(size.status())) unsearched_indexes.erase(disk.index);
+    // After any other error the file may be intact, and a deferred delete would remove it.
+    if (absl::IsNotFound(size.status()) || IsCorruptEntry(size.status()))
+      unsearched_indexes.erase(disk.index);
   }
   for (const DiskIndex index : unsearched_indexes) context.disks.NoteSkippedDelete(index);
   co_return unsearched_indexes.empty() ? DeleteDecision::kDelete : DeleteDecision::kUnknown;

@@ -26,6 +26,7 @@ class OutputFile {
   Task<void> Close();
 
   Disk& disk() const { return *disk_.disk; }
+  const std::shared_ptr<Disk>& shared_disk() const { return disk_.disk; }
   uint64_t length() const { return info_.length; }
 
  private:

@@ -60,6 +60,12 @@ Task<absl::StatusOr<bool>> LacksManifest(const DiskSet& disks, const proto::Sour
       });
 }
 
+// Owns `copy`, so that it can be abandoned.
+Task<absl::StatusOr<proto::CopyReport>> VerifyOwnedSource(const DiskSet& disks,
+                                                          proto::SourceCopy copy) {
+  co_return co_await VerifySource(disks, IoClass::kScrub, copy);
+}
+
 }  // namespace
 
 void PieceService::RegisterCustomerMethods(RpcServer& server) {
@@ -163,8 +169,11 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
   proto::VerifyCopiesResponse response;
   response.set_incarnation(context_.incarnation);
   for (const proto::SourceCopy& copy : request.copies()) {
-    absl::StatusOr<proto::CopyReport> report =
-        co_await VerifySource(context_.disks, IoClass::kScrub, copy);
+    auto verification = VerifyOwnedSource(context_.disks, copy);
+    if (const auto disk = context_.disks.FindDisk(copy.disk_index()); disk.ok()) {
+      verification = AbandonIfUnavailable(*disk, std::move(verification));
+    }
+    absl::StatusOr<proto::CopyReport> report = co_await std::move(verification);
     proto::VerifyCopiesResponse::Result& result = *response.add_results();
     ByteRanges intact_ranges;
     if (report.ok()) AppendRange(intact_ranges, {.end = copy.length()});

@@ -35,6 +35,8 @@ constexpr uint64_t AlignUpToPage(uint64_t offset) {
   return AlignDownToPage(offset + kPageBytes - 1);
 }
 
+constexpr const char* kCorruptEntryPayload = "stripeline/corrupt-entry";
+
 absl::Status MakeFileError(const char* name, const fs::path& path) {
   const int error = errno;
   absl::Status status = absl::ErrnoToStatus(error, absl::StrCat(name, " ", path.string()));
@@ -48,6 +50,12 @@ absl::Status MakeFileError(const char* name, const fs::path& path) {
     case ENFILE:
     case ENOMEM:
       return absl::UnavailableError(status.message());
+    case ELOOP:
+    case EUCLEAN:
+    case EBADMSG:
+      status = absl::DataLossError(status.message());
+      status.SetPayload(kCorruptEntryPayload, absl::Cord());
+      return status;
     default:
       return absl::DataLossError(status.message());
   }
@@ -212,6 +220,10 @@ absl::StatusOr<FileId> GetFileId(const fs::path& path) {
   RETURN_IF_ERROR(RunCall(DiskOperation::kLookup, "stat", path,
                           [&] { return stat(path.c_str(), &attributes) == 0; }));
   return FileId(attributes.st_dev, attributes.st_ino);
+}
+
+bool IsCorruptEntry(const absl::Status& status) {
+  return status.GetPayload(kCorruptEntryPayload).has_value();
 }
 
 absl::StatusOr<uint64_t> GetFileSize(const fs::path& path) {

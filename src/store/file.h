@@ -68,6 +68,10 @@ class File {
 // The device and inode numbers.
 using FileId = std::pair<uint64_t, uint64_t>;
 
+// Returns whether the file system found a file's entry or inode corrupt. Unlike an I/O error, that
+// does not pass.
+bool IsCorruptEntry(const absl::Status& status);
+
 absl::StatusOr<FileId> GetFileId(const std::filesystem::path& path);
 absl::StatusOr<uint64_t> GetFileSize(const std::filesystem::path& path);
 absl::StatusOr<struct statvfs> GetFileSystemAttributes(const std::filesystem::path& path);

@@ -8,7 +8,8 @@ from support.disks import NO_SCRUB_SETTINGS
 from support.monitoring import list_names
 from support.namespace_cluster import NamespaceCluster
 from support.polling import poll_until
-from support.s3 import delete_objects, verify_objects
+from support.objects import verify_objects
+from support.s3 import delete_objects
 from support.storage import list_blocks, list_stripes, run_fsck, wait_until_settled
 
 
