@@ -61,6 +61,10 @@ absl::Status Call::CheckBucketAccess(const std::string& bucket) const {
   return MakeS3Error(kAccessDenied, "the access key does not permit bucket=" + bucket);
 }
 
+absl::Status Call::CheckClientIsConnected() const {
+  return exchange.IsAbandoned() ? absl::CancelledError("the client has left") : absl::OkStatus();
+}
+
 void Call::LogDeletion(const char* event, absl::string_view object_key) const {
   spdlog::info("{}: access_key={} request_id={} path={}", event, key->access_key(), request_id,
                EncodeUriPath(absl::StrCat("/", target.bucket, "/", object_key)));

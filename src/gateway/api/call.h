@@ -56,6 +56,9 @@ struct Call {
   // Returns AccessDenied unless `key` permits `bucket`.
   absl::Status CheckBucketAccess(const std::string& bucket) const;
 
+  // Returns Cancelled if the client has closed or half-closed its connection.
+  absl::Status CheckClientIsConnected() const;
+
   // Logs the `event`, "deleting" or "deleted", of `object_key` or, if that is empty, of the
   // target's bucket. The first precedes the request, since the gateway may not survive until the
   // response.

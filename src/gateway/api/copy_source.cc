@@ -73,15 +73,16 @@ Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   CO_RETURN_IF_ERROR(CheckSourceConditions(call, lookup.object()));
   CO_ASSIGN_OR_RETURN(const ByteRange range,
                       ParseSourceRange(call.headers, lookup.object().size()));
-  co_return std::make_unique<CopySource>(call.backend, std::move(target), std::move(lookup), range);
+  co_return std::make_unique<CopySource>(call, std::move(target), std::move(lookup), range);
 }
 
-CopySource::CopySource(Backend& backend, Target target, proto::LookupObjectResponse lookup,
+CopySource::CopySource(Call& call, Target target, proto::LookupObjectResponse lookup,
                        ByteRange range)
-    : target_(std::move(target)),
+    : call_(call),
+      target_(std::move(target)),
       lookup_(std::move(lookup)),
       size_(range.length),
-      reader_(backend, lookup_, range.offset, range.length, target_.bucket) {}
+      reader_(call.backend, lookup_, range.offset, range.length, target_.bucket) {}
 
 proto::SourceVersion CopySource::GetVersion() const {
   proto::SourceVersion source;
@@ -92,6 +93,7 @@ proto::SourceVersion CopySource::GetVersion() const {
 }
 
 Task<absl::StatusOr<size_t>> CopySource::Read(std::span<char> buffer) {
+  CO_RETURN_IF_ERROR(call_.CheckClientIsConnected());
   size_t filled_bytes = 0;
   while (filled_bytes < buffer.size()) {
     if (slice_offset_ == slice_.size()) {
@@ -108,6 +110,11 @@ Task<absl::StatusOr<size_t>> CopySource::Read(std::span<char> buffer) {
     filled_bytes += byte_count;
   }
   co_return filled_bytes;
+}
+
+Task<absl::StatusOr<FieldMap>> CopySource::Finish() {
+  CO_RETURN_IF_ERROR(call_.CheckClientIsConnected());
+  co_return FieldMap();
 }
 
 }  // namespace stripeline::gateway

@@ -9,13 +9,14 @@
 
 namespace stripeline::gateway {
 
-// The bytes that the x-amz-copy-source* headers select.
+// The bytes that the x-amz-copy-source* headers select. As with a request body, reading fails once
+// the client has closed its connection, so an abandoned copy does not overwrite a later write.
 class CopySource final : public ByteSource {
  public:
   // Looks the source object up and checks its conditions.
   static Task<absl::StatusOr<std::unique_ptr<CopySource>>> Open(Call& call);
 
-  CopySource(Backend& backend, Target target, proto::LookupObjectResponse lookup, ByteRange range);
+  CopySource(Call& call, Target target, proto::LookupObjectResponse lookup, ByteRange range);
 
   const Target& target() const { return target_; }
   // Its extents and parts may be incomplete.
@@ -25,9 +26,10 @@ class CopySource final : public ByteSource {
   proto::SourceVersion GetVersion() const;
 
   Task<absl::StatusOr<size_t>> Read(std::span<char> buffer) override;
-  Task<absl::StatusOr<FieldMap>> Finish() override { co_return FieldMap(); }
+  Task<absl::StatusOr<FieldMap>> Finish() override;
 
  private:
+  const Call& call_;
   const Target target_;
   const proto::LookupObjectResponse lookup_;
   const uint64_t size_;

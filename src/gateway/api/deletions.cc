@@ -76,7 +76,7 @@ Task<absl::Status> DeleteObjects(Call& call) {
     if (status.ok() && !object.etag) {
       batch.add_keys(object.key);
     } else if (status.ok()) {
-      if (call.exchange.IsAbandoned()) co_return absl::CancelledError("the client has left");
+      CO_RETURN_IF_ERROR(call.CheckClientIsConnected());
       status = co_await DeleteKey(call, object.key, {{"if-match", *object.etag}});
     }
   }
