@@ -1,8 +1,14 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cstdio>
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <vector>
 
 #include "base/version.h"
@@ -20,18 +26,40 @@ std::vector<void (*)(CLI::App&)>& GetCommandDefinitions() {
 
 void PrintError(std::string_view cause) { std::cerr << "stripeline: " << cause << '\n'; }
 
+// Returns whether `value` is a whole element of `arguments` and has the form of a long option.
+bool IsOptionArgument(const std::string& value, std::span<char* const> arguments) {
+  return value.starts_with("--") && absl::ascii_isalpha(value[2]) &&
+         std::ranges::find(arguments, value) != arguments.end();
+}
+
 // An empty value, as from an unset shell variable, would look like an absent option, and so select
-// the whole cluster. A flag with a value, such as `=false`, would still count as given.
-void AddValueChecks(CLI::App& command) {
+// the whole cluster. A flag with a value, such as `=false`, would still count as given. If the
+// variable is unquoted, CLI11 takes the next option as the value, and that option has no effect.
+void AddValueChecks(CLI::App& command, std::span<char* const> arguments) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_expected_min() == 0) {
       if (option->get_required()) option->disable_flag_override();
-    } else if (option->get_type_name() != kTextTypeName) {
+      continue;
+    }
+    if (option->nonpositional()) {
+      option->check([arguments, name = option->get_name()](const std::string& value) {
+        if (!IsOptionArgument(value, arguments)) return std::string();
+        return absl::StrCat("the value is missing; if it is ", value, ", write ", name, "=", value);
+      });
+    }
+    if (option->get_type_name() != kTextTypeName) {
       option->check(
           [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
     }
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) AddValueChecks(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) AddValueChecks(*subcommand, arguments);
+}
+
+// Returns the exit status of a command that has succeeded. `std::cout` writes through `stdout`.
+int FlushStandardOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return EXIT_SUCCESS;
+  PrintError("the command has run, but writing to standard output failed");
+  return EXIT_FAILURE;
 }
 
 }  // namespace
@@ -46,7 +74,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   root.set_version_flag("--version", kVersion);
   root.require_subcommand(1);
   for (const auto define : GetCommandDefinitions()) define(root);
-  AddValueChecks(root);
+  AddValueChecks(root, std::span(arguments, static_cast<size_t>(argument_count)));
   std::vector<std::string> reversed_arguments;
   for (int index = argument_count - 1; index > 0; --index) {
     std::string_view argument = arguments[index];
@@ -60,7 +88,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   try {
     root.parse(std::move(reversed_arguments));
   } catch (const CLI::Success& success) {
-    return root.exit(success);
+    root.exit(success);
   } catch (const CLI::RuntimeError& error) {
     PrintError(error.what());
     return EXIT_FAILURE;
@@ -68,7 +96,7 @@ int RunCommandLine(int argument_count, char** arguments) {
     PrintError(std::string(error.what()) + " (see --help)");
     return kUsageExitStatus;
   }
-  return EXIT_SUCCESS;
+  return FlushStandardOutput();
 }
 
 void SetAction(CLI::App& command, std::function<absl::Status()> action) {
