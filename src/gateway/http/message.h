@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/string_view.h>
 
 #include <cstdint>
@@ -48,6 +49,11 @@ class FieldMap {
  private:
   Map fields_;
 };
+
+// RFC 9110, section 5.5, permits no control character but the tab.
+inline bool IsInvalidInHeaderValue(char character) {
+  return absl::ascii_iscntrl(character) && character != '\t';
+}
 
 // A request without its body.
 struct HttpRequest {

@@ -1,7 +1,6 @@
 #include "gateway/http/server.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -47,9 +46,10 @@ std::string FormatHeader(const HttpResponse& response, bool keep_alive, bool acc
                    std::string(http::obsolete_reason(status)), "\r\nServer: Stripeline\r\nDate: ",
                    FormatHttpDate(absl::FromUnixMillis(GetUnixMilliseconds())), "\r\n");
   for (const auto& [name, value] : response.headers) {
-    // Values can come from a query string, where line breaks are possible.
-    absl::StrAppend(&header, name, ": ", absl::StrReplaceAll(value, {{"\r", " "}, {"\n", " "}}),
-                    "\r\n");
+    // A response-* parameter, or metadata stored by 0.2.0 or earlier, can have control characters.
+    std::string valid_value = value;
+    std::ranges::replace_if(valid_value, IsInvalidInHeaderValue, ' ');
+    absl::StrAppend(&header, name, ": ", valid_value, "\r\n");
   }
   if (response.is_chunked) {
     if (accepts_chunks) header += "Transfer-Encoding: chunked\r\n";

@@ -72,7 +72,7 @@ absl::Status ParseQuery(absl::string_view text, Target& target) {
 
 bool IsHeaderParameter(const std::string& name, const std::string& value) {
   if (name == "X-Amz-Content-Sha256") return value != "UNSIGNED-PAYLOAD";
-  return name == "content-md5" ||
+  return absl::EqualsIgnoreCase(name, "content-md5") ||
          (absl::StartsWithIgnoreCase(name, "x-amz-") &&
           !absl::c_linear_search(kVersion4Parameters, name) && EncodeUriComponent(name) == name);
 }
@@ -116,6 +116,10 @@ absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers) {
     const std::string header_name = absl::AsciiStrToLower(name);
     if (headers.Contains(header_name) && headers.Get(header_name) != value) {
       status = MakeS3Error(kInvalidArgument, "the request has different values of " + header_name);
+    }
+    if (std::ranges::any_of(value, IsInvalidInHeaderValue)) {
+      status =
+          MakeS3Error(kInvalidArgument, "a control character is in the value of " + header_name);
     }
     headers.Set(header_name, value);
   }

@@ -34,7 +34,8 @@ inline constexpr auto kVersion4Parameters = std::to_array<absl::string_view>(
 
 // Moves the digests and the other x-amz-* query parameters, which presigned URLs use in place of
 // headers, to `headers`. The SDKs differ in the case of their names. Moves all of them even if it
-// returns InvalidArgument, which means that one has replaced a different value.
+// returns InvalidArgument, which means that one has replaced a different value or is no valid
+// header value.
 absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers);
 
 // Percent-encodes everything but the unreserved characters of RFC 3986, and "/" in a path.
