@@ -295,6 +295,7 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   engine_->FailAttempt(attempt.id,
                        {.cause = cause,
                         .failed_node = FindFailedNode(failure, records),
+                        .reporting_node = failure.reporting_node,
                         .counts_toward_limit = failure.CanRecur(),
                         .suspends_writes = failure.kind == PlanFailure::Kind::kDiskFault},
                        Clock::now());

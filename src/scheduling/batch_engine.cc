@@ -110,6 +110,7 @@ void BatchEngine::CommitAttempt(AttemptId id) {
   const std::optional<Attempt> attempt = FinishAttempt(id);
   if (!attempt) return;
   queue_.Commit(attempt->stripe);
+  broken_flows_.RemoveStripe(attempt->stripe);
   queue_.SkipRemainder();
   ++progress_.committed_stripes;
   ++progress_.plan_shapes[GetPlanShape(attempt->plan)];
@@ -120,7 +121,12 @@ void BatchEngine::FailAttempt(AttemptId id, const AttemptFailure& failure, TimeP
   const std::optional<Attempt> attempt = FinishAttempt(id);
   if (!attempt) return;
   ++progress_.failed_attempts;
-  if (failure.failed_node != kNoNode) {
+  if (failure.reporting_node != kNoNode) {
+    const NodeId suspect =
+        broken_flows_.RecordFlow(attempt->stripe, failure.reporting_node, failure.failed_node, now);
+    // `suspect` may be healthy, so its exclusion must not leave too few nodes for a plan.
+    if (pool_.CanPlanWithoutNode(attempt->stripe, suspect)) nodes_.ExcludeNode(suspect, now);
+  } else if (failure.failed_node != kNoNode) {
     nodes_.ExcludeNode(failure.failed_node, now);
     if (failure.suspends_writes) nodes_.SuspendWrites(failure.failed_node, now);
   }
@@ -202,7 +208,8 @@ BatchContext BatchEngine::GetContext() {
           .transfers = &transfers_,
           .queue = &queue_,
           .pricer = &pricer_,
-          .nodes = &nodes_};
+          .nodes = &nodes_,
+          .broken_flows = &broken_flows_};
 }
 
 void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) {

@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "planning/batch.h"
 #include "scheduling/batch_types.h"
+#include "scheduling/broken_flow_tracker.h"
 #include "scheduling/candidate_pool.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
@@ -132,6 +133,7 @@ class BatchEngine {
   EngineOptions options_;
   Topology topology_;
   NodeTracker nodes_;
+  BrokenFlowTracker broken_flows_;
   TransferScheduler transfers_;
   StripeQueue queue_;
   LinkPricer pricer_;

@@ -7,10 +7,12 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/units.h"
 #include "placement/placement.h"
+#include "planning/plan_flows.h"
 
 namespace stripeline {
 namespace {
@@ -355,6 +357,65 @@ TEST(BatchEngineTest, SkipsOnlyTheStripeThatAlwaysFails) {
   EXPECT_EQ(driver.archived_blocks.size(), 190);
   EXPECT_EQ(driver.engine->GetSkipReason(7), "failed");
   EXPECT_EQ(driver.engine->GetProgress().skipped.at(0).detail, "injected failure");
+}
+
+enum class Partition : uint8_t { kOutgoing, kIncoming, kBothDirections };
+
+// Returns the failure that a sender reports if `plan` has a flow across the partition of `node`.
+std::optional<AttemptFailure> FindBrokenFlow(const Plan& plan, NodeId node, Partition partition) {
+  for (const Flow& flow : ListFlows(plan)) {
+    if ((flow.source == node && partition != Partition::kIncoming) ||
+        (flow.destination == node && partition != Partition::kOutgoing)) {
+      return AttemptFailure{.failed_node = flow.destination, .reporting_node = flow.source};
+    }
+  }
+  return std::nullopt;
+}
+
+// Runs a batch of 1,000 blocks in which each flow across the partition of one node times out.
+BatchProgress RunPartitionedBatch(const RackGroup& racks, Partition partition, Strategy strategy,
+                                  NodeId node) {
+  constexpr Duration kConnectTimeout = 5s;
+  const Topology topology = *BuildTopology({racks});
+  const ReplicaPlacer placer(topology, {});
+  std::vector<Block> blocks(1000);
+  for (uint64_t seed = 0; seed < blocks.size(); ++seed) {
+    blocks[seed] = {.length = kBlockLength, .holders = *placer.ChooseReplicas(seed, 1)};
+  }
+  const auto engine = *BatchEngine::Create(topology, blocks, {.batch = {.strategy = strategy}});
+  std::multimap<TimePoint, std::pair<AttemptId, AttemptFailure>> failures;
+  for (TimePoint now; now < TimePoint(1h) && !engine->is_finished(); now += kStep) {
+    for (const Admission& admission : engine->Poll(now).admissions) {
+      if (const auto failure = FindBrokenFlow(admission.plan, node, partition)) {
+        failures.emplace(now + kConnectTimeout, std::pair(admission.attempt, *failure));
+      } else {
+        engine->CommitAttempt(admission.attempt);
+      }
+    }
+    while (!failures.empty() && failures.begin()->first <= now) {
+      const auto [attempt, failure] = failures.extract(failures.begin()).mapped();
+      engine->FailAttempt(attempt, failure, now);
+    }
+  }
+  return engine->GetProgress();
+}
+
+TEST_P(StrategyTest, PlansAroundANodeThatIsCutOffFromOtherNodes) {
+  // The first two clusters have only one node more than a stripe needs.
+  for (const auto& [rack_count, nodes_per_rack] : {std::pair(5, 3), {15, 1}, {4, 4}, {8, 3}}) {
+    RackGroup racks = {.node_rate = 100e6, .uplink_rate = 100e6};
+    racks.count = rack_count;
+    racks.nodes_per_rack = nodes_per_rack;
+    for (const Partition partition :
+         {Partition::kOutgoing, Partition::kIncoming, Partition::kBothDirections}) {
+      for (const NodeId node : {0, 13}) {
+        const auto progress = RunPartitionedBatch(racks, partition, GetParam(), node);
+        EXPECT_EQ(progress.committed_stripes, 100)
+            << "rack_count=" << rack_count << " partition=" << static_cast<int>(partition)
+            << " node=" << node << " failed_attempts=" << progress.failed_attempts;
+      }
+    }
+  }
 }
 
 TEST(BatchEngineTest, RegroupsTheOtherBlocksOfRemovedOnes) {

@@ -40,6 +40,8 @@ struct AttemptFailure {
   std::string cause;  // Reported if the stripe is given up.
   // The node that failed, if known. Plans avoid it for a time that grows with its failures.
   NodeId failed_node = kNoNode;
+  // If a flow broke, the end that named `failed_node`. Either of the two may be at fault.
+  NodeId reporting_node = kNoNode;
   // False for a failure that says nothing about the stripe, such as a lost lease or a pause.
   bool counts_toward_limit = true;
   // True if `failed_node` should also receive no new pieces for longer than the retries last.

@@ -4,6 +4,7 @@
 
 #include "planning/batch.h"
 #include "planning/plan.h"
+#include "scheduling/broken_flow_tracker.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
 #include "scheduling/stripe_queue.h"
@@ -20,6 +21,7 @@ struct Candidate {
   double min_duration_s = 0;     // With the whole budget of its busiest link.
   double cost = 0;               // At the prices when it was planned.
   size_t live_holder_count = 0;  // When it was planned.
+  bool has_suspects = false;     // If so, no flow is rerouted: its new end could be a suspect.
   Plan plan;                     // Last, so that the fields above share few cache lines.
 };
 
@@ -31,6 +33,7 @@ struct BatchContext {
   StripeQueue* queue = nullptr;
   LinkPricer* pricer = nullptr;
   NodeTracker* nodes = nullptr;
+  const BrokenFlowTracker* broken_flows = nullptr;
 };
 
 }  // namespace stripeline

@@ -138,7 +138,12 @@ std::string CandidatePool::DescribeInsufficientBudget() const {
   return "";
 }
 
-absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(StripeIndex stripe) {
+bool CandidatePool::CanPlanWithoutNode(StripeIndex stripe, NodeId node) {
+  return PlanWithoutNodes(stripe, {&node, 1}).ok();
+}
+
+absl::StatusOr<Plan> CandidatePool::PlanWithoutNodes(StripeIndex stripe,
+                                                     std::span<const NodeId> nodes) {
   const BatchOptions& options = *context_.options;
   const StripeQueue& queue = *context_.queue;
   // A link-blind strategy gets the same plan again unless an attempt has failed.
@@ -151,11 +156,34 @@ absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(StripeIn
                                     .peak_weight = context_.pricer->peak_weight(),
                                     .max_pieces_per_rack = options.striping.max_pieces_per_rack,
                                     .makespan_s = context_.pricer->makespan_s()};
+  return context_.nodes->PlanWithoutNodes(nodes, [&] {
+    return PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()), planning,
+                      seed);
+  });
+}
+
+absl::StatusOr<Plan> CandidatePool::PlanAroundSuspects(StripeIndex stripe,
+                                                       std::span<const NodeId> suspects) {
+  absl::StatusOr<Plan> plan = PlanWithoutNodes(stripe, {});
+  if (!plan.ok()) return plan;
+  std::vector<NodeId> avoided_nodes;
+  for (const NodeId node : suspects) {
+    avoided_nodes.push_back(node);
+    if (auto alternative = PlanWithoutNodes(stripe, avoided_nodes); alternative.ok()) {
+      plan = std::move(alternative);
+    } else {
+      avoided_nodes.pop_back();
+    }
+  }
+  return plan;
+}
+
+absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(StripeIndex stripe) {
+  const std::vector<NodeId> suspects = context_.broken_flows->ListSuspects(stripe);
   auto candidate = std::make_unique<Candidate>();
   candidate->stripe = stripe;
-  ASSIGN_OR_RETURN(candidate->plan,
-                   PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()),
-                              planning, seed));
+  candidate->has_suspects = !suspects.empty();
+  ASSIGN_OR_RETURN(candidate->plan, PlanAroundSuspects(stripe, suspects));
   candidate->transfer = context_.transfers->CreateTransfer(candidate->plan);
   candidate->live_holder_count = context_.nodes->CountLiveHolders(candidate->plan);
   candidate->cost = context_.pricer->GetCost(candidate->transfer.demand);

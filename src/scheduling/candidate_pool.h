@@ -9,6 +9,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class CandidatePool {
   void DropStripe(StripeIndex stripe);
   // The same for each candidate whose frames were sized for higher caps.
   void DropOversizedCandidates();
+  // Returns whether the other nodes that are usable now suffice for `stripe`.
+  bool CanPlanWithoutNode(StripeIndex stripe, NodeId node);
 
   size_t size() const { return dominant_links_.size(); }
   // Names a link whose budget is too low for a candidate even when idle; empty if there is none.
@@ -53,6 +56,9 @@ class CandidatePool {
     double weight = 1;  // The waiting stripes for which each candidate stands.
   };
 
+  absl::StatusOr<Plan> PlanWithoutNodes(StripeIndex stripe, std::span<const NodeId> nodes);
+  // Avoids each of `suspects`, in order, unless `stripe` then has no plan.
+  absl::StatusOr<Plan> PlanAroundSuspects(StripeIndex stripe, std::span<const NodeId> suspects);
   absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe);
   RackSample& GetSample(const Candidate& candidate);
   void UpdateWeights(size_t rack_limit);

@@ -78,6 +78,18 @@ void NodeTracker::AdvanceTime(TimePoint now) {
   });
 }
 
+absl::StatusOr<Plan> NodeTracker::PlanWithoutNodes(
+    std::span<const NodeId> nodes, absl::FunctionRef<absl::StatusOr<Plan>()> make_plan) {
+  for (const NodeId node : nodes) {
+    NodeState state = topology_->node_state(node);
+    state.alive = false;
+    topology_->SetNodeState(node, state);
+  }
+  absl::StatusOr<Plan> plan = make_plan();
+  for (const NodeId node : nodes) PublishState(node);
+  return plan;
+}
+
 Topology NodeTracker::GetExpectedTopology() const {
   Topology topology = *topology_;
   for (NodeId node = 0; node < nodes_.size(); ++node) {

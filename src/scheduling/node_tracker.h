@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/status.h"
 #include "planning/plan.h"
 #include "topology/topology.h"
 
@@ -29,6 +33,9 @@ class NodeTracker {
   // Shows `node` as full for longer than the retries of one stripe last. It remains a source.
   void SuspendWrites(NodeId node, TimePoint now);
   void AdvanceTime(TimePoint now);
+  // Returns the result of `make_plan`, which runs with `nodes` shown as dead.
+  absl::StatusOr<Plan> PlanWithoutNodes(std::span<const NodeId> nodes,
+                                        absl::FunctionRef<absl::StatusOr<Plan>()> make_plan);
 
   // Counts the outage of `node` from the next AdvanceTime(). Otherwise a node that is down from the
   // start is not expected back.

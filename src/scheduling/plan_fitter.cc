@@ -81,7 +81,7 @@ std::optional<PlanFit> PlanFitter::FitCandidate(const Candidate& candidate,
 }
 
 bool PlanFitter::IsReroutable(const Candidate& candidate, size_t flow_index) const {
-  if (!UsesPrices(context_.options->strategy)) return false;
+  if (!UsesPrices(context_.options->strategy) || candidate.has_suspects) return false;
   const Topology& topology = *context_.topology;
   const Flow& flow = candidate.transfer.flows[flow_index];
   const LinkId served_link = limits_.served_link;
