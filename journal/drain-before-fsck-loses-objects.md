@@ -13,8 +13,8 @@ serves and is empty (`MayHoldUnindexedFiles`). Anything else is `draining`, and 
 This covers a node that was stopped after its drain began, and one that the backup has as drained. The recorded mode is
 unchanged, because `fsck` needs it to end the freeze without the lost nodes.
 
-**Not changed:** `fsck --force-unfreeze` still takes a draining node that is down as lost, even if it ran when the drain
-began; the metadata does not record that. Its files are adopted if it returns.
+While objects are unreadable, `fsck --force-unfreeze` no longer takes a draining node that is down as lost if it has
+registered since the latest recovery. If such a node really is lost, that needs `--accept-data-loss`.
 
 **Cost:** No further requests. During a freeze, `drain` of a lost node needs `--no-wait`, and `status` lists retired nodes.
 

@@ -25,13 +25,15 @@ std::string FormatDisk(const proto::NodeRecord& node, int disk_index) {
 
 // The lost entries may have put a drained node or a removed disk back in service, and a removed
 // disk may have been the only one to list those that were added. A drain after the recovery is the
-// operator's statement that a node which is down is lost.
+// operator's statement that a node which is down is lost, unless it has run since then.
 Refusal FindRetiredStorage(const FsckContext& context) {
   std::vector<std::string> names;
   for (const proto::NodeRecord& node : context.cluster.view().nodes()) {
     const auto checked = context.checked_disks.find(node.node_id());
     if (checked == context.checked_disks.end()) {
-      if (node.drain_recovery_number() != GetRecoveryNumber(context.cluster.view().cluster())) {
+      const proto::ClusterRecord& cluster = context.cluster.view().cluster();
+      if (node.drain_recovery_number() != GetRecoveryNumber(cluster) ||
+          HasRunSinceRecovery(cluster, node)) {
         names.push_back(node.declaration().name());
       }
       continue;

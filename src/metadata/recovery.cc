@@ -44,6 +44,11 @@ uint32_t ReadRecoveryNumber(const metadata::Reader& state) {
   return GetRecoveryNumber(state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey));
 }
 
+bool HasRunSinceRecovery(const proto::ClusterRecord& cluster, const proto::NodeRecord& node) {
+  return !node.is_placeholder() && GetRecoveryNumber(cluster) != 0 &&
+         node.incarnation() >> kRecoveryNumberShift == GetRecoveryNumber(cluster);
+}
+
 uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node) {
   if (GetRecoveryNumber(cluster) == 0) return node.incarnation() + 1;
   // Each registration increases topology_version.

@@ -30,6 +30,9 @@ uint32_t ReadRecoveryNumber(const metadata::Reader& state);
 // ID to another node. No two nodes then get equal incarnations, so a commit refuses such a copy.
 uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
 
+// Returns whether a process of `node` has registered since the latest recovery.
+bool HasRunSinceRecovery(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
+
 // Returns whether `disk_incarnation` may be later than `recorded_incarnation`, although it can be
 // smaller: the restores of different backups yield unordered recovery numbers.
 bool MayBeFromOtherRestore(const metadata::Reader& state, uint64_t disk_incarnation,

@@ -66,6 +66,16 @@ def test_drain_waits_for_fsck(start_cluster: Callable[..., Cluster]) -> None:
     expect_refusal(["r3n0"])
     wait_for_node_state(cluster, "draining", "r3n0", "r4n0")
 
+    cluster.run("drain", "r5n0", "--no-wait")
+    cluster.stop(*ADDED_NODES)
+
+    def is_unfreeze_refused() -> bool:
+        report = wait_for_fsck_report(cluster, "--force-unfreeze")
+        assert report["deletes_frozen"]
+        return "fsck has not seen" in str(report["problems"])
+
+    wait_until(is_unfreeze_refused, "fsck names the stopped nodes")
+
     cluster.start()
     for key in deleted_keys:
         s3.delete_object(Bucket=BUCKET, Key=key)
