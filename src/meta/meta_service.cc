@@ -9,7 +9,6 @@
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
-#include "meta/upgrade_gate.h"
 #include "metadata/cluster_view_pages.h"
 #include "metadata/history.h"
 #include "metadata/maintenance.h"
@@ -87,8 +86,10 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
     result = co_await GetClusterView(request);
   } else {
+    CO_RETURN_IF_ERROR(repeated_commits_.CheckRequest(*store_.GetLocalSnapshot(), request));
     result = co_await RunTransaction(request);
-    if (!result.ok()) co_return ConvertCommitError(request, result.status());
+    CO_RETURN_IF_ERROR(
+        repeated_commits_.RecordResult(*store_.GetLocalSnapshot(), request, result.status()));
   }
   CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
   *response.mutable_mark() = store_.GetHistoryMark();

@@ -83,12 +83,6 @@ absl::Status CheckInitialReleaseArchiver(const KeyValueReader& state,
   return absl::OkStatus();
 }
 
-absl::Status ConvertCommitError(const proto::MetaRequest& request, const absl::Status& status) {
-  const bool is_retryable = absl::IsAborted(status) && !request.has_known_mark() &&
-                            IsMethod<proto::CommitWriteRequest>(request);
-  return is_retryable ? absl::UnavailableError(status.message()) : status;
-}
-
 UpgradeGate::UpgradeGate(RoleContext& context, ReplicatedStore& store)
     : config_(context.config), store_(store), client_(context.executor, context.tls) {}
 

@@ -39,12 +39,6 @@ class ProcessVersionTable {
 absl::Status CheckInitialReleaseArchiver(const KeyValueReader& state,
                                          const proto::MetaRequest& request);
 
-// Returns the error to answer `request` with, which failed with `status`. A gateway of version
-// 0.1.0 cannot rewrite a block whose holder is down or has restarted, but repeats an Unavailable
-// commit for 15 s, in which the holder can confirm its copy. One of 0.2.0 gets the refusal: it
-// commits in groups, so its retries would stall other clients' writes.
-absl::Status ConvertCommitError(const proto::MetaRequest& request, const absl::Status& status);
-
 // Keeps processes of version 0.1.0 apart from the data that they would misread, in whatever order
 // the processes are upgraded. See metadata/upgrade.h. Its arguments must outlive it.
 class UpgradeGate {

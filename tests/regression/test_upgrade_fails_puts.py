@@ -13,7 +13,8 @@ import pytest
 
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
-from support.monitoring import wait_for_node_state
+from support.metalog_cluster import VOTERS
+from support.monitoring import find_metric, wait_for_node_state
 from support.objects import verify_objects
 from support.old_release import start_old_release, upgrade_roles
 from support.polling import poll_until
@@ -101,3 +102,34 @@ def test_put_succeeds_while_node_stays_down(cluster: Cluster) -> None:
     put, _ = stop_holder(cluster)
     response = put.finish_request()
     assert response.status_code == 200, response.get_element("Message")
+
+
+def test_put_after_early_node_upgrade(
+    old_binary: Path, create_cluster: Callable[..., Cluster]
+) -> None:
+    settings = f"[cluster]\nmax_block_size = {BLOCK_SIZE}"
+    cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=2, settings=settings)
+    start_old_release(old_binary, cluster)
+    RawS3Client(cluster).send_checked("PUT", f"/{BUCKET}/")
+    put, node = start_put(cluster)
+    with put.send_in_background():
+        restart_processes(cluster, node)
+        upgrade_roles(cluster, "meta")
+    assert put.finish_request().status_code == 200
+
+
+def count_commit_requests(cluster: Cluster) -> float:
+    series = 'meta_requests_total{method="CommitWriteRequest"}'
+    return sum(find_metric(cluster, voter, series) or 0 for voter in VOTERS)
+
+
+def test_repeated_commit_keeps_later_put(cluster: Cluster) -> None:
+    put, node = stop_holder(cluster)
+    client = RawS3Client(cluster)
+    with ThreadPoolExecutor() as executor:
+        first_put = executor.submit(put.finish_request)
+        wait_until(lambda: count_commit_requests(cluster) > len(VOTERS), "a repeated commit")
+        client.send_checked("PUT", f"/{BUCKET}/key", b"later")
+        cluster.start(node)
+        assert first_put.result().status_code == 503
+    assert client.send_checked("GET", f"/{BUCKET}/key").body == b"later"

@@ -299,7 +299,8 @@ class Client:
                 offset += len(chunk)
         except botocore.exceptions.IncompleteReadError:
             transfer = Operation("body", body_start_s, time.monotonic(), response["ETag"])
-            self.history.truncated_gets.append((key, start_s, transfer))
+            if response["ContentLength"] == len(expected):
+                self.history.truncated_gets.append((key, start_s, transfer))
             raise
         if offset != len(expected):
             self.history.violations.append(f"wrong length: {description} length={offset}")
