@@ -28,17 +28,6 @@ bool RemoveKeys(Transaction& state, const std::string& prefix,
   return true;
 }
 
-// Returns the since_unix_ms of a DeleteCondition if a lost completion may have published `part`.
-std::optional<int64_t> GetUnconfirmedSince(const Transaction& state, const proto::PartRecord& part,
-                                           bool is_expired) {
-  // After a restore, a cleanup script or a gateway of 0.2.0 may abort the upload as abandoned.
-  if (part.recovery_number() != ReadRecoveryNumber(state) &&
-      GetQuarantineCutoffUnixMs(state) == 0) {
-    return 0;
-  }
-  return is_expired ? std::optional(part.modified_at_unix_ms()) : std::nullopt;
-}
-
 void ReleaseParts(Transaction& state, std::string_view upload_id, bool is_expired) {
   const auto release_part = [&](const std::string& key) {
     const auto part = state.Get<proto::PartRecord>(key);
@@ -73,6 +62,16 @@ std::optional<QueueEntry> PopQueueEntry(Transaction& state, Table queue) {
 }
 
 }  // namespace
+
+std::optional<int64_t> GetUnconfirmedSince(const Transaction& state, const proto::PartRecord& part,
+                                           bool is_expired) {
+  // After a restore, a cleanup script or a gateway of 0.2.0 may abort the upload as abandoned.
+  if (part.recovery_number() != ReadRecoveryNumber(state) &&
+      GetQuarantineCutoffUnixMs(state) == 0) {
+    return 0;
+  }
+  return is_expired ? std::optional(part.modified_at_unix_ms()) : std::nullopt;
+}
 
 void CloseUpload(Transaction& state, std::string_view bucket, std::string_view key,
                  std::string_view upload_id, bool is_expired) {

@@ -1,8 +1,9 @@
 #include "metadata/releases.h"
 
-#include <algorithm>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "metadata/blocks.h"
 
@@ -53,26 +54,39 @@ void Release(Transaction& state, const proto::ReleaseRecord& record) {
   }
 }
 
+std::vector<proto::ReleaseRecord> SplitExtents(const Extents& extents,
+                                               std::optional<int64_t> unconfirmed_since_unix_ms) {
+  std::vector<proto::ReleaseRecord> records;
+  for (int index = 0; index < extents.size(); ++index) {
+    if (index % kMaxReleasedExtents == 0) records.emplace_back();
+    proto::ReleaseRecord& record = records.back();
+    if (unconfirmed_since_unix_ms) record.set_unconfirmed_since_unix_ms(*unconfirmed_since_unix_ms);
+    if (extents[index].header_length() == 0) {
+      record.add_block_ids(extents[index].block_id());
+    } else {
+      *record.add_frames() = extents[index];
+    }
+  }
+  return records;
+}
+
 }  // namespace
 
 void ReleaseExtents(Transaction& state, const Extents& extents,
                     std::optional<int64_t> unconfirmed_since_unix_ms) {
-  for (int begin = 0; begin < extents.size(); begin += kMaxReleasedExtents) {
-    proto::ReleaseRecord record;
-    if (unconfirmed_since_unix_ms) record.set_unconfirmed_since_unix_ms(*unconfirmed_since_unix_ms);
-    for (int index = begin; index < std::min(begin + kMaxReleasedExtents, extents.size());
-         ++index) {
-      if (extents[index].header_length() == 0) {
-        record.add_block_ids(extents[index].block_id());
-      } else {
-        *record.add_frames() = extents[index];
-      }
-    }
-    if (begin == 0) {
+  bool is_first = true;
+  for (const proto::ReleaseRecord& record : SplitExtents(extents, unconfirmed_since_unix_ms)) {
+    if (std::exchange(is_first, false)) {
       Release(state, record);
     } else {
       state.Put(MakeReleaseKey(record), record);
     }
+  }
+}
+
+void QueueUnconfirmedExtents(Transaction& state, const Extents& extents, int64_t since_unix_ms) {
+  for (const proto::ReleaseRecord& record : SplitExtents(extents, since_unix_ms)) {
+    state.Put(MakeReleaseKey(record), record);
   }
 }
 

@@ -16,6 +16,9 @@ using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 void ReleaseExtents(Transaction& state, const Extents& extents,
                     std::optional<int64_t> unconfirmed_since_unix_ms = std::nullopt);
 
+// As ReleaseExtents, but leaves all the work in the queue.
+void QueueUnconfirmedExtents(Transaction& state, const Extents& extents, int64_t since_unix_ms);
+
 // Releases one record of the queue. Returns false if it is empty.
 bool ReleaseQueuedExtents(Transaction& state);
 

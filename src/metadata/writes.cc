@@ -7,6 +7,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/closed_uploads.h"
 #include "metadata/copy_holder.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
@@ -113,7 +114,13 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
   part.set_recovery_number(ReadRecoveryNumber(state));
   *part.mutable_checksums() = request.attributes().checksums();
   const std::string key = MakeKey(Table::kPart, request.upload_id(), request.part_number());
-  released.MergeFrom(state.GetOrDefault<proto::PartRecord>(key).extents());
+  if (const auto old_part = state.Find<proto::PartRecord>(key)) {
+    if (const auto since_unix_ms = GetUnconfirmedSince(state, *old_part, /*is_expired=*/false)) {
+      QueueUnconfirmedExtents(state, old_part->extents(), *since_unix_ms);
+    } else {
+      released.MergeFrom(old_part->extents());
+    }
+  }
   state.Put(key, part);
   return proto::OBJECT_OK;
 }
