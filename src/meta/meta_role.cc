@@ -100,12 +100,19 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   GatewayGate gateway_gate(context.config);
   const auto handle = [&](proto::MetaRequest request,
                           const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
-    // Voters without a writer need the gateways' marks, and answer nothing.
+    // Voters without a writer need the gateways' marks.
     if (!gateway_gate.is_open() && store->GetWriter()) {
       CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
     }
-    if (call.peer->has_control_privilege) co_return co_await service.Handle(std::move(request));
-    co_return co_await service.HandleFromNode(call.peer->name, std::move(request));
+    if (!call.peer->has_control_privilege) {
+      co_return co_await service.HandleFromNode(call.peer->name, std::move(request));
+    }
+    absl::StatusOr<proto::MetaResponse> response = co_await service.Handle(std::move(request));
+    // A query waits for a writer, which may be that of a new cluster.
+    if (!gateway_gate.is_open() && response.ok() && !response->redirect()) {
+      CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
+    }
+    co_return response;
   };
   UpgradeGate upgrade_gate(context, *store);
   const auto handle_for_writer =
