@@ -13,6 +13,9 @@ node took its agreement with the restored metadata for proof that it had every r
 former holder. While the recovery waits, a former holder becomes current again only if it was a holder when the recovery
 began.
 
+The first version waited for ever if every node had only new disks; test_node_without_earlier_disks.py showed it. The wait now
+also ends once every configured node runs.
+
 **Cost:** If the configuration names nodes that never ran, S3 waits for more of the others after a restore, or for a
 `drain --no-wait` of those. One new
 heartbeat field.

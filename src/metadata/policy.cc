@@ -123,10 +123,12 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
   int pending_count = unregistered_count;
   // A node whose drain the lost entries have cancelled answers for one that they have drained.
   int former_holder_count = 0;
+  bool is_node_silent = false;
   for (NodeId node_id = 0; node_id < cluster.node_count(); ++node_id) {
     const proto::NodeStatus status = state.environment().get_node_status(node_id);
     const int64_t stored_unix_ms =
         status.reported() ? status.load().stored_policy_unix_ms() : kPolicyNotLoaded;
+    is_node_silent |= stored_unix_ms == kPolicyNotLoaded;
     const auto is_latest_record = [&](const PolicyCandidate& candidate) {
       return candidate.record.unix_ms() == stored_unix_ms && candidate.HasVote(node_id);
     };
@@ -139,6 +141,8 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
       ++(stored_unix_ms == kFormerPolicyHolder ? former_holder_count : pending_count);
     }
   }
+  // No node is left that could return a record.
+  if (!is_node_silent && pending_count + max_vote_count == 0) return false;
   return pending_count + std::max(former_holder_count, 0) + max_vote_count >=
          GetPolicyWriteQuorum(static_cast<int>(holders.size()) + unregistered_count);
 }

@@ -169,6 +169,14 @@ TEST_F(PolicyTest, ARecoveryWaitsForConfiguredNodesThatTheBackupLacks) {
   EXPECT_TRUE(TryFinishRecovery());
 }
 
+TEST_F(PolicyTest, ARecoveryEndsOnceEveryNodeRuns) {
+  BeginRecovery(store_, MakeId());
+  SetReportingNodes(GetNodeCount() - 1, kFormerPolicyHolder);
+  EXPECT_FALSE(TryFinishRecovery());
+  SetReportingNodes(GetNodeCount(), kFormerPolicyHolder);
+  EXPECT_TRUE(TryFinishRecovery());
+}
+
 TEST_F(PolicyTest, SharesDoNotChangeUntilTheRecoveryEnds) {
   BeginRecovery(store_, MakeId());
   EXPECT_TRUE(absl::IsUnavailable(Try(MakeShareChange(0.5)).status()));

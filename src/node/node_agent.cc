@@ -74,6 +74,7 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   if (context_.incarnation == 0 && !HasAcceptedUsedDisk(request, *response)) {
     policy_.NoteAllDisksAreNew();
   }
+  policy_.NoteRegistration();
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
   reconcile_request_count_ = response->reconcile_request_count();
@@ -148,6 +149,11 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   last_heartbeat_at_ = sent_at;
   context_.heartbeats.RecordAnswer(Clock::now(), GetUnixMilliseconds());
   if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
+  // A writer of version 0.1.0 has not recorded the lengths of the pending files.
+  const bool is_initial_release = !response.has_record_checksum();
+  if (std::exchange(has_initial_release_writer_, is_initial_release) && !is_initial_release) {
+    ScheduleReconcile(0s);
+  }
   policy_.NoteHeartbeat(response);
   const uint32_t request_count = response.reconcile_request_count();
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {

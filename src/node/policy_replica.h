@@ -26,6 +26,8 @@ class PolicyReplica {
 
   // Called if the node starts without any of its previous disks, and so without their records.
   void NoteAllDisksAreNew() { is_former_holder_ = true; }
+  // A running node registers again after a restore, which begins another recovery.
+  void NoteRegistration() { was_holder_before_recovery_ = false; }
 
   int64_t stored_unix_ms() const { return stored_unix_ms_; }
 
