@@ -162,6 +162,7 @@ Task<absl::Status> FrameChannel::ReadBytes(std::span<char> destination) {
       co_return absl::UnavailableError(absl::StrCat("connection lost: ", count.status().message()));
     }
     destination = destination.subspan(*count);
+    if (*count > 0) receive_time_ = Clock::now();
     bytes_since_yield_ += *count;
     if (*count == 0) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_read));
     co_await YieldIfBusy();

@@ -77,6 +77,8 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
   void Close();
 
   uint64_t queued_bytes() const { return queued_bytes_; }
+  // When bytes of a frame last arrived.
+  TimePoint receive_time() const { return receive_time_; }
 
  private:
   Task<absl::Status> RunHandshake();
@@ -92,6 +94,7 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
   int receive_window_bytes_;
   std::optional<TlsSocket> socket_;  // Set by Open.
   uint64_t bytes_since_yield_ = 0;
+  TimePoint receive_time_;
   bool is_closed_ = false;
 
   std::deque<OutgoingFrame> queue_;

@@ -38,6 +38,9 @@ struct CallOptions {
   SharedBytes payload;
   // If set, receives the response's payload.
   std::string* response_payload = nullptr;
+  // If set, `timeout` counts from the last bytes that the connection received, as long as they may
+  // belong to the response or to one that is queued before it.
+  bool extends_timeout = false;
 };
 
 // Connects on first use and again after a failure. Used from one event loop.
@@ -65,6 +68,9 @@ class RpcClient {
 
   // Starts connecting, so that a later call does not wait for the handshake.
   void Preconnect(const Address& address, int lane = 0);
+
+  // Returns when the connection last received bytes of any response, or TimePoint() if it has not.
+  TimePoint GetReceiveTime(const Address& address, int lane = 0) const;
 
   // Resets every connection to `address`, failing its pending calls.
   void Disconnect(const Address& address);

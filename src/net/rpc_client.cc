@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "net/frame_channel.h"
 #include "net/rpc.h"
 #include "proto/rpc.pb.h"
@@ -10,10 +12,14 @@ namespace {
 
 constexpr Duration kConnectTimeout = 3s;
 constexpr uint64_t kMaxQueuedBytesPerConnection = 256 * kMiB;
+// Once a call that started this much later is answered, a call is waiting for its handler and not
+// for the connection.
+constexpr Duration kMaxReorderTime = 1s;
 
 struct PendingCall {
   absl::StatusOr<ReceivedFrame> response;
   Event finished;
+  TimePoint start_time = Clock::now();
 };
 
 // A connection and the calls that wait for its responses.
@@ -27,10 +33,17 @@ struct Connection {
     }
   }
 
+  // Returns when the timeout of `call` starts; see CallOptions::extends_timeout.
+  TimePoint GetProgressTime(const PendingCall& call) const {
+    if (newest_answered_start_time > call.start_time + kMaxReorderTime) return call.start_time;
+    return std::max(call.start_time, channel->receive_time());
+  }
+
   std::shared_ptr<FrameChannel> channel;
   absl::flat_hash_map<uint32_t, PendingCall*> calls;
   uint32_t next_call_id = 0;
   bool has_failed = false;
+  TimePoint newest_answered_start_time;
 };
 
 Task<absl::Status> ReceiveResponses(Connection& connection, Address address,
@@ -41,6 +54,8 @@ Task<absl::Status> ReceiveResponses(Connection& connection, Address address,
   while (true) {
     CO_ASSIGN_OR_RETURN(ReceivedFrame frame, co_await connection.channel->Receive());
     if (auto call = connection.calls.extract(frame.call_id)) {
+      connection.newest_answered_start_time =
+          std::max(connection.newest_answered_start_time, call.mapped()->start_time);
       call.mapped()->response = std::move(frame);
       call.mapped()->finished.Set();
     }
@@ -86,6 +101,14 @@ void RpcClient::Preconnect(const Address& address, int lane) {
   state_->GetConnection(address, lane);
 }
 
+TimePoint RpcClient::GetReceiveTime(const Address& address, int lane) const {
+  const auto lanes = state_->connections.find(address);
+  if (lanes == state_->connections.end()) return {};
+  const auto connection = lanes->second.find(lane);
+  return connection == lanes->second.end() ? TimePoint()
+                                           : connection->second->channel->receive_time();
+}
+
 void RpcClient::Disconnect(const Address& address) {
   const auto lanes = state_->connections.find(address);
   if (lanes == state_->connections.end()) return;
@@ -117,7 +140,12 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
                              .code = GetMethodId(*request.GetDescriptor()),
                              .message = std::move(message),
                              .payload = std::move(options.payload)});
-  if (!co_await call.finished.WaitFor(options.timeout)) {
+  Duration timeout = options.timeout;
+  while (!co_await call.finished.WaitFor(timeout)) {
+    if (options.extends_timeout) {
+      timeout = options.timeout - (Clock::now() - connection->GetProgressTime(call));
+      if (timeout > Duration::zero()) continue;
+    }
     connection->channel->Withdraw(call_id);
     co_return add_context(
         absl::DeadlineExceededError("no response within " + FormatDuration(options.timeout)));

@@ -9,6 +9,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 #include <numeric>
+#include <optional>
 #include <thread>
 
 #include "net/frame_channel.h"
@@ -89,6 +90,22 @@ TEST_F(RpcTest, ConcurrentCallsKeepTheirOwnMessagesAndPayloads) {
     EXPECT_EQ(responses[index]->value(), std::string(index * 5000, 'm'));
     EXPECT_TRUE(payloads[index] == std::string(sizes[index], 'a' + index));
   }
+}
+
+TEST_F(RpcTest, AnExtendedTimeoutEndsAlthoughLaterCallsAreAnswered) {
+  EXPECT_EQ(client_.GetReceiveTime(address_), TimePoint());
+  std::optional<absl::Status> status;
+  Spawn(loop_.executor(), [&]() -> Task<void> {
+    const CallOptions options{.timeout = 200ms, .extends_timeout = true};
+    status = (co_await client_.Call<Empty>(address_, Empty(), options)).status();
+  });
+  const TimePoint start_time = Clock::now();
+  do {
+    ASSERT_TRUE(loop_.Run(CallEcho("bytes")).ok());
+    loop_.Run(Sleep(1ms));
+  } while (!status);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(*status)) << *status;
+  EXPECT_GT(client_.GetReceiveTime(address_), start_time);
 }
 
 TEST_F(RpcTest, CallReachesOnlyTheNamedPeer) {

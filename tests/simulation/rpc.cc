@@ -149,6 +149,9 @@ RpcClient::~RpcClient() = default;
 
 void RpcClient::Preconnect(const Address& /*address*/, int /*lane*/) {}
 
+// Responses arrive whole, so none is ever in transit.
+TimePoint RpcClient::GetReceiveTime(const Address& /*address*/, int /*lane*/) const { return {}; }
+
 void RpcClient::Disconnect(const Address& address) {
   for (const auto& [lane, connection] : state_->connections[address.port]) {
     if (connection) connection->FailCalls();

@@ -77,6 +77,10 @@ ReadEstimate Backend::EstimateRead(const proto::BlockCopy& copy, uint64_t byte_c
   return shared_.read_costs.EstimateRead(cluster_.topology(), GetReadTarget(copy), byte_count, now);
 }
 
+TimePoint Backend::GetReceiveTime(NodeId node) const {
+  return IsNodeKnown(node) ? read_client_.GetReceiveTime(cluster_.GetAddress(node)) : TimePoint();
+}
+
 Task<absl::StatusOr<PieceBytes>> Backend::StartCopyRead(const std::string& block_id,
                                                         const proto::BlockCopy& copy,
                                                         uint64_t offset, uint64_t length,
@@ -96,14 +100,20 @@ Task<absl::StatusOr<PieceBytes>> Backend::StartCopyRead(const std::string& block
 Task<absl::StatusOr<PieceBytes>> Backend::ReadCopy(ReadCostModel::Ticket ticket,
                                                    proto::BlockCopy copy, PieceRange range,
                                                    Duration timeout) {
-  absl::StatusOr<PieceBytes> bytes = co_await ReadPieceRange(
-      read_client_, cluster_.GetAddress(copy.node_id()), range, {.timeout = timeout});
+  absl::StatusOr<PieceBytes> bytes =
+      co_await ReadPieceRange(read_client_, cluster_.GetAddress(copy.node_id()), range,
+                              {.timeout = timeout, .extends_timeout = true});
   const bool is_bad_copy = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
   ReadOutcome outcome;
   if (bytes.ok() || is_bad_copy) outcome.kind = ReadOutcome::Kind::kServed;
   if (bytes.ok()) outcome.disk_time = bytes->disk_time;
   if (bytes.ok() && !bytes->bytes) outcome.kind = ReadOutcome::Kind::kDeclined;
-  shared_.read_costs.FinishRead(ticket, outcome, Clock::now());
+  const TimePoint now = Clock::now();
+  shared_.read_costs.FinishRead(ticket, outcome, now);
+  if (bytes.ok() && bytes->bytes) {
+    read_ahead_limiter().RecordArrival(range.length, now);
+    hedge_limiter().RecordArrival(range.length, now);
+  }
   if (is_bad_copy) reporter_.RecordBadCopy(copy, bytes.status());
   // An absent copy has usually just been reclaimed.
   if (absl::IsDataLoss(bytes.status())) metrics().bad_copies.Increment();

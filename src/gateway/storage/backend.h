@@ -14,6 +14,7 @@
 #include "gateway/metrics.h"
 #include "gateway/options.h"
 #include "gateway/storage/decode_limiter.h"
+#include "gateway/storage/in_flight_limiter.h"
 #include "gateway/storage/packer.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
@@ -36,6 +37,8 @@ struct SharedResources {
   GatewayMetrics metrics;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;
+  InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};
+  InFlightLimiter hedge_limiter{8 * kMiB, 100ms};  // Also for decodes around a slow holder.
   SliceCache slice_cache;
   BlockingPool digest_pool;
   std::vector<Packer*> packers;  // One for each event loop. Constant once requests are served.
@@ -60,6 +63,8 @@ class Backend {
   BlockingPool& digest_pool() { return shared_.digest_pool; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
   DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }
+  InFlightLimiter& read_ahead_limiter() { return shared_.read_ahead_limiter; }
+  InFlightLimiter& hedge_limiter() { return shared_.hedge_limiter; }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
   Packer& packer() { return packer_; }
@@ -75,10 +80,12 @@ class Backend {
   bool CanRead(const proto::BlockCopy& copy) const;
   RackId GetRack(NodeId node) const { return cluster_.topology().rack_of(node); }
   ReadEstimate EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count, TimePoint now);
+  // Returns when this event loop last received bytes of a read from `node`.
+  TimePoint GetReceiveTime(NodeId node) const;
 
   // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as
-  // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`.
-  // `max_wait` is that of PieceRange.
+  // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`,
+  // and is extended while the response is arriving. `max_wait` is that of PieceRange.
   Task<absl::StatusOr<PieceBytes>> StartCopyRead(const std::string& block_id,
                                                  const proto::BlockCopy& copy, uint64_t offset,
                                                  uint64_t length, Duration expected_time,

@@ -55,7 +55,12 @@ Task<absl::StatusOr<std::string>> ObjectReader::ReadNextSlice() {
     TransferWindow::Slot slot = slices_.empty() ? co_await window_.Acquire(GetNextSliceLength())
                                                 : window_.TryAcquire(GetNextSliceLength());
     if (slot == nullptr) break;
-    CO_RETURN_IF_ERROR(co_await RequestSlice(std::move(slot)));
+    InFlightLimiter::Permit permit;
+    if (!slices_.empty()) {
+      if (!backend_.read_ahead_limiter().HasCapacity(Clock::now())) break;
+      permit = backend_.read_ahead_limiter().Acquire(GetNextSliceLength());
+    }
+    CO_RETURN_IF_ERROR(co_await RequestSlice(std::move(slot), std::move(permit)));
   }
   const std::shared_ptr<PendingSlice> slice = std::move(slices_.front());
   slices_.pop_front();
@@ -94,7 +99,8 @@ void ObjectReader::AddLocations(
   }
 }
 
-Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
+Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot,
+                                              InFlightLimiter::Permit permit) {
   const proto::Extent& extent = GetCurrentExtent();
   if (!locations_.contains(extent.block_id())) CO_RETURN_IF_ERROR(co_await LookUpBlocks());
   const uint64_t length = GetNextSliceLength();
@@ -102,10 +108,12 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot) {
   const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
   slice->slot = std::move(slot);
   Spawn(backend_.executor(),
-        [slice, read = ReadExtentSlice(backend_, locations_.at(extent.block_id()),
-                                       extent.offset() + offset_in_extent_,
-                                       length)]() mutable -> Task<void> {
+        [slice, permit = std::move(permit),
+         read =
+             ReadExtentSlice(backend_, locations_.at(extent.block_id()),
+                             extent.offset() + offset_in_extent_, length)]() mutable -> Task<void> {
           slice->bytes = co_await std::move(read);
+          permit.reset();
           slice->finished.Set();
         });
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));

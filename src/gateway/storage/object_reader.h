@@ -27,8 +27,8 @@ struct ExtentBlock {
   std::shared_ptr<BlockLocation> location;
 };
 
-// Streams a range of an object, reading ahead within a TransferWindow. It may be destroyed at any
-// time between calls.
+// Streams a range of an object, reading ahead within a TransferWindow and the gateway's limit
+// on bytes in flight. It may be destroyed at any time between calls.
 class ObjectReader {
  public:
   // `lookup` must outlive the reader, and the range must lie within its object. Blocks that
@@ -56,7 +56,7 @@ class ObjectReader {
   void SeekInPage(const proto::LookupObjectResponse& page);
   void SkipFinishedExtents();
   void AddLocations(const google::protobuf::RepeatedPtrField<proto::BlockRecord>& blocks);
-  Task<absl::Status> RequestSlice(TransferWindow::Slot slot);
+  Task<absl::Status> RequestSlice(TransferWindow::Slot slot, InFlightLimiter::Permit permit);
   Task<absl::Status> LookUpExtents();
   Task<absl::Status> LookUpBlocks();
 

@@ -36,6 +36,13 @@ constexpr Duration kDecodeLimitRetryDelay = 50ms;
 // The read fails once this has passed and no request is pending that is still on time. Time in
 // the queue for decode memory does not count.
 constexpr Duration kReadTimeout = 15s;
+// Nor does it fail within this time after the connection of a pending request delivered bytes.
+constexpr Duration kProgressTimeout = 5s;
+// A request whose connection delivers nothing for this long is hedged whatever the limit.
+constexpr Duration kMaxSilence = 1s;
+// A read that lacks a hedge permit tries again after this fraction of its age.
+constexpr int kPermitRetryDivisor = 8;
+constexpr Duration kMinPermitRetryDelay = 2ms;
 
 // Returns the length up to the middle chunk boundary within the range, if there is one.
 std::optional<uint64_t> FindChunkSplit(uint64_t offset, uint64_t length) {
@@ -78,6 +85,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       const TimePoint now = Clock::now();
       TimePoint wake_time = GetLateTime();
       if (wake_time <= now) {
+        ExtendDeadline();
+        ReleaseSilentPermits(now);
         if (!is_queued_ && now > deadline_) co_return MakeTimeoutError();
         if (NeedsShorterRange(now)) co_return absl::DataLossError(DescribeRead());
         wake_time = std::min(StartAlternative(now), now + kMaxRefreshInterval);
@@ -89,15 +98,46 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Frees the buffers, because a request to a stalled node outlives the read by seconds.
   void Release() {
     is_released_ = true;
+    // A hedge that lost still occupies the link, so its permit lasts until it is answered.
+    if (!has_first_request_won_) {
+      for (auto& [copy_id, request] : requests_) request.hedge_permit.reset();
+    }
     ReleaseDecodeMemory();
   }
 
  private:
   struct Request {
     std::string block_id;
+    NodeId node = 0;
+    TimePoint start_time;
     TimePoint late_time;
+    InFlightLimiter::Permit hedge_permit;
+    bool is_retry = false;
     bool is_pending = true;
   };
+
+  // When a pending request stops counting: once it is late, or once its connection is silent.
+  enum class Expiry : uint8_t { kLate, kSilent };
+
+  TimePoint GetExpiryTime(const Request& request, Expiry expiry) const {
+    if (expiry == Expiry::kLate) return request.late_time;
+    return std::max(request.start_time, backend_.GetReceiveTime(request.node)) + kMaxSilence;
+  }
+
+  // Retries do not count, so that a read of unreadable data ends although its nodes are sending.
+  void ExtendDeadline() {
+    for (const auto& [copy_id, request] : requests_) {
+      if (!request.is_pending || request.is_retry) continue;
+      deadline_ = std::max(deadline_, backend_.GetReceiveTime(request.node) + kProgressTimeout);
+    }
+  }
+
+  // Hedges to stalled nodes take no link time, and must not hold up the hedges of other reads.
+  void ReleaseSilentPermits(TimePoint now) {
+    for (auto& [copy_id, request] : requests_) {
+      if (GetExpiryTime(request, Expiry::kSilent) <= now) request.hedge_permit.reset();
+    }
+  }
 
   const proto::BlockRecord& block() const { return location_->block; }
 
@@ -136,24 +176,25 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   }
 
   // Returns until when the bytes of `piece` are present or on time.
-  TimePoint GetLateTimeOf(const proto::BlockRecord& piece) const {
+  TimePoint GetLateTimeOf(const proto::BlockRecord& piece, Expiry expiry = Expiry::kLate) const {
     if (HasBytesOf(piece)) return TimePoint::max();
     TimePoint late_time;
     for (const auto& [copy_id, request] : requests_) {
       if (request.is_pending && request.block_id == piece.block_id()) {
-        late_time = std::max(late_time, request.late_time);
+        late_time = std::max(late_time, GetExpiryTime(request, expiry));
       }
     }
     return late_time;
   }
 
   // Returns until when the pending requests are expected to complete the read.
-  TimePoint GetLateTime() const {
+  TimePoint GetLateTime(Expiry expiry = Expiry::kLate) const {
     std::vector<TimePoint> piece_times;
-    for (const auto* piece : ListOtherPieces()) piece_times.push_back(GetLateTimeOf(*piece));
-    if (piece_times.size() < kDataPieceCount) return GetLateTimeOf(block());
+    for (const auto* piece : ListOtherPieces())
+      piece_times.push_back(GetLateTimeOf(*piece, expiry));
+    if (piece_times.size() < kDataPieceCount) return GetLateTimeOf(block(), expiry);
     std::ranges::sort(piece_times, std::greater<>());
-    return std::max(GetLateTimeOf(block()), piece_times[kDataPieceCount - 1]);
+    return std::max(GetLateTimeOf(block(), expiry), piece_times[kDataPieceCount - 1]);
   }
 
   std::optional<absl::StatusOr<std::string>> Decode() {
@@ -272,6 +313,17 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     speculation_permit_.reset();
   }
 
+  // Returns whether the read can complete without `alternative`, from nodes that are sending. They
+  // may be late only because the gateway's link is saturated, which further requests make worse.
+  bool NeedsHedgePermit(const Alternative& alternative, bool is_hedge, TimePoint now) const {
+    if (is_hedge) return GetLateTime(Expiry::kSilent) > now;
+    if (!alternative.is_decode) return false;
+    const std::optional<Source> direct = ChooseCopy(block(), now);
+    return direct && failed_copy_ids_.empty() && direct->copy->state() != proto::COPY_DAMAGED &&
+           backend_.CanRead(*direct->copy) &&
+           backend_.GetReceiveTime(direct->copy->node_id()) + kMaxSilence > now;
+  }
+
   // Sends more requests if they are due, and returns when to decide again.
   TimePoint StartAlternative(TimePoint now) {
     if (decode_memory_ && !AdmitDecode()) ReleaseDecodeMemory();
@@ -291,6 +343,17 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     }
     const TimePoint due_time = start_time_ + alternative->cost;
     if (is_hedge && now < due_time) return due_time;
+    const bool needs_permit = NeedsHedgePermit(*alternative, is_hedge, now);
+    if (needs_permit && !is_hedge_admitted_) {
+      is_hedge_admitted_ = backend_.hedge_limiter().HasCapacity(now);
+    }
+    if (needs_permit && !is_hedge_admitted_) {
+      const Duration age = now - start_time_;
+      if (is_hedge || age < kMaxCostWithoutDecode) {
+        return now + std::max(kMinPermitRetryDelay, age / kPermitRetryDivisor);
+      }
+      alternative = Alternative{.sources = {ChooseCopy(block(), now).value()}};
+    }
     if (alternative->is_decode && !decode_memory_) {
       const std::optional<Source> direct = ChooseCopy(block(), now);
       const bool is_admitted = AdmitDecode();
@@ -310,15 +373,26 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       }
     }
     if (is_hedge) backend_.metrics().hedged_reads.Increment();
-    for (const Source& source : alternative->sources) StartRequest(source, now);
+    for (const Source& source : alternative->sources) {
+      StartRequest(source, now,
+                   /*with_permit=*/needs_permit && (is_hedge || alternative->sources.size() > 1));
+    }
     return now;
   }
 
-  void StartRequest(const Source& source, TimePoint now) {
+  void StartRequest(const Source& source, TimePoint now, bool with_permit) {
     const std::string& block_id = source.piece->block_id();
     const Duration late_delay = (kLateFactor * source.estimate.transfer_time) + kLateMargin;
     const TimePoint late_time = now + (backend_.read_options().hedging ? late_delay : kReadTimeout);
-    requests_[source.copy->copy_id()] = {.block_id = block_id, .late_time = late_time};
+    requests_[source.copy->copy_id()] = {
+        .block_id = block_id,
+        .node = source.copy->node_id(),
+        .start_time = now,
+        .late_time = late_time,
+        .hedge_permit =
+            with_permit ? backend_.hedge_limiter().Acquire(GetLengthIn(*source.piece)) : nullptr,
+        .is_retry = is_retrying_};
+    first_request_time_ = std::min(first_request_time_, now);
     Spawn(backend_.executor(), AwaitRequest(shared_from_this(), source.copy->copy_id(),
                                             backend_.StartCopyRead(block_id, *source.copy, offset_,
                                                                    GetLengthIn(*source.piece),
@@ -328,8 +402,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
                                  Task<absl::StatusOr<PieceBytes>> read) {
     absl::StatusOr<PieceBytes> result = co_await std::move(read);
-    if (self->is_released_) co_return;
     Request& request = self->requests_.at(copy_id);
+    request.hedge_permit.reset();
+    if (self->is_released_) co_return;
     request.is_pending = false;
     if (!result.ok()) {
       self->last_error_ = result.status();
@@ -337,6 +412,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       self->has_corrupt_source_ |= absl::IsDataLoss(result.status());
     } else if (result->bytes) {
       self->failed_copy_ids_.erase(copy_id);
+      self->has_first_request_won_ = request.start_time == self->first_request_time_;
       if (self->decode_memory_ || request.block_id == self->block().block_id()) {
         self->received_.try_emplace(request.block_id, *std::move(result->bytes));
       }
@@ -385,7 +461,10 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     }
     *location_ = std::move(fresh);
     // Failed copies get another try, since nodes come back.
-    if (with_block) absl::erase_if(requests_, [](auto& entry) { return !entry.second.is_pending; });
+    if (with_block) {
+      is_retrying_ |=
+          absl::erase_if(requests_, [](auto& entry) { return !entry.second.is_pending; }) > 0;
+    }
     co_return absl::OkStatus();
   }
 
@@ -395,6 +474,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   const uint64_t length_;
   const TimePoint start_time_ = Clock::now();
   TimePoint deadline_ = start_time_ + kReadTimeout;
+  TimePoint first_request_time_ = TimePoint::max();
 
   absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
   absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
@@ -407,6 +487,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   bool is_queued_ = false;  // For decode memory.
   bool is_released_ = false;
   bool has_corrupt_source_ = false;
+  bool has_first_request_won_ = false;
+  bool is_retrying_ = false;
+  bool is_hedge_admitted_ = false;  // Its further hedges do not wait for capacity.
 
   bool is_refreshing_ = false;
   bool is_block_deleted_ = false;
