@@ -10,6 +10,7 @@
 #include "config/failure_domains.h"
 #include "config/files.h"
 #include "config/hidden_settings.h"
+#include "config/voter_hosts.h"
 #include "net/certificate_validity.h"
 #include "net/certificates.h"
 #include "net/privileges.h"
@@ -39,6 +40,15 @@ absl::StatusOr<KeyPair> LoadOrCreateAuthority(const ClusterConfig& config) {
   return authority;
 }
 
+absl::Status CheckAuthorityKey(const ClusterConfig& config, const KeyPair& authority) {
+  if (HasMatchingKey(authority)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      config.GetPrivateKeyPath("ca").string(), " is not the key of ",
+      config.GetCaCertificatePath().string(),
+      "; restore both from a backup, or delete that certificate, run `stripeline init` again and "
+      "redeploy every host"));
+}
+
 // Keeps an unexpired certificate from `authority` that has its key and the name, host and
 // privileges of `process`, which is null for the admin.
 absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& authority,
@@ -47,12 +57,17 @@ absl::Status WriteCertificate(const ClusterConfig& config, const KeyPair& author
   const std::string host = process != nullptr ? process->address.host : "localhost";
   const std::vector<std::string> privileges = ListPrivileges(process);
   const auto existing = ReadWholeFile(config.GetCertificatePath(name), kMaxPemFileBytes);
-  if (existing.ok() && fs::exists(config.GetPrivateKeyPath(name)) &&
-      IsCertificateSignedBy(*existing, authority.certificate) && !IsCertificateExpired(*existing) &&
-      IsCertificateValidFor(*existing, host) && ReadCommonName(*existing) == name &&
-      ReadPrivileges(*existing) == privileges) {
+  const auto key = ReadWholeFile(config.GetPrivateKeyPath(name), kMaxPemFileBytes);
+  // A key that exists but is unreadable, such as one of another user, may be correct.
+  const bool has_key =
+      key.ok() ? existing.ok() && HasMatchingKey({.certificate = *existing, .private_key = *key})
+               : fs::exists(config.GetPrivateKeyPath(name));
+  if (existing.ok() && has_key && IsCertificateSignedBy(*existing, authority.certificate) &&
+      !IsCertificateExpired(*existing) && IsCertificateValidFor(*existing, host) &&
+      ReadCommonName(*existing) == name && ReadPrivileges(*existing) == privileges) {
     return absl::OkStatus();
   }
+  RETURN_IF_ERROR(CheckAuthorityKey(config, authority));
   ASSIGN_OR_RETURN(const KeyPair key_pair, IssueCertificate(authority, name, host, privileges));
   return WriteKeyPair(config, name, key_pair);
 }
@@ -116,9 +131,15 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
 
   const fs::path config_path = directory / kConfigFileName;
   ASSIGN_OR_RETURN(ClusterConfig config, ParseClusterConfig(topology_text, config_path));
-  RETURN_IF_ERROR(WriteCertificates(config));
-  RETURN_IF_ERROR(WriteCredentials(config));
   const absl::StatusOr<std::string> previous_text = ReadWholeFile(config_path, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(CheckNewVoterHosts(
+      config,
+      ParseClusterConfig(previous_text.value_or(""), config_path).value_or(ClusterConfig())));
+  RETURN_IF_ERROR(WriteCertificates(config));
+  // `cluster up` needs the CA's key only to issue a certificate, but `init` always checks it.
+  ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
+  RETURN_IF_ERROR(CheckAuthorityKey(config, authority));
+  RETURN_IF_ERROR(WriteCredentials(config));
   RETURN_IF_ERROR(WriteFileAtomically(
       config_path,
       previous_text.ok() ? HideNewSettings(topology_text, *previous_text) : topology_text));

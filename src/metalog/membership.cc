@@ -35,7 +35,10 @@ Task<absl::Status> Membership::Start(EtcdProcess& etcd, Duration timeout) {
   CO_RETURN_IF_ERROR(co_await etcd.Start(environment_.replica.options().etcd_program,
                                          environment_.config, environment_.self, generation_,
                                          directory, timeout));
-  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await ResolveAddress(environment_.self.address));
+  Address own_address = environment_.self.address;
+  own_address.port = 0;  // The configured port is in use.
+  CO_ASSIGN_OR_RETURN(const auto resolved, co_await ResolveAddress(own_address));
+  const std::vector<Endpoint> endpoints = SelectListenEndpoints(environment_.executor, resolved);
   CO_ASSIGN_OR_RETURN(log_, EtcdLog::Connect(environment_.config, environment_.self,
                                              endpoints.front().address().to_string(),
                                              generation_.number(), environment_.pool));

@@ -1,9 +1,11 @@
 #include "net/certificates.h"
 
+#include <absl/strings/str_join.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <memory>
@@ -44,6 +46,17 @@ Bio OpenText(const std::string& text) {
 // Returns null if `text` is not a PEM certificate.
 Certificate ParseCertificate(const std::string& text) {
   return Certificate(PEM_read_bio_X509(OpenText(text).get(), nullptr, nullptr, nullptr));
+}
+
+// Returns null if `text` is not a PEM private key.
+Key ParsePrivateKey(const std::string& text) {
+  return Key(PEM_read_bio_PrivateKey(OpenText(text).get(), nullptr, nullptr, nullptr));
+}
+
+// S3 clients remove the final dot of a name before they compare it.
+std::vector<std::string> ListHostForms(const std::string& host) {
+  if (!host.ends_with('.')) return {host};
+  return {host, host.substr(0, host.size() - 1)};
 }
 
 std::string GetText(const Bio& bio) {
@@ -109,14 +122,12 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
                                          const std::string& host,
                                          const std::vector<std::string>& privileges) {
   const Certificate issuer = ParseCertificate(authority.certificate);
-  const Key issuer_key(
-      PEM_read_bio_PrivateKey(OpenText(authority.private_key).get(), nullptr, nullptr, nullptr));
+  const Key issuer_key = ParsePrivateKey(authority.private_key);
   if (!issuer || !issuer_key) return MakeOpenSslError("cannot read the cluster CA");
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);
-  std::string alternative_names = (error ? "DNS:" : "IP:") + host;
-  // S3 clients remove the final dot of a name before they compare it.
-  if (host.ends_with('.')) alternative_names += ",DNS:" + host.substr(0, host.size() - 1);
+  std::string alternative_names =
+      (error ? "DNS:" : "IP:") + absl::StrJoin(ListHostForms(host), ",DNS:");
   for (const std::string& privilege : privileges) alternative_names += ",DNS:" + privilege;
   return CreateKeyPair(name,
                        {{NID_subject_alt_name, alternative_names},
@@ -127,8 +138,19 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
 
 bool IsCertificateValidFor(const std::string& certificate, const std::string& host) {
   const Certificate parsed = ParseCertificate(certificate);
-  return parsed && (X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
-                    X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1);
+  return parsed && std::ranges::all_of(ListHostForms(host), [&](const std::string& form) {
+           return X509_check_ip_asc(parsed.get(), form.c_str(), 0) == 1 ||
+                  X509_check_host(parsed.get(), form.data(), form.size(), 0, nullptr) == 1;
+         });
+}
+
+bool HasMatchingKey(const KeyPair& key_pair) {
+  const Certificate certificate = ParseCertificate(key_pair.certificate);
+  const Key key = ParsePrivateKey(key_pair.private_key);
+  const bool is_matching =
+      certificate && key && X509_check_private_key(certificate.get(), key.get()) == 1;
+  ERR_clear_error();
+  return is_matching;
 }
 
 bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca_certificate) {

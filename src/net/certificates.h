@@ -31,8 +31,11 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority, const std::st
                                          const std::string& host,
                                          const std::vector<std::string>& privileges);
 
-// Returns whether the PEM `certificate` names `host`.
+// Returns whether the PEM `certificate` names `host`, both with and without its final dot, if any.
 bool IsCertificateValidFor(const std::string& certificate, const std::string& host);
+
+// Returns whether `key_pair.private_key` is the key of `key_pair.certificate`.
+bool HasMatchingKey(const KeyPair& key_pair);
 
 // Returns whether the PEM `certificate` has a valid signature by the PEM `ca_certificate`.
 bool IsCertificateSignedBy(const std::string& certificate, const std::string& ca_certificate);

@@ -57,6 +57,16 @@ std::vector<Endpoint> SelectListenEndpoints(const Executor& executor,
       selected.push_back(endpoint);
     }
   }
+  // The first address may be stale. Port 0 keeps it if only its port is in use, which is an error.
+  const auto is_routable = [](const Endpoint& endpoint) {
+    return !endpoint.address().is_loopback();
+  };
+  if (std::any_of(selected.begin() + 1, selected.end(), is_routable) &&
+      !CanBindEndpoint(executor, Endpoint(selected.front().address(), 0))) {
+    spdlog::warn("not listening on address={}, which this machine does not have",
+                 selected.front().address().to_string());
+    selected.erase(selected.begin());
+  }
   return selected;
 }
 

@@ -17,7 +17,8 @@ Task<absl::StatusOr<std::vector<Endpoint>>> ResolveAddress(Address address);
 
 // Returns the first of `resolved`, which must not be empty, and each other one that this machine
 // can bind now. Omits wildcard, link-local and IPv4-mapped addresses, and after a loopback address
-// all but loopback addresses.
+// all but loopback addresses. Omits the first if this machine lacks it but has another one that is
+// not a loopback address.
 std::vector<Endpoint> SelectListenEndpoints(const Executor& executor,
                                             std::span<const Endpoint> resolved);
 

@@ -138,15 +138,24 @@ Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOp
   const auto resolved = co_await ResolveAddress(address);
   CO_RETURN_IF_ERROR(AddContext(resolved.status(), operation));
   const TimePoint deadline = Clock::now() + timeout;
+  if (resolved->size() == 1) {
+    co_return co_await ConnectEndpoint(resolved->front(), timeout, options, operation);
+  }
   absl::Status first_error;
+  bool has_first_timed_out = false;
   for (const Endpoint& endpoint : *resolved) {
+    const TimePoint start = Clock::now();
+    timeout = std::min<Duration>(deadline - start, kAlternativeEndpointTimeout);
+    if (!first_error.ok() && timeout <= Duration::zero()) break;
     absl::StatusOr<Socket> socket = co_await ConnectEndpoint(endpoint, timeout, options, operation);
     if (socket.ok()) co_return socket;
+    if (first_error.ok()) has_first_timed_out = Clock::now() - start >= timeout;
     first_error.Update(socket.status());
-    timeout = std::min<Duration>(deadline - Clock::now(), kAlternativeEndpointTimeout);
-    if (timeout <= Duration::zero()) break;
   }
-  co_return first_error;
+  // The preferred endpoint may only be slow.
+  timeout = deadline - Clock::now();
+  if (!has_first_timed_out || timeout <= Duration::zero()) co_return first_error;
+  co_return co_await ConnectEndpoint(resolved->front(), timeout, options, operation);
 }
 
 void ResetSocket(Socket& socket) {

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <utility>
 
+#include "net/resolver.h"
 #include "net/socket.h"
 
 namespace stripeline {
@@ -47,7 +48,11 @@ absl::StatusOr<std::unique_ptr<RackChannel>> RackChannel::Open(const Address& ad
   Udp::resolver resolver(channel->context_);
   Udp::endpoint local;
   try {
-    local = *resolver.resolve(address.GetBindHost(), std::to_string(address.port)).begin();
+    const auto results =
+        asio::ip::tcp::resolver(channel->context_).resolve(address.GetBindHost(), "0");
+    const std::vector<Endpoint> resolved(results.begin(), results.end());
+    local = {SelectListenEndpoints(channel->context_.get_executor(), resolved).front().address(),
+             address.port};
     channel->socket_ = Udp::socket(channel->context_, local);
     channel->socket_.non_blocking(true);
   } catch (const boost::system::system_error& error) {
