@@ -150,10 +150,19 @@ class DiskMatcher {
           absl::StrCat("belongs to cluster_id=", EncodeHex(disk.cluster_id()), ", not to ",
                        EncodeHex(cluster_.cluster_id())));
     }
+    if (!disk.disk_id().empty() && FindIndex(disk)) return absl::OkStatus();
+    const NodeId node_id = node_.node_id();
+    const auto make_refusal = [&](const std::string& suffix) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("belongs to node_id=", disk.node_id(), ", not to ", node_id, suffix));
+    };
+    // Equal IDs can come from different restores.
+    if (!disk.node_name().empty() && disk.node_name() != node_.declaration().name()) {
+      return make_refusal(absl::StrCat("; its owner is node ", disk.node_name()));
+    }
     // Metadata restored from a backup may predate the node, which then gets a new ID. Deletes are
     // frozen after a restore, so fsck reports its files before any is deleted.
-    const NodeId node_id = node_.node_id();
-    if (disk.node_id() == node_id || (!disk.disk_id().empty() && FindIndex(disk)) ||
+    if (disk.node_id() == node_id ||
         ((state_.AreDeletesFrozen() || previous_.is_placeholder()) &&
          !HoldsBlocks(state_, node_id) && !IsRecordedForOwner(disk)) ||
         (node_id == cluster_.node_count() && disk.node_id() >= cluster_.node_count())) {
@@ -164,8 +173,7 @@ class DiskMatcher {
         (disk.disk_id().empty() || !IsRecordedForAnyNode(disk.disk_id()))) {
       return absl::OkStatus();
     }
-    return absl::FailedPreconditionError(
-        absl::StrCat("belongs to node_id=", disk.node_id(), ", not to ", node_id));
+    return make_refusal("");
   }
 
   // Of several directories with one identity, prefers the most recently used, then the one at the
@@ -173,7 +181,7 @@ class DiskMatcher {
   absl::Status CheckNotDuplicate(const proto::FoundDisk& disk) const {
     const std::optional<DiskIndex> index = FindIndex(disk);
     const auto get_rank = [&](const proto::FoundDisk& other) {
-      return std::pair(other.incarnation(),
+      return std::pair(RankIncarnation(state_, other.incarnation()),
                        index && previous_.disks(static_cast<int>(*index)).path() == other.path());
     };
     for (const proto::FoundDisk& other : found_) {
@@ -186,14 +194,33 @@ class DiskMatcher {
     return absl::OkStatus();
   }
 
+  // Returns whether the node has registered without the unrecorded `disk` since a recovery, so that
+  // `disk` may be older than the recorded disks. That need not be the last recovery: the history
+  // mark on `disk` can begin another.
+  bool MayHaveBeenReplaced(const proto::FoundDisk& disk) const {
+    return !previous_.is_placeholder() &&
+           IsFromEarlierRecovery(state_, disk.incarnation(), previous_.incarnation());
+  }
+
   absl::StatusOr<DiskIndex> AcceptUsed(const proto::FoundDisk& disk) {
     RETURN_IF_ERROR(CheckOwner(disk));
     RETURN_IF_ERROR(CheckNotDuplicate(disk));
     const std::optional<DiskIndex> index = FindIndex(disk);
     // The metadata was restored from a backup that predates the disk.
     if (!index) {
+      const bool may_be_replaced = MayHaveBeenReplaced(disk);
+      // While deletes are frozen, the restored metadata may need its files.
+      if (may_be_replaced && !state_.AreDeletesFrozen() && FindPermission(disk) == nullptr) {
+        const bool is_path_in_use = std::ranges::any_of(node_.disks(), [&](const auto& record) {
+          return record.mode() != proto::DISK_RETIRED && record.path() == disk.path();
+        });
+        return absl::FailedPreconditionError(absl::StrCat(
+            "holds a disk that was not in use at the last restore; mount the current disk or, to "
+            "use this one, run ",
+            FormatCommand(is_path_in_use ? "replace" : "add", disk)));
+      }
       ASSIGN_OR_RETURN(const DiskIndex new_index, AddRecord(disk));
-      if (!WasAdded(disk)) RetirePredecessor(disk);
+      if (!WasAdded(disk) && !may_be_replaced) RetirePredecessor(disk);
       return new_index;
     }
     proto::DiskRecord& record = *node_.mutable_disks(static_cast<int>(*index));

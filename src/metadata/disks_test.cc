@@ -196,6 +196,37 @@ TEST_F(DisksTest, ADiskOfAForgottenReplacementRetiresItsPredecessorUnlessThatIsF
   EXPECT_EQ(node_.disks(1).mode(), proto::DISK_RETIRED);
 }
 
+TEST_F(DisksTest, AnUnrecordedDiskDoesNotRetireOneThatRegisteredSinceTheRestore) {
+  BeginRecovery(store_, "freeze");
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+  BeginRecovery(store_, "rollback");  // The history mark on the unrecorded disk causes this.
+  proto::FoundDisk unrecorded = disks_[0];
+  unrecorded.set_disk_id(MakeId());
+  EXPECT_THAT(Register({unrecorded}), ElementsAre("2"));
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+
+  store_.Delete(std::string(kDeletesFrozenKey));
+  unrecorded.set_disk_id(MakeId());
+  EXPECT_THAT(Register({MoveDisk(unrecorded, "/srv/c")}), ElementsAre(HasSubstr("disk add")));
+  EXPECT_THAT(Register({MoveDisk(unrecorded, "/srv/b")}), ElementsAre(HasSubstr("disk replace")));
+  ReplaceDisk(1);
+  EXPECT_THAT(Register({MoveDisk(unrecorded, "/srv/b")}), ElementsAre("3"));
+}
+
+TEST_F(DisksTest, ALargerIncarnationFromAnotherRestoreIsOlderThanACurrentOne) {
+  BeginRecovery(store_, "freeze");
+  EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));
+  dead_nodes_.clear();
+  proto::FoundDisk clone = disks_[0];
+  clone.set_incarnation(node_.incarnation() + (uint64_t{1} << 32U));
+  EXPECT_THAT(Register({clone}), ElementsAre(HasSubstr("another process")));
+  disks_[1].set_incarnation(node_.incarnation());
+  EXPECT_THAT(Register({clone, disks_[1]}), ElementsAre("0", "1"));
+  disks_[0].set_incarnation(node_.incarnation());
+  EXPECT_THAT(Register({clone, MoveDisk(disks_[0], "/srv/c")}),
+              ElementsAre(HasSubstr("duplicate"), "0"));
+}
+
 TEST_F(DisksTest, OlderDisksWaitUntilTheCurrentProcessIsSilent) {
   dead_nodes_.clear();
   EXPECT_THAT(Register(disks_), ElementsAre("0", "1"));

@@ -37,16 +37,18 @@ absl::Status AcceptNodeDisks(const Transaction& state, const proto::ClusterRecor
   proto::NodeRecord& node = *response.mutable_node();
   const std::vector<proto::FoundDisk> found = ListFoundDisks(request);
   RETURN_IF_ERROR(CheckFoundDisks(found));
+  const auto get_rank = [&](uint64_t incarnation) { return RankIncarnation(state, incarnation); };
   std::optional<uint64_t> last_incarnation;
   for (proto::DiskDecision& decision : AcceptDisks(state, cluster, found, node)) {
     if (decision.refusal().empty()) {
       last_incarnation =
-          std::max(last_incarnation.value_or(0), found[response.decisions_size()].incarnation());
+          std::ranges::max(last_incarnation.value_or(0),
+                           found[response.decisions_size()].incarnation(), {}, get_rank);
     }
     *response.add_decisions() = std::move(decision);
   }
   if (!last_incarnation) return absl::FailedPreconditionError(response.decisions(0).refusal());
-  if (*last_incarnation >= node.incarnation()) return absl::OkStatus();
+  if (get_rank(*last_incarnation) >= get_rank(node.incarnation())) return absl::OkStatus();
   // A copy of the machine must not displace the process that has used the disks since.
   RETURN_IF_ERROR(
       CheckLivenessIsKnown(state.environment().get_node_status(node.node_id()), node.node_id()));
@@ -74,16 +76,22 @@ absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previ
       const proto::FoundDisk& disk = request.disks(position);
       if (!response.decisions(position).refusal().empty()) continue;
       if (disk.is_empty()) ++empty_count;
-      if (latest == nullptr || disk.incarnation() > latest->incarnation()) latest = &disk;
+      if (latest == nullptr || RankIncarnation(state, disk.incarnation()) >
+                                   RankIncarnation(state, latest->incarnation())) {
+        latest = &disk;
+      }
     }
     const auto is_attachable = [](proto::DiskMode mode) { return mode != proto::DISK_RETIRED; };
     if (empty_count ==
         std::ranges::count_if(node.disks(), is_attachable, &proto::DiskRecord::mode)) {
       return absl::OkStatus();
     }
+    // If the order is unknown, the recorded rack stays acceptable: the disk may be a snapshot.
     const bool is_disk_later =
-        latest->incarnation() > previous.incarnation() ||
-        MayBeFromOtherRestore(state, latest->incarnation(), previous.incarnation());
+        RankIncarnation(state, latest->incarnation()) >
+            RankIncarnation(state, previous.incarnation()) ||
+        (request.declaration().rack_name() != last_rack_name &&
+         MayBeFromOtherRestore(state, latest->incarnation(), previous.incarnation()));
     if (latest->rack_name().empty()) {
       // An earlier release has registered since, in an unknown rack. A refusal could lose data.
       if (is_disk_later) return absl::OkStatus();

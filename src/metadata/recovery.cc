@@ -55,6 +55,19 @@ uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::No
   return std::max(node.incarnation() + 1, cluster.topology_version());
 }
 
+std::pair<bool, uint64_t> RankIncarnation(const metadata::Reader& state, uint64_t incarnation) {
+  const uint64_t number = incarnation >> kRecoveryNumberShift;
+  // UINT64_MAX denotes a node of version 0.1.0, which sends no incarnation.
+  return {incarnation == UINT64_MAX || (number != 0 && number == ReadRecoveryNumber(state)),
+          incarnation};
+}
+
+bool IsFromEarlierRecovery(const metadata::Reader& state, uint64_t disk_incarnation,
+                           uint64_t recorded_incarnation) {
+  return disk_incarnation >> kRecoveryNumberShift != recorded_incarnation >> kRecoveryNumberShift &&
+         RankIncarnation(state, disk_incarnation) < RankIncarnation(state, recorded_incarnation);
+}
+
 bool MayBeFromOtherRestore(const metadata::Reader& state, uint64_t disk_incarnation,
                            uint64_t recorded_incarnation) {
   const uint64_t disk_number = disk_incarnation >> kRecoveryNumberShift;

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "metadata/key_value.h"
 #include "metadata/reader.h"
@@ -32,6 +33,15 @@ uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::No
 
 // Returns whether a process of `node` has registered since the latest recovery.
 bool HasRunSinceRecovery(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
+
+// Returns a key that orders incarnations by time. Those since the last recovery come last (`first`
+// is true), because one from another restore can be larger.
+std::pair<bool, uint64_t> RankIncarnation(const metadata::Reader& state, uint64_t incarnation);
+
+// Returns whether `disk_incarnation` has another recovery number than `recorded_incarnation`, and a
+// lower rank.
+bool IsFromEarlierRecovery(const metadata::Reader& state, uint64_t disk_incarnation,
+                           uint64_t recorded_incarnation);
 
 // Returns whether `disk_incarnation` may be later than `recorded_incarnation`, although it can be
 // smaller: the restores of different backups yield unordered recovery numbers.
