@@ -17,7 +17,7 @@ late, and hedges tripled the bytes. Requests then timed out while their response
 - A request's timeout counts from the last bytes on its connection, until a request that started over 1 s later is answered, which
   indicates a hung disk. The 15 s timeout of a slice is extended while a connection of its first requests delivers bytes.
 
-**Cost.** On a loaded machine, one run each, all GETs got 200:
+**Cost.** On a loaded machine, one run each, before [a later fix](slow-holder-exhausts-hedge-permits.md), all GETs got 200:
 
 | Link, Mbit/s | Clients | Goodput, Mbit/s | Before |
 |---|---|---|---|

@@ -23,6 +23,11 @@ class InFlightLimiter {
       : min_bytes_(min_bytes), max_queue_time_(max_queue_time) {}
 
   bool HasCapacity(TimePoint now);
+  // As HasCapacity, but slow nodes that hold all permits cannot block it. Beyond the limit it
+  // admits one read after 2 s without an admission, and one for each credit.
+  bool TryAdmit(TimePoint now);
+  // Grants two credits for 1 s. An admitted read that completes fast shows that the link has room.
+  void RecordFastCompletion(TimePoint now);
   // Always succeeds, so the last permits may exceed the limit.
   Permit Acquire(uint64_t byte_count);
   void RecordArrival(uint64_t byte_count, TimePoint now);
@@ -37,6 +42,9 @@ class InFlightLimiter {
   std::mutex mutex_;
   double arrived_bytes_ = 0;  // Decays with the time constant `max_queue_time_`.
   TimePoint decay_time_;
+  TimePoint admission_time_;
+  int credit_count_ = 0;
+  TimePoint credit_expiry_time_;
 };
 
 }  // namespace stripeline::gateway

@@ -23,6 +23,22 @@ TEST(InFlightLimiterTest, APermitCountsUntilItIsDestroyed) {
   EXPECT_EQ(CountAvailableBytes(limiter, kStartTime), 10);
 }
 
+TEST(InFlightLimiterTest, PermitsThatAreNeverReleasedDoNotBlockAdmission) {
+  InFlightLimiter limiter(10, 1s);
+  ASSERT_TRUE(limiter.TryAdmit(kStartTime));
+  const InFlightLimiter::Permit permit = limiter.Acquire(1000);
+  EXPECT_FALSE(limiter.TryAdmit(kStartTime + 1s));
+  const TimePoint now = kStartTime + 2s;
+  EXPECT_TRUE(limiter.TryAdmit(now));
+  EXPECT_FALSE(limiter.TryAdmit(now));
+  limiter.RecordFastCompletion(now);
+  EXPECT_TRUE(limiter.TryAdmit(now));
+  EXPECT_TRUE(limiter.TryAdmit(now));
+  EXPECT_FALSE(limiter.TryAdmit(now));
+  limiter.RecordFastCompletion(now);
+  EXPECT_FALSE(limiter.TryAdmit(now + 1s));
+}
+
 TEST(InFlightLimiterTest, TheLimitFollowsTheArrivalRate) {
   InFlightLimiter limiter(10, 500ms);
   TimePoint now = kStartTime;

@@ -43,6 +43,9 @@ constexpr Duration kMaxSilence = 1s;
 // A read that lacks a hedge permit tries again after this fraction of its age.
 constexpr int kPermitRetryDivisor = 8;
 constexpr Duration kMinPermitRetryDelay = 2ms;
+constexpr Duration kMaxPermitRetryDelay = 250ms;
+// A request with a permit that completes its read within this time earns the limiter's credits.
+constexpr Duration kMaxFastHedgeTime = 500ms;
 
 // Returns the length up to the middle chunk boundary within the range, if there is one.
 std::optional<uint64_t> FindChunkSplit(uint64_t offset, uint64_t length) {
@@ -98,10 +101,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Frees the buffers, because a request to a stalled node outlives the read by seconds.
   void Release() {
     is_released_ = true;
-    // A hedge that lost still occupies the link, so its permit lasts until it is answered.
-    if (!has_first_request_won_) {
-      for (auto& [copy_id, request] : requests_) request.hedge_permit.reset();
+    // A hedge that lost to an earlier request still occupies the link, so its permit lasts until it
+    // is answered. Any other pending request was overtaken, and so waits for its own node.
+    for (auto& [copy_id, request] : requests_) {
+      if (request.start_time <= winner_start_time_) request.hedge_permit.reset();
     }
+    if (is_winner_fast_hedge_) backend_.hedge_limiter().RecordFastCompletion(Clock::now());
     ReleaseDecodeMemory();
   }
 
@@ -315,7 +320,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 
   // Returns whether the read can complete without `alternative`, from nodes that are sending. They
   // may be late only because the gateway's link is saturated, which further requests make worse.
+  // No read waits for a permit beyond kReadTimeout.
   bool NeedsHedgePermit(const Alternative& alternative, bool is_hedge, TimePoint now) const {
+    if (now - start_time_ >= kReadTimeout) return false;
     if (is_hedge) return GetLateTime(Expiry::kSilent) > now;
     if (!alternative.is_decode) return false;
     const std::optional<Source> direct = ChooseCopy(block(), now);
@@ -345,14 +352,18 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (is_hedge && now < due_time) return due_time;
     const bool needs_permit = NeedsHedgePermit(*alternative, is_hedge, now);
     if (needs_permit && !is_hedge_admitted_) {
-      is_hedge_admitted_ = backend_.hedge_limiter().HasCapacity(now);
+      is_hedge_admitted_ = backend_.hedge_limiter().TryAdmit(now);
     }
     if (needs_permit && !is_hedge_admitted_) {
       const Duration age = now - start_time_;
-      if (is_hedge || age < kMaxCostWithoutDecode) {
-        return now + std::max(kMinPermitRetryDelay, age / kPermitRetryDivisor);
+      if (!is_hedge && age >= kMaxCostWithoutDecode) {
+        const Source direct = ChooseCopy(block(), now).value();
+        StartRequest(direct, now, /*with_permit=*/false);
+        // The copy is known to be slow, so the read keeps asking for a permit to decode.
+        if (backend_.read_options().hedging) requests_.at(direct.copy->copy_id()).late_time = now;
       }
-      alternative = Alternative{.sources = {ChooseCopy(block(), now).value()}};
+      return now +
+             std::clamp(age / kPermitRetryDivisor, kMinPermitRetryDelay, kMaxPermitRetryDelay);
     }
     if (alternative->is_decode && !decode_memory_) {
       const std::optional<Source> direct = ChooseCopy(block(), now);
@@ -383,7 +394,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   void StartRequest(const Source& source, TimePoint now, bool with_permit) {
     const std::string& block_id = source.piece->block_id();
     const Duration late_delay = (kLateFactor * source.estimate.transfer_time) + kLateMargin;
-    const TimePoint late_time = now + (backend_.read_options().hedging ? late_delay : kReadTimeout);
+    const TimePoint late_time =
+        now + (backend_.read_options().hedging ? std::min(late_delay, kReadTimeout) : kReadTimeout);
     requests_[source.copy->copy_id()] = {
         .block_id = block_id,
         .node = source.copy->node_id(),
@@ -392,7 +404,6 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         .hedge_permit =
             with_permit ? backend_.hedge_limiter().Acquire(GetLengthIn(*source.piece)) : nullptr,
         .is_retry = is_retrying_};
-    first_request_time_ = std::min(first_request_time_, now);
     Spawn(backend_.executor(), AwaitRequest(shared_from_this(), source.copy->copy_id(),
                                             backend_.StartCopyRead(block_id, *source.copy, offset_,
                                                                    GetLengthIn(*source.piece),
@@ -403,7 +414,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
                                  Task<absl::StatusOr<PieceBytes>> read) {
     absl::StatusOr<PieceBytes> result = co_await std::move(read);
     Request& request = self->requests_.at(copy_id);
-    request.hedge_permit.reset();
+    const bool had_permit = std::exchange(request.hedge_permit, nullptr) != nullptr;
     if (self->is_released_) co_return;
     request.is_pending = false;
     if (!result.ok()) {
@@ -412,7 +423,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       self->has_corrupt_source_ |= absl::IsDataLoss(result.status());
     } else if (result->bytes) {
       self->failed_copy_ids_.erase(copy_id);
-      self->has_first_request_won_ = request.start_time == self->first_request_time_;
+      self->winner_start_time_ = request.start_time;
+      self->is_winner_fast_hedge_ =
+          had_permit && Clock::now() - request.start_time < kMaxFastHedgeTime;
       if (self->decode_memory_ || request.block_id == self->block().block_id()) {
         self->received_.try_emplace(request.block_id, *std::move(result->bytes));
       }
@@ -474,7 +487,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   const uint64_t length_;
   const TimePoint start_time_ = Clock::now();
   TimePoint deadline_ = start_time_ + kReadTimeout;
-  TimePoint first_request_time_ = TimePoint::max();
+  TimePoint winner_start_time_ = TimePoint::max();  // Of the request that last returned bytes.
 
   absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
   absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
@@ -487,7 +500,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   bool is_queued_ = false;  // For decode memory.
   bool is_released_ = false;
   bool has_corrupt_source_ = false;
-  bool has_first_request_won_ = false;
+  bool is_winner_fast_hedge_ = false;
   bool is_retrying_ = false;
   bool is_hedge_admitted_ = false;  // Its further hedges do not wait for capacity.
 

@@ -23,7 +23,7 @@ struct BlockLocation {
 // Reads from the copy that is expected to answer first, or decodes from ten other pieces if that is
 // cheaper. A source that fails is replaced at once. A late one is hedged, but only after the read
 // has waited as long as the alternative takes, so hedges at most double the load on a slow link.
-// While nodes keep sending, hedges also need capacity in Backend::hedge_limiter.
+// While nodes keep sending, hedges also need admission by Backend::hedge_limiter.
 // When the known sources are exhausted, it looks the block up again. See journal/read-path.md.
 //
 // Returns NotFound if the block has been deleted, and Unavailable after a timeout.
