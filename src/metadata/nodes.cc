@@ -245,6 +245,8 @@ absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
   node.set_mode(request.mode());
   if (node.mode() == proto::NODE_DRAINING) {
     node.set_drain_recovery_number(GetRecoveryNumber(cluster));
+    const proto::NodeStatus status = state.environment().get_node_status(node.node_id());
+    node.set_was_running_at_drain(status.reported() && status.alive());
   }
   StoreNode(state, cluster, node);
   return proto::MetaAck();

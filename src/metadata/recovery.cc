@@ -45,6 +45,9 @@ uint32_t ReadRecoveryNumber(const metadata::Reader& state) {
 }
 
 bool HasRunSinceRecovery(const proto::ClusterRecord& cluster, const proto::NodeRecord& node) {
+  if (node.was_running_at_drain() && node.drain_recovery_number() == GetRecoveryNumber(cluster)) {
+    return true;
+  }
   return !node.is_placeholder() && GetRecoveryNumber(cluster) != 0 &&
          node.incarnation() >> kRecoveryNumberShift == GetRecoveryNumber(cluster);
 }

@@ -31,7 +31,8 @@ uint32_t ReadRecoveryNumber(const metadata::Reader& state);
 // ID to another node. No two nodes then get equal incarnations, so a commit refuses such a copy.
 uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
 
-// Returns whether a process of `node` has registered since the latest recovery.
+// Returns whether `node` is known to have run since the latest recovery: it has registered, or
+// was running when a drain began. A node that the backup has registers only if it restarts.
 bool HasRunSinceRecovery(const proto::ClusterRecord& cluster, const proto::NodeRecord& node);
 
 // Returns a key that orders incarnations by time. Those since the last recovery come last (`first`
