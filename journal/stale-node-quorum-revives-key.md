@@ -14,7 +14,8 @@ former holder. While the recovery waits, a former holder becomes current again o
 began.
 
 The first version waited for ever if every node had only new disks; test_node_without_earlier_disks.py showed it. The wait now
-also ends once every configured node runs.
+also ends once every configured node runs and none was drained. Without that last condition, a second tester revived a key with the
+retired nodes and the configuration of the backup's date (tests/regression/test_retired_nodes_end_the_wait.py).
 
 **Cost:** If the configuration names nodes that never ran, S3 waits for more of the others after a restore, or for a
 `drain --no-wait` of those. One new

@@ -123,12 +123,14 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
   int pending_count = unregistered_count;
   // A node whose drain the lost entries have cancelled answers for one that they have drained.
   int former_holder_count = 0;
-  bool is_node_silent = false;
+  bool may_have_other_holder = false;
   for (NodeId node_id = 0; node_id < cluster.node_count(); ++node_id) {
     const proto::NodeStatus status = state.environment().get_node_status(node_id);
     const int64_t stored_unix_ms =
         status.reported() ? status.load().stored_policy_unix_ms() : kPolicyNotLoaded;
-    is_node_silent |= stored_unix_ms == kPolicyNotLoaded;
+    // The successors of a drained node may be in neither the backup nor the configuration.
+    may_have_other_holder |=
+        stored_unix_ms == kPolicyNotLoaded || stored_unix_ms == kFormerPolicyHolder;
     const auto is_latest_record = [&](const PolicyCandidate& candidate) {
       return candidate.record.unix_ms() == stored_unix_ms && candidate.HasVote(node_id);
     };
@@ -138,11 +140,13 @@ bool CanRecordBeMissing(const Transaction& state, int max_vote_count) {
     if (!std::ranges::binary_search(holders, node_id)) {
       if (has_answered) --former_holder_count;
     } else if (!has_answered) {
-      ++(stored_unix_ms == kFormerPolicyHolder ? former_holder_count : pending_count);
+      ++(stored_unix_ms == kFormerPolicyHolder || stored_unix_ms == kEmptyPolicyHolder
+             ? former_holder_count
+             : pending_count);
     }
   }
   // No node is left that could return a record.
-  if (!is_node_silent && pending_count + max_vote_count == 0) return false;
+  if (!may_have_other_holder && pending_count + max_vote_count == 0) return false;
   return pending_count + std::max(former_holder_count, 0) + max_vote_count >=
          GetPolicyWriteQuorum(static_cast<int>(holders.size()) + unregistered_count);
 }

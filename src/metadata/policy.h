@@ -13,9 +13,10 @@ inline constexpr int kPolicyPageSize = 100;
 
 // NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
 inline constexpr int64_t kPolicyNotLoaded = -1;
-// The same of a node that may lack records, since it was told that it is drained or has only new
-// disks.
+// The same of a node that may lack records, as one that was told that it is drained.
 inline constexpr int64_t kFormerPolicyHolder = -2;
+// The same of a node that has just started with only new disks.
+inline constexpr int64_t kEmptyPolicyHolder = -3;
 
 // A backup may predate the secret, or have another one than the lost entries. A record whose
 // signature does not match is recovered only if a majority of the nodes returns it.

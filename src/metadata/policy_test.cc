@@ -171,9 +171,11 @@ TEST_F(PolicyTest, ARecoveryWaitsForConfiguredNodesThatTheBackupLacks) {
 
 TEST_F(PolicyTest, ARecoveryEndsOnceEveryNodeRuns) {
   BeginRecovery(store_, MakeId());
-  SetReportingNodes(GetNodeCount() - 1, kFormerPolicyHolder);
+  SetReportingNodes(GetNodeCount() - 1, kEmptyPolicyHolder);
   EXPECT_FALSE(TryFinishRecovery());
   SetReportingNodes(GetNodeCount(), kFormerPolicyHolder);
+  EXPECT_FALSE(TryFinishRecovery());
+  SetReportingNodes(GetNodeCount(), kEmptyPolicyHolder);
   EXPECT_TRUE(TryFinishRecovery());
 }
 

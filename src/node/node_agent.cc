@@ -74,7 +74,6 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   if (context_.incarnation == 0 && !HasAcceptedUsedDisk(request, *response)) {
     policy_.NoteAllDisksAreNew();
   }
-  policy_.NoteRegistration();
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
   reconcile_request_count_ = response->reconcile_request_count();

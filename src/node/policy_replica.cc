@@ -41,6 +41,8 @@ void PolicyReplica::NoteHeartbeat(const proto::NodeHeartbeatResponse& response) 
   if (!response.has_policy_digest()) return;
   meta_digest_ = response.policy_digest();
   is_meta_incomplete_ = response.is_policy_incomplete();
+  const std::string& branch_id = meta_.known_mark().branch_id();
+  if (std::exchange(branch_id_, branch_id) != branch_id) was_holder_before_recovery_ = false;
   is_holder_.reset();
   if (response.has_is_policy_holder()) is_holder_ = response.is_policy_holder();
   has_digest_.Set();
@@ -69,6 +71,7 @@ void PolicyReplica::UpdateHolderState() {
   const bool has_all_records =
       meta_digest_ == digest_ && (!is_meta_incomplete_ || was_holder_before_recovery_);
   is_former_holder_ = !*is_holder_ || (is_former_holder_ && !has_all_records);
+  has_only_new_disks_ &= is_former_holder_ && *is_holder_;
 }
 
 void PolicyReplica::SetRecords(Records records) {
@@ -117,7 +120,8 @@ Task<void> PolicyReplica::StoreFiles() {
       file.is_former_holder = is_former_holder_;
     }
     const int64_t latest_unix_ms = records_.empty() ? 0 : records_.rbegin()->first;
-    const int64_t unix_ms = is_former_holder_ ? metadata::kFormerPolicyHolder : latest_unix_ms;
+    int64_t unix_ms = is_former_holder_ ? metadata::kFormerPolicyHolder : latest_unix_ms;
+    if (has_only_new_disks_) unix_ms = metadata::kEmptyPolicyHolder;
     if (std::exchange(stored_unix_ms_, unix_ms) != unix_ms) on_stored_();
   }
 }

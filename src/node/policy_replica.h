@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "client/meta_client.h"
@@ -25,9 +26,7 @@ class PolicyReplica {
   void NoteHeartbeat(const proto::NodeHeartbeatResponse& response);
 
   // Called if the node starts without any of its previous disks, and so without their records.
-  void NoteAllDisksAreNew() { is_former_holder_ = true; }
-  // A running node registers again after a restore, which begins another recovery.
-  void NoteRegistration() { was_holder_before_recovery_ = false; }
+  void NoteAllDisksAreNew() { is_former_holder_ = has_only_new_disks_ = true; }
 
   int64_t stored_unix_ms() const { return stored_unix_ms_; }
 
@@ -57,7 +56,9 @@ class PolicyReplica {
   bool is_former_holder_ = false;
   // The node was a holder when the current recovery began, and so lacks none of the lost records.
   bool was_holder_before_recovery_ = false;
+  bool has_only_new_disks_ = false;  // The only cause of `is_former_holder_`.
   bool is_meta_incomplete_ = false;
+  std::string branch_id_;  // Of the latest heartbeat. A restore starts another branch.
   std::optional<uint64_t> meta_digest_;
   std::optional<bool> is_holder_;  // According to the latest heartbeat.
   // While `meta` lacks some of `records_`, they are offered again when its digest changes, and at
