@@ -20,3 +20,6 @@ avoids a healthy end can send more bytes. Both are unmeasured. The tester's job 
 
 **Tests:** `PlansAroundANodeThatIsCutOffFromOtherNodes` in `src/scheduling/batch_engine_test.cc`, and
 `tests/regression/test_partly_cut_off_node_stalls_job.py`.
+
+An independent tester (a model) then showed the open case on 14 real nodes: 1,000 blocks took 305 s.
+`tests/regression/test_cut_off_node_without_spare.py` is its expected failure.

@@ -177,7 +177,8 @@ def test_truncated_get_needs_a_concurrent_write(
     history = History()
     history.contents["a"] = b"abcd"
     gateway = Mock()
-    gateway.get_object.return_value = {"ETag": "a", "Body": StreamingBody(io.BytesIO(b"ab"), 4)}
+    stream = StreamingBody(io.BytesIO(b"ab"), 4)
+    gateway.get_object.return_value = {"ETag": "a", "ContentLength": 4, "Body": stream}
     client = Client([gateway], history, SEED)
     now_s = time.monotonic()
     assert not client.try_request(client.get_object, KEYS[0])
@@ -186,6 +187,17 @@ def test_truncated_get_needs_a_concurrent_write(
         history.add_operation(KEYS[0], operation)
     assert history.list_violations() == []
     assert history.count_unexplained_failures() == failure_count
+
+
+def test_wrong_content_length_is_no_truncation() -> None:
+    history = History()
+    history.contents["a"] = b"abcd"
+    gateway = Mock()
+    stream = StreamingBody(io.BytesIO(b"abcd"), 5)
+    gateway.get_object.return_value = {"ETag": "a", "ContentLength": 5, "Body": stream}
+    client = Client([gateway], history, SEED)
+    assert not client.try_request(client.get_object, KEYS[0])
+    assert history.truncated_gets == []
 
 
 # Each operation is (start_s, end_s, observed, written).

@@ -167,6 +167,10 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
         if piece.get("key") not in later_objects
     )
     dead_nodes = [name for name, _ in data_piece_counts.most_common(2)]
+    shares_dead_nodes = history == "compacted" and any(
+        {copy["node"] for copy in block["copies"]} >= set(dead_nodes)
+        for block in list_blocks(cluster)
+    )
 
     restore_metadata(cluster, tmp_path / "backup")
     for name in dead_nodes:
@@ -175,6 +179,11 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
     cluster.start(*(name for name in names if name not in dead_nodes))
     report = run_fsck(cluster)
     assert report["deletes_frozen"] and report["rebuilt_block_count"] > 0, report
+    if shares_dead_nodes:
+        # The only file left of a compacted block is adopted once its other holders are drained.
+        for name in dead_nodes:
+            cluster.run("drain", name, "--no-wait")
+        assert "unconfirmed_file" not in run_fsck(cluster)["problem_counts"]
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
     for name in dead_nodes:
         cluster.run("drain", name, "--no-wait")

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.archival import BUCKET, run_job, upload_blocks
 from support.disks import NO_SCRUB_SETTINGS
 from support.monitoring import list_names
@@ -10,19 +12,28 @@ from support.namespace_cluster import NamespaceCluster
 from support.polling import poll_until
 from support.objects import verify_objects
 from support.s3 import delete_objects
-from support.storage import list_blocks, list_stripes, run_fsck, wait_until_settled
+from support.storage import list_stripes, run_fsck, wait_until_settled
 
 
+NO_FREE_NODE = pytest.param(
+    7, 2, marks=pytest.mark.xfail(strict=True, reason="a decode needs a node without a piece")
+)
+
+
+@pytest.mark.parametrize(("rack_count", "nodes_per_rack"), [(5, 3), NO_FREE_NODE])
 def test_compaction_decodes_the_block(
-    start_namespace_cluster: Callable[..., NamespaceCluster],
+    start_namespace_cluster: Callable[..., NamespaceCluster], rack_count: int, nodes_per_rack: int
 ) -> None:
     cluster = start_namespace_cluster(
-        rack_count=5, nodes_per_rack=3, pack_objects=False, settings=NO_SCRUB_SETTINGS
+        rack_count=rack_count,
+        nodes_per_rack=nodes_per_rack,
+        pack_objects=False,
+        settings=NO_SCRUB_SETTINGS,
     )
     objects = upload_blocks(cluster, [200_000] * 10)
     run_job(cluster)
     wait_until_settled(cluster)
-    (kept_copy,) = list_blocks(cluster)[0]["copies"]
+    kept_copy = list_stripes(cluster)[0]["pieces"][0]
     isolated_node = kept_copy["node"]
     cluster.partition_network([isolated_node], set(list_names(cluster, "node")) - {isolated_node})
     kept_bytes = Path(kept_copy["file"]).read_bytes()
