@@ -12,9 +12,11 @@ namespace {
 // As ReadSlice, for an offset in the original block. Follows the bytes if compaction moves them.
 Task<absl::StatusOr<std::string>> ReadExtentSlice(Backend& backend,
                                                   std::shared_ptr<const ExtentBlock> block,
-                                                  uint64_t offset, uint64_t length) {
+                                                  uint64_t offset, uint64_t length,
+                                                  InFlightLimiter::Permit permit) {
   while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
-    auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length);
+    auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length,
+                                    std::exchange(permit, nullptr));
     if (!absl::IsNotFound(bytes.status())) co_return bytes;
     proto::LookupBlocksRequest request;
     request.add_block_ids(block->original_id);
@@ -108,12 +110,10 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot,
   const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
   slice->slot = std::move(slot);
   Spawn(backend_.executor(),
-        [slice, permit = std::move(permit),
-         read =
-             ReadExtentSlice(backend_, locations_.at(extent.block_id()),
-                             extent.offset() + offset_in_extent_, length)]() mutable -> Task<void> {
+        [slice, read = ReadExtentSlice(backend_, locations_.at(extent.block_id()),
+                                       extent.offset() + offset_in_extent_, length,
+                                       std::move(permit))]() mutable -> Task<void> {
           slice->bytes = co_await std::move(read);
-          permit.reset();
           slice->finished.Set();
         });
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));

@@ -75,8 +75,12 @@ struct Alternative {
 class SliceRead : public std::enable_shared_from_this<SliceRead> {
  public:
   SliceRead(Backend& backend, std::shared_ptr<BlockLocation> location, uint64_t offset,
-            uint64_t length)
-      : backend_(backend), location_(std::move(location)), offset_(offset), length_(length) {}
+            uint64_t length, InFlightLimiter::Permit read_ahead_permit)
+      : backend_(backend),
+        location_(std::move(location)),
+        offset_(offset),
+        length_(length),
+        read_ahead_permit_(std::move(read_ahead_permit)) {}
 
   Task<absl::StatusOr<std::string>> Run() {
     while (true) {
@@ -101,6 +105,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Frees the buffers, because a request to a stalled node outlives the read by seconds.
   void Release() {
     is_released_ = true;
+    read_ahead_permit_.reset();
     // A hedge that lost to an earlier request still occupies the link, so its permit lasts until it
     // is answered. Any other pending request was overtaken, and so waits for its own node.
     for (auto& [copy_id, request] : requests_) {
@@ -137,8 +142,11 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     }
   }
 
-  // Hedges to stalled nodes take no link time, and must not hold up the hedges of other reads.
+  // Requests to stalled or failed nodes take no link time, and must not hold up other reads.
   void ReleaseSilentPermits(TimePoint now) {
+    if (std::max(start_time_ + kMaxSilence, GetLateTime(Expiry::kSilent)) <= now) {
+      read_ahead_permit_.reset();
+    }
     for (auto& [copy_id, request] : requests_) {
       if (GetExpiryTime(request, Expiry::kSilent) <= now) request.hedge_permit.reset();
     }
@@ -485,6 +493,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   const std::shared_ptr<BlockLocation> location_;
   const uint64_t offset_;
   const uint64_t length_;
+  InFlightLimiter::Permit read_ahead_permit_;
   const TimePoint start_time_ = Clock::now();
   TimePoint deadline_ = start_time_ + kReadTimeout;
   TimePoint winner_start_time_ = TimePoint::max();  // Of the request that last returned bytes.
@@ -532,9 +541,11 @@ bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t len
 
 Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length) {
+                                            uint64_t offset, uint64_t length,
+                                            InFlightLimiter::Permit permit = nullptr) {
   backend.decode_limiter().RecordRead();
-  const auto read = std::make_shared<SliceRead>(backend, location, offset, length);
+  const auto read =
+      std::make_shared<SliceRead>(backend, location, offset, length, std::move(permit));
   absl::StatusOr<std::string> bytes = co_await read->Run();
   read->Release();
   const std::optional<uint64_t> split = FindChunkSplit(offset, length);
@@ -548,11 +559,13 @@ Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
 // The second half chooses its copy when the first is already pending, and so avoids that rack.
 Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
                                              std::shared_ptr<BlockLocation> location,
-                                             uint64_t offset, uint64_t length) {
+                                             uint64_t offset, uint64_t length,
+                                             InFlightLimiter::Permit permit) {
   const uint64_t first_length = length / 2;
   std::vector<Task<absl::StatusOr<std::string>>> reads;
-  reads.push_back(ReadWhole(backend, location, offset, first_length));
-  reads.push_back(ReadWhole(backend, location, offset + first_length, length - first_length));
+  reads.push_back(ReadWhole(backend, location, offset, first_length, permit));
+  reads.push_back(ReadWhole(backend, location, offset + first_length, length - first_length,
+                            std::move(permit)));
   auto halves = co_await WhenAll(std::move(reads));
   CO_RETURN_IF_ERROR(halves[0].status());
   CO_RETURN_IF_ERROR(halves[1].status());
@@ -564,7 +577,8 @@ Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
 
 Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length) {
+                                            uint64_t offset, uint64_t length,
+                                            InFlightLimiter::Permit read_ahead_permit) {
   if (location->is_cached) {
     if (auto cached = backend.slice_cache().Find(location->block.block_id(), offset, length))
       co_return *std::move(cached);
@@ -572,7 +586,8 @@ Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
   const auto read = length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)
                         ? ReadHalves
                         : ReadWhole;
-  absl::StatusOr<std::string> bytes = co_await read(backend, location, offset, length);
+  absl::StatusOr<std::string> bytes =
+      co_await read(backend, location, offset, length, std::move(read_ahead_permit));
   if (bytes.ok() && location->is_cached)
     backend.slice_cache().Insert(location->block.block_id(), offset, *bytes);
   co_return bytes;

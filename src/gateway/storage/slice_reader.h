@@ -26,9 +26,11 @@ struct BlockLocation {
 // While nodes keep sending, hedges also need admission by Backend::hedge_limiter.
 // When the known sources are exhausted, it looks the block up again. See journal/read-path.md.
 //
+// Holds `read_ahead_permit` until the read ends or its sources have failed or are silent.
 // Returns NotFound if the block has been deleted, and Unavailable after a timeout.
 Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
                                             std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length);
+                                            uint64_t offset, uint64_t length,
+                                            InFlightLimiter::Permit read_ahead_permit = nullptr);
 
 }  // namespace stripeline::gateway
