@@ -1,7 +1,7 @@
 # What the fixes since 0.2.0 cost
 
-In lab-real-night the median time is unchanged: 115.7 s for 0.2.0 (8fa0922) and 115.4 s for b4e7c6e, 91 commits later. But one run
-of b4e7c6e **missed the 120 s window**, another had **one failed GET**, and it used more CPU in all three pairs. Later commits were not measured.
+In lab-real-night the median time is unchanged: 114.3 s for 0.2.0 (8fa0922) and 113.5 s for c8b6090. Later commits, two of them on the
+gateway's read path, were not measured. In an earlier comparison, one run of b4e7c6e **missed the 120 s window** and another had **one failed GET**.
 
 ## Method
 
@@ -13,7 +13,22 @@ make test-packages && cmake --preset release && cmake --build build --target str
 build/bin/stripeline-lab run scenarios/lab-real-night.toml --seed $SEED --report /tmp/night-$SEED.json
 ```
 
-## Results
+## Results for c8b6090
+
+No run had a violation, a wrong read or a failed request. CPU seconds per archived GB are those of nodes, metas, gateways and archivers.
+
+| Seed | Commit | Time, s | Read p99 before / during, ms | PUT p99, s | Cap peak | CPU s per GB | Host wait, CPU s |
+|---|---|---|---|---|---|---|---|
+| 9201 | 8fa0922 | 114.3 | 25.8 / 32.2 | 1.64 | 0.972 | 42.9, 12.5, 7.1, 1.4 | 519 |
+| | c8b6090 | 115.2 | 25.2 / 30.6 | 1.67 | 0.969 | 40.7, 12.8, 7.2, 1.4 | 290 |
+| 9202 | 8fa0922 | 116.9 | 25.1 / 28.1 | 1.36 | 0.971 | 41.5, 12.9, 7.2, 1.5 | 115 |
+| | c8b6090 | 113.4 | 25.6 / 27.7 | 1.27 | 0.972 | 42.5, 13.0, 7.5, 1.5 | 42 |
+| 9203 | 8fa0922 | 112.2 | 26.2 / 29.9 | 1.29 | 0.968 | 41.7, 12.5, 7.2, 1.4 | 77 |
+| | c8b6090 | 113.5 | 26.1 / 30.7 | 1.50 | 0.970 | 44.9, 13.6, 7.7, 1.6 | 112 |
+
+Metas and gateways used 1% to 8% more CPU in every pair. Three pairs cannot tell a cost of a few percent from noise.
+
+## Results for b4e7c6e
 
 The bound is 81.8 to 81.9 s. No run had a violation or a wrong read. "Host wait" is the time that the virtual CPUs waited for the host's during the whole run.
 
@@ -41,4 +56,4 @@ CPU seconds per archived GB during the job, by seed:
 - **CPU time** of all roles rose by 67% in the pair with that run, and by 11% in both others. The ranges overlap, and
   [lab-cpu-bound](k14-cpu-bound-figure.md), which has no uploads or faults, shows no rise.
 - **The failed GET** was one of 48,575 during the job. Its probable cause is the lab's client, which
-  [reused a connection at the gateway's idle timeout](lab-reuses-idle-connection.md). The scenario was not run again after that was changed.
+  [reused a connection at the gateway's idle timeout](lab-reuses-idle-connection.md). The runs of c8b6090 have the corrected client.
