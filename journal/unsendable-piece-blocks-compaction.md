@@ -12,6 +12,6 @@ deleted bytes stayed.
 **Still open:** The decode is placed like a piece, so it needs a node without one. A second tester showed that compaction on 14 nodes
 waits until the network heals. There was no time to change the placement; that case of the test is an expected failure.
 
-**Cost:** Such a decode reads ten pieces; not measured.
+**Cost:** Such a decode reads ten pieces; not measured. It may land in the holder's rack, from which repair then moves it.
 
 **Tests:** tests/regression/test_unsendable_piece_blocks_compaction.py.

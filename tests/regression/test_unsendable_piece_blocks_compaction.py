@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.archival import BUCKET, run_job, upload_blocks
+from support.cluster import wait_until
 from support.disks import NO_SCRUB_SETTINGS
 from support.monitoring import list_names
 from support.namespace_cluster import NamespaceCluster
@@ -44,4 +45,6 @@ def test_compaction_decodes_the_block(
     assert poll_until(lambda: not list_stripes(cluster), 90)
     wait_until_settled(cluster)
     verify_objects(s3, BUCKET, kept_objects)
-    assert run_fsck(cluster)["problem_counts"] == {}
+    # The only node without a piece may be in the holder's rack. Repair then moves that replica.
+    assert run_fsck(cluster)["problem_counts"] in ({}, {"misplaced_block": 1})
+    wait_until(lambda: not run_fsck(cluster)["problem_counts"], "three replicas in three racks")
