@@ -12,7 +12,7 @@ from regression.test_stale_quorum_revives_key import (
     verify_key_is_refused,
     with_control,
 )
-from support.backups import create_backup, restore_backup
+from support.backups import create_backup, restore_backup, stop_and_back_up
 from support.cluster import STRIPELINE, Cluster, wait_until
 
 NODE = "r0n0"
@@ -59,7 +59,7 @@ def test_drained_nodes_paused_between_restores(
 ) -> None:
     """The nodes miss the end of the first recovery. In the control they restart instead."""
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    backup = create_backup(cluster)
+    backup = stop_and_back_up(cluster)
     cluster.stop()
     restore_backup(cluster, backup)
     for node in RETIRED_NODES:

@@ -8,7 +8,7 @@ from regression.test_stale_quorum_revives_key import (
     verify_key_is_refused,
     with_control,
 )
-from support.backups import create_backup, restore_backup
+from support.backups import restore_backup, stop_and_back_up
 from support.cluster import Cluster, wait_until
 
 RETIRED_NODES = ("r0n0", "r1n0", "r2n0")
@@ -21,12 +21,9 @@ def test_drained_nodes_never_register_again(
 ) -> None:
     """In the control, the nodes restart instead of their first pause."""
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    backup = create_backup(cluster)
-    cluster.stop("gateway0", *OTHER_NODES)
     (cluster.pause if has_trigger else cluster.stop)(*RETIRED_NODES)
+    backup = stop_and_back_up(cluster, running_names=RETIRED_NODES)
     restore_backup(cluster, backup)
-    # An archiver's first request can begin another recovery, which must precede the drains.
-    wait_until(lambda: cluster.run_json("status")["archiver_epoch"], "the cluster view")
     for node in RETIRED_NODES:
         cluster.run("drain", node, "--no-wait")
     (cluster.resume if has_trigger else cluster.start)(*RETIRED_NODES)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from regression.test_cancelled_drain_blocks_s3 import has_stored_drain, is_s3_serving
-from support.backups import create_backup, restore_backup
+from support.backups import restore_backup, stop_and_back_up
 from support.cluster import Cluster, wait_until
 
 NODE = "r0n0"
@@ -26,7 +26,7 @@ def test_restarted_node_counts_toward_half(
     start_cluster: Callable[..., Cluster], has_trigger: bool
 ) -> None:
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    backup = create_backup(cluster)
+    backup = stop_and_back_up(cluster)
     cluster.stop()
     restore_backup(cluster, backup)
     cluster.start("r2n0", "r2n1")

@@ -10,7 +10,7 @@ from regression.test_cancelled_drain_blocks_s3 import (
     has_stored_drain,
     is_s3_serving,
 )
-from support.backups import create_backup, restore_backup
+from support.backups import restore_backup, stop_and_back_up
 from support.cluster import Cluster, wait_until
 from support.metalog_cluster import VOTERS
 from support.monitoring import wait_for_writer
@@ -34,7 +34,7 @@ def test_returned_node_counts_toward_half(
 ) -> None:
     """The trigger is the restart of one voter. The node is the third of six that runs."""
     cluster = start_cluster(rack_count=3, nodes_per_rack=2)
-    backup = create_backup(cluster)
+    backup = stop_and_back_up(cluster)
     cluster.stop()
     restore_backup(cluster, backup)
     cluster.start(*OTHER_NODES)

@@ -1,6 +1,7 @@
 """The steps around a restore: the backup before it, and `fsck` after it."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 
 from support.cluster import Cluster, wait_until
@@ -12,6 +13,13 @@ def create_backup(cluster: Cluster, name: str = "backup") -> Path:
     path = cluster.directory / name
     cluster.run("metadata", "backup", "--output", path)
     return path
+
+
+def stop_and_back_up(cluster: Cluster, running_names: Sequence[str] = ()) -> Path:
+    """Stops all but the voters and `running_names` first, so no mark begins a later recovery."""
+    names = {process["name"] for process in cluster.list_processes() if process["role"] != "meta"}
+    cluster.stop(*sorted(names - set(running_names)))
+    return create_backup(cluster)
 
 
 def restore_backup(cluster: Cluster, backup: Path) -> None:
