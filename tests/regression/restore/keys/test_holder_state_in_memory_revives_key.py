@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 import pytest
 
-from regression.test_cancelled_drain_blocks_s3 import has_stored_drain, is_s3_serving
-from regression.test_stale_quorum_revives_key import (
+from regression.restore.keys.test_cancelled_drain_blocks_s3 import has_stored_drain, is_s3_serving
+from regression.restore.keys.test_stale_quorum_revives_key import (
     revoke_initial_key,
     verify_key_is_refused,
     with_control,

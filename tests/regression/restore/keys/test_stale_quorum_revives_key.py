@@ -5,7 +5,10 @@ from collections.abc import Callable, Sequence
 
 import pytest
 
-from regression.test_policy_recovery import get_final_status_code, wait_for_final_status_code
+from regression.restore.keys.test_policy_recovery import (
+    get_final_status_code,
+    wait_for_final_status_code,
+)
 from support.backups import create_backup, restore_backup
 from support.cluster import Cluster, wait_until
 from support.polling import poll_until

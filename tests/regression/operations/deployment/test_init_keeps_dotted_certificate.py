@@ -4,13 +4,13 @@ from pathlib import Path
 
 import pytest
 
-from regression.test_host_forms_unreachable import (  # noqa: F401
+from regression.operations.deployment.test_host_forms_unreachable import (  # noqa: F401
     IPV4_ADDRESS,
     cluster,
     connect_to_gateway,
     start_with_host,
 )
-from regression.test_host_resolves_to_loopback import directory  # noqa: F401
+from regression.operations.deployment.test_host_resolves_to_loopback import directory  # noqa: F401
 from support.cluster import Cluster
 from support.old_release import run_old_binary
 

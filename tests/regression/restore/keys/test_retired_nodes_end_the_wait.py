@@ -2,9 +2,13 @@
 
 from collections.abc import Callable
 
-from regression.test_cancelled_drain_blocks_s3 import has_stored_drain
-from regression.test_policy_recovery import get_final_status_code
-from regression.test_stale_quorum_revives_key import OBSERVATION_S, revoke_initial_key, with_control
+from regression.restore.keys.test_cancelled_drain_blocks_s3 import has_stored_drain
+from regression.restore.keys.test_policy_recovery import get_final_status_code
+from regression.restore.keys.test_stale_quorum_revives_key import (
+    OBSERVATION_S,
+    revoke_initial_key,
+    with_control,
+)
 from support.backups import create_backup, restore_backup
 from support.cluster import Cluster, wait_until
 from support.polling import poll_until

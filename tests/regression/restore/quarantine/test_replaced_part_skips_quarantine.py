@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import pytest
 
-from regression.test_rollback_expires_completed_upload import wait_until_released
+from regression.restore.quarantine.test_rollback_expires_completed_upload import wait_until_released
 from support.archival import BUCKET
 from support.backups import create_backup, restore_backup, wait_until_unfrozen
 from support.cluster import Cluster

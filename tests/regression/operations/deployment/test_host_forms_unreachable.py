@@ -8,7 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from regression.test_host_resolves_to_loopback import directory, run_with_hosts  # noqa: F401
+from regression.operations.deployment.test_host_resolves_to_loopback import (  # noqa: F401
+    directory,
+    run_with_hosts,
+)
 from support.cluster import RESERVATION_PORT, Cluster
 from support.topology_file import edit_topology
 

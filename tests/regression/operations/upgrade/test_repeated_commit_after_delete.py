@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from regression.test_upgrade_fails_puts import (  # noqa: F401
+from regression.operations.upgrade.test_upgrade_fails_puts import (  # noqa: F401
     cluster,
     count_commit_requests,
     stop_holder,

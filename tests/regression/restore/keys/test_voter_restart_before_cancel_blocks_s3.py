@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from regression.test_cancelled_drain_blocks_s3 import (
+from regression.restore.keys.test_cancelled_drain_blocks_s3 import (
     NODES,
     OTHER_NODES,
     has_stored_drain,

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from regression.test_cancelled_drain_blocks_s3 import has_stored_drain, is_s3_serving
+from regression.restore.keys.test_cancelled_drain_blocks_s3 import has_stored_drain, is_s3_serving
 from support.backups import restore_backup, stop_and_back_up
 from support.cluster import Cluster, wait_until
 

@@ -2,13 +2,16 @@
 
 import pytest
 
-from regression.test_host_forms_unreachable import (  # noqa: F401
+from regression.operations.deployment.test_host_forms_unreachable import (  # noqa: F401
     IPV4_ADDRESS,
     IPV6_ADDRESS,
     cluster,
     start_with_host,
 )
-from regression.test_host_resolves_to_loopback import directory, run_with_hosts  # noqa: F401
+from regression.operations.deployment.test_host_resolves_to_loopback import (  # noqa: F401
+    directory,
+    run_with_hosts,
+)
 from support.cluster import Cluster
 
 IPV4_RECORD = {"store": IPV4_ADDRESS}
