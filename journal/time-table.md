@@ -1,0 +1,75 @@
+# Where the time goes: the main job on 2,400 nodes
+
+## Question
+
+Every measured job so far had at most 1,000 nodes, blocks of at most 16 MiB and under 1 GB/s. Julebrook needs 2,400 nodes, 83 or more
+stripes a second and 55.6 GB/s. One 32-core machine can hold neither that many nodes nor that rate.
+
+1. At the real node count and stripe rate, how far is the job from the uplink bound, and where does the time go?
+2. At the brief's literal link rates and 64 MiB blocks, does it reach 55.6 GB/s, and what binds first?
+3. At that size, what do a lost rack and 60 busy gateways do?
+
+The smallest cluster that answers them has one machine for each of the 60 racks, five for the voters and one for the archiver.
+
+## Method
+
+ad20390 on 66 virtual machines of eight cores, driven by throwaway scripts. Each rack's machine runs 40 nodes on tmpfs, a gateway and a client.
+Clients make 9,000 reads of 16 KiB a second in all, open loop with Zipf 0.7, and compare every byte. **No byte was wrong.** Each figure is one run.
+Traffic is from the kernel's counters by port, four times a second; that is too coarse to prove the cap, and no sample exceeded it.
+
+The machines are noisy: their hosts withheld 14 to 22% of the CPU time on average, up to 70% on single racks, and about 45% on the
+archiver's in the first job. Processors differ between machines. The network is a tunnel with an MTU of 60,000 and a round trip of 2 ms,
+and one pair of machines reached 3.8 Gb/s. Both jobs and the other probes took 20 minutes of these machines.
+
+## With default settings, the idle cluster is overloaded
+
+With 60 gateways of four threads and no request, the metadata writer's main thread was 91 to 98% busy and sent 38 MB/s of node tables.
+One voter became the writer three times in the first two minutes, with no fault. PUTs of 8 MiB had a median of 1.9 s.
+**Everything below therefore uses `[gateway] threads = 1`.**
+
+## Where the time goes
+
+The first job divides the link rates and the block size by eight, which keeps the real night's stripe rate and transfer times.
+
+| | One eighth of the brief's rates, 8 MiB blocks | The brief's rates, blocks up to 64 MiB |
+|---|---|---|
+| Archived | 344 GB, 4,428 stripes | 334 GB, 1,570 stripes |
+| Time | **75.4 s** | **34.9 s** |
+| Limit: 0.2 x bytes / the sum of the uplink caps | 29.8 s, so **2.5 times** | 3.6 s. CPU allows 8.3 s at today's cost, and 2.6 s at the roofline. |
+| Rate from 10% to 90% of the bytes | 5.7 GB/s of 11.5 | **23 GB/s**; the window needs 55.6 |
+| Racks, 50% / 90% / last: first bytes moved, s | 4.5 / 4.8 / 5.8 | 4.7 / 5.0 / 5.3 |
+| 99% of their bytes moved | 66.3 / 69.0 / 72.2 | 25.7 / 29.3 / 33.0 |
+| Last spare replica deleted | 74.2 / 75.0 / 75.4 (the job's end) | 34.2 / 34.7 / 35.0 |
+| Up to the 90%, fast racks: computing / withheld / idle | 33% / 17% / 50% | 45% / 14% / 41% |
+| Their uplinks' use of the cap, median | 56% | 17% |
+| Crossings per stripe, on the wire | 2.55 | 2.83 |
+| Aborted attempts, with no injected fault | **685** | 0 |
+| Nodes' CPU above idle | 20 s/GB | 12 s/GB |
+| Metadata writer's main thread, before / during | 75% / 87% | 80% / 87% |
+| Archiver's main thread; its lease thread | 49%; 35% | 27%; 34% |
+| Reads through fast racks, p50 / p99 in ms: before | 15 / 76 | 20 / 129 |
+| During | 24 / **197**; through slow racks 27 / 340 | 39 / **384** |
+
+Machines mostly waited, and the product cannot say for what. What is known:
+
+- **Short stalls abort stripes.** The aborts came in two bursts, in which leases of 2 s lapsed on many racks. A lapse resets all of a node's
+  flows, and each stripe through it starts again. `scenarios/lab-stalls.toml` repeats this on one machine: 52.0 s, 271 aborts
+  and 2.79 crossings, against 34.0 s and 2.03 without its faults.
+- **Uplinks never passed 70% of their caps together,** also between the bursts. The cause was not isolated. The rack with the least CPU sent
+  0.75 GB, against 1.8 for others. Stripes in flight fell from 800 to 220 in the second half, so the admission limit is a suspect.
+- **A third of the stripes had one chain,** and 29% a single encoder.
+- **The tail of the second job:** the last tenth of the bytes took 12 s, with under 50 stripes in flight. Slow racks' downlinks were named as the
+  bottleneck "at 0% of its cap", and the ETA stayed under 2.5 s throughout.
+- **Blocks were short.** 4,978 objects of 64 MiB became 15,748 blocks. A gateway abandons a block when a replica lags, and the block size
+  follows the amount stored; their parts were not separated.
+- **Two of those PUTs got 503** with no injected fault: `cannot read any copy of the uncommitted block`. Their keys are the only failed reads.
+
+## Requests and a lost rack
+
+After the first job, on the same cluster:
+
+| Probe | Result | Julebrook needs |
+|---|---|---|
+| GETs of 1 KiB, 64 connections on each gateway | 56,500/s, p99 208 ms. The voters' main threads are 69 to 93% busy. | 310,000/s |
+| PUTs of 8 KiB, likewise | 16,400/s, median 225 ms. The writer's main thread is 89% busy. | 14,000/s, and 35,000 at the peak |
+| A fast rack is killed: 10.2 GB, mostly stripe pieces | Rebuilt in 74 s after a delay of 12 s. 5.8 bytes cross racks for each, and uplinks use 48% of the repair share. No read fails; p99 goes from 117 to 137 ms. `status` is up to 35 s old and has no ETA. | At that rate, its 670 TB take a week |
