@@ -54,6 +54,6 @@ CPU seconds per archived GB during the job, by seed:
   7.4 ms, against at most 1.1 and 2.0 ms in the others, so the machine may explain it.
 - **PUT p99** rose by 12%, 18% and 3%. The ranges overlap.
 - **CPU time** of all roles rose by 67% in the pair with that run, and by 11% in both others. The ranges overlap, and
-  [lab-cpu-bound](k14-cpu-bound-figure.md), which has no uploads or faults, shows no rise.
+  [lab-cpu-bound](bugs/k14-cpu-bound-figure.md), which has no uploads or faults, shows no rise.
 - **The failed GET** was one of 48,575 during the job. Its probable cause is the lab's client, which
-  [reused a connection at the gateway's idle timeout](lab-reuses-idle-connection.md). The runs of c8b6090 have the corrected client.
+  [reused a connection at the gateway's idle timeout](bugs/lab-reuses-idle-connection.md). The runs of c8b6090 have the corrected client.

@@ -42,7 +42,7 @@ Learners, leases, watches and member changes are not used: every restart forms a
 database after `SyncWAL` (fixed in 7.10), which every synced write calls under `unordered_write`. `atomic_flush`
 was chosen instead: it leaves a second log only while a flush runs. A crash in that moment, followed by the loss
 of exactly the older file, is detected by the checks of
-[manifest-tail-gap.md](manifest-tail-gap.md).
+[manifest-tail-gap.md](bugs/manifest-tail-gap.md).
 
 ## ISA-L
 

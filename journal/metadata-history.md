@@ -47,7 +47,7 @@ deleted at once. The files that an old node disk brings back cannot be told from
 
 The test of the quarantine failed in five of six runs: six files stayed after its end. They were not unknown. The gateway
 opens writes ahead of time, the snapshot listed two of them, and later uploads used them, so after the rollback their files
-waited for the write timeout. That was [a bug](k10-rollback-skips-quarantine.md), and the test has both cases again.
+waited for the write timeout. That was [a bug](bugs/k10-rollback-skips-quarantine.md), and the test has both cases again.
 
 ## A disk that was replaced after the backup
 

@@ -30,4 +30,4 @@ A request stops counting after a second. Otherwise retries for one unreadable ob
 The retry budget lets 32 queries and 32 transactions of one event loop repeat their request at a time. It was not measured
 by itself. It removes the term that grew with the backlog: every waiting call used to repeat its request every 150 ms.
 
-On one or two cores this was not enough; see [retry-overload.md](retry-overload.md).
+On one or two cores this was not enough; see [retry-overload.md](bugs/retry-overload.md).

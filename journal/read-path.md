@@ -23,7 +23,7 @@ latency, but it makes decoding look better than a 5 Mbit/s uplink for every 64 K
 **A hedge waits as long as it costs.** A request is late after twice its estimate plus 10 ms. The alternative is
 then sent only once the read has waited as long as the alternative is expected to take, its queue included. So a
 slow or congested link receives a hedge only from a read that has already lost that much time, and no hedge
-budget is needed for the nodes' links ([the gateway's own link has one](saturated-gateway-link-fails-reads.md)). A failure, as opposed to lateness, starts the alternative at once.
+budget is needed for the nodes' links ([the gateway's own link has one](bugs/saturated-gateway-link-fails-reads.md)). A failure, as opposed to lateness, starts the alternative at once.
 
 **Locations are hints.** Block IDs are never reused and every chunk's CRC covers the ID and offset, so a stale
 location can only fail. When its sources run out, a read looks the block up again. The stripe is looked up only

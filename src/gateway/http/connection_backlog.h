@@ -18,7 +18,7 @@ bool HasClientLeft(int descriptor);
 // only one or two in each turn. Otherwise each turn would parse the requests of all retrying
 // clients, and a response from a node, which takes several turns, would never arrive in time. If
 // the loop falls behind, the newest connection goes first and abandoned ones are closed unread. See
-// journal/retry-overload.md. Thread-safe.
+// journal/bugs/retry-overload.md. Thread-safe.
 class ConnectionBacklog {
  public:
   // `serve` owns its descriptor, and `is_overloaded` returns whether clients leave after it. Both

@@ -11,7 +11,7 @@ namespace stripeline::gateway {
 
 // Bounds the bytes in flight of optional reads by the rate at which bytes arrive from the nodes,
 // since the rate of the gateway's own link is not declared. The limit is `min_bytes` plus what
-// arrives in `max_queue_time`. See journal/saturated-gateway-link-fails-reads.md.
+// arrives in `max_queue_time`. See journal/bugs/saturated-gateway-link-fails-reads.md.
 //
 // Thread-safe, so that all event loops share one limit. It never reads the clock.
 class InFlightLimiter {

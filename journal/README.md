@@ -1,0 +1,96 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code
+of its time; [docs/](../docs) describes today's. The notes on single bugs have [their own index](bugs/README.md).
+
+## The main job and its limits
+
+- [Where the time goes: the main job on 2,400 nodes](time-table.md)
+- [The baseline](baseline.md)
+- [Archiver scale](archiver-scale.md)
+- [Runs on separate machines](separate-machines.md)
+- [The last percent on equal blocks](steady-state.md)
+- [Time lost to faults](fault-time.md)
+- [Overload that outlasts its cause](overload.md)
+- [What the fixes since 0.2.0 cost](cost-of-fixes.md)
+
+## Planning
+
+- [Stripe building](stripe-building.md)
+- [Plan format](plan-format.md)
+- [Pricing](pricing.md)
+- [Kept replicas](kept-replicas.md)
+- [Recombination](recombination.md)
+- [Planning with disks](planning-with-disks.md)
+
+## Scheduling and the model
+
+- [One scheduler](scheduler-design.md)
+- [Admission and rates](scheduling.md)
+- [Grants: what a link is charged for](grants.md)
+- [Who owns the share](share-owner.md)
+- [Control traffic](control-traffic.md)
+- [The model](model.md)
+
+## Flows, leases and commits
+
+- [The executor](executor.md)
+- [Pacing](pacing.md)
+- [Leases](leases.md)
+- [Fingerprint](fingerprint.md)
+- [Commit protocol: the archiver's side](commit-protocol.md)
+- [Deletes during an archival attempt](deletes-during-archival.md)
+
+## Gateways
+
+- [Read path and hedging](read-path.md)
+- [Write path](write-path.md)
+- [Customer writes on slow links](write-window.md)
+- [Packing at write time](packing.md)
+- [Popular archived objects](popular-archived-objects.md)
+- [S3 performance](s3-performance.md)
+- [What the gateway assumes about S3](s3-assumptions.md)
+
+## Nodes and disks
+
+- [Piece files](piece-format.md)
+- [The disk queue](disk-queue.md)
+- [Disks that fail, hang or are slow](disk-health.md)
+- [The released product on emulated hard disks](emulated-disks.md)
+
+## Repair and space
+
+- [Repair and compaction](repair.md)
+- [Repair delay, maintenance and rebalancing](repair-delay.md)
+- [Compaction](compaction.md)
+
+## Metadata
+
+- [The metadata log](metadata-log.md)
+- [The metadata guard](metadata-guard.md)
+- [Metadata records](metadata-records.md)
+- [Metadata at 10 and 100 million block records](metadata-scale.md)
+- [A voter on a full disk, on corrupt tables and on another etcd](metadata-host-faults.md)
+- [Cluster time](cluster-time.md)
+
+## Restores and deletion
+
+- [Noticing that the metadata has gone back in time](metadata-history.md)
+- [Which cluster a metadata directory belongs to](metadata-identity.md)
+- [Stripes that were committed after a backup](restore-of-later-stripes.md)
+
+## Platform
+
+- [RPC and the process model](rpc-and-process-model.md)
+- [Allocator](allocator.md)
+- [Peers and machines](identity-of-peers.md)
+- [What the storage code assumes about its dependencies](dependency-assumptions.md)
+- [Safe defaults](safe-defaults.md)
+- [A machine with nothing installed, and one with two cores](clean-machine.md)
+
+## Testing
+
+- [Deterministic simulation](deterministic-simulation.md)
+- [How the lab measures](lab-measurement.md)
+- [What fault runs in the lab found](fault-findings.md)
+- [Audit of the promises](audit.md)

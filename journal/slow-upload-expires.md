@@ -1,9 +1,0 @@
-# A PUT expired while one buffer arrived
-
-- **Found by:** an independent tester (a model), S3.
-- **Symptom:** A steady PUT got 503 after its last byte if one buffer took over ten minutes.
-- **Cause:** The gateway renewed the open write only between buffers.
-- **Fix:** `OpenWrite` renews it every minute while the request lives. The limit of ten failed appends now applies to
-  each batch instead of each block, because a node closes a copy that is idle for ten minutes.
-- **Cost:** Two timers for each PUT with a dedicated block. Unmeasured.
-- **Tests:** `tests/regression/test_slow_upload_expires.py`.
