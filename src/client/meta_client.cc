@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -46,6 +47,28 @@ proto::MetaRequest MakeProbe() {
   return probe;
 }
 
+// Thread-safe.
+class KnownMark {
+ public:
+  proto::HistoryMark Get() const {
+    const std::scoped_lock lock(mutex_);
+    return mark_;
+  }
+  void Set(proto::HistoryMark mark) {
+    const std::scoped_lock lock(mutex_);
+    mark_ = std::move(mark);
+  }
+  void Update(const proto::HistoryMark& sent, const proto::MetaResponse& response) {
+    if (!response.has_mark()) return;
+    const std::scoped_lock lock(mutex_);
+    UpdateKnownMark(sent, response, mark_);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  proto::HistoryMark mark_;
+};
+
 }  // namespace
 
 // Chooses members. Shared with the RPCs that are still running after their call has returned.
@@ -56,6 +79,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     proto::MetaRequest request;
     MetaMethodKind kind = MetaMethodKind::kQuery;
     std::vector<size_t> busy_members;
+    size_t sent_count = 0;
     std::optional<absl::StatusOr<std::string>> result;
     absl::Status last_error = absl::UnavailableError("no member has answered");
     bool is_known_mark_lost = false;
@@ -83,6 +107,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       const std::optional<size_t> member = ChooseMember(*call);
       if (member) {
         call->busy_members.push_back(*member);
+        ++call->sent_count;
         Spawn(executor_, Send(shared_from_this(), call, *member));
       }
       const bool has_finished = co_await WaitForRpc(*call, member, deadline);
@@ -97,7 +122,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         ToMilliseconds(timeout), call->last_error.message()));
   }
 
-  proto::HistoryMark& known_mark() { return known_mark_; }
+  std::shared_ptr<KnownMark>& known_mark() { return known_mark_; }
 
   void RequireUpgradedWriter() { requires_upgraded_writer_ = true; }
   bool HasInitialReleaseWriter() const { return has_initial_release_writer_; }
@@ -135,8 +160,9 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       if (!is_idle(index)) continue;
       if (members_[index].is_suspect) {
         StartProbe(index);
-      } else if (call.kind == MetaMethodKind::kScan && writer_ == index) {
-        // Scans would delay the writer's transactions.
+      } else if (call.kind == MetaMethodKind::kScan && writer_ == index &&
+                 call.sent_count + 1 < members_.size()) {
+        // Scans would delay the writer's transactions. But it may be the only upgraded member.
         fallback = index;
       } else {
         return index;
@@ -244,7 +270,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
         writer_ = FindMember(response->writer_name()).value_or(index);
         has_initial_release_writer_ = !members_[index].is_upgraded;
       }
-      UpdateKnownMark(call.request.known_mark(), *response, known_mark_);
+      known_mark_->Update(call.request.known_mark(), *response);
       call.is_known_mark_lost = response->is_known_mark_lost();
       call.result.emplace(std::move(*response->mutable_body()));
     }
@@ -270,7 +296,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   size_t next_member_;
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
-  proto::HistoryMark known_mark_;
+  std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();
   bool requires_upgraded_writer_ = false;
   bool has_initial_release_writer_ = false;
 };
@@ -278,10 +304,14 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
     : router_(std::make_shared<Router>(executor, std::move(tls), config)) {}
 
-const proto::HistoryMark& MetaClient::known_mark() const { return router_->known_mark(); }
+proto::HistoryMark MetaClient::known_mark() const { return router_->known_mark()->Get(); }
+
+void MetaClient::ShareKnownMark(const MetaClient& other) {
+  router_->known_mark() = other.router_->known_mark();
+}
 
 void MetaClient::ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost) {
-  router_->known_mark() = std::move(mark);
+  router_->known_mark()->Set(std::move(mark));
   on_mark_lost_ = std::move(on_lost);
 }
 

@@ -76,7 +76,10 @@ class MetaClient {
 
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that
   // metadata that has gone back in time freezes deletes (metadata/history.h).
-  const proto::HistoryMark& known_mark() const;
+  proto::HistoryMark known_mark() const;
+  // Uses one mark with `other`, which may run on another thread, so that the periodic calls of
+  // either cover the writes of both. Call it before this client's first call.
+  void ShareKnownMark(const MetaClient& other);
   // Continues from the `mark` of an earlier process. `on_lost` runs when a mark proves to be lost.
   void ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost);
 

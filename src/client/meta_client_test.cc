@@ -28,7 +28,6 @@ class MetaClientTest : public testing::Test {
 
   MetaClientTest() {
     SynchronizeClusterTime(GetUnixMilliseconds(), Clock::now());
-    ClusterConfig config;
     for (size_t index = 0; index < kMemberCount; ++index) {
       std::unique_ptr<RpcServer>& server = members_[index].server;
       server = std::make_unique<RpcServer>(loop_.executor(), tls_);
@@ -36,9 +35,9 @@ class MetaClientTest : public testing::Test {
           [this, index](proto::MetaRequest request) { return Handle(index, std::move(request)); });
       Address address{.host = "127.0.0.1"};
       address.port = server->Listen(address).value();
-      config.metas.push_back({.name = std::to_string(index), .address = address});
+      config_.metas.push_back({.name = std::to_string(index), .address = address});
     }
-    client_ = std::make_unique<MetaClient>(loop_.executor(), tls_, config);
+    client_ = std::make_unique<MetaClient>(loop_.executor(), tls_, config_);
   }
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(size_t index, proto::MetaRequest request) {
@@ -50,6 +49,7 @@ class MetaClientTest : public testing::Test {
     if (member.is_upgraded) response.set_cluster_unix_ms(GetUnixMilliseconds());
     response.set_redirect(!request.request_id().empty() && index != writer_);
     response.set_writer_name(std::to_string(writer_));
+    if (!request.request_id().empty()) response.mutable_mark()->set_index(++log_index_);
     co_return response;
   }
 
@@ -64,7 +64,9 @@ class MetaClientTest : public testing::Test {
   EventLoop loop_;
   TlsContext tls_ = CreateEphemeralTls();
   std::array<Member, kMemberCount> members_;
+  ClusterConfig config_;
   size_t writer_ = 1;
+  uint64_t log_index_ = 0;
   std::unique_ptr<MetaClient> client_;
 };
 
@@ -118,6 +120,22 @@ TEST_F(MetaClientTest, WithholdsRecordedCallsFromWriterOfInitialRelease) {
   members_[2].is_upgraded = true;
   EXPECT_TRUE(commit_write(kLongTimeout).ok());
   EXPECT_FALSE(client_->HasInitialReleaseWriter());
+}
+
+TEST_F(MetaClientTest, ScanUsesTheWriterIfNoOtherMemberKnowsItsMethod) {
+  ASSERT_TRUE(RunTransaction().ok());
+  members_[0].error = members_[2].error = absl::UnimplementedError("unknown metadata method");
+  EXPECT_TRUE(loop_.Run(client_->Call(proto::ListObjectsRequest(), 20s)).ok());
+}
+
+TEST_F(MetaClientTest, SendsTheMarkThatASharingClientHasReceived) {
+  MetaClient other(loop_.executor(), tls_, config_);
+  other.ShareKnownMark(*client_);
+  ASSERT_TRUE(loop_.Run(other.Call(proto::OpenWriteRequest(), kLongTimeout)).ok());
+  const uint64_t received_index = other.known_mark().index();
+  ASSERT_GT(received_index, 0);
+  ASSERT_TRUE(loop_.Run(client_->Call(proto::AbortWriteRequest(), kLongTimeout)).ok());
+  EXPECT_EQ(members_[writer_].requests.back().known_mark().index(), received_index);
 }
 
 TEST_F(MetaClientTest, ARefusalIsFinalAndAnOutageEndsInATimeout) {

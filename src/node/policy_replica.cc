@@ -41,7 +41,7 @@ void PolicyReplica::NoteHeartbeat(const proto::NodeHeartbeatResponse& response) 
   if (!response.has_policy_digest()) return;
   meta_digest_ = response.policy_digest();
   is_meta_incomplete_ = response.is_policy_incomplete();
-  const std::string& branch_id = meta_.known_mark().branch_id();
+  const std::string branch_id = meta_.known_mark().branch_id();
   if (std::exchange(branch_id_, branch_id) != branch_id) was_holder_before_recovery_ = false;
   is_holder_.reset();
   if (response.has_is_policy_holder()) is_holder_ = response.is_policy_holder();
