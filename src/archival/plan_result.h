@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "archival/slow_flows.h"
+#include "base/clock.h"
 #include "base/status.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
@@ -44,6 +45,14 @@ PlanFailure MakeLostNodeFailure(NodeId node, const absl::Status& cause);
 PlanFailure MakeRefusalFailure(NodeId node, const absl::Status& refusal);
 PlanFailure MakeTimeoutFailure(NodeId node);
 
+// The times of a task that was sent, for `stripeline archive report`.
+struct TaskTiming {
+  NodeId node = kNoNode;
+  TimePoint sent_at;  // After its wait for the control reserve.
+  TimePoint ended_at;
+  proto::TaskWaits waits;
+};
+
 // What the nodes reported about one run of a plan.
 struct PlanResult {
   std::optional<PlanFailure> failure;
@@ -51,6 +60,8 @@ struct PlanResult {
   std::vector<proto::VerifiedCopy> copies;
   // Sources that are absent or corrupt. Pass them to ReportBadCopies.
   std::vector<proto::CopyLocation> bad_copies;
+  TimePoint started_at;
+  std::vector<TaskTiming> task_timings;
 
   // Keeps the first failure of the highest precedence.
   void AddFailure(PlanFailure candidate);

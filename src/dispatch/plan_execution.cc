@@ -61,10 +61,11 @@ PlanExecution::PlanExecution(ControlChannel& channel, std::map<NodeId, proto::No
 }
 
 Task<PlanResult> PlanExecution::Run() {
-  const TimePoint start_time = Clock::now();
+  result_.started_at = Clock::now();
   co_await RunTasks();
   if (result_.failure && result_.failure->kind == PlanFailure::Kind::kTimeout) {
-    result_.failure->slow_flows = ListSlowFlows(CollectFlowTimes(), Clock::now() - start_time);
+    result_.failure->slow_flows =
+        ListSlowFlows(CollectFlowTimes(), Clock::now() - result_.started_at);
     const Topology& topology = channel_.directory().topology();
     for (const FlowTimes& flow : result_.failure->slow_flows) {
       result_.failure->status = AddContext(
@@ -210,6 +211,7 @@ void PlanExecution::SendTask(TaskState& state) {
     return;
   }
   state.phase = Phase::kSending;
+  state.sent_at = Clock::now();
   UpdateGrants(state);
   channel_.Send(state.node, state.request, state.response, kTaskCallTimeout,
                 [this, &state](const absl::Status& status) {
@@ -233,7 +235,12 @@ void PlanExecution::AwaitReports(TaskState& state) {
 }
 
 void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
-  state.phase = Phase::kEnded;
+  if (std::exchange(state.phase, Phase::kEnded) != Phase::kUnsent) {
+    result_.task_timings.push_back({.node = state.node,
+                                    .sent_at = state.sent_at,
+                                    .ended_at = Clock::now(),
+                                    .waits = state.response.waits()});
+  }
   // An aborted flow may have sent ahead of its rate.
   TimePoint idle_at = Clock::now() + kCatchUpTime;
   if (status.ok()) {

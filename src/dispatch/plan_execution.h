@@ -61,6 +61,7 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
     proto::RunTaskResponse response;
     NodeSession session;
     Phase phase = Phase::kUnsent;
+    TimePoint sent_at;
     bool has_released_flows = false;
     uint64_t decrease_count = 0;
     // The limits that each unconfirmed decrease holds, by its sequence number.
