@@ -174,7 +174,10 @@ absl::StatusOr<TimePoint> FlowSender::SendFrame() {
   const FlowPacer::Decision decision =
       pacer_.Decide(sample, connection_->tls.ciphertext().size(), now);
   if (decision.write_bytes == 0) return decision.retry_at;
-  if (const TimePoint deadline = pacer_.GetYieldDeadline(); deadline > now) {
+  const TimePoint deadline = decision.exceeds_base_window
+                                 ? std::max(pacer_.GetYieldDeadline(), decision.retry_at)
+                                 : pacer_.GetYieldDeadline();
+  if (deadline > now) {
     const TimePoint drain_time = options_.get_read_drain_time(now);
     if (drain_time > now) return std::min(drain_time, deadline);
   }

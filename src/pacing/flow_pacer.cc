@@ -14,6 +14,9 @@ constexpr double kConnectBytes = 2 * kPacketHeaderBytes + 8;
 
 // Of the shortest round trip, which a busy host or a burst of frames easily doubles.
 constexpr double kWindowRoundTrips = 4;
+// The window is extended by this multiple of the bytes that it has cost, and then decays.
+constexpr double kWindowExtensionGain = 4;
+constexpr Duration kWindowExtensionDecayTime = 2s;
 constexpr Duration kMaxBatchTime = 20ms;
 
 // Polling several times per frame lets a flow make up for a delay of up to kPacingSlack.
@@ -39,6 +42,16 @@ double GetSentWireBytes(const TransportSample& sample) {
 double GetReceivedWireBytes(const TransportSample& sample) {
   return static_cast<double>(sample.received_bytes +
                              sample.received_packet_count * sample.header_bytes);
+}
+
+// Returns how many of `pending_bytes` fit the peer's window. Bytes queued behind a closed window
+// would make TCP_USER_TIMEOUT end a healthy connection.
+uint64_t ClipToPeerWindow(const TransportSample& sample, uint64_t pending_bytes) {
+  const uint64_t free_window_bytes =
+      SubtractSaturating(sample.peer_window_bytes, sample.unacknowledged_bytes);
+  return pending_bytes <= free_window_bytes
+             ? pending_bytes
+             : free_window_bytes - free_window_bytes % sample.segment_bytes;
 }
 
 }  // namespace
@@ -81,7 +94,10 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   if (has_min_rate_) UpdateQueuedMode();
 
   const uint64_t frame_bytes = std::min(pending_bytes, GetAlignedFrameBytes(sample));
-  const uint64_t bytes = GetWritableBytes(sample, frame_bytes);
+  const double excess_bytes =
+      static_cast<double>(sample.unacknowledged_bytes + frame_bytes) - GetBaseWindowBytes(sample);
+  is_window_limited_ = excess_bytes > window_extension_;
+  const uint64_t bytes = is_window_limited_ ? 0 : ClipToPeerWindow(sample, frame_bytes);
   const double price = GetWireBytes(sample, bytes > 0 ? bytes : frame_bytes);
   if (price > GetMaxBalance()) {
     // The frame cannot be paid for until an acknowledgement is seen. Look for it before the balance
@@ -93,7 +109,9 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
       std::max((price - forward_balance_ - GetMaxCatchUpBytes()) / earned_rate(),
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
-  return {.write_bytes = bytes, .retry_at = now + GetPollInterval()};
+  return {.write_bytes = bytes,
+          .retry_at = now + GetPollInterval(),
+          .exceeds_base_window = excess_bytes > 0};
 }
 
 void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
@@ -161,9 +179,16 @@ uint64_t FlowPacer::GetAlignedFrameBytes(const TransportSample& sample) const {
 }
 
 void FlowPacer::Refill(TimePoint now) {
-  const double earned = earned_rate() * ToSeconds(now - updated_at_);
+  const double elapsed_s = ToSeconds(now - updated_at_);
+  const double earned = earned_rate() * elapsed_s;
   updated_at_ = now;
-  forfeited_ += std::max(0.0, forward_balance_ + earned - GetMaxBalance());
+  const double forfeited = std::max(0.0, forward_balance_ + earned - GetMaxBalance());
+  forfeited_ += forfeited;
+  window_extension_ *= std::exp(-elapsed_s / ToSeconds(kWindowExtensionDecayTime));
+  if (is_window_limited_) {
+    window_extension_ = std::min(window_extension_ + (kWindowExtensionGain * forfeited),
+                                 GetForwardAllowance(cost_, rate_));
+  }
   forward_balance_ = std::min(forward_balance_ + earned, GetMaxBalance());
   while (window_floors_.size() > 1 && window_floors_[1].time <= now - kCapWindow) {
     window_floors_.pop_front();
@@ -185,20 +210,11 @@ void FlowPacer::ChargeKernelTraffic(const TransportSample& sample) {
   reverse_charged_ = received;
 }
 
-// Returns how many of `pending_bytes` fit the flow's window and the peer's.
-uint64_t FlowPacer::GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const {
+double FlowPacer::GetBaseWindowBytes(const TransportSample& sample) const {
   // The acknowledgement of a long frame's odd last segment may be delayed until more arrives.
   const bool has_long_frames = GetAlignedFrameBytes(sample) > sample.segment_bytes;
-  const double window_bytes =
-      static_cast<double>(GetFrameBytes() + (has_long_frames ? sample.segment_bytes : 0)) +
-      kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip) + GetQueuedBytes();
-  if (static_cast<double>(sample.unacknowledged_bytes + pending_bytes) > window_bytes) return 0;
-  // Bytes queued behind a closed window would make TCP_USER_TIMEOUT end a healthy connection.
-  const uint64_t free_window_bytes =
-      SubtractSaturating(sample.peer_window_bytes, sample.unacknowledged_bytes);
-  return pending_bytes <= free_window_bytes
-             ? pending_bytes
-             : free_window_bytes - free_window_bytes % sample.segment_bytes;
+  return static_cast<double>(GetFrameBytes() + (has_long_frames ? sample.segment_bytes : 0)) +
+         (kWindowRoundTrips * rate_ * ToSeconds(sample.min_round_trip)) + GetQueuedBytes();
 }
 
 }  // namespace stripeline

@@ -28,8 +28,10 @@ struct TransportSample {
 //
 // Three limits apply. The flow pays for each frame before writing it, from a balance that starts
 // empty and that, together with the unacknowledged bytes, never exceeds the allowance. It pays
-// likewise for the acknowledgements that it causes. And it keeps only one frame plus four times the
-// bandwidth-delay product in flight, so it stops as soon as a queue forms on its path.
+// likewise for the acknowledgements that it causes. And it has a window. The *base window* is one
+// frame plus four times the bandwidth-delay product, so the flow stops as soon as a queue forms on
+// its path. That is free while the balance grows. Once it costs throughput, as under a lasting
+// delay, jitter or late timers, the window is extended, at most to the allowance.
 //
 // A flow on a slow path may exceed its balance by what it has forfeited in earlier pauses, if the
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
@@ -42,6 +44,8 @@ class FlowPacer {
   struct Decision {
     uint64_t write_bytes = 0;
     TimePoint retry_at;  // If `write_bytes` is 0: when to ask again.
+    // The write must then wait for read responses, even beyond GetYieldDeadline.
+    bool exceeds_base_window = false;
   };
 
   // Starts with a rate of zero.
@@ -109,7 +113,7 @@ class FlowPacer {
   double GetMaxCatchUpBytes() const;
   void Refill(TimePoint now);
   void ChargeKernelTraffic(const TransportSample& sample);
-  uint64_t GetWritableBytes(const TransportSample& sample, uint64_t pending_bytes) const;
+  double GetBaseWindowBytes(const TransportSample& sample) const;
 
   FlowCost cost_;
   bool has_min_rate_ = false;
@@ -127,6 +131,8 @@ class FlowPacer {
   double forward_charged_ = 0;
   double reverse_charged_ = 0;
   double in_flight_ = 0;  // As of the last sample or write, so never below the true value.
+  double window_extension_ = 0;
+  bool is_window_limited_ = false;  // As of the last decision.
   // Back to the last one before the current window. Between two, the floor rises with the rate.
   std::deque<WindowFloor> window_floors_;
 };

@@ -31,13 +31,13 @@ class PathModel {
   }
 
   // `draw_delay` is added to each round trip and to each timer.
-  void Run(const std::function<Duration()>& draw_delay) {
-    for (const TimePoint end = now_ + kRunTime; now_ < end;) {
+  void Run(const std::function<Duration()>& draw_delay, Duration run_time = kRunTime) {
+    for (const TimePoint end = now_ + run_time; now_ < end;) {
       DeliverAcknowledgements();
       const FlowPacer::Decision decision = pacer_.Decide(sample_, uint64_t{1} << 20, now_);
       if (decision.write_bytes > 0 && yields_ && pacer_.GetYieldDeadline() > now_) {
         now_ = pacer_.GetYieldDeadline();
-      } else if (decision.write_bytes > 0) {
+      } else if (decision.write_bytes > 0 && !(has_reads_ && decision.exceeds_base_window)) {
         Send(decision.write_bytes, queue_delay_ + draw_delay());
       } else {
         now_ = std::min(decision.retry_at, end) + draw_delay();
@@ -81,6 +81,7 @@ class PathModel {
   void set_acks_per_frame(uint64_t count) { acks_per_frame_ = count; }
   void set_queue_delay(Duration delay) { queue_delay_ = delay; }
   void set_yields(bool yields) { yields_ = yields; }
+  void set_has_reads(bool has_reads) { has_reads_ = has_reads; }
 
  private:
   struct Frame {
@@ -116,6 +117,7 @@ class PathModel {
   size_t acked_count_ = 0;
   uint64_t acks_per_frame_ = 1;
   bool yields_ = false;
+  bool has_reads_ = false;
   Duration queue_delay_{};
 };
 
@@ -223,11 +225,38 @@ TEST(FlowPacerTest, CatchesUpOnNothingThatAnEarlierRateForfeited) {
   EXPECT_LE(path.GetPeakWindowBytes(), 3e4 + GetForwardAllowance(path.cost(), 3e4));
 }
 
-TEST(FlowPacerTest, KeepsOneFrameInAQueue) {
+TEST(FlowPacerTest, KeepsOneFrameInAQueueOfReads) {
   PathModel path(2e6, 50us);
+  path.set_has_reads(true);
   path.Run([] { return 20ms; });
   EXPECT_LE(path.sample().unacknowledged_bytes, path.pacer().GetFrameBytes());
   EXPECT_LT(path.GetMeanRate(), 0.1 * 2e6);
+}
+
+TEST(FlowPacerTest, KeepsOneFrameInAShortLivedQueue) {
+  PathModel path(2e6, 50us);
+  path.Run(DrawNoDelay);
+  path.set_queue_delay(12ms);
+  path.Run(DrawNoDelay, 11ms);
+  EXPECT_LE(path.sample().unacknowledged_bytes, path.pacer().GetFrameBytes());
+}
+
+TEST_P(FlowPacerRateTest, ReachesItsRateIfTheRoundTripRisesAfterItConnects) {
+  for (const Duration delay : {2ms, 5ms, 12ms}) {
+    PathModel path(GetParam(), 30us);
+    path.set_queue_delay(delay);
+    path.Run(DrawNoDelay);
+    EXPECT_NEAR(path.GetMeanRate() / GetParam(), 1, 0.02) << delay;
+    EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
+  }
+}
+
+TEST_P(FlowPacerRateTest, ReachesItsRateWithJitterAndLateTimers) {
+  SeededRandom random(1);
+  PathModel path(GetParam(), 30us);
+  path.Run([&] { return FromSeconds(0.006 * random.DrawFraction()); });
+  EXPECT_NEAR(path.GetMeanRate() / GetParam(), 1, 0.03);
+  EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
 }
 
 TEST(FlowPacerTest, ReachesItsRateIfTheRoundTripTriples) {
