@@ -88,8 +88,9 @@ Task<void> BatchRun::Run() {
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
-      executions_.at(change.transfer)->ChangeRates(change, [this, id = change.transfer] {
-        engine_->ConfirmRateDecrease(id);
+      executions_.at(change.transfer)->ChangeRates(change, [this, change] {
+        for (const FlowRate& flow : change.rates)
+          engine_->ConfirmRateDecrease(change.transfer, flow.flow_index);
         has_events_.Set();
       });
     }

@@ -48,8 +48,9 @@ Task<void> PlanRunner::RunScheduler() {
       scheduler_.EndRound();
     }
     for (RateChange& change : scheduler_.Poll(now)) {
-      const auto confirm_decrease = [this, id = change.transfer] {
-        scheduler_.ConfirmDecrease(id);
+      const auto confirm_decrease = [this, change] {
+        for (const FlowRate& flow : change.rates)
+          scheduler_.ConfirmDecrease(change.transfer, flow.flow_index);
         has_events_.Set();
       };
       if (const auto execution = executions_.find(change.transfer);

@@ -104,7 +104,9 @@ void BatchEngine::ReleaseFlow(AttemptId attempt, size_t flow_index) {
 
 void BatchEngine::ReleaseFlows(AttemptId attempt) { transfers_.Remove(attempt); }
 
-void BatchEngine::ConfirmRateDecrease(AttemptId attempt) { transfers_.ConfirmDecrease(attempt); }
+void BatchEngine::ConfirmRateDecrease(AttemptId attempt, size_t flow_index) {
+  transfers_.ConfirmDecrease(attempt, flow_index);
+}
 
 void BatchEngine::CommitAttempt(AttemptId id) {
   const std::optional<Attempt> attempt = FinishAttempt(id);

@@ -68,8 +68,8 @@ class BatchEngine {
   // its task has returned, its cancellation is acknowledged, or its lease and sockets have expired.
   void ReleaseFlow(AttemptId attempt, size_t flow_index);
   void ReleaseFlows(AttemptId attempt);
-  // Every sender has applied one RateChange with is_decrease. Call once for each.
-  void ConfirmRateDecrease(AttemptId attempt);
+  // The flow's sender has applied its rate of one RateChange with is_decrease. Call once for each.
+  void ConfirmRateDecrease(AttemptId attempt, size_t flow_index);
 
   // End an attempt. Both imply ReleaseFlows(). A failed stripe is planned again after a backoff, a
   // bounded number of times; report changed blocks first.

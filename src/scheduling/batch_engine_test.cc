@@ -63,6 +63,12 @@ class EngineDriver {
     for (const RateChange& change : std::exchange(decreases_, {})) ApplyRateChange(change);
   }
 
+  void ConfirmDecrease(const RateChange& change) const {
+    if (!change.is_decrease) return;
+    for (const FlowRate& flow : change.rates)
+      engine->ConfirmRateDecrease(change.transfer, flow.flow_index);
+  }
+
   uint64_t CountSkipped(const std::string& reason) const {
     for (const SkipSummary& summary : engine->GetProgress().skipped) {
       if (summary.reason == reason) return summary.block_count;
@@ -123,7 +129,7 @@ class EngineDriver {
     if (entry == running_.end()) return;
     Admission& admission = entry->second.admission;
     for (const auto& [index, rate] : change.rates) admission.flows[index].rate = rate;
-    if (change.is_decrease) engine->ConfirmRateDecrease(change.transfer);
+    ConfirmDecrease(change);
   }
 
   // A decrease takes effect one step late.
@@ -290,7 +296,7 @@ TEST(BatchEngineTest, LowersRatesAgainBeforeADecreaseIsConfirmed) {
   for (const Decisions& decisions : {first, second}) {
     EXPECT_TRUE(driver.engine->ledger().IsOverloaded(link));
     for (const RateChange& change : decisions.rate_changes) {
-      if (change.is_decrease) driver.engine->ConfirmRateDecrease(change.transfer);
+      driver.ConfirmDecrease(change);
     }
   }
   EXPECT_FALSE(driver.engine->ledger().IsOverloaded(link));
@@ -439,6 +445,25 @@ TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {
   EXPECT_EQ(driver.archived_blocks.size(), 2000);
   ASSERT_FALSE(driver.admissions.empty());
   for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
+}
+
+TEST(BatchEngineTest, WaitsForAStalledNodeAndThenPlansWithoutIt) {
+  EngineDriver driver(3000);
+  driver.RunFor(1s);
+  driver.admissions.clear();
+  driver.engine->SetNodeState(3, {.is_stalled = true});
+  driver.RunFor(2s);
+  EXPECT_TRUE(driver.engine->topology().node_state(3).alive);
+  EXPECT_FALSE(driver.admissions.empty());
+  driver.RunFor(1s);
+  EXPECT_FALSE(driver.engine->topology().node_state(3).alive);
+  for (const Admission& admission : driver.admissions) EXPECT_FALSE(UsesNode(admission, 3));
+  driver.engine->SetNodeState(3, {});
+  driver.RunFor(1h);
+  EXPECT_TRUE(std::ranges::any_of(
+      driver.admissions, [](const Admission& admission) { return UsesNode(admission, 3); }));
+  EXPECT_EQ(driver.archived_blocks.size(), 3000);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 
 TEST(BatchEngineTest, GroupsWaitingStripesAgainWhenARackLags) {

@@ -261,7 +261,8 @@ std::unique_ptr<Candidate> CandidatePool::TakeFittingCandidate(LinkId link) {
       candidate.budget_revision = transfers.budget_revision();
       candidate.target_plans_per_s = transfers.GetTargetSpeed(candidate.transfer);
     }
-    if (candidate.target_plans_per_s <= 0) continue;
+    if (candidate.target_plans_per_s <= 0 || context_.nodes->WaitsForStalledNode(candidate.plan))
+      continue;
     if (std::optional<PlanFit> fit = fitter_.FitCandidate(candidate, limits)) {
       limits.max_extra_cost = fit->extra_cost;
       best = std::move(fit);

@@ -70,6 +70,7 @@ void LinkLedger::ReleaseFlow(Grant& grant, size_t flow_index) {
   FlowGrant& flow = grant.flows.at(flow_index);
   SetChargedRate(flow, 0);
   flow.rate = 0;
+  flow.unconfirmed_count = 0;
   flow.is_released = true;
 }
 
@@ -101,6 +102,17 @@ std::vector<LinkDemand> LinkLedger::ComputeDemand(const Grant& grant) {
     if (flow.is_released) continue;
     VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
       AddDemand(link, ratio * flow.cost.wire_bytes, ratio * flow.paced_bytes, allowance);
+    });
+  }
+  return demand_;
+}
+
+std::vector<LinkDemand> LinkLedger::ComputeStalledDemand(const Grant& grant) {
+  demand_.clear();
+  for (const FlowGrant& flow : grant.flows) {
+    if (flow.charged_rate == 0 || !topology_->node_state(flow.source).is_stalled) continue;
+    VisitCharges(flow, [&](LinkId link, double ratio, double allowance) {
+      AddDemand(link, 0, ratio * flow.charged_rate, allowance);
     });
   }
   return demand_;
@@ -149,10 +161,6 @@ void LinkLedger::RaiseFlowRate(FlowGrant& flow, double rate) {
   if (flow.is_released || rate <= flow.rate) return;
   flow.rate = rate;
   SetChargedRate(flow, rate);
-}
-
-void LinkLedger::ConfirmDecrease(Grant& grant) {
-  for (FlowGrant& flow : grant.flows) SetChargedRate(flow, flow.rate);
 }
 
 double LinkLedger::GetCap(LinkId link) const {

@@ -23,7 +23,8 @@ struct FlowGrant {
   // The rate at speed 1: wire_bytes, or more for a flow that must end early. See flow_pace.h.
   double paced_bytes = 0;
   double rate = 0;
-  double charged_rate = 0;  // Above `rate` until a decrease is confirmed.
+  double charged_rate = 0;    // Above `rate` until a decrease is confirmed.
+  int unconfirmed_count = 0;  // Of the decreases that were announced.
   bool is_released = false;
 };
 
@@ -91,6 +92,8 @@ class LinkLedger {
   Grant CreateGrant(std::span<const Flow> flows) const;
   // Returns the links of the flows that are not released, each once.
   std::vector<LinkDemand> ComputeDemand(const Grant& grant);
+  // Returns what the flows with a stalled sender hold, as the demand at speed 1.
+  std::vector<LinkDemand> ComputeStalledDemand(const Grant& grant);
   // A speed, and the link that prevents a higher one, if any.
   struct Reach {
     double plans_per_s = 0;
@@ -106,8 +109,8 @@ class LinkLedger {
   double GetFreePathRate(const FlowGrant& flow) const;
   // Does nothing unless `rate` is above the flow's. The increase must fit.
   void RaiseFlowRate(FlowGrant& flow, double rate);
-  // Frees the difference between each flow's charged rate and its lowered rate.
-  void ConfirmDecrease(Grant& grant);
+  // Frees the difference between the flow's charged rate and its lowered rate.
+  void ConfirmDecrease(FlowGrant& flow) { SetChargedRate(flow, flow.rate); }
 
   const LedgerOptions& options() const { return options_; }
   size_t link_id_limit() const { return links_.size(); }

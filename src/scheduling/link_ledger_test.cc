@@ -108,7 +108,7 @@ TEST_F(LinkLedgerTest, KeepsALoweredRateChargedUntilConfirmed) {
   ledger_.RefreshBudgets();
   grant.flows.at(0).rate /= 4;
   EXPECT_TRUE(ledger_.IsOverloaded(uplink_));
-  ledger_.ConfirmDecrease(grant);
+  for (FlowGrant& flow : grant.flows) ledger_.ConfirmDecrease(flow);
   EXPECT_FALSE(ledger_.IsOverloaded(uplink_));
 }
 

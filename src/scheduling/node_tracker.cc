@@ -11,6 +11,8 @@ constexpr Duration kMaxExclusionTime = 8s;
 // A node that has not failed for this long starts again at kMinExclusionTime.
 constexpr Duration kFailureMemory = 30s;
 constexpr Duration kWriteSuspensionTime = 60s;
+// Plans wait this long for a stalled node, since those without it often need further crossings.
+constexpr Duration kMaxStallWait = 2500ms;
 
 // Calls `visit(node, bytes)` for each file that `plan` creates.
 template <typename Visitor>
@@ -35,6 +37,12 @@ void NodeTracker::SetReportedState(NodeId node, const NodeState& state) {
     outage_starts_.erase(node);
   } else if (nodes_.at(node).reported.alive) {
     ExpectReturn(node);
+  }
+  if (state.is_stalled) {
+    stall_starts_.try_emplace(node, TimePoint::max());
+  } else {
+    stall_starts_.erase(node);
+    nodes_.at(node).has_long_stall = false;
   }
   nodes_.at(node).reported = state;
   PublishState(node);
@@ -61,6 +69,11 @@ void NodeTracker::AdvanceTime(TimePoint now) {
   for (auto& [node, start] : outage_starts_) start = std::min(start, now);
   std::erase_if(outage_starts_,
                 [&](const auto& entry) { return now > entry.second + kMaxShortOutage; });
+  for (auto& [node, start] : stall_starts_) {
+    start = std::min(start, now);
+    nodes_[node].has_long_stall = now > start + kMaxStallWait;
+    PublishState(node);
+  }
   for (auto entry = write_suspension_ends_.begin(); entry != write_suspension_ends_.end();) {
     const auto [node, end] = *entry;
     if (now < end) {
@@ -118,6 +131,15 @@ bool NodeTracker::CanRunPlan(const Plan& plan) const {
   return can_run;
 }
 
+bool NodeTracker::WaitsForStalledNode(const Plan& plan) const {
+  const auto is_stalled = [this](NodeId node) {
+    return topology_->node_state(node).is_stalled && topology_->node_state(node).alive;
+  };
+  return !stall_starts_.empty() &&
+         (std::ranges::any_of(plan.kept, is_stalled, &KeptReplica::node) ||
+          std::ranges::any_of(plan.steps, is_stalled, &PlanStep::node));
+}
+
 size_t NodeTracker::CountLiveHolders(const Plan& plan) const {
   size_t count = 0;
   for (const PlanInput& input : plan.inputs) {
@@ -144,7 +166,7 @@ void NodeTracker::ReleaseSpace(const Plan& plan) {
 void NodeTracker::PublishState(NodeId node) {
   NodeRecord& record = nodes_[node];
   NodeState state = record.reported;
-  state.alive = state.alive && !record.is_excluded;
+  state.alive = state.alive && !record.is_excluded && !record.has_long_stall;
   if (state.free_bytes != kUnlimitedBytes) {
     state.free_bytes -= std::min(state.free_bytes, record.reserved_bytes);
   }

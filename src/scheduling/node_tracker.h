@@ -18,7 +18,8 @@ namespace stripeline {
 inline constexpr Duration kMaxShortOutage = 60s;
 
 // Maintains the node states that the planner sees: as reported, less the disk space reserved for
-// attempts in flight, and with nodes that recently failed an attempt shown as dead.
+// attempts in flight, and with nodes that recently failed an attempt or have stalled for seconds
+// shown as dead.
 class NodeTracker {
  public:
   // Takes the states in `topology` as reported, and overwrites them from then on.
@@ -45,6 +46,8 @@ class NodeTracker {
 
   // Returns whether every node of `plan` is alive and can store its new pieces.
   bool CanRunPlan(const Plan& plan) const;
+  // Returns whether `plan` has a step or keeps a replica on a node that is stalled and alive.
+  bool WaitsForStalledNode(const Plan& plan) const;
   size_t CountLiveHolders(const Plan& plan) const;
   void ReserveSpace(const Plan& plan);
   void ReleaseSpace(const Plan& plan);
@@ -56,6 +59,7 @@ class NodeTracker {
     bool is_excluded = false;
     Duration exclusion_time{};
     TimePoint exclusion_end;
+    bool has_long_stall = false;
   };
 
   void PublishState(NodeId node);
@@ -64,6 +68,7 @@ class NodeTracker {
   std::vector<NodeRecord> nodes_;
   std::vector<NodeId> excluded_nodes_;
   std::map<NodeId, TimePoint> outage_starts_;  // Of the nodes that are expected back.
+  std::map<NodeId, TimePoint> stall_starts_;
   std::map<NodeId, TimePoint> write_suspension_ends_;
 };
 

@@ -53,8 +53,8 @@ struct FlowRate {
 struct RateChange {
   TransferId transfer = 0;
   std::vector<FlowRate> rates;
-  // The old rates stay charged, and the transfer gets no increase, until each decrease has been
-  // confirmed. If a sender does not confirm, fail the transfer.
+  // A flow's old rate stays charged until its decrease is confirmed or it is released. Until that
+  // holds for every flow, the transfer gets no increase.
   bool is_decrease = false;
 };
 

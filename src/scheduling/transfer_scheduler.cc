@@ -58,7 +58,14 @@ constexpr double kRankWeight = 16;
 }  // namespace
 
 void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
-  remaining_fraction -= plans_per_s() * ToSeconds(now - std::exchange(progress_time, now));
+  const Duration elapsed = now - std::exchange(progress_time, now);
+  if (!is_stalled) remaining_fraction -= plans_per_s() * ToSeconds(elapsed);
+}
+
+bool TransferScheduler::Entry::HasUnconfirmedDecrease() const {
+  return is_decreased || std::ranges::any_of(transfer.grant.flows, [](const FlowGrant& flow) {
+           return flow.unconfirmed_count > 0;
+         });
 }
 
 double TransferScheduler::Entry::GetMinSpeedChange() const {
@@ -146,9 +153,16 @@ void TransferScheduler::BeginRound(TimePoint now) {
   ledger_.AdvanceTime(now);
   const bool have_budgets_changed =
       std::exchange(round_budget_revision_, budget_revision_) != budget_revision_;
+  stalled_nodes_.clear();
+  for (NodeId node = 0; node < topology_->node_count(); ++node) {
+    if (topology_->node_state(node).is_stalled) stalled_nodes_.push_back(node);
+  }
   double total_plans_per_s = 0;
   for (const auto& [id, entry] : entries_) {
     entry->UpdateProgress(now);
+    entry->is_stalled = IsBlockedByStall(*entry);
+    if (entry->is_stalled)
+      entry->stalled_demand = ledger_.ComputeStalledDemand(entry->transfer.grant);
     if (RefreshDemand(*entry) || have_budgets_changed)
       entry->target_plans_per_s = GetTargetSpeed(entry->transfer);
     total_plans_per_s += std::max(entry->plans_per_s(), entry->target_plans_per_s);
@@ -171,7 +185,7 @@ void TransferScheduler::BeginRound(TimePoint now) {
       if (fraction < 0) disk.paced_bytes = kLateDiskFraction * disk.wire_bytes;
     }
     entry->is_ending = fraction < entry->plans_per_s() * lead_s && fraction > -kOverdueFraction &&
-                       entry->plans_per_s() > 0 && !HasOverloadedLink(*entry);
+                       entry->plans_per_s() > 0 && !entry->is_stalled && !HasOverloadedLink(*entry);
     for (const LinkDemand& demand : entry->transfer.demand) {
       if (fraction > 0) paced_rates_[demand.link] += entry->plans_per_s() * demand.paced_bytes;
       remaining_bytes_[demand.link] += std::max(fraction, 0.0) * demand.wire_bytes;
@@ -184,6 +198,13 @@ void TransferScheduler::ComputeReservations(int max_rank) {
   for (const LinkId link : topology_->links()) unreserved_rates_[link] = ledger_.GetBudget(link);
   for (const auto& [id, entry] : entries_) {
     if (!entry->is_ending && entry->rank <= max_rank) Reserve(*entry);
+  }
+  for (const NodeId node : stalled_nodes_) {
+    // A plan through a dead node must still fit, so that its owner notices and replaces it.
+    if (!topology_->node_state(node).alive) continue;
+    for (const LinkId link : {GetNodeInLink(node), GetNodeOutLink(node)}) {
+      unreserved_rates_[link] = -ledger_.GetBudget(link);
+    }
   }
 }
 
@@ -228,7 +249,7 @@ void TransferScheduler::EndRound() {
   for (Entry* entry : entries) {
     const bool is_unchanged =
         std::abs(entry->solved_plans_per_s - entry->plans_per_s()) < entry->GetMinSpeedChange() &&
-        !HasOverloadedLink(*entry);
+        !entry->is_stalled && !HasOverloadedLink(*entry);
     if (is_unchanged) entry->solved_plans_per_s = entry->plans_per_s();
     (is_unchanged ? unchanged_entries : changed_entries).push_back(entry);
   }
@@ -246,8 +267,7 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
   std::erase_if(pending_increases_, [&](PendingIncrease& pending) {
     if (pending.link != kNoLink && ledger_.GetFreeRate(pending.link) < pending.rate) return false;
     Entry* entry = FindEntry(pending.id);
-    return entry == nullptr ||
-           (!entry->is_decreased && entry->unconfirmed_count == 0 && RaiseSpeed(*entry, pending));
+    return entry == nullptr || (!entry->HasUnconfirmedDecrease() && RaiseSpeed(*entry, pending));
   });
 
   std::vector<RateChange> changes;
@@ -255,7 +275,7 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
     Entry* entry = FindEntry(id);
     if (entry == nullptr) continue;
     entry->is_changed = false;
-    const std::vector<FlowGrant>& flows = entry->transfer.grant.flows;
+    std::vector<FlowGrant>& flows = entry->transfer.grant.flows;
     const bool is_new = entry->announced_rates.empty();
     entry->announced_rates.resize(flows.size());
     RateChange change{.transfer = id, .is_decrease = std::exchange(entry->is_decreased, false)};
@@ -265,10 +285,11 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
       const double surplus = rate - (entry->plans_per_s() * flows[index].paced_bytes);
       if (rate > 0 && surplus < kMinSurplusFraction * rate) ++entry->limiting_flow_count;
       if (std::exchange(entry->announced_rates[index], rate) == rate) continue;
-      if (!flows[index].is_released) change.rates.push_back({.flow_index = index, .rate = rate});
+      if (flows[index].is_released) continue;
+      change.rates.push_back({.flow_index = index, .rate = rate});
+      if (change.is_decrease) ++flows[index].unconfirmed_count;
     }
     if (is_new || change.rates.empty()) continue;
-    if (change.is_decrease) ++entry->unconfirmed_count;
     changes.push_back(std::move(change));
   }
   return changes;
@@ -285,10 +306,13 @@ void TransferScheduler::Remove(TransferId id) {
   if (const auto entry = entries_.extract(id)) ledger_.Release(entry.mapped()->transfer.grant);
 }
 
-void TransferScheduler::ConfirmDecrease(TransferId id) {
+void TransferScheduler::ConfirmDecrease(TransferId id, size_t flow_index) {
   Entry* entry = FindEntry(id);
-  if (entry != nullptr && --entry->unconfirmed_count == 0 && !entry->is_decreased) {
-    ledger_.ConfirmDecrease(entry->transfer.grant);
+  if (entry == nullptr) return;
+  FlowGrant& flow = entry->transfer.grant.flows.at(flow_index);
+  if (flow.is_released) return;
+  if (--flow.unconfirmed_count == 0 && flow.rate == entry->announced_rates[flow_index]) {
+    ledger_.ConfirmDecrease(flow);
   }
 }
 
@@ -313,10 +337,27 @@ bool TransferScheduler::RefreshDemand(Entry& entry) {
   return true;
 }
 
+// A chain that stays within its rack, as that of a second core rack does, delays no other flow.
+bool TransferScheduler::IsBlockedByStall(const Entry& entry) const {
+  if (stalled_nodes_.empty()) return false;
+  const std::vector<FlowGrant>& flows = entry.transfer.grant.flows;
+  const auto is_blocking = [&](NodeId node) {
+    if (!topology_->node_state(node).is_stalled) return false;
+    const RackId rack = topology_->rack_of(node);
+    return std::ranges::any_of(flows, [&](const FlowGrant& flow) {
+      return !flow.is_released && (topology_->rack_of(flow.source) == rack) !=
+                                      (topology_->rack_of(flow.destination) == rack);
+    });
+  };
+  return std::ranges::any_of(flows, [&](const FlowGrant& flow) {
+    return !flow.is_released && (is_blocking(flow.source) || is_blocking(flow.destination));
+  });
+}
+
 void TransferScheduler::Reserve(const Entry& entry) {
-  for (const LinkDemand& demand : entry.transfer.demand) {
-    unreserved_rates_[demand.link] -=
-        (entry.target_plans_per_s * demand.paced_bytes) + demand.allowance_bytes;
+  const double plans_per_s = entry.is_stalled ? 1 : entry.target_plans_per_s;
+  for (const LinkDemand& demand : entry.is_stalled ? entry.stalled_demand : entry.transfer.demand) {
+    unreserved_rates_[demand.link] -= (plans_per_s * demand.paced_bytes) + demand.allowance_bytes;
   }
 }
 
@@ -335,6 +376,10 @@ void TransferScheduler::SolveSpeeds(std::span<Entry* const> entries,
   std::vector<SpeedRequest> requests;
   requests.reserve(entries.size());
   for (Entry* entry : entries) {
+    if (entry->is_stalled) {
+      requests.push_back({.demand = entry->stalled_demand, .max_plans_per_s = 1});
+      continue;
+    }
     const auto lower_rank_count =
         std::ranges::count_if(ranks, [&](int rank) { return rank > entry->rank; });
     requests.push_back({.demand = entry->transfer.demand,
@@ -379,10 +424,13 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
     for (FlowGrant& flow : grant.flows) {
       const double rate = entry->solved_plans_per_s * flow.paced_bytes;
       if (flow.rate <= rate) continue;
+      // A stalled sender frees nothing. It gets a lower rate only for the sake of a lower cap.
+      const bool is_sender_stalled = topology_->node_state(flow.source).is_stalled;
       bool is_needed = false;
       ledger_.VisitCharges(flow, [&](LinkId link, double ratio, double /*allowance*/) {
         // Acknowledgements are too small a part of a link to slow their flow for.
-        is_needed |= excess_rates_[link] > 0 && (ratio >= 1 || ledger_.IsOverloaded(link));
+        is_needed |= excess_rates_[link] > 0 &&
+                     ((ratio >= 1 && !is_sender_stalled) || ledger_.IsOverloaded(link));
       });
       if (!is_needed) continue;
       add_excess(flow, std::exchange(flow.rate, rate), rate);

@@ -20,6 +20,9 @@ namespace stripeline {
 //   if (now >= next_round_time()) { BeginRound(now); Add() the transfers that fit; EndRound(); }
 //   Poll(now), and send the rates that it returns.
 //
+// A transfer that cannot cross racks because of a stalled node (NodeState::is_stalled) yields its
+// rates to the others until the node is back, except those of the stalled senders.
+//
 // Does no I/O and reads no clock. Not thread-safe. Calls for an unknown transfer are ignored.
 class TransferScheduler {
  public:
@@ -74,8 +77,8 @@ class TransferScheduler {
   void ReleaseFlow(TransferId id, size_t flow_index);
   // The same for all flows. Ends the transfer.
   void Remove(TransferId id);
-  // Every sender has applied one RateChange with is_decrease.
-  void ConfirmDecrease(TransferId id);
+  // The flow's sender has applied its rate of one RateChange with is_decrease. Call once for each.
+  void ConfirmDecrease(TransferId id, size_t flow_index);
 
   // Returns null if the transfer has ended.
   const Transfer* Find(TransferId id) const;
@@ -99,13 +102,15 @@ class TransferScheduler {
     TimePoint progress_time;
     // Expected to end before the next round. Its links are planned for its successors.
     bool is_ending = false;
+    bool is_stalled = false;
+    std::vector<LinkDemand> stalled_demand;  // Only while `is_stalled`.
     bool has_stale_demand = false;
     std::vector<double> announced_rates;  // Empty until the first Poll().
     int limiting_flow_count = 0;          // The flows whose announced rate has no surplus.
     bool is_changed = false;
     bool is_decreased = false;
-    int unconfirmed_count = 0;
 
+    bool HasUnconfirmedDecrease() const;
     double plans_per_s() const { return transfer.grant.plans_per_s; }
     void UpdateProgress(TimePoint now);
     // Returns the smallest change of speed that is worth its messages.
@@ -122,6 +127,7 @@ class TransferScheduler {
 
   Entry* FindEntry(TransferId id);
   bool RefreshDemand(Entry& entry);
+  bool IsBlockedByStall(const Entry& entry) const;
   void Reserve(const Entry& entry);
   bool HasOverloadedLink(const Entry& entry) const;
   void SolveSpeeds(std::span<Entry* const> entries, std::span<Entry* const> unchanged_entries);
@@ -138,6 +144,7 @@ class TransferScheduler {
   TransferId next_id_ = 1;
   std::vector<PendingIncrease> pending_increases_;
   std::vector<TransferId> changed_ids_;
+  std::vector<NodeId> stalled_nodes_;  // As of BeginRound().
   // By LinkId.
   std::vector<double> unreserved_rates_;
   std::vector<double> remaining_bytes_;

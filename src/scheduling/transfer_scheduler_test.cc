@@ -21,7 +21,12 @@ class TransferSchedulerTest : public testing::Test {
   void RunRound() {
     scheduler_.EndRound();
     for (const RateChange& change : scheduler_.Poll(now_)) {
-      if (change.is_decrease) scheduler_.ConfirmDecrease(change.transfer);
+      for (const FlowRate& flow : change.rates) {
+        const NodeId sender = scheduler_.Find(change.transfer)->flows[flow.flow_index].source;
+        if (change.is_decrease && !topology_.node_state(sender).is_stalled) {
+          scheduler_.ConfirmDecrease(change.transfer, flow.flow_index);
+        }
+      }
     }
     scheduler_.Poll(now_);
     now_ = scheduler_.next_round_time();
@@ -60,9 +65,55 @@ TEST_F(TransferSchedulerTest, ReusesCapacityOnlyAfterTheDecreaseIsConfirmed) {
   ASSERT_TRUE(scheduler_.Poll(now_).at(0).is_decrease);
   EXPECT_TRUE(scheduler_.Poll(now_).empty());
   EXPECT_EQ(GetBudgetFraction(second), 0);
-  scheduler_.ConfirmDecrease(first);
+  scheduler_.ConfirmDecrease(first, 0);
   EXPECT_EQ(scheduler_.Poll(now_).at(0).transfer, second);
   EXPECT_NEAR(GetBudgetFraction(second), 0.49, 0.02);
+}
+
+TEST_F(TransferSchedulerTest, ATransferToAStalledNodeYieldsItsRateUntilTheNodeIsBack) {
+  const TransferId stalled = scheduler_.Add(MakeCopy(0, 2));
+  const TransferId other = scheduler_.Add(MakeCopy(1, 4));
+  RunRound();
+  topology_.SetNodeState(2, {.is_stalled = true});
+  RunRound();
+  RunRound();
+  EXPECT_EQ(GetBudgetFraction(stalled), 0);
+  EXPECT_NEAR(GetBudgetFraction(other), 0.98, 0.02);
+  EXPECT_FALSE(scheduler_.CanAdmit(MakeCopy(5, 2)));
+  EXPECT_TRUE(scheduler_.CanAdmit(MakeCopy(5, 3)));
+  topology_.SetNodeState(2, {});
+  RunRound();
+  RunRound();
+  EXPECT_NEAR(GetBudgetFraction(stalled), 0.49, 0.02);
+}
+
+TEST_F(TransferSchedulerTest, AStalledSenderKeepsItsRateWhileTheOtherSendersYield) {
+  const TransferId stalled =
+      scheduler_.Add(MakeTransfer(topology_, {{.source = 0, .destination = 2, .bytes = kGiB},
+                                              {.source = 2, .destination = 4, .bytes = kGiB}}));
+  const TransferId upstream = scheduler_.Add(MakeCopy(1, 3));
+  const TransferId downstream = scheduler_.Add(MakeCopy(3, 5));
+  RunRound();
+  const double downstream_fraction = GetBudgetFraction(downstream);
+  topology_.SetNodeState(2, {.is_stalled = true});
+  RunRound();
+  RunRound();
+  EXPECT_EQ(GetBudgetFraction(stalled), 0);
+  EXPECT_GT(GetBudgetFraction(upstream), 0.9);
+  EXPECT_NEAR(GetBudgetFraction(downstream), downstream_fraction, 0.02);
+  EXPECT_FALSE(scheduler_.ledger().IsOverloaded(GetUplinkIn(2)));
+}
+
+TEST_F(TransferSchedulerTest, AStalledChainWithinOneRackDoesNotHoldTheOtherChain) {
+  const TransferId id =
+      scheduler_.Add(MakeTransfer(topology_, {{.source = 0, .destination = 2, .bytes = kGiB},
+                                              {.source = 4, .destination = 5, .bytes = kGiB}}));
+  scheduler_.Add(MakeCopy(1, 3));
+  RunRound();
+  topology_.SetNodeState(4, {.is_stalled = true});
+  RunRound();
+  RunRound();
+  EXPECT_NEAR(GetBudgetFraction(id), 0.49, 0.02);
 }
 
 TEST_F(TransferSchedulerTest, AdmitsASuccessorEarlierByTheStartupTimeOfTheDisks) {

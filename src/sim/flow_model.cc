@@ -184,7 +184,9 @@ void FlowModel::HandleDueEvents() {
     actions_.extract(actions_.begin()).mapped()();
   }
   for (; !confirmations_.empty() && confirmations_.front().first <= now_; confirmations_.pop()) {
-    engine_->ConfirmRateDecrease(confirmations_.front().second);
+    const RateChange& change = confirmations_.front().second;
+    for (const FlowRate& flow : change.rates)
+      engine_->ConfirmRateDecrease(change.transfer, flow.flow_index);
   }
   while (!phase_ends_.empty()) {
     const auto [time, id] = phase_ends_.top();
@@ -221,7 +223,7 @@ void FlowModel::ChangeRates(const RateChange& change) {
                             std::max(fill_time - earlier_fill_time, {});
   }
   attempt.progress_time = std::min(attempt.progress_time, now_ + kDispatchLatency + fill_time);
-  if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change.transfer);
+  if (change.is_decrease) confirmations_.emplace(now_ + kConfirmationLatency, change);
   UpdateSpeed(attempt);
 }
 

@@ -148,7 +148,7 @@ class FlowModel {
   absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
-  std::queue<PhaseEnd> confirmations_;  // Of rate decreases.
+  std::queue<std::pair<Duration, RateChange>> confirmations_;  // Of rate decreases.
   std::multimap<Duration, std::function<void()>> actions_;
   Duration now_{};
   Duration planning_time_{};

@@ -93,6 +93,8 @@ struct NodeState {
   bool alive = true;
   bool draining = false;        // Serves what it holds, but receives and keeps nothing.
   bool in_maintenance = false;  // It counts as `draining`, but repair leaves its copies in place.
+  // Silent, but its session lasts: it may still send at its granted rates, and confirms no change.
+  bool is_stalled = false;
   uint64_t capacity_bytes = kUnlimitedBytes;
   uint64_t free_bytes = kUnlimitedBytes;
   uint64_t max_copy_bytes = kUnlimitedBytes;  // A copy must fit on one disk.
