@@ -7,15 +7,15 @@
 
 namespace stripeline {
 
-void TrimChunks(BlockId block_id, uint64_t offset, uint64_t length, std::string& bytes,
-                std::string& checksums) {
+std::string_view TrimChunks(BlockId block_id, uint64_t offset, uint64_t length,
+                            std::span<char> bytes, std::string& checksums) {
+  std::string_view chunks(bytes.data(), bytes.size());
   const uint64_t chunks_offset = AlignDownToChunk(offset);
   const uint64_t begin = offset - chunks_offset;
   const uint64_t end = std::min<uint64_t>(begin + length, bytes.size());
   if (begin >= end) {
-    bytes.clear();
     checksums.clear();
-    return;
+    return chunks.substr(0, 0);
   }
   checksums.resize(CountChunks(end) * kChunkChecksumBytes);
   const bool is_first_cut = begin > 0;
@@ -24,7 +24,7 @@ void TrimChunks(BlockId block_id, uint64_t offset, uint64_t length, std::string&
   const auto toggle_checksum = [&](uint64_t index) {
     const std::string checksum =
         ComputeChunkChecksums(block_id, chunks_offset + (index * kChunkBytes),
-                              std::string_view(bytes).substr(index * kChunkBytes, kChunkBytes));
+                              chunks.substr(index * kChunkBytes, kChunkBytes));
     const auto stored = checksums.begin() + static_cast<ptrdiff_t>(index * kChunkChecksumBytes);
     std::transform(checksum.begin(), checksum.end(), stored, stored, std::bit_xor<>());
   };
@@ -34,9 +34,9 @@ void TrimChunks(BlockId block_id, uint64_t offset, uint64_t length, std::string&
   };
   toggle_cut_checksums();
   std::fill_n(bytes.begin(), begin, '\0');
-  bytes.resize(end);
+  chunks = chunks.substr(0, end);
   toggle_cut_checksums();
-  bytes.erase(0, begin);
+  return chunks.substr(begin);
 }
 
 absl::Status VerifyTrimmedChunks(BlockId block_id, uint64_t offset, std::string_view bytes,

@@ -7,6 +7,7 @@
 // is wrong by exactly as much as the stored checksum was, so corruption still reaches the reader.
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -16,9 +17,9 @@
 namespace stripeline {
 
 // `bytes` and `checksums` are the chunks that overlap the range; the piece may end before it does.
-// Cuts `bytes` to the range and adjusts `checksums`.
-void TrimChunks(BlockId block_id, uint64_t offset, uint64_t length, std::string& bytes,
-                std::string& checksums);
+// Adjusts `checksums` and returns the range within `bytes`. Overwrites the bytes before it.
+std::string_view TrimChunks(BlockId block_id, uint64_t offset, uint64_t length,
+                            std::span<char> bytes, std::string& checksums);
 
 // Returns DataLoss unless `bytes` and `checksums` are what TrimChunks makes of intact chunks.
 absl::Status VerifyTrimmedChunks(BlockId block_id, uint64_t offset, std::string_view bytes,

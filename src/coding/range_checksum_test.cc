@@ -40,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(Ranges, RangeChecksumTest,
                                          Range{kPieceBytes - 50, 10}, Range{kPieceBytes - 1, 99}));
 
 TEST_P(RangeChecksumTest, VerifiesOnlyTheSameBytesOfTheSameBlock) {
-  TrimChunks(kBlockId, offset_, length_, bytes_, checksums_);
+  bytes_ = TrimChunks(kBlockId, offset_, length_, bytes_, checksums_);
   EXPECT_EQ(bytes_, piece_.substr(offset_, length_));
   EXPECT_TRUE(VerifyTrimmedChunks(kBlockId, offset_, bytes_, checksums_).ok());
   EXPECT_FALSE(VerifyTrimmedChunks(BlockId(1, 3), offset_, bytes_, checksums_).ok());
@@ -57,7 +57,7 @@ TEST_P(RangeChecksumTest, CorruptionBeforeTrimmingIsStillDetected) {
     std::string bytes = bytes_;
     std::string checksums = checksums_;
     ++bytes[index];
-    TrimChunks(kBlockId, offset_, length_, bytes, checksums);
+    bytes = TrimChunks(kBlockId, offset_, length_, bytes, checksums);
     ASSERT_TRUE(absl::IsDataLoss(VerifyTrimmedChunks(kBlockId, offset_, bytes, checksums)));
   }
 }

@@ -16,12 +16,8 @@ constexpr size_t kFlushBytes = 96 * kKiB;
 // Other tasks run at least once per this many bytes, even if the socket never blocks.
 constexpr size_t kYieldBytes = 256 * kKiB;
 
-uint64_t GetPayloadSize(const OutgoingFrame& frame) {
-  return frame.payload ? frame.payload->size() : 0;
-}
-
 uint64_t GetFrameSize(const OutgoingFrame& frame) {
-  return sizeof(FrameHeader) + frame.message.size() + GetPayloadSize(frame);
+  return sizeof(FrameHeader) + frame.message.size() + frame.payload.size();
 }
 
 // Appends `frame` to `output`, but no more of its payload than fills one TLS record. Returns the
@@ -31,11 +27,10 @@ std::string_view AppendFrame(const OutgoingFrame& frame, std::string& output) {
   header.call_id = frame.call_id;
   header.code = frame.code;
   header.message_size = frame.message.size();
-  header.payload_size = GetPayloadSize(frame);
+  header.payload_size = frame.payload.size();
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   output.append(frame.message);
-  if (!frame.payload) return {};
-  const std::string_view payload = *frame.payload;
+  const std::string_view payload = frame.payload;
   const size_t count = std::min(payload.size(), kTlsRecordBytes - output.size() % kTlsRecordBytes);
   output.append(payload.substr(0, count));
   return payload.substr(count);
@@ -191,8 +186,8 @@ Task<absl::StatusOr<ReceivedFrame>> FrameChannel::Receive() {
   ReceivedFrame frame{.call_id = header.call_id.value(), .code = header.code.value()};
   frame.message.resize(header.message_size.value());
   CO_RETURN_IF_ERROR(co_await ReadBytes(frame.message));
-  frame.payload.resize(header.payload_size.value());
-  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.payload));
+  frame.payload = ByteBuffer::Allocate(header.payload_size.value());
+  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.payload.span()));
   co_return frame;
 }
 

@@ -31,14 +31,14 @@ struct ReceivedFrame {
   uint32_t call_id = 0;
   uint32_t code = 0;
   std::string message;
-  std::string payload;
+  ByteBuffer payload;
 };
 
 struct OutgoingFrame {
   uint32_t call_id = 0;
   uint32_t code = 0;
   std::string message;
-  SharedBytes payload;
+  ByteBuffer payload;
   // Held until the frame has been written.
   Semaphore::Permit permit;
   Semaphore::Permit payload_permit;

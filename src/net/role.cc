@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/buffer_pool.h"
 #include "base/version.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
@@ -69,6 +70,14 @@ Task<void> RunUntilFailure(std::string process_name, Task<absl::Status> task) {
   std::_Exit(EXIT_FAILURE);
 }
 
+Task<void> TrimBufferPoolRepeatedly() {
+  constexpr Duration kTrimInterval = 5s;
+  while (true) {
+    co_await Sleep(kTrimInterval);
+    TrimBufferPool();
+  }
+}
+
 [[noreturn]] void FlushLogAndExit() {
   WriteFinalMessage("");
   std::_Exit(EXIT_SUCCESS);
@@ -125,6 +134,7 @@ absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
   Spawn(loop.executor(),
         RunUntilFailure(name, WaitUntilCaIsInvalid(context.config.GetCaCertificatePath(),
                                                    std::move(ca_certificate), runs_etcd)));
+  Spawn(loop.executor(), TrimBufferPoolRepeatedly());
   loop.Run(RunUntilFailure(name, function(context)));
   return absl::InternalError("the event loop stopped");
 }

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "base/address.h"
+#include "base/byte_buffer.h"
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
@@ -35,8 +36,10 @@ struct CallOptions {
   Duration timeout = 5s;
   // Calls in different lanes use different connections, so bulk calls do not delay small ones.
   int lane = 0;
-  SharedBytes payload;
+  ByteBuffer payload;
   // If set, receives the response's payload.
+  ByteBuffer* response_buffer = nullptr;
+  // If set, receives a copy of it.
   std::string* response_payload = nullptr;
   // If set, `timeout` counts from the last bytes that the connection received, as long as they may
   // belong to the response or to one that is queued before it.
@@ -83,8 +86,8 @@ class RpcClient {
 // The caller and the payloads of a call, on the server.
 struct ServerCall {
   std::shared_ptr<const PeerIdentity> peer;
-  std::string request_payload;
-  std::string response_payload;
+  ByteBuffer request_payload;
+  ByteBuffer response_payload;
 
   // Waits until the connection has room for `size` more bytes of responses. A handler calls it
   // before it loads a large payload, so that a slow client bounds the server's memory and delays

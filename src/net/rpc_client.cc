@@ -123,7 +123,7 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
     return AddContext(status, request.GetDescriptor()->name() + " to " + address.ToString());
   };
   std::string message = request.SerializeAsString();
-  const uint64_t payload_size = options.payload ? options.payload->size() : 0;
+  const uint64_t payload_size = options.payload.size();
   if (const absl::Status status = CheckFrameSize(message.size(), payload_size); !status.ok()) {
     co_return add_context(status);
   }
@@ -156,8 +156,9 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   if (!response.ParseFromString(call.response->message)) {
     co_return add_context(absl::InternalError("malformed response"));
   }
-  if (options.response_payload != nullptr) {
-    *options.response_payload = std::move(call.response->payload);
+  if (options.response_payload != nullptr) *options.response_payload = call.response->payload;
+  if (options.response_buffer != nullptr) {
+    *options.response_buffer = std::move(call.response->payload);
   }
   co_return absl::OkStatus();
 }

@@ -57,9 +57,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
                            .code = static_cast<uint32_t>(message.status().code()),
                            .permit = std::move(permit),
                            .payload_permit = std::move(call.response_permit)};
-    if (message.ok() && !call.response_payload.empty()) {
-      response.payload = std::make_shared<const std::string>(std::move(call.response_payload));
-    }
+    if (message.ok()) response.payload = std::move(call.response_payload);
     response.message = message.ok() ? *std::move(message) : EncodeError(message.status());
     channel->Send(std::move(response));
   }

@@ -76,19 +76,19 @@ class RpcTest : public testing::Test {
 
 TEST_F(RpcTest, ConcurrentCallsKeepTheirOwnMessagesAndPayloads) {
   const std::vector<size_t> sizes = {0, 1, 16367, 16368, 16384, 100'000, kMaxRpcPayloadBytes, 5};
-  std::vector<std::string> payloads(sizes.size());
+  std::vector<ByteBuffer> payloads(sizes.size());
   std::vector<Task<absl::StatusOr<BytesValue>>> calls;
   calls.reserve(sizes.size());
   for (size_t index = 0; index < sizes.size(); ++index) {
-    calls.push_back(CallEcho(std::string(index * 5000, 'm'),
-                             {.payload = std::make_shared<std::string>(sizes[index], 'a' + index),
-                              .response_payload = &payloads[index]}));
+    calls.push_back(CallEcho(
+        std::string(index * 5000, 'm'),
+        {.payload = std::string(sizes[index], 'a' + index), .response_buffer = &payloads[index]}));
   }
   const auto responses = loop_.Run(WhenAll(std::move(calls)));
   for (size_t index = 0; index < sizes.size(); ++index) {
     ASSERT_TRUE(responses[index].ok()) << responses[index].status();
     EXPECT_EQ(responses[index]->value(), std::string(index * 5000, 'm'));
-    EXPECT_TRUE(payloads[index] == std::string(sizes[index], 'a' + index));
+    EXPECT_TRUE(payloads[index].view() == std::string(sizes[index], 'a' + index));
   }
 }
 

@@ -61,8 +61,7 @@ absl::StatusOr<uint64_t> ApplyAppend(PieceStore& store, CopyId copy_id,
 
 Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
     proto::AppendPieceRequest request, ServerCall& call) {
-  const auto payload = std::make_shared<const std::string>(std::move(call.request_payload));
-  const std::string_view bytes = *payload;
+  const ByteBuffer bytes = std::move(call.request_payload);
   context_.metrics.customer.received_bytes.Increment(static_cast<double>(bytes.size()));
   CO_ASSIGN_OR_RETURN(const CopyId copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OpenCopy> copy,
@@ -76,11 +75,11 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> AppendService::AppendPiece(
   response.set_incarnation(context_.incarnation);
   response.set_disk_index(copy->disk.index);
   response.set_disk_generation(copy->disk.disk->generation());
-  const absl::StatusOr<uint64_t> synced_length = co_await RunOnStore(
-      copy->disk.disk, IoClass::kCustomerWrite,
-      [copy_id, request, payload, appender = copy->appender](PieceStore& store) {
-        return ApplyAppend(store, copy_id, request, *payload, *appender);
-      });
+  const absl::StatusOr<uint64_t> synced_length =
+      co_await RunOnStore(copy->disk.disk, IoClass::kCustomerWrite,
+                          [copy_id, request, bytes, appender = copy->appender](PieceStore& store) {
+                            return ApplyAppend(store, copy_id, request, bytes, *appender);
+                          });
   if (!synced_length.ok() || request.is_last()) {
     copy->status = MakeNotOpenError(copy_id, request.offset() + bytes.size());
     open_copies_.erase(copy_id);

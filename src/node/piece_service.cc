@@ -100,11 +100,11 @@ Task<void> PieceService::DropAbandonedWrites() {
 
 Task<absl::StatusOr<proto::WritePieceResponse>> PieceService::WritePiece(
     proto::WritePieceRequest request, ServerCall& call) {
-  const auto payload = std::make_shared<const std::string>(std::move(call.request_payload));
+  const ByteBuffer payload = std::move(call.request_payload);
   const auto checksums = std::make_shared<const std::string>(request.chunk_checksums());
   PiecePart part{.piece = {.length = request.length()},
                  .offset = request.offset(),
-                 .bytes = *payload,
+                 .bytes = payload,
                  .checksums = *checksums};
   CO_ASSIGN_OR_RETURN(part.piece.copy_id, CopyId::FromBytes(request.copy_id()));
   CO_ASSIGN_OR_RETURN(part.piece.block_id, BlockId::FromBytes(request.block_id()));
@@ -146,8 +146,8 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
     ASSIGN_OR_RETURN(const PieceReader reader, OpenForRead(store, request));
     ChunkBuffer chunks;
     RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
-    TrimChunks(reader.info().block_id, request.offset(), request.length(), chunks.payload,
-               chunks.checksums);
+    chunks.payload = TrimChunks(reader.info().block_id, request.offset(), request.length(),
+                                chunks.payload, chunks.checksums);
     return chunks;
   };
   CO_ASSIGN_OR_RETURN(ChunkBuffer chunks,

@@ -26,7 +26,7 @@ class PieceAppenderTest : public testing::Test {
     if (!bytes.ok()) return testing::AssertionFailure() << bytes.status();
     if (*bytes != contents_.substr(0, length)) return testing::AssertionFailure() << "other bytes";
     EXPECT_TRUE(reader.ReadChunks(length - 1, 1, buffer).ok());
-    TrimChunks(kBlock, length - 1, 1, buffer.payload, buffer.checksums);
+    buffer.payload = TrimChunks(kBlock, length - 1, 1, buffer.payload, buffer.checksums);
     return testing::AssertionResult(
         VerifyTrimmedChunks(kBlock, length - 1, buffer.payload, buffer.checksums).ok());
   }

@@ -207,7 +207,7 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> Node::AppendPiece(
       disk_.files().at(copy_id).payload.size() != request.offset()) {
     co_return absl::FailedPreconditionError("the copy is not open at this offset");
   }
-  disk_.Append(copy_id, call.request_payload);
+  disk_.Append(copy_id, std::string(call.request_payload));
   world_.invariants->RecordPayload(request.block_id(), disk_.files().at(copy_id).payload);
   if (request.is_last()) open_copy_ids_.erase(copy_id);
   proto::AppendPieceResponse response;
@@ -228,14 +228,14 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> Node::ReadPiece(proto::ReadPieceR
   }
   CO_ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(request.block_id()));
   const uint64_t begin = AlignDownToChunk(request.offset());
-  call.response_payload =
+  std::string bytes =
       disk_.files()
           .at(request.copy_id())
           .payload.substr(begin, AlignUpToChunk(request.offset() + request.length()) - begin);
   proto::ReadPieceResponse response;
-  response.set_chunk_checksums(ComputeChunkChecksums(block_id, begin, call.response_payload));
-  TrimChunks(block_id, request.offset(), request.length(), call.response_payload,
-             *response.mutable_chunk_checksums());
+  response.set_chunk_checksums(ComputeChunkChecksums(block_id, begin, bytes));
+  call.response_payload = std::string(TrimChunks(block_id, request.offset(), request.length(),
+                                                 bytes, *response.mutable_chunk_checksums()));
   co_return response;
 }
 

@@ -27,7 +27,7 @@ constexpr Duration kUserTimeout = 3s;
 
 struct PendingCall {
   absl::StatusOr<std::string> response;
-  std::string payload;
+  ByteBuffer payload;
   Event finished;
 };
 
@@ -86,7 +86,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
 };
 
 Task<void> AnswerCall(std::shared_ptr<Connection> connection, uint64_t call_id, std::string method,
-                      std::string request, std::string payload) {
+                      std::string request, ByteBuffer payload) {
   const PeerIdentity peer{.name = connection->client.process->certificate_name};
   ServerCall call{.peer = std::make_shared<PeerIdentity>(peer),
                   .request_payload = std::move(payload)};
@@ -176,7 +176,7 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   SendRequest(
       connection, request,
       [connection, call_id, method = request.GetDescriptor()->name(),
-       bytes = request.SerializeAsString(), payload = options.payload ? *options.payload : ""] {
+       bytes = request.SerializeAsString(), payload = options.payload] {
         connection->server.process->Spawn(AnswerCall(connection, call_id, method, bytes, payload));
       });
   if (!co_await call.finished.WaitFor(options.timeout))
@@ -184,7 +184,8 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   GetNetwork().on_call_end(request, call.response.status());
   CO_RETURN_IF_ERROR(call.response.status());
   STRIPELINE_CHECK(response.ParseFromString(*call.response));
-  if (options.response_payload != nullptr) *options.response_payload = std::move(call.payload);
+  if (options.response_payload != nullptr) *options.response_payload = call.payload;
+  if (options.response_buffer != nullptr) *options.response_buffer = std::move(call.payload);
   co_return absl::OkStatus();
 }
 
