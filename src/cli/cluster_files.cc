@@ -9,7 +9,6 @@
 #include "cli/role_sections.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
-#include "config/hidden_settings.h"
 #include "config/voter_hosts.h"
 #include "net/certificate_validity.h"
 #include "net/certificates.h"
@@ -140,9 +139,7 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
   ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
   RETURN_IF_ERROR(CheckAuthorityKey(config, authority));
   RETURN_IF_ERROR(WriteCredentials(config));
-  RETURN_IF_ERROR(WriteFileAtomically(
-      config_path,
-      previous_text.ok() ? HideNewSettings(topology_text, *previous_text) : topology_text));
+  RETURN_IF_ERROR(WriteFileAtomically(config_path, topology_text));
   return config;
 }
 

@@ -98,14 +98,6 @@ Task<absl::Status> ChangeDisks(ClientContext& context, DiskArguments arguments,
     status = (co_await connection.meta.Call(request)).status();
   }
   CO_RETURN_IF_ERROR(status);
-  if (!request.withdrawn_paths().empty()) {
-    // A writer of an earlier release ignores `withdrawn_paths`.
-    CO_ASSIGN_OR_RETURN(const proto::NodeRecord changed, co_await connection.meta.Call(query));
-    if (IsOnlyExpected(changed, request.withdrawn_paths(0))) {
-      co_return absl::UnimplementedError(absl::StrCat(
-          request.withdrawn_paths(0), " is still expected; upgrade the metas and try again"));
-    }
-  }
 
   std::vector<std::string> expected_paths;
   for (const auto& disk : request.expected_disks()) expected_paths.push_back(disk.path());

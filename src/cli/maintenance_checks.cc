@@ -57,10 +57,7 @@ Task<std::set<std::string>> ListServingVoters(const ClientContext& context) {
   std::set<std::string> names;
   for (const auto& voter :
        metalog::SelectEligibleVoters(voters, metalog::FormatVoterSet(context.config))) {
-    // Releases up to 0.2.0 report only their membership, which a voter keeps while it is cut off.
-    const bool is_serving =
-        voter.voter_set().empty() ? voter.member_generation() != 0 : voter.is_generation_serving();
-    if (is_serving) names.insert(voter.name());
+    if (voter.is_generation_serving()) names.insert(voter.name());
   }
   co_return names;
 }

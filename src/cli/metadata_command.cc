@@ -18,9 +18,11 @@ namespace pb = metalog::pb;
 
 constexpr Duration kForceRecoveryTimeout = 60s;
 
-std::string GetVoterState(const pb::MemberStatus& voter, const std::string& voter_set) {
+std::string GetVoterState(const pb::MemberStatus& voter,
+                          const std::vector<pb::MemberStatus>& voters,
+                          const std::string& voter_set) {
   if (voter.is_disk_stalled()) return "stalled";
-  if (!metalog::CheckVoterEligibility(voter, voter_set).ok()) return "mismatched";
+  if (!metalog::CheckVoterEligibility(voter, voters, voter_set).ok()) return "mismatched";
   if (voter.has_local_writer()) return "writer";
   if (voter.member_generation() != 0) return "member";
   return voter.has_joined() ? "waiting" : "empty";
@@ -35,7 +37,8 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
     if (!meta.is_voter) continue;
     const auto voter = std::ranges::find(voters, meta.name, &pb::MemberStatus::name);
     const bool is_reachable = voter != voters.end();
-    const std::string state = is_reachable ? GetVoterState(*voter, voter_set) : "unreachable";
+    const std::string state =
+        is_reachable ? GetVoterState(*voter, voters, voter_set) : "unreachable";
     const pb::Position position = is_reachable ? voter->position() : pb::Position();
     rows.push_back({{"name", meta.name},
                     {"state", state},
@@ -52,7 +55,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   absl::Status quorum = metalog::CheckRecoveryQuorum(
       metalog::SelectEligibleVoters(voters, voter_set), metalog::GetModeAfterTimeout(options));
   for (const pb::MemberStatus& voter : voters) {
-    const absl::Status eligibility = metalog::CheckVoterEligibility(voter, voter_set);
+    const absl::Status eligibility = metalog::CheckVoterEligibility(voter, voters, voter_set);
     // Different configurations need a restart, not the forced recovery that `quorum` suggests.
     if (absl::IsFailedPrecondition(eligibility)) co_return eligibility;
     if (!eligibility.ok()) quorum = AddContext(quorum, ToStd(eligibility.message()));

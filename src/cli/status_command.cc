@@ -7,10 +7,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "base/version.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "client/archiver_client.h"
-#include "metadata/upgrade.h"
+#include "metadata/disk_state.h"
 #include "monitoring/redundancy_monitor.h"
 
 namespace stripeline {
@@ -81,12 +82,12 @@ json DescribeSpace(const proto::SpaceCounters& space) {
   return counters;
 }
 
-// Returns what remains of an upgrade from version 0.1.0, or null.
+// Returns what remains of an upgrade, or null.
 json DescribeUpgrade(const proto::ClusterView& view) {
   const auto node_count = std::ranges::count_if(view.nodes(), AwaitsManifests);
-  if (node_count == 0 && !HasInitialFormat(view.cluster())) return nullptr;
-  return {{"awaits_processes", HasInitialFormat(view.cluster())},
-          {"nodes_awaiting_manifests", node_count}};
+  const bool awaits_processes = view.cluster().format_version() < kProtocolVersion;
+  if (node_count == 0 && !awaits_processes) return nullptr;
+  return {{"awaits_processes", awaits_processes}, {"nodes_awaiting_manifests", node_count}};
 }
 
 bool HasLeader(const RoleHealth& role) {
@@ -121,9 +122,11 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
     absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
   absl::PrintF("Versions   %s\n", SummarizeVersions(roles));
   if (const json& upgrade = status["upgrade"]; !upgrade.is_null()) {
-    absl::PrintF("Upgrade    unfinished: %sparity manifests are pending on %d nodes\n",
-                 upgrade["awaits_processes"].get<bool>() ? "a process may still run 0.1.0; " : "",
-                 upgrade["nodes_awaiting_manifests"].get<int64_t>());
+    absl::PrintF("Upgrade    unfinished: %s\n",
+                 upgrade["awaits_processes"].get<bool>()
+                     ? "a process may still run the previous version"
+                     : absl::StrFormat("parity manifests are pending on %d nodes",
+                                       upgrade["nodes_awaiting_manifests"].get<int64_t>()));
   }
   absl::PrintF("Disks      %s used, %s free; %s\n", FormatByteSize(used_bytes),
                FormatByteSize(free_bytes), SummarizeStates(disks));
@@ -156,6 +159,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
       {"ready",
        HasLeader(archivers) && std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
       {"deletes_frozen", view.cluster().deletes_frozen()},
+      {"cluster_version", view.cluster().format_version()},
       {"upgrade", DescribeUpgrade(view)},
       {"archiver_epoch", view.archiver().epoch()},
       {"redundancy", DescribeRedundancyCounts(redundancy)},

@@ -10,7 +10,6 @@
 #include "metadata/node_declarations.h"
 #include "metadata/reader.h"
 #include "metadata/recovery.h"
-#include "metadata/upgrade.h"
 
 namespace stripeline {
 namespace {
@@ -52,17 +51,6 @@ void SetNodeStates(const proto::ClusterView& view, Topology& topology) {
                                  ? status.load().capacity_bytes()
                                  : status.load().free_bytes() + status.load().used_bytes();
     }
-    topology.SetNodeState(node.node_id(), state);
-  }
-}
-
-void MarkInitialReleaseNodesDraining(const proto::ClusterView& view, Topology& topology) {
-  for (const proto::NodeRecord& node : view.nodes()) {
-    if (!RunsInitialRelease(node)) continue;
-    NodeState state = topology.node_state(node.node_id());
-    // Unlike a drain, this leaves the node's rack among those that replicas must spread over.
-    state.in_maintenance |= !state.draining;
-    state.draining = true;
     topology.SetNodeState(node.node_id(), state);
   }
 }
@@ -166,8 +154,6 @@ absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
   }
   disk_count_ = KeepOmittedDisks(view_, update);
   if (update.cluster().topology_version() != view_.cluster().topology_version()) {
-    // A member of version 0.1.0 lists no disks, and its upgrade does not change topology_version.
-    for (proto::NodeRecord& node : *update.mutable_nodes()) metadata::AddImplicitDisk(node);
     ASSIGN_OR_RETURN(topology_, BuildTopology(update));
   } else if (update.statuses_size() == view_.nodes_size()) {
     update.mutable_racks()->Swap(view_.mutable_racks());
@@ -179,9 +165,6 @@ absl::Status ClusterViewWatcher::Apply(proto::ClusterView update) {
     return absl::InternalError("the node count changed without a new topology_version");
   }
   view_ = std::move(update);
-  if (avoids_initial_release_ && HasInitialFormat(view_.cluster())) {
-    MarkInitialReleaseNodesDraining(view_, topology_);
-  }
   return absl::OkStatus();
 }
 

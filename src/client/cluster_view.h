@@ -35,10 +35,6 @@ class ClusterViewWatcher {
   void InvalidateOnRecovery() { invalidates_on_recovery_ = true; }
   bool is_invalidated() const { return is_invalidated_; }
 
-  // For a gateway, whose appends a node of version 0.1.0 lacks: such a node takes no copies in
-  // topology().
-  void AvoidInitialReleaseNodes() { avoids_initial_release_ = true; }
-
   // Fetches the view now, for example on meeting a node ID that topology() does not have yet.
   // Works without Start.
   Task<absl::Status> Refresh(Duration timeout = kDefaultMetaTimeout);
@@ -74,7 +70,6 @@ class ClusterViewWatcher {
   size_t disk_count_ = 0;
   bool invalidates_on_recovery_ = false;
   bool is_invalidated_ = false;
-  bool avoids_initial_release_ = false;
   Event loaded_;
   Condition updated_;
 };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/version.h"
 #include "metadata/history.h"
 #include "net/async.h"
 #include "net/rpc.h"
@@ -124,16 +125,13 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   std::shared_ptr<KnownMark>& known_mark() { return known_mark_; }
 
-  void RequireUpgradedWriter() { requires_upgraded_writer_ = true; }
-  bool HasInitialReleaseWriter() const { return has_initial_release_writer_; }
-
  private:
   struct Member {
     std::string name;
     Address address;
     bool is_suspect = false;  // Failed or was slow, and has not answered since.
     bool is_being_probed = false;
-    bool is_upgraded = false;  // Has answered with cluster_unix_ms, which version 0.1.0 lacks.
+    bool is_release_checked = false;
     TimePoint last_answer_time;
     TimePoint unanswered_since = TimePoint::max();          // The first RPC after its last answer.
     std::map<MetaMethodKind, TimePoint> last_result_times;  // When it last answered such a call.
@@ -204,21 +202,26 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       rpc_.Disconnect(member.address);
     }
     if (!status.ok()) co_return status;
-    const int64_t unix_ms = response.cluster_unix_ms();
-    member.is_upgraded = unix_ms != 0;
-    SynchronizeClusterTime(unix_ms != 0 ? unix_ms : GetUnixMilliseconds(), start_time);
+    if (response.protocol_version() == 0 && !member.is_release_checked) {
+      CO_RETURN_IF_ERROR(co_await CheckRelease(member));
+    }
+    SynchronizeClusterTime(response.cluster_unix_ms(), start_time);
     co_return response;
   }
 
-  // Like Exchange, but returns Unimplemented without sending `request` to a member of 0.1.0.
-  Task<absl::StatusOr<proto::MetaResponse>> ExchangeIfUpgraded(
-      size_t index, const google::protobuf::Message& request) {
-    if (!members_[index].is_upgraded) {
-      const proto::MetaRequest probe = MakeProbe();
-      CO_RETURN_IF_ERROR((co_await Exchange(index, probe)).status());
-      if (!members_[index].is_upgraded) co_return absl::UnimplementedError("runs version 0.1.0");
+  // Of the releases that send no protocol version, only 0.2.1 has ForwardToWriterRequest. It
+  // refuses to forward a query, so the call has no effect.
+  Task<absl::Status> CheckRelease(Member& member) {
+    proto::ForwardToWriterRequest request;
+    *request.mutable_request() = MakeProbe();
+    proto::MetaResponse response;
+    const absl::Status status =
+        co_await rpc_.Invoke(member.address, request, response, {.timeout = kRpcTimeout});
+    if (absl::IsUnimplemented(status)) {
+      co_return absl::FailedPreconditionError(member.name + kUnsupportedReleaseMessage);
     }
-    co_return co_await Exchange(index, request);
+    member.is_release_checked = !IsRetryable(status);
+    co_return member.is_release_checked ? absl::OkStatus() : status;
   }
 
   static Task<void> Send(std::shared_ptr<Router> self, std::shared_ptr<PendingCall> call,
@@ -229,11 +232,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       *forward_request.mutable_request() = call->request;
       request = &forward_request;
     }
-    const bool needs_upgraded_member =
-        self->requires_upgraded_writer_ && call->kind == MetaMethodKind::kRecorded;
-    auto exchange = needs_upgraded_member ? self->ExchangeIfUpgraded(index, *request)
-                                          : self->Exchange(index, *request);
-    absl::StatusOr<proto::MetaResponse> response = co_await std::move(exchange);
+    absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, *request);
     std::erase(call->busy_members, index);
     if (response.ok() && !response->redirect()) {
       self->members_[index].last_result_times[call->kind] = Clock::now();
@@ -268,7 +267,6 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     } else {
       if (NeedsWriter(call.kind)) {
         writer_ = FindMember(response->writer_name()).value_or(index);
-        has_initial_release_writer_ = !members_[index].is_upgraded;
       }
       known_mark_->Update(call.request.known_mark(), *response);
       call.is_known_mark_lost = response->is_known_mark_lost();
@@ -297,8 +295,6 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
   std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();
-  bool requires_upgraded_writer_ = false;
-  bool has_initial_release_writer_ = false;
 };
 
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
@@ -314,10 +310,6 @@ void MetaClient::ResumeFromMark(proto::HistoryMark mark, std::function<void()> o
   router_->known_mark()->Set(std::move(mark));
   on_mark_lost_ = std::move(on_lost);
 }
-
-void MetaClient::RequireUpgradedWriter() { router_->RequireUpgradedWriter(); }
-
-bool MetaClient::HasInitialReleaseWriter() const { return router_->HasInitialReleaseWriter(); }
 
 Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
                                       google::protobuf::Message& response, MetaMethodKind kind,

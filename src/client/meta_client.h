@@ -83,12 +83,6 @@ class MetaClient {
   // Continues from the `mark` of an earlier process. `on_lost` runs when a mark proves to be lost.
   void ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost);
 
-  // For a gateway, whose changes of objects a writer of version 0.1.0 would misread: a kRecorded
-  // call waits for an upgraded writer.
-  void RequireUpgradedWriter();
-  // Returns whether the latest known writer runs version 0.1.0.
-  bool HasInitialReleaseWriter() const;
-
  private:
   class Router;
 

@@ -1,6 +1,7 @@
 #include "client/meta_client.h"
 
 #include <gmock/gmock.h>
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -8,6 +9,7 @@
 
 #include "net/async.h"
 #include "net/rpc.h"
+#include "proto/meta_forwarding.pb.h"
 
 namespace stripeline {
 namespace {
@@ -21,7 +23,7 @@ class MetaClientTest : public testing::Test {
   struct Member {
     std::unique_ptr<RpcServer> server;
     bool is_paused = false;
-    bool is_upgraded = false;
+    uint32_t protocol_version = kProtocolVersion;
     absl::Status error;
     std::vector<proto::MetaRequest> requests;
   };
@@ -46,7 +48,8 @@ class MetaClientTest : public testing::Test {
     if (member.is_paused) co_await Sleep(1h);
     if (!member.error.ok()) co_return member.error;
     proto::MetaResponse response;
-    if (member.is_upgraded) response.set_cluster_unix_ms(GetUnixMilliseconds());
+    response.set_cluster_unix_ms(GetUnixMilliseconds());
+    response.set_protocol_version(member.protocol_version);
     response.set_redirect(!request.request_id().empty() && index != writer_);
     response.set_writer_name(std::to_string(writer_));
     if (!request.request_id().empty()) response.mutable_mark()->set_index(++log_index_);
@@ -100,26 +103,20 @@ TEST_F(MetaClientTest, QueriesBypassMembersOfAnEarlierVersion) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(RunTransaction(200ms)));
 }
 
-TEST_F(MetaClientTest, WithholdsRecordedCallsFromWriterOfInitialRelease) {
-  const auto commit_write = [&](Duration timeout) {
-    return loop_.Run(client_->Call(proto::CommitWriteRequest(), timeout)).status();
-  };
-  client_->RequireUpgradedWriter();
-  members_[1].is_upgraded = true;
-  EXPECT_TRUE(commit_write(kLongTimeout).ok());
-  EXPECT_FALSE(client_->HasInitialReleaseWriter());
+TEST_F(MetaClientTest, RefusesMembersOlderThanThePreviousRelease) {
+  for (Member& member : members_) member.protocol_version = 0;
+  const absl::Status status = RunQuery();
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+  EXPECT_TRUE(absl::StrContains(status.message(), "runs 0.2.0 or earlier"));
 
-  writer_ = 2;
-  EXPECT_TRUE(absl::IsDeadlineExceeded(commit_write(200ms)));
-  EXPECT_TRUE(RunTransaction().ok());
-  EXPECT_TRUE(client_->HasInitialReleaseWriter());
-  for (const proto::MetaRequest& request : members_[2].requests) {
-    EXPECT_NE(request.method(), "CommitWriteRequest");
+  for (Member& member : members_) {
+    member.server->Register<proto::ForwardToWriterRequest>(
+        [](proto::ForwardToWriterRequest) -> Task<absl::StatusOr<proto::MetaResponse>> {
+          co_return absl::InvalidArgumentError("cannot forward a query");
+        });
   }
-
-  members_[2].is_upgraded = true;
-  EXPECT_TRUE(commit_write(kLongTimeout).ok());
-  EXPECT_FALSE(client_->HasInitialReleaseWriter());
+  EXPECT_TRUE(RunQuery().ok());
+  EXPECT_TRUE(RunTransaction().ok());
 }
 
 TEST_F(MetaClientTest, ScanUsesTheWriterIfNoOtherMemberKnowsItsMethod) {

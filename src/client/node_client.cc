@@ -15,7 +15,6 @@ Task<absl::StatusOr<PieceBytes>> ReadPieceRange(RpcClient& client, Address node,
   request.set_copy_id(range.copy_id.ToBytes());
   request.set_offset(range.offset);
   request.set_length(range.length);
-  request.set_trim_chunks(true);
   request.set_disk_index(range.disk_index);
   request.set_block_id(range.block_id.ToBytes());
   request.set_max_wait_us(std::min<int64_t>(range.max_wait / 1us, UINT32_MAX));

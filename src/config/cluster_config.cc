@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -13,10 +14,12 @@
 
 #include "base/ids.h"
 #include "config/files.h"
-#include "config/hidden_settings.h"
 
 namespace stripeline {
 namespace {
+
+// The `init` of 0.2.1 could write `test_stand_in` in a comment with this prefix.
+constexpr const char* kSettingPrefix = "\n#hidden-from-0.1.0: ";
 
 constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxHostLength = 253;
@@ -278,8 +281,9 @@ absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& pat
 
 absl::StatusOr<ClusterConfig> ParseClusterConfig(std::string_view text,
                                                  const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const TomlTable root,
-                   TomlTable::Parse(RevealHiddenSettings(text), path.string()));
+  ASSIGN_OR_RETURN(
+      const TomlTable root,
+      TomlTable::Parse(absl::StrReplaceAll(ToAbsl(text), {{kSettingPrefix, "\n"}}), path.string()));
   return ReadClusterConfig(root, path);
 }
 

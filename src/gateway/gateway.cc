@@ -63,8 +63,6 @@ class Worker {
   bool is_ready() const { return is_ready_; }
   TimePoint meta_answer_time() const { return meta_answer_time_; }
   size_t connection_count() const { return connection_count_ + backlog_.GetConnectionCount(); }
-  bool awaits_upgraded_writer() const { return awaits_upgraded_writer_; }
-  bool awaits_upgraded_nodes() const { return awaits_upgraded_nodes_; }
 
   bool are_reads_reported() const { return are_reads_reported_; }
 
@@ -79,15 +77,12 @@ class Worker {
 
  private:
   Task<void> Run() {
-    backend_.meta().RequireUpgradedWriter();
     co_await backend_.Start();
-    // Every S3 request needs this query, which a meta of version 0.1.0 lacks.
+    // Every S3 request needs this query.
     proto::ListAccessKeysRequest probe;
     probe.add_access_keys("probe");
     while (true) {
       const absl::Status status = (co_await backend_.meta().Call(probe)).status();
-      awaits_upgraded_writer_ = backend_.meta().HasInitialReleaseWriter();
-      awaits_upgraded_nodes_ = backend_.AwaitsUpgradedNodes();
       if (status.ok()) {
         meta_answer_time_ = Clock::now();
         is_ready_ = true;
@@ -113,8 +108,6 @@ class Worker {
   ConnectionBacklog backlog_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> are_reads_reported_ = false;
-  std::atomic<bool> awaits_upgraded_writer_ = false;
-  std::atomic<bool> awaits_upgraded_nodes_ = false;
   std::atomic<TimePoint> meta_answer_time_;
   std::atomic<size_t> connection_count_ = 0;
   std::thread thread_;
@@ -180,12 +173,6 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   Spawn(context.executor, ExpireUploadsForever(meta, options.upload_expiry));
 
   context.check_health = [&] {
-    if (std::ranges::any_of(workers, &Worker::awaits_upgraded_writer)) {
-      return absl::UnavailableError("cannot write while the metadata writer runs 0.1.0");
-    }
-    if (std::ranges::any_of(workers, &Worker::awaits_upgraded_nodes)) {
-      return absl::UnavailableError("cannot write until more nodes are upgraded from 0.1.0");
-    }
     const Worker& worker = *std::ranges::min_element(workers, {}, &Worker::meta_answer_time);
     const Duration silence = Clock::now() - worker.meta_answer_time();
     if (silence <= kMaxMetaSilence) return absl::OkStatus();

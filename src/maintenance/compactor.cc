@@ -11,7 +11,6 @@
 #include "client/meta_listings.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/verification.h"
-#include "metadata/upgrade.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {
@@ -57,7 +56,7 @@ Task<void> Compactor::RunForever() {
 
 Task<absl::Status> Compactor::RunPass() {
   if (const proto::ClusterRecord& cluster = services_.cluster.view().cluster();
-      cluster.deletes_frozen() || HasInitialFormat(cluster)) {
+      cluster.deletes_frozen()) {
     co_return absl::OkStatus();
   }
   attempt_slots_ = Semaphore(GetConcurrency());

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "maintenance/verification.h"
-#include "metadata/upgrade.h"
+#include "metadata/disk_state.h"
 
 namespace stripeline {
 namespace {
@@ -43,14 +43,12 @@ Task<void> ManifestBackfill::StartNodesForever() {
 }
 
 bool ManifestBackfill::IsDue(const proto::NodeRecord& node) const {
-  if (!AwaitsManifests(node) || RunsInitialRelease(node) ||
-      !cluster_.topology().node_state(node.node_id()).alive ||
+  if (!AwaitsManifests(node) || !cluster_.topology().node_state(node.node_id()).alive ||
       running_nodes_.contains(node.node_id())) {
     return false;
   }
   const auto pass = last_passes_.find(node.node_id());
-  return pass == last_passes_.end() || Clock::now() >= pass->second.retry_time ||
-         pass->second.had_initial_format != HasInitialFormat(cluster_.view().cluster());
+  return pass == last_passes_.end() || Clock::now() >= pass->second.retry_time;
 }
 
 void ManifestBackfill::StartDueNodes() {
@@ -68,13 +66,11 @@ void ManifestBackfill::StartDueNodes() {
 
 Task<void> ManifestBackfill::RunPass(NodeId node) {
   Pass& pass = last_passes_[node];
-  pass.had_initial_format = HasInitialFormat(cluster_.view().cluster());
   proto::ConfirmManifestsRequest confirmation;
   confirmation.set_node_id(node);
   confirmation.set_incarnation(cluster_.node(node).incarnation());
   absl::Status status = co_await StoreNodeManifests(node);
-  // Until the format is raised, an archiver of 0.1.0 may rebuild a parity without its manifest.
-  if (status.ok() && !pass.had_initial_format) {
+  if (status.ok()) {
     status = (co_await meta_.Call(confirmation)).status();
   }
   if (status.ok()) {

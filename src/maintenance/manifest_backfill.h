@@ -10,8 +10,8 @@
 namespace stripeline {
 
 // Stores the manifests of the parities that version 0.1.0 wrote, without which a restore cannot
-// use them. It reads no payload. Every upgraded archiver runs it, so it need not wait for a leader
-// of 0.1.0 to stop; they take the nodes in random order and skip those that are confirmed.
+// use them. It reads no payload. Every archiver runs it; they take the nodes in random order and
+// skip those that are confirmed.
 //
 // It and its arguments live until the process ends. `cluster` must be loaded and must not follow a
 // recovery of the metadata.
@@ -29,7 +29,6 @@ class ManifestBackfill {
 
  private:
   struct Pass {
-    bool had_initial_format = false;
     TimePoint retry_time;
     Duration retry_delay{};
   };

@@ -26,8 +26,6 @@ Task<std::optional<int64_t>> MeasureOffsetMs(RpcClient& client, Address voter) {
       std::move(voter), proto::ReadWallClockRequest(), {.timeout = kPollTimeout});
   const int64_t monotonic_ms = ToMilliseconds(Clock::now().time_since_epoch());
   if (response.ok()) co_return response->unix_ms() - monotonic_ms;
-  // During a rolling upgrade, a voter that lacks the method counts as agreeing.
-  if (absl::IsUnimplemented(response.status())) co_return ReadWallClockUnixMs() - monotonic_ms;
   co_return std::nullopt;
 }
 

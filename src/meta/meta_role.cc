@@ -11,7 +11,7 @@
 #include "meta/meta_service.h"
 #include "meta/request_forwarder.h"
 #include "meta/response_budget.h"
-#include "meta/upgrade_gate.h"
+#include "meta/version_gate.h"
 #include "metadata/state_machine.h"
 #include "metalog/options.h"
 #include "metalog/replicated_store.h"
@@ -91,6 +91,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicatedStore> store,
                       co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
+  VersionGate version_gate(context, *store, server);
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
   std::vector<std::string> node_names;
   node_names.reserve(context.config.nodes.size());
@@ -100,6 +101,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   GatewayGate gateway_gate(context.config);
   const auto handle = [&](proto::MetaRequest request,
                           const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+    CO_RETURN_IF_ERROR(version_gate.CheckRelease(*call.peer, request));
     // Voters without a writer need the gateways' marks.
     if (!gateway_gate.is_open() && store->GetWriter()) {
       CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
@@ -114,17 +116,10 @@ Task<absl::Status> RunMeta(RoleContext& context) {
     }
     co_return response;
   };
-  UpgradeGate upgrade_gate(context, *store);
-  const auto handle_for_writer =
-      [&](proto::MetaRequest request,
-          const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
-    CO_RETURN_IF_ERROR(upgrade_gate.AdmitRequest(call.peer->name, request));
-    co_return co_await handle(std::move(request), call);
-  };
   server.Register<proto::MetaRequest>([&](proto::MetaRequest request, ServerCall& call) {
     request_counters.Increment(request.method());
     const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
-    if (!kind || !IsReadOnly(*kind)) return handle_for_writer(std::move(request), call);
+    if (!kind || !IsReadOnly(*kind)) return handle(std::move(request), call);
     return RunWithinResponseBudget(
         call, [&handle, &call, request = std::move(request)] { return handle(request, call); });
   });
@@ -143,7 +138,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, forwarder.WatchWriterForever());
-  Spawn(context.executor, upgrade_gate.RaiseFormatWhenUpgraded());
+  Spawn(context.executor, version_gate.RaiseVersionWhenUpgraded());
   SetTimeSlice(kReadPathTimeSlice);
   co_return co_await store->Run();
 }

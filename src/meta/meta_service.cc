@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/version.h"
 #include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
@@ -69,6 +70,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   }
   proto::MetaResponse response;
   response.set_cluster_unix_ms(GetUnixMilliseconds());
+  response.set_protocol_version(kProtocolVersion);
   if (IsReadOnly(*kind)) {
     CO_ASSIGN_OR_RETURN(*response.mutable_body(), co_await RunQuery(request, *kind));
     co_return response;
@@ -86,10 +88,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
     result = co_await GetClusterView(request);
   } else {
-    CO_RETURN_IF_ERROR(repeated_commits_.CheckRequest(*store_.GetLocalSnapshot(), request));
     result = co_await RunTransaction(request);
-    CO_RETURN_IF_ERROR(
-        repeated_commits_.RecordResult(*store_.GetLocalSnapshot(), request, result.status()));
   }
   CO_ASSIGN_OR_RETURN(*response.mutable_body(), std::move(result));
   *response.mutable_mark() = store_.GetHistoryMark();

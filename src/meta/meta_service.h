@@ -5,7 +5,6 @@
 #include "meta/batching_executor.h"
 #include "meta/heartbeat_responder.h"
 #include "meta/node_health.h"
-#include "meta/repeated_commits.h"
 #include "metadata/methods.h"
 #include "metadata/transaction.h"
 #include "metalog/replicated_store.h"
@@ -45,7 +44,6 @@ class MetaService {
   uint64_t term_ = 0;  // In which this replica last was the writer.
   HeartbeatResponder heartbeats_;
   NodeHealthTable health_;
-  RepeatedCommitTable repeated_commits_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
   BlockingPool view_pool_;   // Apart, so that no client's queries delay the failure detection.

@@ -47,7 +47,6 @@ bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
   InsertBlock(state, block);
   auto write = state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, block.block_id()));
   FinishOperation(state, write, proto::OPERATION_COMMITTED);
-  state.RaiseFormatVersion();
   return true;
 }
 

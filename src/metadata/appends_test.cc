@@ -172,15 +172,5 @@ TEST_F(AppendsTest, ABlockIsAsOldAsItsLastAppend) {
   EXPECT_EQ(Call(request).blocks_size(), 0);
 }
 
-TEST_F(AppendsTest, TheFirstPackedBlockRaisesTheFormatVersion) {
-  auto cluster = state().Get<proto::ClusterRecord>(kClusterKey);
-  cluster.set_format_version(1);
-  store_.Put(std::string(kClusterKey), cluster.SerializeAsString());
-  PutObject("dedicated");
-  EXPECT_EQ(state().Get<proto::ClusterRecord>(kClusterKey).format_version(), 1);
-  Call(OpenBlock().Append({{"a", "packed"}}));
-  EXPECT_EQ(state().Get<proto::ClusterRecord>(kClusterKey).format_version(), 2);
-}
-
 }  // namespace
 }  // namespace stripeline::metadata

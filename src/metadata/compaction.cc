@@ -173,7 +173,6 @@ void ReplaceBlock(Transaction& state, const proto::BlockRecord& source,
     state.Put(MakeKey(Table::kForward, GetOriginalId(shortened)), forward);
   }
   InsertBlock(state, shortened);
-  state.RaiseFormatVersion();
 }
 
 absl::StatusOr<proto::AttemptResult> CommitCompaction(

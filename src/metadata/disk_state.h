@@ -73,6 +73,14 @@ inline uint32_t CountReconcileRequests(const proto::ClusterRecord& cluster,
   return cluster.unfreeze_count() + node.reconcile_request_count();
 }
 
+// Returns whether the node may hold parities of version 0.1.0 whose manifests are not stored yet.
+inline bool AwaitsManifests(const proto::NodeRecord& node) {
+  return !node.has_parity_manifests() && node.mode() != proto::NODE_DRAINED &&
+         std::ranges::any_of(node.disks(), [](const proto::DiskRecord& disk) {
+           return disk.disk_id().empty() && IsInUse(disk.mode());
+         });
+}
+
 // Returns NodeHeartbeatResponse.record_checksum.
 inline uint32_t ComputeRecordChecksum(const proto::NodeRecord& node) {
   return ComputeCrc32c(node.SerializeAsString());

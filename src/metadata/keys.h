@@ -10,9 +10,6 @@
 
 namespace stripeline::metadata {
 
-// Stored in the cluster record. A build refuses a store of a later version.
-inline constexpr uint32_t kFormatVersion = 2;
-
 // The first byte of a key. Integers in keys are big-endian, so they sort numerically.
 enum class Table : char {
   kSingleton = 'M',        // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters

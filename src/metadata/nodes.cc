@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/version.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/copy_holder.h"
@@ -19,13 +20,11 @@ namespace {
 constexpr size_t kMaxReportedCopies = 1000;
 constexpr size_t kMaxRacksPerNode = 4;
 
-// A node of version 0.1.0 offers its one directory in other fields, and its disk has no ID.
+// A registration without disks, such as a placeholder's, stands for one disk without an ID.
 std::vector<proto::FoundDisk> ListFoundDisks(const proto::RegisterNodeRequest& request) {
   if (!request.disks().empty()) return {request.disks().begin(), request.disks().end()};
   proto::FoundDisk disk;
   disk.set_path(request.declaration().data_directory());
-  disk.set_cluster_id(request.stored_cluster_id());
-  disk.set_node_id(request.stored_node_id());
   disk.set_incarnation(UINT64_MAX);
   return {disk};
 }
@@ -153,7 +152,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
   if (cluster.cluster_id().empty()) {
     cluster.set_cluster_id(state.request_id());
-    cluster.set_format_version(kFormatVersion);
+    cluster.set_format_version(kProtocolVersion);
   }
   const std::string name_key = MakeKey(Table::kNodeName, declaration.name());
   const std::optional<std::string> known_id = state.store().Get(name_key);
@@ -210,7 +209,6 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   for (const std::string& copy_id : request.missing_copy_ids()) {
     MarkCopyDamaged(state, node.node_id(), copy_id);
   }
-  // A node of an earlier release reports no lengths, and so confirms nothing.
   for (int index = 0; index < std::min(request.present_pending_copy_ids_size(),
                                        request.present_pending_lengths_size());
        ++index) {

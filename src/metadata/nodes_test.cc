@@ -1,3 +1,4 @@
+#include "base/version.h"
 #include "metadata/metadata_test_support.h"
 
 namespace stripeline::metadata {
@@ -25,12 +26,14 @@ TEST_F(NodesTest, ARestartKeepsTheIdAndStartsAnUnreconciledIncarnation) {
 
 TEST_F(NodesTest, RefusesTheDiskOfAnotherClusterOrNode) {
   proto::RegisterNodeRequest request = MakeRegistration(5);
-  request.set_stored_node_id(5);
-  request.set_stored_cluster_id(MakeId());
+  proto::FoundDisk& disk = *request.add_disks();
+  disk.set_incarnation(1);
+  disk.set_node_id(5);
+  disk.set_cluster_id(MakeId());
   EXPECT_TRUE(absl::IsFailedPrecondition(Try(request).status()));
-  request.set_stored_cluster_id(ReadClusterView(store_, 0).cluster().cluster_id());
+  disk.set_cluster_id(ReadClusterView(store_, 0).cluster().cluster_id());
   EXPECT_TRUE(Try(request).ok());
-  request.set_stored_node_id(6);
+  disk.set_node_id(6);
   EXPECT_TRUE(absl::IsFailedPrecondition(Try(request).status()));
 }
 
@@ -159,7 +162,7 @@ TEST_F(NodesTest, TheLeaseChangesHandsOnlyAtAnExpiredRevisionOrAfterARelease) {
 TEST_F(NodesTest, RefusesALaterFormatVersion) {
   EXPECT_TRUE(CheckFormatVersion(store_).ok());
   proto::ClusterRecord cluster;
-  cluster.set_format_version(kFormatVersion + 1);
+  cluster.set_format_version(kProtocolVersion + 1);
   store_.Put(std::string(kClusterKey), cluster.SerializeAsString());
   EXPECT_FALSE(CheckFormatVersion(store_).ok());
 }

@@ -60,7 +60,7 @@ uint64_t GetNextIncarnation(const proto::ClusterRecord& cluster, const proto::No
 
 std::pair<bool, uint64_t> RankIncarnation(const metadata::Reader& state, uint64_t incarnation) {
   const uint64_t number = incarnation >> kRecoveryNumberShift;
-  // UINT64_MAX denotes a node of version 0.1.0, which sends no incarnation.
+  // UINT64_MAX denotes a registration without disks.
   return {incarnation == UINT64_MAX || (number != 0 && number == ReadRecoveryNumber(state)),
           incarnation};
 }

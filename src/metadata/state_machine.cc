@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/version.h"
 #include "metadata/handlers.h"
 #include "metadata/policy.h"
 #include "metadata/revocation.h"
@@ -128,10 +129,10 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
 
 absl::Status CheckFormatVersion(const KeyValueReader& store) {
   const auto cluster = Reader(store).GetOrDefault<proto::ClusterRecord>(kClusterKey);
-  if (cluster.format_version() <= kFormatVersion) return absl::OkStatus();
+  if (cluster.format_version() <= kProtocolVersion) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("the metadata has format_version=", cluster.format_version(),
-                   ", but this build reads at most ", kFormatVersion));
+                   ", but this build reads at most ", kProtocolVersion));
 }
 
 proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_topology_version) {

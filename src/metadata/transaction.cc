@@ -76,13 +76,6 @@ void Transaction::TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyR
   tombstones_.clear();
 }
 
-void Transaction::RaiseFormatVersion() {
-  auto cluster = Get<proto::ClusterRecord>(kClusterKey);
-  if (cluster.format_version() == kFormatVersion) return;
-  cluster.set_format_version(kFormatVersion);
-  Put(kClusterKey, cluster);
-}
-
 void Transaction::Finish() {
   if (cursors_ && cursors_->SerializeAsString() != store_.Get(kCursorKey).value_or("")) {
     Put(kCursorKey, *cursors_);

@@ -107,9 +107,6 @@ class Transaction : public Reader {
   // Moves the tombstones made since the last call to `output`, unless deletes are frozen.
   void TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output);
 
-  // Call it when the store gets a record that an earlier build would misread.
-  void RaiseFormatVersion();
-
   void Finish();
 
  private:

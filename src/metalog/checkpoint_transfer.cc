@@ -225,7 +225,6 @@ Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(RpcClien
     return opened;
   });
   if (absl::IsDataLoss(database.status())) {
-    // Releases up to 0.2.0 lack the method.
     (co_await client.Call<pb::VerifyDatabaseResponse>(address, pb::VerifyDatabaseRequest()))
         .IgnoreError();
   }

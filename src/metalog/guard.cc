@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "base/version.h"
 #include "metalog/identity.h"
 #include "metalog/voter_calls.h"
 
@@ -116,6 +117,8 @@ pb::MemberStatus Guard::GetStatus() const {
   status.set_is_pristine(replica.is_pristine());
   status.set_member_generation(replica.member_generation());
   status.set_voter_set(voter_set_);
+  status.set_protocol_version(kProtocolVersion);
+  status.set_cluster_version(ReadClusterVersion(*replica.committed_snapshot()));
   status.set_is_disk_stalled(replica.IsDiskStalled());
   status.set_is_generation_serving(IsGenerationServing());
   status.set_is_active(IsActive());
@@ -214,17 +217,9 @@ Task<void> Guard::ProbeAndPropose() {
   }
   FindWriter(voters);
   for (const pb::MemberStatus& voter : voters) {
-    LogThrottledWarning(CheckVoterEligibility(voter, voter_set_));
+    LogThrottledWarning(CheckVoterEligibility(voter, voters, voter_set_));
   }
-  voters = SelectEligibleVoters(std::move(voters), voter_set_);
-  const size_t eligible_count = voters.size();
-  voters = ExcludeUnconfirmedVoters(std::move(voters));
-  if (voters.size() < eligible_count && !environment_.replica.has_joined()) {
-    LogThrottledWarning(absl::FailedPreconditionError(
-        "this voter started empty, and joins once no voter runs version 0.2.0 or earlier"));
-    co_await Sleep(kReplacementProbeInterval);
-    co_return;
-  }
+  voters = SelectEligibleVoters(voters, voter_set_);
   const RecoveryMode mode = GetRecoveryMode(voters);
   const bool is_retry =
       ShouldRetryProposal() && std::ranges::none_of(voters, [&](const pb::MemberStatus& voter) {
@@ -237,10 +232,9 @@ Task<void> Guard::ProbeAndPropose() {
   }
   deferring_since_ = one_absent_since_ = TimePoint::max();
   if (const ProcessConfig* process = environment_.tracker.FindLiveWriter()) {
-    const auto writer = std::ranges::find(voters, process->name, &pb::MemberStatus::name);
-    // A writer of a release up to 0.2.0 reports no voter set and lacks the method.
-    const bool supports_rejoin = writer != voters.end() && !writer->voter_set().empty();
-    if (!is_retry && supports_rejoin && !follower_.IsWriterStalled()) {
+    const bool is_reachable =
+        std::ranges::count(voters, process->name, &pb::MemberStatus::name) > 0;
+    if (!is_retry && is_reachable && !follower_.IsWriterStalled()) {
       co_await RequestRejoin(process->name, std::move(voters));
       co_return;
     }
@@ -361,7 +355,6 @@ Task<absl::StatusOr<pb::Generation>> Guard::Propose(std::vector<pb::MemberStatus
 }
 
 Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string proposer_name) {
-  // A replaced voter of a release up to 0.2.0 keeps proposing.
   if (environment_.config.FindProcess(proposer_name) == nullptr) {
     co_return absl::FailedPreconditionError("not a configured voter: name=" + proposer_name);
   }
@@ -371,12 +364,10 @@ Task<absl::StatusOr<pb::DrainWriterResponse>> Guard::HandleDrain(std::string pro
 }
 
 Task<absl::StatusOr<pb::MemberStatus>> Guard::HandlePromise(pb::PromiseRequest request) {
-  // A proposer of a release up to 0.2.0 has not compared its voters with this one's.
   if (request.voter_set() != voter_set_) {
-    const absl::Status status =
-        CheckProposedVoters(request, co_await ProbeVoters(environment_.config, client_));
-    LogThrottledWarning(status);
-    CO_RETURN_IF_ERROR(status);
+    co_return absl::FailedPreconditionError(
+        absl::StrFormat("Promise: the proposer has other voters: voters=%s expected_voters=%s",
+                        request.voter_set(), voter_set_));
   }
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   CO_RETURN_IF_ERROR(
@@ -433,8 +424,8 @@ Task<absl::StatusOr<pb::StartGenerationResponse>> Guard::HandleStart(
 Task<absl::StatusOr<pb::Generation>> Guard::HandleRejoin(pb::RejoinRequest request) {
   const std::optional<Semaphore::Permit> lock = rejoin_mutex_.TryAcquire();
   if (!lock) co_return absl::FailedPreconditionError("Rejoin: another one is in progress");
-  std::vector<pb::MemberStatus> voters = ExcludeUnconfirmedVoters(
-      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_));
+  std::vector<pb::MemberStatus> voters =
+      SelectEligibleVoters(co_await ProbeVoters(environment_.config, client_), voter_set_);
   const std::shared_ptr<Writer> writer = GetLocalWriter();
   const auto requester = std::ranges::find(voters, request.name(), &pb::MemberStatus::name);
   const bool is_waiting = requester != voters.end() && !requester->is_active();

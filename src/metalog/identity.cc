@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "base/version.h"
 #include "config/files.h"
 #include "metadata/reader.h"
 
@@ -22,11 +23,15 @@ std::string ReadClusterId(const KeyValueReader& state) {
   return EncodeHex(ReadClusterRecord(state).cluster_id());
 }
 
+uint32_t ReadClusterVersion(const KeyValueReader& state) {
+  return ReadClusterRecord(state).format_version();
+}
+
 void EnsureClusterId(KeyValueTransaction& state) {
   proto::ClusterRecord cluster = ReadClusterRecord(state);
   if (!cluster.cluster_id().empty()) return;
   cluster.set_cluster_id(RawId::Generate().ToBytes());
-  cluster.set_format_version(metadata::kFormatVersion);
+  cluster.set_format_version(kProtocolVersion);
   state.Put(std::string(metadata::kClusterKey), cluster.SerializeAsString());
 }
 

@@ -16,6 +16,9 @@ namespace stripeline::metalog {
 
 std::string ReadClusterId(const KeyValueReader& state);
 
+// Returns the cluster version of base/version.h, or 0 for an empty state.
+uint32_t ReadClusterVersion(const KeyValueReader& state);
+
 // Gives `state` a random cluster ID unless it has one.
 void EnsureClusterId(KeyValueTransaction& state);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/version.h"
 #include "config/cluster_config.h"
 #include "metalog/identity.h"
 
@@ -37,46 +38,37 @@ RecoveryMode GetModeAfterTimeout(const MetalogOptions& options) {
   return options.require_all_voters ? RecoveryMode::kAllVoters : RecoveryMode::kOneVoterAbsent;
 }
 
-absl::Status CheckVoterEligibility(const pb::MemberStatus& voter, const std::string& voter_set) {
+absl::Status CheckVoterEligibility(const pb::MemberStatus& voter,
+                                   const std::vector<pb::MemberStatus>& voters,
+                                   const std::string& voter_set) {
   if (voter.is_disk_stalled()) {
     return absl::UnavailableError(absl::StrCat("the disk of ", voter.name(), " is stalled"));
   }
-  if (voter.voter_set().empty() || voter.voter_set() == voter_set) return absl::OkStatus();
+  if (voter.voter_set().empty()) {
+    return absl::FailedPreconditionError(voter.name() + kUnsupportedReleaseMessage);
+  }
+  for (const pb::MemberStatus& other : voters) {
+    if (std::max(voter.protocol_version(), kPreviousProtocolVersion) < other.cluster_version()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "%s runs an earlier version than this cluster: cluster_version=%d; install %s on its "
+          "machine and restart it",
+          voter.name(), other.cluster_version(), kVersion));
+    }
+  }
+  if (voter.voter_set() == voter_set) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "%s is configured with other voters: voters=%s expected_voters=%s; restart all voters with "
       "the same configuration",
       voter.name(), voter.voter_set(), voter_set));
 }
 
-std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus> voters,
+std::vector<pb::MemberStatus> SelectEligibleVoters(const std::vector<pb::MemberStatus>& voters,
                                                    const std::string& voter_set) {
-  std::erase_if(voters, [&](const pb::MemberStatus& voter) {
-    return !CheckVoterEligibility(voter, voter_set).ok();
-  });
-  return voters;
-}
-
-std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters) {
-  const auto has_unknown_set = [](const pb::MemberStatus& voter) {
-    return voter.voter_set().empty() && voter.has_joined();
-  };
-  if (std::ranges::any_of(voters, has_unknown_set)) {
-    std::erase_if(voters, [](const pb::MemberStatus& voter) { return !voter.has_joined(); });
+  std::vector<pb::MemberStatus> eligible_voters;
+  for (const pb::MemberStatus& voter : voters) {
+    if (CheckVoterEligibility(voter, voters, voter_set).ok()) eligible_voters.push_back(voter);
   }
-  return voters;
-}
-
-absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
-                                 const std::vector<pb::MemberStatus>& voters) {
-  const std::vector<pb::MemberStatus> confirmed_voters = ExcludeUnconfirmedVoters(voters);
-  const auto is_voter = [&](const std::string& incarnation) {
-    return std::ranges::count(confirmed_voters, incarnation, &pb::MemberStatus::incarnation) > 0;
-  };
-  if (std::ranges::all_of(request.incarnations(), is_voter)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrCat("the proposal of generation=", request.generation(),
-                   " includes a process that does not answer as a voter of this configuration, or "
-                   "an empty voter beside one of version 0.2.0 or earlier"));
+  return eligible_voters;
 }
 
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode) {

@@ -27,22 +27,16 @@ enum class RecoveryMode : uint8_t {
 // Returns the mode that applies once the voters have waited for an absent one.
 RecoveryMode GetModeAfterTimeout(const MetalogOptions& options);
 
-// Returns OK if `voter` may count for a quorum of `voter_set`, a result of FormatVoterSet. Quorums
-// of different sets need not intersect, and a stalled disk cannot store a promise.
-// These are FailedPrecondition and Unavailable.
-absl::Status CheckVoterEligibility(const pb::MemberStatus& voter, const std::string& voter_set);
+// Returns OK if `voter`, one of `voters`, may count for a quorum of `voter_set`, a result of
+// FormatVoterSet. Quorums of different sets need not intersect, and a voter below the cluster
+// version would misread the state: FailedPrecondition. A stalled disk cannot store a promise:
+// Unavailable.
+absl::Status CheckVoterEligibility(const pb::MemberStatus& voter,
+                                   const std::vector<pb::MemberStatus>& voters,
+                                   const std::string& voter_set);
 
-std::vector<pb::MemberStatus> SelectEligibleVoters(std::vector<pb::MemberStatus> voters,
+std::vector<pb::MemberStatus> SelectEligibleVoters(const std::vector<pb::MemberStatus>& voters,
                                                    const std::string& voter_set);
-
-// A voter of a release up to 0.2.0 does not report its set, so it may count processes that empty
-// voters have replaced in this one. Returns `voters` without the empty ones while it has data.
-std::vector<pb::MemberStatus> ExcludeUnconfirmedVoters(std::vector<pb::MemberStatus> voters);
-
-// Returns FailedPrecondition unless each process that `request` names is one of `voters`, and
-// remains after ExcludeUnconfirmedVoters.
-absl::Status CheckProposedVoters(const pb::PromiseRequest& request,
-                                 const std::vector<pb::MemberStatus>& voters);
 
 // Returns OK if `voters` may start a generation, otherwise Unavailable with the reason.
 absl::Status CheckRecoveryQuorum(const std::vector<pb::MemberStatus>& voters, RecoveryMode mode);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/version.h"
+
 namespace stripeline::metalog {
 namespace {
 
@@ -47,43 +49,6 @@ TEST(RecoveryQuorumTest, RefusesToForceWithoutAnyLog) {
   }
 }
 
-TEST(RecoveryQuorumTest, ExcludesEmptyVotersWhileOneWithDataReportsNoSet) {
-  std::vector<pb::MemberStatus> voters(3);
-  voters[1].set_voter_set("set");
-  voters[2].set_voter_set("set");
-  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 3);  // A new cluster.
-  voters[0].set_has_joined(true);
-  voters[1].set_has_joined(true);
-  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 2);
-  voters[0].set_voter_set("set");
-  EXPECT_EQ(ExcludeUnconfirmedVoters(voters).size(), 3);
-}
-
-TEST(RecoveryQuorumTest, RefusesMemberThatIsAnotherProcessOfTheSameName) {
-  std::vector<pb::MemberStatus> voters(1);
-  voters[0].set_name("meta0");
-  voters[0].set_incarnation("old address");
-  pb::PromiseRequest request;
-  request.add_incarnations("old address");
-  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
-  voters[0].set_incarnation("new address");
-  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
-}
-
-TEST(RecoveryQuorumTest, RefusesProposalOfEmptyVoterWhileOneWithDataReportsNoSet) {
-  std::vector<pb::MemberStatus> voters(2);
-  voters[0].set_incarnation("kept");
-  voters[0].set_has_joined(true);
-  voters[1].set_incarnation("added");
-  pb::PromiseRequest request;
-  request.add_incarnations("kept");
-  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
-  request.add_incarnations("added");
-  EXPECT_FALSE(CheckProposedVoters(request, voters).ok());
-  voters[0].set_voter_set("set");
-  EXPECT_TRUE(CheckProposedVoters(request, voters).ok());
-}
-
 std::vector<pb::MemberStatus> MakeJoinedVoters(std::string_view cluster_ids) {
   std::vector<pb::MemberStatus> voters;
   for (const char cluster_id : cluster_ids) {
@@ -105,12 +70,23 @@ TEST(RecoveryQuorumTest, NeverMixesClusters) {
 
 TEST(RecoveryQuorumTest, CountsNoVoterOfAnotherSetOrWithAStalledDisk) {
   std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaaaa");
-  voters[0].set_voter_set("own");  // The others run a release that reports none.
+  for (pb::MemberStatus& voter : voters) voter.set_voter_set("own");
   EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 5);
   voters[1].set_voter_set("other");
   EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 4);
   voters[0].set_is_disk_stalled(true);
   EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 3);
+}
+
+TEST(RecoveryQuorumTest, CountsNoVoterOfAnOldReleaseOrBelowTheClusterVersion) {
+  std::vector<pb::MemberStatus> voters = MakeJoinedVoters("aaa");
+  voters[1].set_voter_set("own");
+  voters[2].set_voter_set("own");
+  voters[2].set_protocol_version(kProtocolVersion);
+  voters[2].set_cluster_version(kPreviousProtocolVersion);
+  EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 2);
+  voters[2].set_cluster_version(kProtocolVersion);
+  EXPECT_EQ(SelectEligibleVoters(voters, "own").size(), 1);
 }
 
 TEST(RecoveryQuorumTest, WaitsForTheFifthVoterIfTheLatestLogLacksAWitnessedEntry) {

@@ -25,7 +25,7 @@ constexpr Duration kAdmissionTimeout = 2s;
 constexpr Duration kCommitTimeout = 4s;
 constexpr Duration kDrainTimeout = 500ms;
 constexpr Duration kDrainDuration = 1s;
-// A voter of a release up to 0.2.0 retries a refused proposal every 50 ms.
+// So that a voter which repeats a refused proposal cannot keep writes paused.
 constexpr Duration kMinDrainInterval = 1min;
 // A writer whose followers make no progress for this long resigns: they may be unable to reach it.
 constexpr Duration kStallTimeout = 3s;

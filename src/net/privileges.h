@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/version.h"
 #include "config/cluster_config.h"
 
 namespace stripeline {
@@ -28,6 +29,7 @@ inline std::vector<std::string> ListPrivileges(const ProcessConfig* process) {
 struct PeerIdentity {
   std::string name;
   bool has_control_privilege = false;
+  uint32_t protocol_version = kProtocolVersion;  // The highest that both ends have.
 };
 
 }  // namespace stripeline

@@ -135,6 +135,9 @@ class RpcServer {
     AllowStorageNodes(*Request::descriptor());
   }
 
+  // Runs `filter` before each call, which fails with its error.
+  void SetPeerFilter(std::function<absl::Status(const PeerIdentity&)> filter);
+
   // Starts serving on `address` and returns the bound port. May be called for several addresses.
   // `receive_window_bytes` is as in SocketOptions.
   absl::StatusOr<uint16_t> Listen(const Address& address, int receive_window_bytes = 0);

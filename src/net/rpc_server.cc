@@ -34,6 +34,7 @@ std::string EncodeError(const absl::Status& status) {
 
 struct RpcServer::State : std::enable_shared_from_this<State> {
   Task<absl::StatusOr<std::string>> RunMethod(ReceivedFrame& request, ServerCall& call) {
+    if (peer_filter) CO_RETURN_IF_ERROR(peer_filter(*call.peer));
     const auto method = methods.find(request.code);
     if (method == methods.end()) {
       co_return absl::UnimplementedError(absl::StrFormat("unknown method_id=%#x", request.code));
@@ -105,6 +106,7 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   SocketOptions socket_options;
   absl::node_hash_map<uint32_t, Method> methods;
   absl::flat_hash_set<uint32_t> storage_node_methods;
+  std::function<absl::Status(const PeerIdentity&)> peer_filter;
   std::vector<std::shared_ptr<Acceptor>> acceptors;
   absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
   Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerServer};
@@ -135,6 +137,10 @@ void RpcServer::RegisterMethod(const google::protobuf::Descriptor& request_type,
 
 void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& request_type) {
   state_->storage_node_methods.insert(GetMethodId(request_type));
+}
+
+void RpcServer::SetPeerFilter(std::function<absl::Status(const PeerIdentity&)> filter) {
+  state_->peer_filter = std::move(filter);
 }
 
 Task<void> RpcServer::ServeConnection(Socket socket) {

@@ -2,8 +2,10 @@
 
 #include <openssl/err.h>
 
+#include <array>
 #include <boost/asio/ssl/context.hpp>
 
+#include "base/version.h"
 #include "config/files.h"
 #include "net/certificate_validity.h"
 #include "net/certificates.h"
@@ -38,7 +40,26 @@ int AcceptBeforeStartTime(int is_valid, X509_STORE_CTX* verification) {
   return 1;
 }
 
+// The ALPN list, highest version first. A name is "sl" and one byte, since handshakes count against
+// the link caps.
+constexpr std::array<uint8_t, 4> kProtocolNames = {3, 's', 'l', kProtocolVersion};
+
+int SelectProtocol(SSL* /*connection*/, const uint8_t** selected, uint8_t* selected_size,
+                   const uint8_t* offered, unsigned offered_size, void* /*argument*/) {
+  const int result =
+      SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, kProtocolNames.data(),
+                            kProtocolNames.size(), offered, offered_size);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 }  // namespace
+
+uint32_t GetProtocolVersion(const ssl_st& connection) {
+  const uint8_t* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(&connection, &name, &size);
+  return size == 0 ? kPreviousProtocolVersion : name[size - 1];
+}
 
 absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
                                            const std::string& ca_certificate) {
@@ -55,6 +76,8 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
   SSL_CTX_set1_groups_list(handle, "X25519");
   SSL_CTX_set1_sigalgs_list(handle, "ECDSA+SHA256");
   SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_alpn_protos(handle, kProtocolNames.data(), kProtocolNames.size());
+  SSL_CTX_set_alpn_select_cb(handle, SelectProtocol, nullptr);
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   return context;

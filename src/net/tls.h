@@ -10,6 +10,8 @@
 #include "net/certificates.h"
 #include "net/privileges.h"
 
+struct ssl_st;
+
 namespace boost::asio::ssl {
 class context;  // NOLINT(readability-identifier-naming): Asio chose the name.
 }
@@ -28,6 +30,9 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
 
 // As above, from the cluster's files. Refuses a certificate of another process or cluster.
 absl::StatusOr<TlsContext> LoadMutualTls(const ClusterConfig& config, const std::string& identity);
+
+// Returns the protocol version that a finished mutual TLS handshake has negotiated.
+uint32_t GetProtocolVersion(const ssl_st& connection);
 
 // Returns a context for an HTTPS server whose clients have no certificate.
 absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificate_path,

@@ -85,7 +85,8 @@ PeerIdentity TlsSocket::GetPeerIdentity() const {
   STRIPELINE_CHECK(certificate != nullptr);
   return {.name = ReadCommonName(*certificate),
           .has_control_privilege = X509_check_host(certificate, kControlPrivilege, 0,
-                                                   X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1};
+                                                   X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1,
+          .protocol_version = GetProtocolVersion(*ssl_)};
 }
 
 absl::Status TlsSocket::CheckPeerName(const Address& expected) const {

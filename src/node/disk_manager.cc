@@ -127,9 +127,7 @@ Task<absl::StatusOr<std::vector<proto::FoundDisk>>> DiskManager::ListDisksToRegi
     proto::GetNodeRequest request;
     request.set_name(process_.name);
     const absl::StatusOr<proto::NodeRecord> record = co_await meta_.Call(request);
-    // A member of version 0.1.0 denies the query. The registration returns the record too, and
-    // checks the certificate.
-    if (!absl::IsNotFound(record.status()) && !absl::IsPermissionDenied(record.status())) {
+    if (!absl::IsNotFound(record.status())) {
       CO_ASSIGN_OR_RETURN(record_, record);
       if (record_.is_placeholder()) record_.clear_disks();
     }

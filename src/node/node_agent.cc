@@ -11,7 +11,6 @@
 #include "leases/lease_timing.h"
 #include "net/rpc_status.h"
 #include "node/history_file.h"
-#include "node/initial_release_writer.h"
 #include "node/reconciler.h"
 #include "proto/archiver.pb.h"
 
@@ -67,10 +66,8 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   proto::RegisterNodeRequest request;
   *request.mutable_declaration() = DeclareNode(role_.config, role_.process);
   request.mutable_disks()->Assign(disks.begin(), disks.end());
-  AddInitialDiskIdentity(request);
   absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
-  CO_RETURN_IF_ERROR(AddInitialDiskDecisions(request, *response));
   if (context_.incarnation == 0 && !HasAcceptedUsedDisk(request, *response)) {
     policy_.NoteAllDisksAreNew();
   }
@@ -147,12 +144,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;
   context_.heartbeats.RecordAnswer(Clock::now(), GetUnixMilliseconds());
-  if (response.has_record_checksum()) disks_.NoteRecordChecksum(response.record_checksum());
-  // A writer of version 0.1.0 has not recorded the lengths of the pending files.
-  const bool is_initial_release = !response.has_record_checksum();
-  if (std::exchange(has_initial_release_writer_, is_initial_release) && !is_initial_release) {
-    ScheduleReconcile(0s);
-  }
+  disks_.NoteRecordChecksum(response.record_checksum());
   policy_.NoteHeartbeat(response);
   const uint32_t request_count = response.reconcile_request_count();
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {

@@ -69,7 +69,6 @@ class NodeAgent {
   uint64_t archiver_epoch_ = 0;
   uint64_t reconciled_incarnation_ = 0;
   uint32_t reconcile_request_count_ = 0;
-  bool has_initial_release_writer_ = false;
   TimePoint next_reconcile_at_ = TimePoint::max();
   Condition reconcile_scheduled_;
   Condition renewal_possible_;

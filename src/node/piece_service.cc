@@ -156,7 +156,6 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
   context_.metrics.customer.sent_bytes.Increment(static_cast<double>(chunks.payload.size()));
   context_.read_backlog.RecordResponse(chunks.payload.size(), now);
   call.response_payload = std::move(chunks.payload);
-  response.set_is_trimmed(true);
   response.set_chunk_checksums(std::move(chunks.checksums));
   response.set_disk_us(ToMicroseconds(now - start_time));
   co_return response;

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -14,7 +13,6 @@ from support.archival import BUCKET
 from support.cluster import Cluster
 from support.mounts import mount_tmpfs
 from support.namespace_cluster import NamespaceCluster, enter_router_namespace
-from support.old_release import build_old_release
 from support.raw_s3 import RawS3Client
 
 SMALL_TOPOLOGY = {"rack_count": 3, "nodes_per_rack": 1}
@@ -71,9 +69,3 @@ def start_namespace_cluster(
         return cluster
 
     return functools.partial(start_with_bucket, create_namespace_cluster)
-
-
-@pytest.fixture(scope="session")
-def old_binary() -> Path:
-    """Returns `stripeline` of version 0.1.0: STRIPELINE_OLD_BINARY, or a build under build/."""
-    return Path(os.environ.get("STRIPELINE_OLD_BINARY") or build_old_release())

@@ -1,8 +1,8 @@
-"""Builds and runs version 0.1.0, for tests of a rolling upgrade."""
+"""Builds and runs the previous release, for tests of a rolling upgrade."""
 
 import fcntl
 import functools
-import itertools
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -10,9 +10,8 @@ from pathlib import Path
 import pytest
 
 from support.cluster import DEFAULT_TIMEOUT_S, REPOSITORY_DIRECTORY, Cluster
-from support.processes import restart_processes
 
-OLD_RELEASE_COMMIT = "683996b"
+OLD_RELEASE_COMMIT = "ad20390"
 
 
 def build_old_release() -> Path:
@@ -34,12 +33,16 @@ def build_old_release() -> Path:
                 run_step = functools.partial(subprocess.run, cwd=source_directory, check=True)
                 run_step(["tar", "-x"], input=archive.stdout)
                 run_step(["cmake", "--preset", "release"])
-                run_step(["nice", "cmake", "--build", "build", "--target", "stripeline"])
+                run_step(["cmake", "--build", "build", "--target", "stripeline"])
                 Path(source_directory, "build/bin/stripeline").rename(binary)
     return binary
 
 
-def run_old_binary(binary: Path, cluster: Cluster, *arguments: object) -> None:
+def run_old_binary(
+    cluster: Cluster, *arguments: object, check: bool = True
+) -> subprocess.CompletedProcess[str]:
+    """Runs STRIPELINE_OLD_BINARY if that is set, and otherwise a build under build/."""
+    binary = os.environ.get("STRIPELINE_OLD_BINARY") or build_old_release()
     result = subprocess.run(
         [binary, *map(str, arguments)],
         env=cluster.get_environment(),
@@ -47,16 +50,5 @@ def run_old_binary(binary: Path, cluster: Cluster, *arguments: object) -> None:
         text=True,
         timeout=DEFAULT_TIMEOUT_S,
     )
-    assert result.returncode == 0, f"stripeline 0.1.0 {arguments}: {result.stderr}"
-
-
-def start_old_release(binary: Path, cluster: Cluster) -> None:
-    run_old_binary(binary, cluster, "cluster", "up", "--dir", cluster.directory)
-
-
-def upgrade_roles(cluster: Cluster, *roles: str) -> None:
-    """Restarts the processes of `roles` with the current binary: nodes by rack, others singly."""
-    for role in roles:
-        processes = cluster.list_processes(role)
-        for _, group in itertools.groupby(processes, lambda entry: entry["rack"] or entry["name"]):
-            restart_processes(cluster, *(entry["name"] for entry in group))
+    assert result.returncode == 0 or not check, f"{binary} {arguments}: {result.stderr}"
+    return result

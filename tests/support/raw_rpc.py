@@ -11,6 +11,7 @@ from support.cluster import DEFAULT_TIMEOUT_S, Cluster, wait_until
 from support.monitoring import get_address, wait_for_writer
 from support.protobuf_wire import Message, decode_message, encode_message
 
+PROTOCOL_NAME = "sl\x03"
 RPC_HEADER = struct.Struct("<4I")
 
 
@@ -21,6 +22,7 @@ def call_rpc(
     directory = cluster.directory / "certs"
     context = ssl.create_default_context(cafile=directory / "ca.crt")
     context.check_hostname = False
+    context.set_alpn_protocols([PROTOCOL_NAME])
     context.load_cert_chain(directory / f"{caller}.crt", directory / f"{caller}.key")
     method_id = zlib.crc32(f"stripeline.proto.{request_type}".encode())
     message = encode_message(request)

@@ -32,8 +32,6 @@ Task<absl::StatusOr<UploadResult>> ReplaceAttributes(Call& call, const CopySourc
   *attributes.mutable_checksums() = object.attributes().checksums();
   *request.mutable_attributes() = std::move(attributes);
   *request.mutable_source() = source.GetVersion();
-  // A writer of version 0.2.0 or earlier ignores `source`.
-  request.mutable_precondition()->set_if_match(object.etag());
   CO_ASSIGN_OR_RETURN(const auto updated, co_await call.CallMeta(std::move(request)));
   co_return UploadResult{.etag = object.etag(),
                          .checksums = object.attributes().checksums(),

@@ -6,7 +6,6 @@
 #include "client/node_client.h"
 #include "metadata/copy_holder.h"
 #include "metadata/copy_messages.h"
-#include "metadata/upgrade.h"
 #include "placement/failure_avoidance.h"
 
 namespace stripeline::gateway {
@@ -42,7 +41,6 @@ Backend::Backend(const Executor& executor, SharedResources& shared, uint64_t buf
       decode_budget_(buffer_memory_bytes / kDecodeMemoryDivisor) {}
 
 Task<void> Backend::Start() {
-  cluster_.AvoidInitialReleaseNodes();
   cluster_.Start();
   co_await cluster_.WaitUntilLoaded();
   const TimePoint deadline = Clock::now() + kNodeStartTimeout;
@@ -153,15 +151,6 @@ Task<absl::StatusOr<bool>> Backend::AreDeletesFrozen() {
   co_return cluster_.view().cluster().deletes_frozen();
 }
 
-bool Backend::AwaitsUpgradedNodes() {
-  const auto is_awaited = [&](const proto::NodeRecord& node) {
-    return RunsInitialRelease(node) && cluster_.topology().node_state(node.node_id()).alive;
-  };
-  return HasInitialFormat(cluster_.view().cluster()) &&
-         std::ranges::any_of(cluster_.view().nodes(), is_awaited) &&
-         !GetPlacer().ChooseReplicas(/*seed=*/0, /*length=*/1).ok();
-}
-
 int Backend::CountUnavailableCopies(const proto::WrittenBlock& block) const {
   return static_cast<int>(std::ranges::count_if(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
@@ -200,7 +189,6 @@ BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
   BlockSizes sizes =
       stripeline::ChooseBlockSizes(space.replicated_bytes() + space.archived_bytes() + added_bytes,
                                    config().max_block_size, config().pack_objects);
-  if (HasInitialFormat(cluster_.view().cluster())) sizes.packing_threshold_bytes = 0;
   return sizes;
 }
 

@@ -99,9 +99,6 @@ class Backend {
   // Counts as such a failure.
   void AvoidNode(NodeId node) { write_failure_times_[node] = Clock::now(); }
 
-  // Returns whether no block can be placed until more nodes are upgraded from version 0.1.0.
-  bool AwaitsUpgradedNodes();
-
   // Refreshes the cluster view first.
   Task<absl::StatusOr<bool>> AreDeletesFrozen();
 

@@ -1,7 +1,6 @@
 """Replacing voters in the topology loses no write, even if the replaced ones keep running."""
 
 import contextlib
-import itertools
 import json
 import random
 import re
@@ -10,11 +9,10 @@ from collections.abc import Callable, Iterator, Sequence
 import pytest
 
 from support.archival import BUCKET, upload_blocks
-from support.cluster import STRIPELINE, Cluster, wait_until
+from support.cluster import Cluster, wait_until
 from support.metalog_cluster import REFUSAL_DURATION_S, VOTERS
 from support.monitoring import is_healthy, wait_for_writer, wait_until_healthy
 from support.objects import verify_objects
-from support.old_release import run_old_binary, start_old_release
 from support.polling import poll_until
 from support.raw_s3 import RawS3Client
 
@@ -73,27 +71,11 @@ def test_one_voter_set_serves(start_cluster: Callable[..., Cluster], replaced_co
         verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
-@pytest.mark.parametrize(
-    ("replaced_count", "old_groups"),
-    [
-        *itertools.product([1, 2], ["", "running", "running,added"]),
-        pytest.param(
-            2,
-            "running,added,restarted",
-            marks=pytest.mark.xfail(strict=False, reason="no voter compares the lists"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("replaced_count", [1, 2])
 def test_crash_during_rolling_change_loses_no_write(
-    request: pytest.FixtureRequest,
-    create_cluster: Callable[..., Cluster],
-    replaced_count: int,
-    old_groups: str,
+    create_cluster: Callable[..., Cluster], replaced_count: int
 ) -> None:
-    """The voters of `old_groups` run 0.1.0, which does not report its list, until the crash."""
-    cluster = create_cluster(start=False, rack_count=3, nodes_per_rack=1)
-    binary = request.getfixturevalue("old_binary") if old_groups else STRIPELINE
-    start_old_release(binary, cluster)
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
     objects = upload_blocks(cluster, [1000])
     writer = wait_for_writer(cluster)
     others = [name for name in VOTERS if name != writer]
@@ -117,10 +99,8 @@ def test_crash_during_rolling_change_loses_no_write(
     with replace_voters(cluster, removed) as added:
         # As after stripeline-deploy, the added voters start and the removed ones keep running.
         cluster.stop("gateway0", *early)
-        for group, names in (("restarted", early), ("added", added), ("running", ["gateway0"])):
-            arguments = ("--dir", cluster.directory, "--timeout=0s", "--only", *names)
-            group_binary = binary if group in old_groups else STRIPELINE
-            run_old_binary(group_binary, cluster, "cluster", "up", *arguments)
+        for names in (early, added, ["gateway0"]):
+            cluster.start(*names, wait=False)
         poll_until(
             lambda: list_voters(cluster, "writer") & {*added, *early}, 2 * REFUSAL_DURATION_S
         )

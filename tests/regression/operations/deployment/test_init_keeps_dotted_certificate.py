@@ -1,6 +1,6 @@
 """`init` reissues an earlier release's certificate that has only the name with its final dot."""
 
-from pathlib import Path
+import subprocess
 
 import pytest
 
@@ -12,20 +12,22 @@ from regression.operations.deployment.test_host_forms_unreachable import (  # no
 )
 from regression.operations.deployment.test_host_resolves_to_loopback import directory  # noqa: F401
 from support.cluster import Cluster
-from support.old_release import run_old_binary
 
 NAME = "store.example.test"
 
 
+def issue_dotted_certificate(cluster: Cluster) -> None:  # noqa: F811
+    names = f"subjectAltName=DNS:{NAME}.,DNS:control.stripeline.invalid"
+    command = (
+        "openssl req -x509 -key gateway0.key -subj /CN=gateway0 -CA ca.crt -CAkey ca.key "
+        f"-addext {names} -addext basicConstraints=CA:FALSE -out gateway0.crt"
+    )
+    subprocess.run(command.split(), cwd=cluster.directory / "certs", check=True)
+
+
 @pytest.mark.parametrize("is_upgraded", [True, pytest.param(False, id="control")])
-def test_client_verifies_gateway(
-    cluster: Cluster, old_binary: Path, is_upgraded: bool  # noqa: F811
-) -> None:
+def test_client_verifies_gateway(cluster: Cluster, is_upgraded: bool) -> None:  # noqa: F811
     if is_upgraded:
-        path = cluster.directory / "topology.toml"
-        text = path.read_text().replace(cluster.host, f"{NAME}.")
-        old_path = cluster.directory / "old.toml"
-        old_path.write_text(text.replace("test_stand_in = true", ""))
-        run_old_binary(old_binary, cluster, "init", "--topology", old_path, "--dir", path.parent)
+        issue_dotted_certificate(cluster)
     start_with_host(cluster, f"{NAME}.", {f"{NAME} {NAME}.": IPV4_ADDRESS})
     connect_to_gateway(cluster, IPV4_ADDRESS, NAME)

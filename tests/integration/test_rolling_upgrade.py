@@ -1,29 +1,24 @@
-"""Upgrades a loaded cluster as docs/operations.md describes, and checks every answer.
+"""Upgrades a loaded cluster as docs/operations.md describes, and checks every answer."""
 
-    PYTHONPATH=tests /usr/bin/python3 tools/check_rolling_upgrade.py PREVIOUS/build/bin/stripeline
-"""
-
-import argparse
 import functools
-import subprocess
-import tempfile
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from support.archival import get_share, run_job
 from support.audit.client import BLOCK_SIZE, BUCKET, KEYS, Client, History, create_gateway_client
 from support.audit.load import repeat_in_background, send_for_each_key
 from support.cluster import Cluster, wait_until
+from support.monitoring import wait_for_writer
+from support.old_release import run_old_binary
 
 CLIENT_COUNT = 4
 # Time under load with each mix of versions.
 STEP_DURATION_S = 2
 
 
-def create_cluster(directory: Path) -> Cluster:
-    cluster = Cluster(directory)
+def start_old_cluster(create_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = create_cluster(start=False)
     settings = f"""
         [cluster]
         max_block_size = {BLOCK_SIZE}
@@ -34,6 +29,7 @@ def create_cluster(directory: Path) -> Cluster:
         host = "{cluster.host}"
         port = 6996"""
     cluster.initialize(rack_count=6, nodes_per_rack=4, settings=settings)
+    run_old_binary(cluster, "cluster", "up", "--dir", cluster.directory)
     return cluster
 
 
@@ -50,18 +46,24 @@ def upgrade_nodes(cluster: Cluster) -> None:
         restart_processes(cluster, *(node["name"] for node in nodes if node["rack"] == rack))
 
 
-def try_job(cluster: Cluster, may_be_refused: bool) -> None:
-    result = cluster.run("archive", "run", "--older-than", "0s", check=False)
-    is_refused = "only with upgraded archivers" in result.stderr
-    assert result.returncode == 0 or (may_be_refused and is_refused), result.stderr
+def get_cluster_version(cluster: Cluster) -> int:
+    return cluster.run_json("status")["cluster_version"]
 
 
-def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
-    def run_previous(*arguments: str | Path) -> None:
-        command = [previous_binary, *arguments]
-        subprocess.run(command, env=cluster.get_environment(), check=True, capture_output=True)
+def check_old_processes_are_refused(cluster: Cluster) -> None:
+    voter = "meta1" if wait_for_writer(cluster) == "meta0" else "meta0"
+    for name in ("r0n0", "gateway1", voter):
+        cluster.stop(name)
+        arguments = ("--dir", cluster.directory, "--timeout=0s", "--only", name)
+        run_old_binary(cluster, "cluster", "up", *arguments, check=False)
+        cause = "this build reads at most 2" if name == voter else "runs an earlier version"
+        wait_until(lambda: cause in cluster.read_log(name), f"the refusal of {name}")
+        restart_processes(cluster, name)
+    assert "runs an earlier version" in run_old_binary(cluster, "key", "list", check=False).stderr
 
-    run_previous("cluster", "up", "--dir", cluster.directory)
+
+def test_cluster_serves_throughout(create_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_old_cluster(create_cluster)
     history = History()
     gateways = {
         process["name"]: create_gateway_client(
@@ -79,29 +81,26 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     client = Client(list(gateways.values()), history, "load")
     gateways["gateway0"].create_bucket(Bucket=BUCKET)
     send_for_each_key(client, client.put_object)
-    run_previous("archive", "run", "--older-than", "0s")
+    run_old_binary(cluster, "archive", "run", "--older-than", "0s")
 
-    version = subprocess.check_output([previous_binary, "--version"], text=True)
-    # From version 0.1.0, the nodes precede the gateways, and the metas refuse its jobs.
-    is_initial_release = "0.1.0" in version.split()
     with repeat_in_background(create_load(list(gateways.values()), "metas")):
         for meta in cluster.list_processes("meta"):
             restart_processes(cluster, meta["name"])
-        if is_initial_release:
-            upgrade_nodes(cluster)
+    job = functools.partial(run_old_binary, cluster, "archive", "run", "--older-than", "0s")
     # A load balancer takes each gateway out while it restarts.
     for name in gateways:
         others = [gateway for other, gateway in gateways.items() if other != name]
-        job = functools.partial(try_job, cluster, may_be_refused=is_initial_release)
         with repeat_in_background([*create_load(others, name), job]):
             restart_processes(cluster, name)
+    with repeat_in_background([*create_load(list(gateways.values()), "nodes"), job]):
+        upgrade_nodes(cluster)
     with repeat_in_background(create_load(list(gateways.values()), "archivers")):
-        if not is_initial_release:
-            upgrade_nodes(cluster)
         for archiver in cluster.list_processes("archiver"):
+            assert get_cluster_version(cluster) == 2
             restart_processes(cluster, archiver["name"])
+        wait_until(lambda: get_cluster_version(cluster) == 3, "the new cluster version")
 
-    wait_until(lambda: "Upgrade" not in cluster.run("status").stdout, "the end of the upgrade")
+    assert "Upgrade" not in cluster.run("status").stdout
     run_job(cluster)
     send_for_each_key(client, client.get_object)
     wait_until(lambda: "Redundancy full" in cluster.run("status").stdout, "full redundancy")
@@ -111,20 +110,4 @@ def check_upgrade(cluster: Cluster, previous_binary: Path) -> None:
     assert not (violations := history.list_violations()), violations
     # docs/s3.md allows one failure: a GET is truncated if its object is replaced or deleted.
     assert history.count_unexplained_failures() == 0, history.failed_requests
-    assert cluster.list_crashes() == []
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("previous_binary", type=Path)
-    arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = create_cluster(Path(directory))
-        try:
-            check_upgrade(cluster, arguments.previous_binary.resolve())
-        finally:
-            cluster.stop()
-
-
-if __name__ == "__main__":
-    main()
+    check_old_processes_are_refused(cluster)
