@@ -51,10 +51,9 @@ inline constexpr uint32_t kMaxFrameSegments = 180;
 // A flow reaches its rate as long as its round trip plus any delay of its sender is below this.
 inline constexpr Duration kPacingSlack = 20ms;
 
-// On a slow link one read takes longer than kPacingSlack. A flow with short frames makes up for
+// A read on a slow link, or a wait for a CPU, takes longer than kPacingSlack. A flow makes up for
 // such pauses by sending up to this much of its rate ahead, as far as every window allows.
 inline constexpr Duration kCatchUpTime = 100ms;
-inline constexpr uint32_t kMaxCatchUpFrameSegments = 2;
 // The length of the windows in which caps hold.
 inline constexpr Duration kCapWindow = 1s;
 

@@ -141,7 +141,7 @@ TimePoint FlowPacer::GetYieldDeadline() const {
 
 TimePoint FlowPacer::GetCatchUpEndTime(TimePoint now) {
   Refill(now);
-  if (!has_short_frames() || forward_balance_ >= 0 || rate_ == 0) return now;
+  if (forward_balance_ >= 0 || rate_ == 0) return now;
   return now + FromSeconds(std::min(-forward_balance_ / rate_, ToSeconds(kCatchUpTime)));
 }
 

@@ -33,7 +33,7 @@ struct TransportSample {
 // its path. That is free while the balance grows. Once it costs throughput, as under a lasting
 // delay, jitter or late timers, the window is extended, at most to the allowance.
 //
-// A flow on a slow path may exceed its balance by what it has forfeited in earlier pauses, if the
+// A flow may exceed its balance by what it has forfeited in earlier pauses, if the
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
 //
 // Behind a standing queue those limits leave one frame per round trip. A flow with a minimum rate
@@ -101,8 +101,7 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool has_short_frames() const { return cost_.frame_segments <= kMaxCatchUpFrameSegments; }
-  bool can_catch_up() const { return has_short_frames() && !has_min_rate_; }
+  bool can_catch_up() const { return !has_min_rate_; }
   bool is_queued() const { return updated_at_ < queued_until_; }
   double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
   // What may be in flight beyond the allowance.

@@ -193,10 +193,11 @@ std::function<Duration()> MakeReadPauses(SeededRandom& random, double probabilit
 
 // The parameters are the rate and the probability of a pause for each timer and frame.
 class FlowPacerPauseTest : public testing::TestWithParam<std::pair<double, double>> {};
-INSTANTIATE_TEST_SUITE_P(OneAndTwoSegments, FlowPacerPauseTest,
-                         testing::Values(std::pair(6e4, 0.02), std::pair(5e5, 0.008)));
+INSTANTIATE_TEST_SUITE_P(FrameSizes, FlowPacerPauseTest,
+                         testing::Values(std::pair(6e4, 0.02), std::pair(5e5, 0.008),
+                                         std::pair(1.5e7, 0.002)));
 
-TEST_P(FlowPacerPauseTest, MakesUpForPausesOnASlowPathWithinEveryWindow) {
+TEST_P(FlowPacerPauseTest, MakesUpForPausesWithinEveryWindow) {
   const auto [rate, pause_probability] = GetParam();
   constexpr uint64_t kSeedCount = 200;
   double rate_sum = 0;
