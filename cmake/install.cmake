@@ -6,6 +6,8 @@ install(FILES README.md packaging/topology.example.toml packaging/alerts.yml
   DESTINATION share/doc/stripeline)
 install(DIRECTORY docs DESTINATION share/doc/stripeline)
 
+install(FILES packaging/60-stripeline.conf DESTINATION lib/sysctl.d)
+
 foreach(role node meta gateway archiver)
   configure_file(packaging/systemd/stripeline-role@.service.in stripeline-${role}@.service @ONLY)
   install(FILES ${PROJECT_BINARY_DIR}/stripeline-${role}@.service DESTINATION lib/systemd/system)

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "archiver/configured_shares.h"
 #include "archiver/isolation_detector.h"
 #include "archiver/leader.h"
 #include "archiver/process_restart.h"
@@ -119,6 +120,7 @@ class Archiver {
 }  // namespace
 
 Task<absl::Status> RunArchiver(RoleContext& context) {
+  CO_RETURN_IF_ERROR(CheckConfiguredCaps(context.config));
   CO_ASSIGN_OR_RETURN(std::optional<NightlySchedule> nightly, ParseNightlySchedule(context.config));
   Archiver archiver(context, std::move(nightly));
   co_return co_await archiver.Run();

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "archiver/configured_shares.h"
 #include "archiver/job_forecast.h"
 #include "archiver/meta_retry.h"
 #include "maintenance/maintenance.h"
@@ -17,27 +18,6 @@ namespace {
 constexpr Duration kDirectoryRefreshInterval = 100ms;
 // One for a job's next segment and one for a forecast.
 constexpr int kPlanningThreadCount = 2;
-
-// Reads the file again, since a standby may have started long before the shares were edited.
-ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
-  const absl::StatusOr<ClusterConfig> loaded = LoadClusterConfig(startup_config.path);
-  if (!loaded.ok()) {
-    spdlog::error("Using the shares from startup: {}", loaded.status().ToString());
-  }
-  const ClusterConfig& config = loaded.ok() ? *loaded : startup_config;
-  ConfiguredShares shares{.link_share = config.link_share,
-                          .repair_share = config.repair_share,
-                          .disk_share = config.disk_share};
-  for (const RackConfig& rack : config.racks) {
-    shares.rack_shares[rack.name] = rack.link_share.value_or(config.link_share);
-    shares.max_uplink_rates[rack.name] = rack.uplink_bytes_per_s;
-  }
-  for (const ProcessConfig& node : config.nodes) {
-    shares.max_node_link_rates[node.name] = node.link_bytes_per_s;
-  }
-  spdlog::info("Shares: link_share={} repair_share={}", shares.link_share, shares.repair_share);
-  return shares;
-}
 
 // Nodes that share a host with each other are stand-ins, whose traffic crosses no link of theirs.
 ArchiverLocation LocateArchiver(const ClusterConfig& config, const ProcessConfig& archiver) {

@@ -12,6 +12,7 @@
 #include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
+#include "cli/wait_notice.h"
 
 namespace stripeline {
 namespace {
@@ -93,7 +94,9 @@ Task<absl::Status> ChangeDisks(ClientContext& context, DiskArguments arguments,
   request.set_node_id(node.node_id());
   const TimePoint deadline = Clock::now() + kSilenceTimeout;
   absl::Status status = (co_await connection.meta.Call(request)).status();
+  WaitNotice notice;
   while (absl::IsAborted(status) && Clock::now() < deadline) {
+    notice.Print(absl::StrCat(arguments.node_name, ": ", status.message()));
     co_await Sleep(kPollInterval);
     status = (co_await connection.meta.Call(request)).status();
   }

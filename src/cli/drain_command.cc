@@ -54,6 +54,7 @@ struct RemainingCopies {
   std::vector<std::string> block_ids;
   uint64_t tombstone_count = 0;
   uint64_t pending_count = 0;
+  uint64_t spare_count = 0;
 };
 
 proto::NodeMode GetMode(const ClusterViewWatcher& cluster, DrainTarget target) {
@@ -99,6 +100,7 @@ Task<absl::StatusOr<RemainingCopies>> ListRemainingCopies(MetaClient& meta, Drai
       if (!copy.block_id().empty() && !disks[copy.disk_index()]) continue;
       if (copy.state() == proto::COPY_TOMBSTONED) ++remaining.tombstone_count;
       if (copy.state() == proto::COPY_PENDING) ++remaining.pending_count;
+      if (copy.state() == proto::COPY_SPARE) ++remaining.spare_count;
     }
     request.set_page_token(page.next_page_token());
   } while (block_ids.size() < kGroupPageSize && !request.page_token().empty());
@@ -159,9 +161,15 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
 }
 
 void PrintAwaitedOperations(const RemainingCopies& remaining) {
-  if (!remaining.block_ids.empty() || remaining.tombstone_count + remaining.pending_count == 0) {
+  if (!remaining.block_ids.empty()) {
+    if (remaining.spare_count == 0) return;
+    absl::FPrintF(stderr,
+                  "waiting for at least %d spare replicas, which stay until their stripes have all "
+                  "14 pieces or their blocks have three other copies\n",
+                  remaining.spare_count);
     return;
   }
+  if (remaining.tombstone_count + remaining.pending_count == 0) return;
   absl::FPrintF(stderr,
                 "no block has a copy left; waiting for %d deletes and for %d copies of open "
                 "writes, which expire after 10 idle minutes\n",

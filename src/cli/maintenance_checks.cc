@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "cli/wait_notice.h"
 #include "coding/reed_solomon.h"
 #include "maintenance/group_lookup.h"
 #include "metadata/copy_holder.h"
@@ -22,9 +23,11 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 
 Task<absl::Status> WaitUntilLivenessIsKnown(ClusterViewWatcher& cluster) {
+  WaitNotice notice;
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster.Refresh());
     if (std::ranges::all_of(cluster.view().statuses(), IsLivenessKnown)) co_return absl::OkStatus();
+    notice.Print("the metadata writer to hear from every node");
     co_await Sleep(kPollInterval);
   }
 }

@@ -15,6 +15,7 @@
 
 #include "base/argument_vector.h"
 #include "cli/cluster_files.h"
+#include "cli/wait_notice.h"
 #include "config/files.h"
 #include "net/async.h"
 #include "net/http_client.h"
@@ -141,12 +142,14 @@ class Launcher {
         if (missing_voter_ != nullptr) co_return absl::OkStatus();
       }
       CO_RETURN_IF_ERROR(CheckChildren());
+      const absl::string_view cause =
+          health.ok() ? absl::StripAsciiWhitespace(health->body) : health.status().message();
       if (is_late) {
-        co_return absl::DeadlineExceededError(absl::StrCat(
-            process.name, " is not ready after ", FormatDuration(timeout_), ": ",
-            health.ok() ? absl::StripAsciiWhitespace(health->body) : health.status().message(),
-            "; the started processes keep running"));
+        co_return absl::DeadlineExceededError(absl::StrCat(process.name, " is not ready after ",
+                                                           FormatDuration(timeout_), ": ", cause,
+                                                           "; the started processes keep running"));
       }
+      notice_.Print(absl::StrCat(process.name, " to be ready: ", cause));
       co_await Sleep(kPollInterval);
     }
   }
@@ -156,6 +159,7 @@ class Launcher {
   const ProcessConfig* missing_voter_ = nullptr;
   Duration timeout_;
   TimePoint start_time_ = Clock::now();
+  WaitNotice notice_;
   absl::flat_hash_map<pid_t, const ProcessConfig*> children_;
 };
 

@@ -1,5 +1,6 @@
 #include "cli/role_sections.h"
 
+#include "archiver/configured_shares.h"
 #include "archiver/nightly_window.h"
 #include "gateway/options.h"
 #include "maintenance/options.h"
@@ -11,6 +12,7 @@ namespace stripeline {
 absl::Status ValidateRoleSections(const ClusterConfig& config) {
   RETURN_IF_ERROR(ParseNodeOptions(config).status());
   RETURN_IF_ERROR(ParseMetalogOptions(config).status());
+  RETURN_IF_ERROR(CheckConfiguredCaps(config));
   RETURN_IF_ERROR(ParseNightlySchedule(config).status());
   RETURN_IF_ERROR(ParseMaintenanceOptions(config).status());
   return gateway::ParseGatewayOptions(config).status();

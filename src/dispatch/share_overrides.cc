@@ -51,9 +51,17 @@ absl::Status CheckLoweredCaps(const ShareOverrides& overrides, const Topology& t
   Topology updated = topology;
   RETURN_IF_ERROR(ApplyShareOverrides(overrides, updated));
   std::vector<LinkId> links = topology.links();
+  std::erase_if(links,
+                [&](LinkId link) { return updated.link_cap(link) >= topology.link_cap(link); });
+  return AddContext(CheckMinCaps(updated, std::move(links)), "SetShare");
+}
+
+}  // namespace
+
+absl::Status CheckMinCaps(const Topology& topology, std::vector<LinkId> links) {
   std::erase_if(links, [&](LinkId link) {
-    return updated.link_cap(link) >=
-           std::min(topology.link_cap(link), GetMinArchivalCap(topology, link));
+    return GetLinkKind(link) == LinkKind::kDisk ||
+           topology.link_cap(link) >= GetMinArchivalCap(topology, link);
   });
   if (links.empty()) return absl::OkStatus();
   const auto get_min_share = [&](LinkId link) {
@@ -61,14 +69,12 @@ absl::Status CheckLoweredCaps(const ShareOverrides& overrides, const Topology& t
   };
   const LinkId link = std::ranges::max(links, {}, get_min_share);
   constexpr double kRoundingFactor = 1.005;  // The printed share is never below the minimum.
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "SetShare: control traffic alone can exceed this cap: link=%s cap=%s min_share=%.3g; "
-      "`archive pause` stops a job",
-      topology.GetLinkName(link), FormatRate(updated.link_cap(link)),
-      kRoundingFactor * get_min_share(link)));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("control traffic alone can exceed this cap: link=%s cap=%s min_share=%.3g; "
+                      "`archive pause` stops a job",
+                      topology.GetLinkName(link), FormatRate(topology.link_cap(link)),
+                      kRoundingFactor * get_min_share(link)));
 }
-
-}  // namespace
 
 void ApplyConfiguredShares(const ConfiguredShares& shares, Topology& topology) {
   STRIPELINE_CHECK(topology.SetDiskShare(shares.disk_share).ok());

@@ -20,6 +20,10 @@ struct ConfiguredShares {
   std::map<std::string, double> max_node_link_rates;
 };
 
+// Returns InvalidArgument, with the lowest valid share, if the cap of one of `links` is below
+// GetMinArchivalCap().
+absl::Status CheckMinCaps(const Topology& topology, std::vector<LinkId> links);
+
 // Replaces the shares that nodes declared in `topology`. A rack that was added after the file was
 // read keeps its declared share, if that is lower than `shares.link_share`. Lowers the
 // declared link rates to the configured ones.

@@ -47,6 +47,40 @@ absl::Status AddCopies(Transaction& state, const std::string& attempt_id,
   return absl::OkStatus();
 }
 
+// Returns `piece` as a replicated block with three live copies on available nodes, in as many
+// racks as possible.
+absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
+                                                       const proto::BlockRecord& piece) {
+  proto::BlockRecord block = piece;
+  block.clear_stripe_id();
+  block.clear_piece_index();
+  block.clear_copies();
+  std::set<NodeId> node_ids;
+  for (int rack_limit = 1; rack_limit <= kLiveReplicaCount; ++rack_limit) {
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (copy.state() == proto::COPY_DAMAGED || !state.IsCopyAvailable(copy) ||
+          block.copies_size() == kLiveReplicaCount ||
+          CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
+          !node_ids.insert(copy.node_id()).second) {
+        continue;
+      }
+      *block.add_copies() = copy;
+      block.mutable_copies()->rbegin()->set_state(proto::COPY_LIVE);
+    }
+  }
+  if (block.copies_size() == kLiveReplicaCount) return block;
+  return absl::FailedPreconditionError(
+      absl::StrCat("block_id=", EncodeHex(piece.block_id()), " has ", block.copies_size(),
+                   " copies on available nodes, expected ", kLiveReplicaCount));
+}
+
+// Three available copies protect a data block whose stripe is not whole.
+bool IsProtected(Transaction& state, const proto::BlockRecord& block) {
+  return IsFullyProtected(state, block) ||
+         (IsStriped(block) && CountBlockCopies(block, proto::COPY_LIVE) == 1 &&
+          ConvertToReplicated(state, block).ok());
+}
+
 absl::Status RemoveCopies(Transaction& state, const proto::BlockRepair& repair,
                           BlockChange& change) {
   const auto is_replaced = [&](const proto::BlockCopy& copy) {
@@ -61,7 +95,7 @@ absl::Status RemoveCopies(Transaction& state, const proto::BlockRepair& repair,
   });
   // While deletes are frozen, the copies that the record lists may not exist.
   if (removed_count <= new_live_count ||
-      (!state.AreDeletesFrozen() && IsFullyProtected(state, change.after))) {
+      (!state.AreDeletesFrozen() && IsProtected(state, change.after))) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(absl::StrCat("would drop ", removed_count, " copies for ",
@@ -138,33 +172,6 @@ absl::Status PublishRepairs(Transaction& state, const proto::CommitRepairRequest
     UpdateBlock(state, change.before, change.after, proto::TOMBSTONE_REPLACED);
   }
   return absl::OkStatus();
-}
-
-// Returns `piece` as a replicated block with three live copies on available nodes, in as many
-// racks as possible.
-absl::StatusOr<proto::BlockRecord> ConvertToReplicated(Transaction& state,
-                                                       const proto::BlockRecord& piece) {
-  proto::BlockRecord block = piece;
-  block.clear_stripe_id();
-  block.clear_piece_index();
-  block.clear_copies();
-  std::set<NodeId> node_ids;
-  for (int rack_limit = 1; rack_limit <= kLiveReplicaCount; ++rack_limit) {
-    for (const proto::BlockCopy& copy : piece.copies()) {
-      if (copy.state() == proto::COPY_DAMAGED || !state.IsCopyAvailable(copy) ||
-          block.copies_size() == kLiveReplicaCount ||
-          CountLiveCopiesInRack(state, block, copy.node_id()) >= rack_limit ||
-          !node_ids.insert(copy.node_id()).second) {
-        continue;
-      }
-      *block.add_copies() = copy;
-      block.mutable_copies()->rbegin()->set_state(proto::COPY_LIVE);
-    }
-  }
-  if (block.copies_size() == kLiveReplicaCount) return block;
-  return absl::FailedPreconditionError(
-      absl::StrCat("block_id=", EncodeHex(piece.block_id()), " has ", block.copies_size(),
-                   " copies on available nodes, expected ", kLiveReplicaCount));
 }
 
 }  // namespace

@@ -251,6 +251,7 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
   if (IsUndecodable()) {
     if (Choice replication = ReplicateBlocks(); replication.ok() && *replication)
       return replication;
+    if (auto drop = DropLeavingSpares()) return drop;
   }
   return UseDamagedCopies(unreadable_indexes, step.status());
 }
@@ -371,14 +372,7 @@ StepChooser::Choice StepChooser::Compact() const {
 StepChooser::Choice StepChooser::ReplicateBlocks() const {
   for (const proto::BlockRecord& piece : std::span(group_.blocks).first(kDataPieceCount)) {
     if (piece.deleted() || !HasReadableCopy(piece)) continue;
-    std::vector<NodeId> holders;
-    for (const proto::BlockCopy& copy : piece.copies()) {
-      if (IsCopyAvailable(copy) && !absl::c_linear_search(holders, copy.node_id()) &&
-          CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
-              context_.placer->max_replicas_per_rack()) {
-        holders.push_back(copy.node_id());
-      }
-    }
+    const std::vector<NodeId> holders = ListReplicaHolders(piece);
     if (holders.size() >= kLiveReplicaCount) continue;
     absl::StatusOr<RepairStep> step = absl::UnavailableError("no decode is needed");
     // A suspect holder may be unable to send. One decoded spare is the source of the other.
@@ -391,6 +385,34 @@ StepChooser::Choice StepChooser::ReplicateBlocks() const {
     step->commit.mutable_repairs(0)->set_add_as_spares(true);
     step->commit.mutable_repairs(0)->clear_replaced();
     return *std::move(step);
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> StepChooser::ListReplicaHolders(const proto::BlockRecord& piece) const {
+  std::vector<NodeId> holders;
+  for (const proto::BlockCopy& copy : piece.copies()) {
+    if (IsCopyAvailable(copy) && !IsLeavingSpare(copy) &&
+        !absl::c_linear_search(holders, copy.node_id()) &&
+        CountNodesInRack(topology_, holders, topology_.rack_of(copy.node_id())) <
+            context_.placer->max_replicas_per_rack()) {
+      holders.push_back(copy.node_id());
+    }
+  }
+  return holders;
+}
+
+std::optional<RepairStep> StepChooser::DropLeavingSpares() const {
+  if (context_.are_deletes_frozen) return std::nullopt;
+  for (const proto::BlockRecord& piece : group_.blocks) {
+    for (const proto::BlockCopy& copy : piece.copies()) {
+      if (!IsLeavingSpare(copy) || ListReplicaHolders(piece).size() < kLiveReplicaCount) continue;
+      RepairStep step = MakeStep(RepairStep::Kind::kDrop);
+      AddRepair(piece, 0, step);
+      *step.commit.mutable_repairs(0)->add_replaced() =
+          MakeCopyLocation(copy.node_id(), copy.copy_id());
+      return step;
+    }
   }
   return std::nullopt;
 }
@@ -521,10 +543,17 @@ absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> pi
   return step;
 }
 
+bool StepChooser::IsLeaving(NodeId node) const {
+  const NodeState& state = topology_.node_state(node);
+  return context_.lost_nodes.contains(node) || (state.draining && !state.in_maintenance);
+}
+
 bool StepChooser::IsRetained(const proto::BlockCopy& copy) const {
-  const NodeState& node = topology_.node_state(copy.node_id());
-  return copy.state() == proto::COPY_LIVE && !context_.lost_nodes.contains(copy.node_id()) &&
-         (!node.draining || node.in_maintenance);
+  return copy.state() == proto::COPY_LIVE && !IsLeaving(copy.node_id());
+}
+
+bool StepChooser::IsLeavingSpare(const proto::BlockCopy& copy) const {
+  return copy.state() == proto::COPY_SPARE && IsLeaving(copy.node_id());
 }
 
 bool StepChooser::IsCopyAvailable(const proto::BlockCopy& copy) const {

@@ -25,7 +25,10 @@ class StepChooser {
  private:
   using Copies = std::vector<const proto::BlockCopy*>;
 
-  // True for a live copy on a node that is neither lost nor draining. The node may be down.
+  // True for a node that is lost or draining.
+  bool IsLeaving(NodeId node) const;
+  bool IsLeavingSpare(const proto::BlockCopy& copy) const;
+  // True for a live copy on a node that is not leaving. The node may be down.
   bool IsRetained(const proto::BlockCopy& copy) const;
   // True if `meta` counts the copy toward those that allow a deletion.
   bool IsCopyAvailable(const proto::BlockCopy& copy) const;
@@ -65,6 +68,10 @@ class StepChooser {
   Choice Compact() const;
   // Adds spares to one readable data block that is on fewer than three nodes, if there is one.
   Choice ReplicateBlocks() const;
+  // Returns the nodes whose copies count toward those three.
+  std::vector<NodeId> ListReplicaHolders(const proto::BlockRecord& piece) const;
+  // Drops one spare on a leaving node, of a block that is on three other nodes.
+  std::optional<RepairStep> DropLeavingSpares() const;
 
   // The last resort for the blocks `indexes` of the group, which have no copy that can be sent.
   // Returns `cause` if the group has no damaged copy that can be read.
