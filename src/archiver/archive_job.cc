@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "archiver/job_forecast.h"
 #include "archiver/meta_retry.h"
 #include "base/units.h"
+#include "monitoring/job_report.h"
+#include "monitoring/job_summary.h"
 #include "planning/plan_validator.h"
 
 namespace stripeline {
@@ -50,6 +53,24 @@ void RaiseSkipSummary(const SkipSummary& minimum, std::vector<SkipSummary>& summ
   }
 }
 
+// Returns the links that the batch needs longest. Near its end those may be idle, so the uplink
+// that is nearest to its cap is added.
+std::vector<LinkId> ListCurrentBottlenecks(const BatchEngine& engine) {
+  std::vector<LinkId> links = engine.GetBottleneckLinks(kReportedBottleneckCount);
+  const auto get_cap_use = [&](LinkId link) {
+    const LinkUsage usage = engine.GetLinkUsage(link);
+    return usage.granted_rate / usage.cap;
+  };
+  if (links.empty()) return links;
+  LinkId fullest = *std::ranges::max_element(links, {}, get_cap_use);
+  if (get_cap_use(fullest) >= kMinBottleneckCapUse) return links;
+  for (RackId rack = 0; rack < engine.topology().rack_count(); ++rack) {
+    fullest = std::ranges::max({fullest, GetUplinkOut(rack), GetUplinkIn(rack)}, {}, get_cap_use);
+  }
+  if (std::ranges::count(links, fullest) == 0) links.back() = fullest;
+  return links;
+}
+
 }  // namespace
 
 ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
@@ -66,7 +87,20 @@ ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord reco
                         .block_count = stored.blocks(),
                         .bytes = stored.bytes()});
   }
-  if (has_ended()) has_ended_.Set();
+  // A job that was never stored has no profile.
+  const auto gap_stage = record_.has_profile() || record_.selected_blocks() > 0
+                             ? proto::STAGE_FAILOVER
+                             : proto::STAGE_PLANNING;
+  proto::JobProfile profile = std::move(*record_.mutable_profile());
+  record_.clear_profile();
+  if (has_ended()) {
+    final_profile_ = std::move(profile);
+    has_ended_.Set();
+    return;
+  }
+  const TimePoint now = Clock::now();
+  const std::chrono::milliseconds age(GetUnixMilliseconds() - record_.started_ms());
+  recorder_ = std::make_shared<JobRecorder>(std::move(profile), now - age, now, gap_stage);
 }
 
 Task<void> ArchiveJob::Run() {
@@ -79,12 +113,17 @@ Task<void> ArchiveJob::Run() {
     co_await WhenAll(std::move(monitors));
     has_monitor_ended.Set();
   });
+  services_.reclaimer.SetSpareDeleteObserver([this](NodeId node) {
+    recorder_->RecordDelete(services_.directory.topology().rack_of(node), Clock::now());
+  });
   const absl::Status outcome = co_await ArchiveSelection();
+  recorder_->SetStage(proto::STAGE_RECLAIM, Clock::now());
   SetPhase(proto::JOB_STATE_RECLAIMING);
   services_.reclaimer.SetFlushing(true);
   co_await services_.attempts.ResizePool(0);
   co_await WaitForReclaim();
   services_.reclaimer.SetFlushing(false);
+  services_.reclaimer.SetSpareDeleteObserver(nullptr);
   End(outcome);
   co_await has_monitor_ended.Wait();
   if (const absl::Status status = co_await Persist(); !status.ok()) {
@@ -95,6 +134,7 @@ Task<void> ArchiveJob::Run() {
 Task<absl::Status> ArchiveJob::Persist() {
   const Semaphore::Permit lock = co_await persist_lock_.Acquire();
   proto::JobRecord record = GetCurrentRecord();
+  *record.mutable_profile() = recorder_ ? recorder_->GetProfile(Clock::now()) : final_profile_;
   // Only the next leader of an unfinished job needs the stripe list.
   if (!has_ended()) *record.mutable_selection() = selection_;
   proto::PutJobRequest request;
@@ -123,7 +163,15 @@ Task<void> ArchiveJob::WaitUntilEnded(TimePoint deadline) {
 proto::JobStatus ArchiveJob::GetStatus() const {
   proto::JobStatus status = MakeJobStatus(GetCurrentRecord(), counters_, GetUnixMilliseconds());
   if (!has_ended()) AddProgressFields(status);
+  for (const proto::LinkProfile* link : ListBusiestLinks(final_profile_)) {
+    if (std::cmp_equal(status.bottleneck_links_size(), kReportedBottleneckCount)) break;
+    status.add_bottleneck_links(link->name());
+  }
   return status;
+}
+
+proto::JobProfile ArchiveJob::GetProfile() const {
+  return recorder_ ? recorder_->GetLiveProfile(Clock::now()) : final_profile_;
 }
 
 Task<absl::Status> ArchiveJob::ArchiveSelection() {
@@ -132,10 +180,10 @@ Task<absl::Status> ArchiveJob::ArchiveSelection() {
   for (int pass = 1; !is_stopping_.is_set(); ++pass) {
     CO_ASSIGN_OR_RETURN(const bool may_archive_more, co_await RunPass());
     if (!may_archive_more || pass == kMaxPassCount || is_stopping_.is_set()) break;
-    if (std::ranges::any_of(skipped_, IsTransient) &&
-        co_await is_stopping_.WaitFor(kPassRetryDelay)) {
-      break;
-    }
+    if (std::ranges::none_of(skipped_, IsTransient)) continue;
+    recorder_->SetStage(proto::STAGE_NODES, Clock::now());
+    if (co_await is_stopping_.WaitFor(kPassRetryDelay)) break;
+    recorder_->SetStage(proto::STAGE_PLANNING, Clock::now());
   }
   co_return absl::OkStatus();
 }
@@ -191,11 +239,17 @@ Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_coun
     record_.set_selected_bytes(std::max(record_.selected_bytes(), pass_selected_bytes_));
     for (const SkipSummary& summary : segment.skipped) AddSkipSummary(summary, skipped_);
     if (segment.blocks.empty()) co_return nullptr;
+    // An earlier segment may be running.
+    if (!run_) recorder_->SetStage(proto::STAGE_NODES, Clock::now());
     CO_RETURN_IF_ERROR(co_await WaitUntilClusterFits());
+    if (!run_) recorder_->SetStage(proto::STAGE_PLANNING, Clock::now());
     if (is_stopping_.is_set()) co_return nullptr;
     std::optional<Duration> window;
     if (record_.deadline_ms() != 0) {
       window = std::chrono::milliseconds(record_.deadline_ms() - GetUnixMilliseconds());
+    }
+    if (recorder_->mutable_profile().bound().bytes() < record_.selected_bytes()) {
+      co_await EstimateSegment(services_, selection_, segment, recorder_);
     }
     co_return co_await BatchRun::Create(services_, id_, selection_, std::move(segment), window);
   };
@@ -236,7 +290,8 @@ Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
   });
   SetPhase(proto::JOB_STATE_RUNNING);
   run_->SetPaused(record_.state() == proto::JOB_STATE_PAUSED);
-  co_await run_->Run();
+  co_await run_->Run(*recorder_);
+  recorder_->SetStage(proto::STAGE_PLANNING, Clock::now());
 
   const BatchProgress progress = run_->engine().GetProgress();
   if (!progress.skipped.empty()) co_await run_->LogSkippedBlocks();
@@ -348,6 +403,7 @@ void ArchiveJob::End(const absl::Status& outcome) {
     AddSkipSummary(*rest, skipped_);
   }
   SetSkippedBlocks(skipped_, *record_.mutable_skipped());
+  final_profile_ = std::exchange(recorder_, nullptr)->GetProfile(Clock::now());
   spdlog::info("Job ended: job_id={} state={} archived_bytes={} error={}", id_.ToHex(),
                GetJobStateName(record_.state()), counters_.archived_bytes(), record_.error());
   has_ended_.Set();
@@ -376,7 +432,7 @@ void ArchiveJob::AddProgressFields(proto::JobStatus& status) const {
   const BatchProgress progress = engine.GetProgress();
   status.set_stripes_in_flight(progress.stripes_in_flight);
   status.set_stall_cause(GetStallCause(progress.stall_cause));
-  for (const LinkId link : engine.GetBottleneckLinks(kReportedBottleneckCount)) {
+  for (const LinkId link : ListCurrentBottlenecks(engine)) {
     status.add_bottleneck_links(engine.topology().GetLinkName(link));
     const LinkUsage usage = engine.GetLinkUsage(link);
     status.add_bottleneck_cap_uses(usage.granted_rate / usage.cap);

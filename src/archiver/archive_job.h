@@ -10,6 +10,7 @@
 #include "archiver/batch_run.h"
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
+#include "monitoring/job_recorder.h"
 #include "monitoring/progress_meter.h"
 #include "proto/archiver.pb.h"
 
@@ -40,6 +41,8 @@ class ArchiveJob {
 
   // Sets every field that concerns the job.
   proto::JobStatus GetStatus() const;
+  // With the attempts in flight, so it takes time in proportion to them.
+  proto::JobProfile GetProfile() const;
 
   JobId id() const { return id_; }
   bool has_stripe_list() const { return !selection_.stripes().empty(); }
@@ -78,7 +81,7 @@ class ArchiveJob {
 
   LeaderServices& services_;
   JobId id_;
-  proto::JobRecord record_;  // Without the stripe list and the progress of `run_`.
+  proto::JobRecord record_;  // Without the stripe list, the profile and the progress of `run_`.
   proto::ArchiveSelection selection_;
   proto::JobCounters counters_;
   TimePoint counters_time_ = Clock::now();
@@ -92,6 +95,9 @@ class ArchiveJob {
   // What the previous pass or leader skipped. Reported until this pass has examined its blocks.
   std::vector<SkipSummary> previously_skipped_;
   std::string stall_cause_;
+  // Null once the job has ended. A forecast that is still running shares it.
+  std::shared_ptr<JobRecorder> recorder_;
+  proto::JobProfile final_profile_;
   ProgressMeter meter_;
   double metered_total_cap_ = 0;
   Semaphore persist_lock_{1};

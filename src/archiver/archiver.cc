@@ -44,7 +44,7 @@ class Archiver {
     RegisterHandler(&Leader::GetRedundancy);
     CO_RETURN_IF_ERROR(
         server_.Listen(context_.process.address.WithPortOffset(kJobControlPortOffset)).status());
-    CO_RETURN_IF_ERROR(ServeStatusPage(context_, [this] { return RenderPage(); }));
+    CO_RETURN_IF_ERROR(ServeStatusPage(context_, std::bind_front(&Archiver::RenderPage, this)));
     context_.update_metrics = [this] { ExportArchiverMetrics(GetSnapshot(), context_.metrics); };
     watcher_.InvalidateOnRecovery();
     watcher_.Start();
@@ -92,9 +92,13 @@ class Archiver {
     return leader_->GetSnapshot();
   }
 
-  Task<std::string> RenderPage() {
+  Task<std::string> RenderPage(std::string job_id) {
     const ClusterReport report = co_await CollectClusterReport(context_.config, meta_);
-    if (const auto snapshot = GetSnapshot()) co_return RenderLeaderPage(*snapshot, report);
+    if (!job_id.empty()) co_return RenderJobPage(job_id, report);
+    if (auto snapshot = GetSnapshot()) {
+      *snapshot->job.mutable_record()->mutable_profile() = leader_->GetLatestJobProfile();
+      co_return RenderLeaderPage(*snapshot, report);
+    }
     co_return RenderStandbyPage(context_.process,
                                 context_.config.FindProcess(leadership_.leader_name), report);
   }

@@ -69,7 +69,9 @@ BatchRun::BatchRun(LeaderServices& services, JobId job_id, Segment segment)
       segment_(std::move(segment)),
       admission_limit_(services.directory.topology().node_count()) {}
 
-Task<void> BatchRun::Run() {
+Task<void> BatchRun::Run(JobRecorder& recorder) {
+  recorder_ = &recorder;
+  recorder.BeginBatch(*engine_, Clock::now());
   services_.reclaimer.SetObserver(std::bind_front(&BatchRun::NoteTombstone, this));
   co_await SleepUntil(services_.links_idle_at);
   co_await services_.channel.ResizeReserves(engine_->ledger().options().mean_block_bytes);
@@ -88,12 +90,14 @@ Task<void> BatchRun::Run() {
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
+      recorder.RecordRateChange(change, now);
       executions_.at(change.transfer)->ChangeRates(change, [this, change] {
         for (const FlowRate& flow : change.rates)
           engine_->ConfirmRateDecrease(change.transfer, flow.flow_index);
         has_events_.Set();
       });
     }
+    recorder.SetStage(GetStage(now), now);
     NarrowLeaseLimits();
     for (const AttemptId attempt : decisions.starved_attempts) {
       executions_.at(attempt)->Cancel(absl::CancelledError("its flows do not fit a lowered cap"));
@@ -105,6 +109,7 @@ Task<void> BatchRun::Run() {
     co_await Sleep(poll_delay);
     co_await has_events_.WaitUntil(std::min(engine_->GetNextPollTime(), now + kMaxPollInterval));
   }
+  recorder.EndBatch();
   services_.on_share_change = nullptr;
   services_.links_idle_at = Clock::now() + kCapWindow;
   services_.reclaimer.SetObserver(nullptr);
@@ -144,6 +149,15 @@ Task<void> BatchRun::UpdateAdmissionLimit() {
   next_limit_update_ = now + AdmissionLimit::kUpdateInterval;
 }
 
+proto::JobStage BatchRun::GetStage(TimePoint now) const {
+  if (is_paused_) return proto::STAGE_PAUSED;
+  if (!services_.directory.is_settled() || now < services_.directory.links_idle_at()) {
+    return proto::STAGE_NODES;
+  }
+  return executions_.size() >= admission_limit_.limit() ? proto::STAGE_ADMISSION
+                                                        : proto::STAGE_RUNNING;
+}
+
 void BatchRun::SynchronizeEngine() {
   const NodeDirectory& directory = services_.directory;
   // Missing leases would look like dead nodes, and their blocks would be skipped.
@@ -152,6 +166,7 @@ void BatchRun::SynchronizeEngine() {
   if (topology_revision_ != directory.topology_revision()) {
     topology_revision_ = directory.topology_revision();
     engine_->UpdateTopology(topology);
+    recorder_->RecordTopologyChange(Clock::now());
   }
   if (state_revision_ == directory.state_revision()) return;
   state_revision_ = directory.state_revision();
@@ -191,6 +206,7 @@ void BatchRun::UpdateHolders() {
 
 void BatchRun::StartAttempt(Admission admission) {
   const std::optional<AttemptIds> reservation = services_.attempts.TakeReservation();
+  recorder_->RecordAdmission(admission, Clock::now());
   latest_plan_ = admission.plan;
   blocks_in_flight_.insert(admission.stripe.blocks.begin(), admission.stripe.blocks.end());
   std::vector<InputBinding> inputs = segment_.table.BindInputs(admission.stripe, admission.plan);
@@ -203,6 +219,7 @@ void BatchRun::StartAttempt(Admission admission) {
       services_.channel, CompilePlan(protocol.plan(), bindings), std::move(admission.flows),
       [this, id = admission.attempt](size_t flow_index) {
         ReachStopPoint("flow-ended");
+        recorder_->RecordFlowEnd(id, flow_index, Clock::now());
         engine_->ReleaseFlow(id, flow_index);
         has_events_.Set();
       });
@@ -219,6 +236,7 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
   co_await OpenAndExecute(attempt);
   co_await ResolveAttempt(attempt);
   if (attempt.protocol.step() == Step::kCommitted) {
+    recorder_->RecordCommit(attempt.id, Clock::now());
     engine_->CommitAttempt(attempt.id);
     admission_limit_.RecordCommit();
   } else {
@@ -244,6 +262,7 @@ Task<void> BatchRun::OpenAndExecute(Attempt& attempt) {
   });
   if (!attempt.is_reserved || !attempt.protocol.IsCoveredByReservation()) co_await is_open.Wait();
   PlanResult result = co_await attempt.execution->Run();
+  recorder_->RecordRun(attempt.id, result, Clock::now());
   engine_->ReleaseFlows(attempt.id);
   has_events_.Set();
   co_await is_open.Wait();
@@ -279,6 +298,7 @@ Task<proto::LookupBlocksResponse> BatchRun::LookUpBlocks(std::span<const BlockIn
 Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   const PlanFailure failure = attempt.protocol.GetFailure();
   const std::string cause(failure.status.message());
+  recorder_->RecordAbort(attempt.id, {.cause = cause, .failed_node = failure.node}, Clock::now());
   if (!is_stopping_) {
     spdlog::warn("Attempt aborted: stripe_id={} cause={}", attempt.protocol.stripe_id().ToHex(),
                  cause);

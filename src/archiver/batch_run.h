@@ -12,6 +12,7 @@
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
 #include "dispatch/plan_execution.h"
+#include "monitoring/job_recorder.h"
 #include "scheduling/admission_limit.h"
 #include "scheduling/batch_engine.h"
 
@@ -31,7 +32,7 @@ class BatchRun {
   BatchRun(LeaderServices& services, JobId job_id, Segment segment);
 
   // Returns when every block is archived or skipped, or after Stop, once every attempt has ended.
-  Task<void> Run();
+  Task<void> Run(JobRecorder& recorder);
 
   // While paused no stripe starts; those in flight finish.
   void SetPaused(bool is_paused);
@@ -57,6 +58,7 @@ class BatchRun {
   };
 
   Task<void> UpdateAdmissionLimit();
+  proto::JobStage GetStage(TimePoint now) const;
   void SynchronizeEngine();
   // Once the rates for the current shares are sent, moves `lease_limits_` to the senders that have
   // yet to confirm them.
@@ -80,6 +82,7 @@ class BatchRun {
   JobId job_id_;
   Segment segment_;
   std::unique_ptr<BatchEngine> engine_;
+  JobRecorder* recorder_ = nullptr;  // Set by Run.
   absl::flat_hash_map<AttemptId, std::shared_ptr<PlanExecution>> executions_;
   absl::flat_hash_set<BlockIndex> blocks_in_flight_;
   absl::btree_set<BlockIndex> changed_blocks_;

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "archival/job_state.h"
-#include "archiver/selection.h"
+#include "sim/batch_bounds.h"
 #include "sim/forecast.h"
 
 namespace stripeline {
@@ -67,6 +67,23 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
     return ComputeForecast(std::move(request));
   }));
   co_return MakeResponse(segment, std::move(forecast), window);
+}
+
+Task<void> EstimateSegment(LeaderServices& services, const proto::ArchiveSelection& selection,
+                           const Segment& segment, std::shared_ptr<JobRecorder> recorder) {
+  const Topology topology = services.directory.topology();
+  const EngineOptions options = MakeEngineOptions(selection, segment, services.config, 0);
+  const absl::StatusOr<BatchBounds> bounds = co_await services.planning_pool.Run([&] {
+    const bool has_unknown_holder = std::ranges::any_of(segment.blocks, [&](const Block& block) {
+      return std::ranges::any_of(block.holders, [&](NodeId node) {
+        return node != kNoNode && node >= topology.node_count();
+      });
+    });
+    return has_unknown_holder
+               ? absl::UnavailableError("a holder is newer than the topology")
+               : ComputeBatchBounds(topology, segment.blocks, options.batch.striping);
+  });
+  if (bounds.ok()) AddBounds(*bounds, recorder->mutable_profile());
 }
 
 }  // namespace stripeline

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "archiver/leader_services.h"
+#include "archiver/selection.h"
+#include "monitoring/job_recorder.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -13,5 +16,9 @@ namespace stripeline {
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
                                                          proto::ArchiveSelection selection,
                                                          std::optional<Duration> window);
+
+// Adds the bounds of `segment` to the profile of `recorder`.
+Task<void> EstimateSegment(LeaderServices& services, const proto::ArchiveSelection& selection,
+                           const Segment& segment, std::shared_ptr<JobRecorder> recorder);
 
 }  // namespace stripeline

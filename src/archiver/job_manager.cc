@@ -57,7 +57,9 @@ Task<absl::StatusOr<proto::JobStatus>> JobManager::GetJobStatus(
   const Duration wait =
       std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxStatusWait);
   co_await job->WaitUntilEnded(Clock::now() + wait);
-  co_return job->GetStatus();
+  proto::JobStatus status = job->GetStatus();
+  if (request.with_profile()) *status.mutable_record()->mutable_profile() = job->GetProfile();
+  co_return status;
 }
 
 Task<absl::StatusOr<proto::JobStatus>> JobManager::ControlJob(proto::ControlJobRequest request) {

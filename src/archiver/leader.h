@@ -40,6 +40,9 @@ class Leader {
 
   // For metrics and the status page.
   StatusSnapshot GetSnapshot() const;
+  proto::JobProfile GetLatestJobProfile() const {
+    return jobs_.latest_job() != nullptr ? jobs_.latest_job()->GetProfile() : proto::JobProfile();
+  }
 
  private:
   // Applies the lower shares of `change` at once. If it returns OK, call StorePendingShare.

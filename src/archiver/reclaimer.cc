@@ -101,6 +101,7 @@ Task<void> Reclaimer::DeleteFromNode(DeleteBatch batch) {
     co_return;
   }
   ReachStopPoint("copies-deleted");
+  if (is_spare && spare_delete_observer_) spare_delete_observer_(batch.node);
   deleted_copy_count_ += batch.copy_ids.size();
   for (const std::string& copy_id : batch.copy_ids) {
     if (absl::c_linear_search(response->unconfirmed_copy_ids(), copy_id)) {

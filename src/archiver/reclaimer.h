@@ -33,6 +33,11 @@ class Reclaimer {
     observer_ = std::move(observer);
   }
 
+  // `observer`, unless empty, is called when a node has deleted spare replicas.
+  void SetSpareDeleteObserver(std::function<void(NodeId)> observer) {
+    spare_delete_observer_ = std::move(observer);
+  }
+
   // While set, deletes are sent without being collected into batches first: for the end of a job.
   void SetFlushing(bool is_flushing);
   // While set, nothing is deleted.
@@ -59,6 +64,7 @@ class Reclaimer {
   const NodeDirectory& directory_;
   ReclaimQueue queue_;
   std::function<void(const proto::CopyRecord&)> observer_;
+  std::function<void(NodeId)> spare_delete_observer_;
   bool is_flushing_ = false;
   bool is_frozen_ = false;
   Event has_work_;

@@ -12,6 +12,7 @@
 #include "client/archiver_client.h"
 #include "client/meta_client.h"
 #include "client/meta_listings.h"
+#include "monitoring/job_report_format.h"
 #include "monitoring/job_summary.h"
 
 namespace stripeline {
@@ -35,6 +36,11 @@ struct PlanFlags {
 struct StatusFlags {
   std::string job_id;
   bool is_following = false;
+};
+
+struct ReportFlags {
+  std::string job_id;
+  std::string window;
 };
 
 struct ShareFlags {
@@ -102,14 +108,19 @@ Task<absl::Status> RunJob(ClientContext& context, const RunFlags& flags) {
   co_return absl::OkStatus();
 }
 
+// Returns zero for an empty `text`.
+absl::StatusOr<Duration> ParseWindow(const std::string& text) {
+  if (text.empty()) return Duration::zero();
+  absl::StatusOr<Duration> window = ParseDuration(text);
+  RETURN_IF_ERROR(AddContext(window.status(), "--window"));
+  if (*window < 1ms) return absl::InvalidArgumentError("--window: must be above zero");
+  return window;
+}
+
 Task<absl::Status> PlanJob(ClientContext& context, const PlanFlags& flags) {
   proto::PlanJobRequest request;
-  if (!flags.window.empty()) {
-    const absl::StatusOr<Duration> window = ParseDuration(flags.window);
-    CO_RETURN_IF_ERROR(AddContext(window.status(), "--window"));
-    if (*window < 1ms) co_return absl::InvalidArgumentError("--window: must be above zero");
-    request.set_window_ms(ToMilliseconds(*window));
-  }
+  CO_ASSIGN_OR_RETURN(const Duration window, ParseWindow(flags.window));
+  request.set_window_ms(ToMilliseconds(window));
   CO_ASSIGN_OR_RETURN(*request.mutable_selection(),
                       co_await ResolveSelection(context, flags.selection));
   ArchiverClient client = CreateClient(context);
@@ -123,12 +134,36 @@ Task<absl::Status> PlanJob(ClientContext& context, const PlanFlags& flags) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ShowStatus(ClientContext& context, const StatusFlags& flags) {
+// An empty `job_id` selects the latest job.
+absl::StatusOr<proto::GetJobStatusRequest> MakeStatusRequest(const std::string& job_id) {
   proto::GetJobStatusRequest request;
-  if (!flags.job_id.empty()) {
-    CO_ASSIGN_OR_RETURN(const JobId job_id, JobId::FromHex(flags.job_id));
-    request.set_job_id(job_id.ToBytes());
+  if (job_id.empty()) return request;
+  ASSIGN_OR_RETURN(const JobId id, JobId::FromHex(job_id));
+  request.set_job_id(id.ToBytes());
+  return request;
+}
+
+Task<absl::Status> ShowReport(ClientContext& context, const ReportFlags& flags) {
+  CO_ASSIGN_OR_RETURN(const Duration window, ParseWindow(flags.window));
+  CO_ASSIGN_OR_RETURN(proto::GetJobStatusRequest request, MakeStatusRequest(flags.job_id));
+  request.set_with_profile(true);
+  ArchiverClient client = CreateClient(context);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await client.Call<proto::GetJobStatusResponse>(std::move(request)));
+  if (response.status().record().state() == proto::JOB_STATE_NONE) {
+    co_return absl::NotFoundError("no job has run yet");
   }
+  const JobReport report = MakeJobReport(response.status(), ToSeconds(window));
+  if (context.is_json) {
+    PrintJson(ConvertToJson(report));
+  } else {
+    std::cout << FormatJobReport(report);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ShowStatus(ClientContext& context, const StatusFlags& flags) {
+  CO_ASSIGN_OR_RETURN(proto::GetJobStatusRequest request, MakeStatusRequest(flags.job_id));
   ArchiverClient client = CreateClient(context);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await client.Call<proto::GetJobStatusResponse>(std::move(request)));
@@ -175,10 +210,17 @@ Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
   }
   ArchiverClient client = CreateClient(context);
   client.AnnounceShare(request);
-  const auto response = co_await client.Call<proto::SetShareResponse>(std::move(request));
+  const auto response = co_await client.Call<proto::SetShareResponse>(request);
   if (!response.ok()) co_return co_await ExplainPolicyFailure(context, response.status());
   co_await WaitForPolicyReplication(context);
-  co_return co_await ShowStatus(context, {});
+  CO_ASSIGN_OR_RETURN(const auto current, co_await client.Call<proto::GetJobStatusResponse>(
+                                              proto::GetJobStatusRequest()));
+  if (context.is_json) {
+    PrintJson(ConvertToJson(current.status()));
+  } else {
+    std::cout << FormatShareChange(request, current.status());
+  }
+  co_return absl::OkStatus();
 }
 
 // Adds a subcommand whose action receives its `Flags`, and returns both.
@@ -217,6 +259,12 @@ void DefineArchive(CLI::App& root) {
   auto [status, status_flags] = AddCommand(archive, "status", "Show a job", ShowStatus);
   status.add_option("--job", status_flags.job_id, "A job ID; the default is the latest job");
   status.add_flag("--follow", status_flags.is_following, "Show progress until the job ends");
+
+  auto [report, report_flags] =
+      AddCommand(archive, "report", "Show where a job's time went", ShowReport);
+  report.add_option("--job", report_flags.job_id, "A job ID; the default is the latest job");
+  report.add_option("--window", report_flags.window,
+                    "Say what would make the job fit this time; the default is its own window");
 
   SetClientAction(*archive.add_subcommand("list", "List recent jobs and their results"), ListJobs);
 

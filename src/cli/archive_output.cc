@@ -11,6 +11,7 @@
 #include "archival/job_state.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "monitoring/job_report_format.h"
 #include "monitoring/job_summary.h"
 
 namespace stripeline {
@@ -50,6 +51,15 @@ std::string FormatSkipped(const SkippedList& list) {
   return text;
 }
 
+std::string FormatShareOverrides(const proto::JobStatus& status) {
+  std::string text;
+  for (const auto& [scope, share] :
+       std::map(status.share_overrides().begin(), status.share_overrides().end())) {
+    text += FormatRow("Share", absl::StrFormat("%g%% on %s", 100 * share, scope));
+  }
+  return text;
+}
+
 std::string FormatProgressSummary(const proto::JobStatus& status) {
   std::string text =
       absl::StrFormat("%s of %s, %s/s, freed %s", FormatByteSize(status.archived_bytes()),
@@ -57,7 +67,7 @@ std::string FormatProgressSummary(const proto::JobStatus& status) {
                       FormatByteSize(status.rate_bytes_s()), FormatByteSize(status.freed_bytes()));
   if (status.eta_s() > 0) text += ", ETA " + FormatSeconds(status.eta_s());
   if (!status.stall_cause().empty()) return text + ", waiting: " + status.stall_cause();
-  if (!status.bottleneck_links().empty()) text += ", bottleneck " + DescribeBottleneck(status);
+  if (!status.bottleneck_cap_uses().empty()) text += ", bottleneck " + DescribeBottleneck(status);
   return text;
 }
 
@@ -129,9 +139,7 @@ json ConvertToJson(const proto::PlanJobResponse& forecast) {
   result["bytes_left_at_window_end"] = forecast.bytes_left_at_window_end();
   json& shares = result["required_shares"] = json::array();
   for (const proto::RequiredShare& share : forecast.required_shares()) {
-    shares.push_back({{"link", share.link()},
-                      {"current_share", share.current_share()},
-                      {"required_share", share.required_share()}});
+    shares.push_back(ConvertToJson(share));
   }
   return result;
 }
@@ -168,11 +176,22 @@ std::string FormatJobStatus(const proto::JobStatus& status) {
   }
   text += FormatSkipped(record.skipped());
   if (!record.error().empty()) text += FormatRow("Error", record.error());
-  for (const auto& [scope, share] :
-       std::map(status.share_overrides().begin(), status.share_overrides().end())) {
-    text += FormatRow("Share", absl::StrFormat("%g%% on %s", 100 * share, scope));
+  if (GetJobResult(status) == "missed") {
+    text += FormatRow("Cause",
+                      "see `stripeline archive report --job " + EncodeHex(record.job_id()) + "`");
   }
-  return text + FormatRow("Leader", status.leader());
+  return text + FormatShareOverrides(status) + FormatRow("Leader", status.leader());
+}
+
+std::string FormatShareChange(const proto::SetShareRequest& change,
+                              const proto::JobStatus& status) {
+  std::string scope = "every link";
+  if (!change.rack().empty()) scope = "the links of rack " + change.rack();
+  if (!change.link().empty()) scope = change.link();
+  return (change.reset() ? absl::StrFormat("Removed the override of %s.\n", scope)
+                         : absl::StrFormat("Set the share of %s to %g%%, until it is reset.\n",
+                                           scope, 100 * change.share())) +
+         FormatShareOverrides(status);
 }
 
 std::string FormatJobList(const std::vector<proto::JobStatus>& jobs) {
@@ -206,10 +225,7 @@ std::string FormatForecast(const proto::PlanJobResponse& forecast) {
   text += FormatRow("Window", FormatSeconds(forecast.window_s()) + ", " + outcome);
   const int share_count = forecast.required_shares_size();
   for (int index = 0; index < std::min(share_count, kListedShareCount); ++index) {
-    const proto::RequiredShare& share = forecast.required_shares(index);
-    text += FormatRow("Needs", absl::StrFormat("%.0f%% of %s (now %.0f%%)",
-                                               std::ceil(100 * share.required_share()),
-                                               share.link(), 100 * share.current_share()));
+    text += FormatRow("Needs", DescribeRequiredShare(forecast.required_shares(index)));
   }
   if (share_count > kListedShareCount) {
     text += FormatRow("", absl::StrCat("and ", share_count - kListedShareCount,

@@ -16,6 +16,7 @@ nlohmann::json ConvertToJson(const proto::PlanJobResponse& forecast);
 
 // Return several lines.
 std::string FormatJobStatus(const proto::JobStatus& status);
+std::string FormatShareChange(const proto::SetShareRequest& change, const proto::JobStatus& status);
 std::string FormatJobList(const std::vector<proto::JobStatus>& jobs);
 std::string FormatForecast(const proto::PlanJobResponse& forecast);
 

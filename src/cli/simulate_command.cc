@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -53,6 +55,13 @@ void PrintSummary(const nlohmann::json& report) {
   if (!report["bottleneck_links"].empty()) {
     std::cout << "Most loaded link: " << report["bottleneck_links"][0].get<std::string>() << '\n';
   }
+  std::vector<std::string> causes;
+  for (const nlohmann::json& cause : report["time_breakdown"]["limited_by"]) {
+    const double percent = 100 * cause["seconds"].get<double>() / elapsed_s;
+    if (percent < 1) break;
+    causes.push_back(absl::StrFormat("%s %.0f%%", cause["cause"].get<std::string>(), percent));
+  }
+  std::cout << "Limited by: " << absl::StrJoin(causes, ", ") << '\n';
   if (!report.value("window_met", true)) PrintWindowMiss(report);
 }
 

@@ -1,1 +1,1 @@
-stripeline_library(monitoring DEPS maintenance)
+stripeline_library(monitoring DEPS maintenance nlohmann_json::nlohmann_json)

@@ -72,8 +72,12 @@ std::string DescribeEta(const proto::JobStatus& job, int64_t now_unix_ms) {
 
 std::string DescribeBottleneck(const proto::JobStatus& job) {
   if (job.bottleneck_links().empty() || job.bottleneck_cap_uses().empty()) return "";
-  return absl::StrFormat("%s at %.0f%% of its cap", job.bottleneck_links(0),
-                         100 * job.bottleneck_cap_uses(0));
+  const auto& uses = job.bottleneck_cap_uses();
+  const auto use =
+      std::ranges::find_if(uses, [](double use) { return use >= kMinBottleneckCapUse; });
+  if (use == uses.end()) return "not a link; see `archive report`";
+  return absl::StrFormat("%s at %.0f%% of its cap",
+                         job.bottleneck_links(static_cast<int>(use - uses.begin())), 100 * *use);
 }
 
 absl::StatusOr<std::vector<proto::JobStatus>> ParseJobHistory(const proto::ListJobsResponse& stored,

@@ -30,7 +30,10 @@ WindowOutlook GetWindowOutlook(const proto::JobStatus& job, int64_t now_unix_ms)
 // Returns a text such as "55s, at 03:12:07 CET". Requires an ETA.
 std::string DescribeEta(const proto::JobStatus& job, int64_t now_unix_ms);
 
-// Returns a text such as "r3n1.link.out at 94% of its cap", or an empty one.
+// A link below this fraction of its cap does not limit the job at the moment.
+inline constexpr double kMinBottleneckCapUse = 0.5;
+
+// Returns a text such as "r3n1.link.out at 94% of its cap", or an empty one if the job has ended.
 std::string DescribeBottleneck(const proto::JobStatus& job);
 
 // Returns the jobs of `stored`, newest first.

@@ -9,6 +9,9 @@ namespace stripeline {
 namespace {
 
 constexpr size_t kMinEstimateSampleCount = 30;
+constexpr size_t kMinRecentSampleCount = 3;
+// The recent rate is that of the latest work of this fraction of what remains.
+constexpr uint64_t kRecentWorkDivisor = 4;
 constexpr size_t kMaxSampleCount = 900;
 
 }  // namespace
@@ -36,14 +39,18 @@ Duration ProgressMeter::GetIdleTime() const {
   return samples_.empty() ? Duration::zero() : samples_.back().time - change_time_;
 }
 
+double ProgressMeter::GetRateOfLatestWork(uint64_t bytes, size_t min_sample_count) const {
+  size_t index = SubtractSaturating(samples_.size(), min_sample_count);
+  while (index > 0 && samples_.back().finished_bytes - samples_[index].finished_bytes <= bytes)
+    --index;
+  return GetRateSince(index);
+}
+
 Duration ProgressMeter::EstimateRemainingTime(uint64_t remaining_bytes, Duration link_time) const {
   if (samples_.size() < kSampleCount) return link_time;
-  size_t index = SubtractSaturating(samples_.size(), kMinEstimateSampleCount);
-  while (index > 0 &&
-         samples_.back().finished_bytes - samples_[index].finished_bytes < remaining_bytes) {
-    --index;
-  }
-  const double rate = GetRateSince(index);
+  const double rate =
+      std::min(GetRateOfLatestWork(remaining_bytes, kMinEstimateSampleCount),
+               GetRateOfLatestWork(remaining_bytes / kRecentWorkDivisor, kMinRecentSampleCount));
   if (rate == 0) return link_time;
   return std::max(link_time, FromSeconds(static_cast<double>(remaining_bytes) / rate));
 }

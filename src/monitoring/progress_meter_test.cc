@@ -38,6 +38,18 @@ TEST(ProgressMeterTest, EstimateIsSteadyWhenWorkFinishesInBursts) {
   }
 }
 
+TEST(ProgressMeterTest, EstimateFollowsTheRateOfASlowTail) {
+  ProgressMeter meter;
+  int second = 0;
+  for (; second <= 15; ++second) meter.AddSample(TimePoint() + (second * 1s), 1 + (600 * second));
+  // The last tenth takes 12 s.
+  for (int tail_s = 1; tail_s < 12; ++tail_s, ++second) {
+    meter.AddSample(TimePoint() + (second * 1s), 9001 + (83 * tail_s));
+    if (tail_s < 3) continue;
+    EXPECT_NEAR(ToSeconds(meter.EstimateRemainingTime(83 * (12 - tail_s), 0s)), 12 - tail_s, 0.1);
+  }
+}
+
 TEST(ProgressMeterTest, DropsOldSamples) {
   ProgressMeter meter = CreateMeter(0, 100);
   EXPECT_EQ(meter.GetRate(), 100);

@@ -6,11 +6,14 @@
 #include <algorithm>
 
 #include "archival/job_state.h"
+#include "base/ids.h"
 #include "base/units.h"
 #include "monitoring/html.h"
+#include "monitoring/job_report_format.h"
 #include "monitoring/job_summary.h"
 #include "monitoring/plan_drawing.h"
 #include "monitoring/redundancy_monitor.h"
+#include "monitoring/report_html.h"
 
 namespace stripeline {
 namespace {
@@ -21,7 +24,8 @@ constexpr const char* kDocumentStart = R"(<!doctype html><html lang="en"><meta c
 body{font:14px system-ui,sans-serif;color:#111827;background:#f3f4f6;margin:20px auto;
   max-width:1120px;padding:0 16px}
 h1{font-size:22px;margin:0}h2{font-size:15px;margin:0 0 10px}p{margin:6px 0}
-section{background:#fff;border-radius:8px;padding:14px 18px;margin:12px 0;overflow-wrap:anywhere}
+section{background:#fff;border-radius:8px;padding:14px 18px;margin:12px 0;overflow-wrap:anywhere;
+  overflow-x:auto}
 small,dt{color:#4b5563;font-size:12px;font-weight:400}.late{color:#b91c1c}
 dl{display:flex;flex-wrap:wrap;gap:8px 40px;margin:12px 0 4px}dd{margin:0;font-size:19px}
 .bar{display:flex;position:relative;height:13px;background:#e5e7eb}
@@ -32,6 +36,9 @@ dl{display:flex;flex-wrap:wrap;gap:8px 40px;margin:12px 0 4px}dd{margin:0;font-s
 .uplink{display:grid;grid-template-columns:minmax(60px,1fr) 3fr minmax(110px,1.5fr);gap:8px;align-items:center}
 table{border-collapse:collapse}td,th{padding:2px 2vw 2px 0;text-align:left;vertical-align:top}
 #health th{white-space:nowrap}#history{font-size:13px;overflow-wrap:normal}
+#report{font-size:13px;overflow-wrap:normal}#report table{margin-top:12px}#advice{color:#b91c1c}
+.chart{display:flex;gap:1px;height:64px;margin:2px 0 8px;border-bottom:1px solid #9ca3af}
+.chart>div{flex:1;display:flex;flex-direction:column-reverse}
 .alarm{background:#b91c1c;color:#fff}
 svg{max-width:100%;height:auto}svg text{font-size:11px;text-anchor:middle;fill:#4b5563}
 svg .name{font-weight:600;fill:#111827}.rack{fill:#f3f4f6}.node{fill:#fff;stroke:#9ca3af}
@@ -113,7 +120,7 @@ std::string RenderMetrics(const StatusSnapshot& snapshot) {
       RenderMetric("eta", "ETA", job.eta_s() > 0 ? DescribeEta(job, snapshot.now_unix_ms) : "-"),
       RenderMetric("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
       RenderMetric("bottleneck", "Bottleneck",
-                   job.bottleneck_links().empty() ? "-" : DescribeBottleneck(job)),
+                   job.bottleneck_cap_uses().empty() ? "-" : DescribeBottleneck(job)),
       RenderMetric("read-p99", "Read p99, last minute", read_p99), "</dl>");
 }
 
@@ -179,8 +186,15 @@ std::string RenderHistory(const std::vector<proto::JobStatus>& history) {
   std::string html = R"(<h2>Recent jobs</h2><table id="history">)";
   const auto rows = FormatJobHistory(history);
   for (size_t index = 0; index < std::min(rows.size(), 1 + kListedJobCount); ++index) {
-    const char* separator = index == 0 ? "<th>" : "<td>";
-    absl::StrAppend(&html, "<tr>", separator, absl::StrJoin(rows[index], separator));
+    if (index == 0) {
+      absl::StrAppend(&html, "<tr><th>", absl::StrJoin(rows[0], "<th>"), "<th>Limited by");
+      continue;
+    }
+    const JobReport report = MakeJobReport(history[index - 1]);
+    absl::StrAppend(&html, "<tr><td>", absl::StrJoin(rows[index], "<td>"), "<td>");
+    if (report.limited_by.empty()) continue;
+    absl::StrAppendFormat(&html, R"(<a href="/?job=%s">%s</a>)", report.job_id,
+                          EscapeHtml(DescribeCause(report.limited_by.front())));
   }
   return RenderSection(html + "</table>");
 }
@@ -194,6 +208,9 @@ std::string RenderLeaderPage(const StatusSnapshot& snapshot, const ClusterReport
   html += RenderMetadataAlarm(report);
   html += RenderSection(RenderJob(snapshot) + RenderMetrics(snapshot));
   html += RenderHealth(report, &snapshot.redundancy);
+  if (!snapshot.job.record().profile().intervals().empty()) {
+    html += RenderSection(RenderJobReport(snapshot.job));
+  }
   if (snapshot.latest_plan) {
     html += RenderSection(
         "<h2>Latest stripe <small>one color per chain; solid arrows carry parity, dashed ones raw "
@@ -201,6 +218,18 @@ std::string RenderLeaderPage(const StatusSnapshot& snapshot, const ClusterReport
         DrawPlan(*snapshot.latest_plan, *snapshot.topology));
   }
   return html + RenderSection(RenderUplinks(snapshot.uplinks)) + RenderHistory(report.history);
+}
+
+std::string RenderJobPage(const std::string& job_id, const ClusterReport& report) {
+  const auto job = std::ranges::find(report.history, job_id, [](const proto::JobStatus& entry) {
+    return EncodeHex(entry.record().job_id());
+  });
+  return absl::StrCat(
+      kDocumentStart, R"(<h1><a href="/">Stripeline archival</a></h1>)",
+      RenderMetadataAlarm(report),
+      RenderSection(job == report.history.end() ? "<h2>No such job: " + EscapeHtml(job_id) + "</h2>"
+                                                : RenderJobReport(*job)),
+      RenderHistory(report.history));
 }
 
 std::string RenderStandbyPage(const ProcessConfig& self, const ProcessConfig* leader,

@@ -13,4 +13,7 @@ std::string RenderLeaderPage(const StatusSnapshot& snapshot, const ClusterReport
 std::string RenderStandbyPage(const ProcessConfig& self, const ProcessConfig* leader,
                               const ClusterReport& report);
 
+// `job_id` is as the client sent it.
+std::string RenderJobPage(const std::string& job_id, const ClusterReport& report);
+
 }  // namespace stripeline

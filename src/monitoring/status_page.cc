@@ -12,15 +12,19 @@ namespace {
 
 Task<PageResponse> AnswerRequest(const PageRequest& request,
                                  const std::string& expected_authorization,
-                                 const std::function<Task<std::string>()>& render_page) {
+                                 const PageRenderer& render_page) {
   if (!EqualsInConstantTime(request.authorization, expected_authorization)) {
     co_return PageResponse{
         .status_code = 401,
         .body = "log in as admin with status_page_password of credentials.toml\n",
         .headers = {{"WWW-Authenticate", R"(Basic realm="Stripeline")"}}};
   }
-  if (request.target != "/") co_return PageResponse{.status_code = 404, .body = "expected /\n"};
-  std::string page = co_await render_page();
+  constexpr std::string_view kJobTarget = "/?job=";
+  const bool has_job = request.target.starts_with(kJobTarget);
+  if (request.target != "/" && !has_job) {
+    co_return PageResponse{.status_code = 404, .body = "expected / or /?job=ID\n"};
+  }
+  std::string page = co_await render_page(has_job ? request.target.substr(kJobTarget.size()) : "");
   co_return PageResponse{
       .content_type = "text/html; charset=utf-8",
       .body = std::move(page),
@@ -31,8 +35,7 @@ Task<PageResponse> AnswerRequest(const PageRequest& request,
 
 }  // namespace
 
-absl::Status ServeStatusPage(const RoleContext& context,
-                             std::function<Task<std::string>()> render_page) {
+absl::Status ServeStatusPage(const RoleContext& context, PageRenderer render_page) {
   const ClusterConfig& config = context.config;
   ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(config));
   ASSIGN_OR_RETURN(TlsContext tls, LoadServerTls(config.GetCertificatePath(context.process.name),

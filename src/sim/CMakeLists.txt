@@ -1,1 +1,1 @@
-stripeline_library(sim DEPS scheduling config archival nlohmann_json::nlohmann_json)
+stripeline_library(sim DEPS scheduling config monitoring)

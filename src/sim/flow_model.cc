@@ -35,6 +35,7 @@ constexpr Duration kMaxTransferTime = 10'000h;
 constexpr Duration kNever = Duration::max();
 // Customers cannot take this fraction of a slowed link from archival.
 constexpr double kMinArchivalFraction = 0.1;
+constexpr float kMinUnreportedEfficiency = 0.99;
 // A live cluster reports its read rates but not the sizes of its reads.
 constexpr double kDefaultReadBytes = 48 * 1024;
 
@@ -76,6 +77,7 @@ FlowModel::FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine)
 absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
   window_ = window;
   result_.elapsed = planning_time_;
+  recorder_.BeginBatch(*engine_, TimePoint());
   Duration last_activity_time{};
   while (!engine_->is_finished()) {
     now_ = std::max(now_ + kEventResolution, GetNextEventTime());
@@ -90,12 +92,21 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     }
     HandleDueEvents();
     if (now_ < archiver_ready_time_) continue;
+    recorder_.SetStage(proto::STAGE_RUNNING, TimePoint(now_));
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
     UpdateSlowedAttempts();
   }
   result_.elapsed = std::max(result_.elapsed, now_);
+  recorder_.SetStage(proto::STAGE_RECLAIM, TimePoint(now_));
+  for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
+    const float commit_s =
+        recorder_.mutable_profile().racks(static_cast<int>(rack)).last_commit_s();
+    if (commit_s > 0)
+      recorder_.RecordDelete(rack, TimePoint(FromSeconds(commit_s) + kReclaimLatency));
+  }
+  result_.profile = recorder_.GetProfile(TimePoint(result_.elapsed));
   result_.progress = engine_->GetProgress();
   result_.cap_peak_ratio = meter_.peak_ratio();
   if (result_.cap_peak_ratio > 1) {
@@ -154,6 +165,7 @@ void FlowModel::FailOverArchiver() {
     FailAfter(*attempt, kArchiverTakeoverTime,
               {.cause = "archiver failover", .counts_toward_limit = false});
   }
+  recorder_.SetStage(proto::STAGE_FAILOVER, TimePoint(now_));
   archiver_ready_time_ = now_ + kArchiverTakeoverTime + planning_time_;
 }
 
@@ -200,6 +212,8 @@ void FlowModel::HandleDueEvents() {
 
 void FlowModel::StartAttempt(Admission admission) {
   Attempt& attempt = *(attempts_[admission.attempt] = std::make_unique<Attempt>());
+  recorder_.RecordAdmission(admission, TimePoint(now_));
+  attempt.admission_time = now_;
   attempt.flows = ListModelFlows(admission);
   for (const ModelFlow& flow : attempt.flows) meter_.ChangeRate(flow.flow, flow.cost, 0, flow.rate);
   attempt.progress_time = now_ + kDispatchLatency + GetChainFillTime(attempt.flows);
@@ -211,6 +225,7 @@ void FlowModel::StartAttempt(Admission admission) {
 void FlowModel::ChangeRates(const RateChange& change) {
   Attempt& attempt = *attempts_.at(change.transfer);
   if (attempt.phase != Phase::kTransferring) return;
+  recorder_.RecordRateChange(change, TimePoint(now_));
   result_.rate_change_count += change.rates.size();
   const Duration earlier_fill_time = GetChainFillTime(attempt.flows);
   for (const auto& [index, rate] : change.rates) {
@@ -297,6 +312,7 @@ void FlowModel::EndPhase(Attempt& attempt) {
       Commit(attempt);
       break;
     case Phase::kFailing:
+      recorder_.RecordAbort(id, attempt.failure, TimePoint(now_));
       engine_->FailAttempt(id, attempt.failure, TimePoint(now_));
       break;
   }
@@ -310,15 +326,33 @@ void FlowModel::ReleaseFinishedFlows(Attempt& attempt) {
   for (size_t index = 0; index < attempt.flows.size(); ++index) {
     if (attempt.flows[index].release_progress > attempt.progress) continue;
     StopFlow(attempt.flows[index], attempt.progress);
+    recorder_.RecordFlowEnd(id, index, TimePoint(now_));
     if (attempt.progress < 1) engine_->ReleaseFlow(id, index);
   }
   if (attempt.progress < 1) {
     UpdateSpeed(attempt);
     return;
   }
+  recorder_.RecordRun(id, MakePlanResult(attempt), TimePoint(now_));
   engine_->ReleaseFlows(id);
   meta_ready_time_ = std::max(now_, meta_ready_time_) + FromSeconds(1 / kMaxStripesPerSecond);
   SetPhase(attempt, Phase::kCommitting, meta_ready_time_ + kCommitLatency);
+}
+
+// Reports the whole time for each cause that applies; the recorder keeps only the actual delay.
+PlanResult FlowModel::MakePlanResult(const Attempt& attempt) const {
+  const auto elapsed_ms = static_cast<uint32_t>(ToMilliseconds(now_ - attempt.admission_time));
+  TaskTiming timing{.sent_at = TimePoint(attempt.admission_time + kDispatchLatency),
+                    .ended_at = TimePoint(now_)};
+  bool yields_to_reads = false;
+  for (const ModelFlow& flow : attempt.flows) {
+    topology_.VisitPath(flow.flow.source, flow.flow.destination, [&](LinkId link) {
+      yields_to_reads |= pacing_efficiencies_[link] < kMinUnreportedEfficiency;
+      if (link_slowdowns_.contains(link)) timing.waits.set_network_ms(elapsed_ms);
+    });
+  }
+  if (yields_to_reads && timing.waits.network_ms() == 0) timing.waits.set_reads_ms(elapsed_ms);
+  return {.started_at = TimePoint(attempt.admission_time), .task_timings = {timing}};
 }
 
 void FlowModel::StopFlow(ModelFlow& flow, double progress) {
@@ -352,6 +386,7 @@ void FlowModel::FailAfter(Attempt& attempt, Duration delay, AttemptFailure failu
   if (attempt.phase == Phase::kTransferring) {
     UpdateProgress(attempt);
     for (ModelFlow& flow : attempt.flows) StopFlow(flow, attempt.progress);
+    recorder_.RecordRun(attempt.admission.attempt, {}, TimePoint(now_));
   }
   attempt.failure = std::move(failure);
   SetPhase(attempt, Phase::kFailing, now_ + delay);
@@ -382,6 +417,7 @@ void FlowModel::Commit(Attempt& attempt) {
   result_.disk_read_bytes += ComputeDiskReadBytes(plan);
   result_.elapsed = now_ + kReclaimLatency;
   if (window_ && result_.elapsed <= *window_) result_.archived_bytes_in_window += archived_bytes;
+  recorder_.RecordCommit(admission.attempt, TimePoint(now_));
   engine_->CommitAttempt(admission.attempt);
 }
 
@@ -401,6 +437,7 @@ void FlowModel::AddFreeBytes(NodeId node, int64_t bytes) {
 void FlowModel::SetNodeDisks(NodeId node, const NodeDisks& disks) {
   topology_.SetNodeDisks(node, disks);
   engine_->UpdateTopology(topology_);
+  recorder_.RecordTopologyChange(TimePoint(now_));
   for (NodeId other = 0; other < nodes_.size(); ++other) ReportNodeState(other);
 }
 

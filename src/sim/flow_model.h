@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "monitoring/job_recorder.h"
 #include "scheduling/batch_engine.h"
 #include "sim/model_flow.h"
 #include "sim/wire_meter.h"
@@ -42,6 +43,7 @@ struct ModelResult {
   double cap_peak_ratio = 0;
   std::vector<LinkUsage> links;  // The busy links, most loaded first.
   std::vector<std::string> promise_violations;
+  proto::JobProfile profile;  // Without the bounds.
 };
 
 // Runs a BatchEngine against a flow-level model of the cluster. An attempt starts after a dispatch
@@ -95,6 +97,7 @@ class FlowModel {
     double plans_per_s = 0;
     double progress = 0;      // From 0 to 1, as of `progress_time`.
     double next_release = 1;  // The progress at `phase_end`.
+    Duration admission_time{};
     Duration progress_time{};
     Duration phase_end{};
     AttemptFailure failure;
@@ -128,6 +131,7 @@ class FlowModel {
   void SetPhase(Attempt& attempt, Phase phase, Duration end);
   void EndPhase(Attempt& attempt);
   void ReleaseFinishedFlows(Attempt& attempt);
+  PlanResult MakePlanResult(const Attempt& attempt) const;
   void StopFlow(ModelFlow& flow, double progress);
   void FailIfNodeUnusable(Attempt& attempt);
   void FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure);
@@ -155,6 +159,7 @@ class FlowModel {
   Duration archiver_ready_time_{};
   Duration meta_ready_time_{};  // For the next commit.
   std::optional<Duration> window_;
+  JobRecorder recorder_{{}, TimePoint(), TimePoint(), proto::STAGE_PLANNING};
   ModelResult result_;
 };
 

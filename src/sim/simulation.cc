@@ -4,7 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "monitoring/job_report_format.h"
 #include "planning/bounds.h"
+#include "sim/batch_bounds.h"
 #include "sim/forecast.h"
 #include "sim/scenario_events.h"
 #include "sim/workload.h"
@@ -14,17 +16,16 @@ namespace {
 
 using nlohmann::json;
 
-// The bounds follow the scenario's stripe policy, whatever the strategy makes of it.
-absl::StatusOr<json> ComputeBounds(const Workload& workload, const StripingOptions& striping) {
-  const Topology& topology = workload.topology;
-  if (striping.policy == StripePolicy::kLocality) {
-    return json{{"bound_s", ComputeLocalityUplinkBound(topology, workload.cold_blocks)}};
-  }
-  ASSIGN_OR_RETURN(const Striping fixed,
-                   BuildStripes(topology, topology.GetLinkCaps(), workload.cold_blocks, striping));
-  return json{
-      {"bound_s", ComputeFixedStripeUplinkBound(topology, workload.cold_blocks, fixed.stripes)},
-      {"node_link_bound_s", ComputeNodeLinkBound(topology, workload.cold_blocks, fixed.stripes)}};
+json MakeTimeBreakdown(const ModelResult& result, const BatchBounds& bounds,
+                       std::optional<Duration> window) {
+  proto::JobStatus job;
+  job.set_elapsed_s(ToSeconds(result.elapsed));
+  job.set_archived_bytes(result.progress.archived_bytes);
+  proto::JobRecord& record = *job.mutable_record();
+  record.set_state(proto::JOB_STATE_DONE);
+  *record.mutable_profile() = result.profile;
+  AddBounds(bounds, *record.mutable_profile());
+  return ConvertToJson(MakeJobReport(job, ToSeconds(window.value_or(0s))));
 }
 
 void AddRunFields(const ModelResult& result, json& report) {
@@ -112,7 +113,10 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   striping.max_pieces_per_rack = static_cast<int>(scenario.archive.max_pieces_per_rack);
 
   ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
-  ASSIGN_OR_RETURN(json report, ComputeBounds(workload, striping));
+  ASSIGN_OR_RETURN(const BatchBounds bounds,
+                   ComputeBatchBounds(workload.topology, workload.cold_blocks, striping));
+  json report = {{"bound_s", bounds.uplink_s}};
+  if (bounds.node_link_s) report["node_link_bound_s"] = *bounds.node_link_s;
   const Topology initial_topology = workload.topology;
   std::vector<double> customer_rates(workload.read_rates.size());
   std::ranges::transform(workload.read_rates, workload.write_rates, customer_rates.begin(),
@@ -131,6 +135,7 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   report["strategy"] = GetStrategyName(strategy);
   report["bottleneck_links"] = forecast.bottleneck_links;
   report["faults_fired"] = FormatFaults(fired_faults);
+  report["time_breakdown"] = MakeTimeBreakdown(result, bounds, scenario.archive.window);
   AddRunFields(result, report);
   AddUplinkUse(result, model->topology(), report);
   if (initial_topology.total_cap(LinkKind::kDisk) > 0)

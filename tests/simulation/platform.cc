@@ -105,8 +105,7 @@ Task<absl::Status> RestartProcess() {
   co_return absl::InternalError("a crashed process was resumed");
 }
 
-absl::Status ServeStatusPage(const RoleContext& /*context*/,
-                             std::function<Task<std::string>()> /*render_page*/) {
+absl::Status ServeStatusPage(const RoleContext& /*context*/, PageRenderer /*render_page*/) {
   return absl::OkStatus();
 }
 

@@ -1,0 +1,166 @@
+#include "monitoring/attempt_timer.h"
+
+#include <algorithm>
+#include <array>
+
+namespace stripeline {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Returns how long the task's request and response took.
+Duration GetTransitTime(const TaskTiming& task) {
+  if (task.waits.elapsed_ms() == 0) return {};
+  return std::max(task.ended_at - task.sent_at - milliseconds(task.waits.elapsed_ms()), {});
+}
+
+// Returns the smaller of `max_duration` and `remaining`, and subtracts it from `remaining`.
+Duration TakeTime(Duration max_duration, Duration& remaining) {
+  const Duration duration = std::clamp(max_duration, {}, remaining);
+  remaining -= duration;
+  return duration;
+}
+
+void KeepLongest(Duration duration, NodeId node, WaitSpan& span) {
+  if (duration <= span.duration) return;
+  span.duration = duration;
+  span.node = node;
+}
+
+}  // namespace
+
+AttemptTimer::AttemptTimer(std::span<const GrantedFlow> flows, TimePoint now)
+    : admitted_at_(now), advanced_at_(now), run_started_at_(now) {
+  flows_.reserve(flows.size());
+  for (const GrantedFlow& granted : flows) {
+    flows_.push_back({.flow = granted.flow,
+                      .cost = GetFlowCost(granted.flow.bytes, granted.frame_segments),
+                      .rate = granted.rate,
+                      .first_granted_at = granted.rate > 0 ? now : TimePoint::max()});
+  }
+}
+
+void AttemptTimer::AdvanceTime(TimePoint now) {
+  if (now <= advanced_at_) return;
+  const Duration step = now - advanced_at_;
+  advanced_at_ = now;
+  bool is_held = false;
+  double longest_s = 0;
+  for (TimedFlow& flow : flows_) {
+    const double unsent_bytes = flow.cost.wire_bytes - flow.sent_bytes;
+    if (flow.has_ended() || unsent_bytes <= 0) continue;
+    is_held |= flow.rate <= 0;
+    if (flow.rate <= 0) continue;
+    longest_s = std::max(longest_s, std::min(unsent_bytes / flow.rate, ToSeconds(step)));
+    flow.sent_bytes =
+        std::min(flow.cost.wire_bytes, flow.sent_bytes + (flow.rate * ToSeconds(step)));
+  }
+  if (is_held) {
+    held_time_ += step;
+  } else {
+    sending_time_ += FromSeconds(longest_s);
+  }
+}
+
+void AttemptTimer::ChangeRates(std::span<const FlowRate> rates, TimePoint now) {
+  AdvanceTime(now);
+  for (const FlowRate& change : rates) {
+    TimedFlow& flow = flows_[change.flow_index];
+    flow.rate = change.rate;
+    if (change.rate > 0) flow.first_granted_at = std::min(flow.first_granted_at, now);
+  }
+}
+
+void AttemptTimer::EndFlow(size_t flow_index, TimePoint now) {
+  AdvanceTime(now);
+  flows_[flow_index].ended_at = std::min(flows_[flow_index].ended_at, now);
+}
+
+void AttemptTimer::EndRun(const PlanResult& result, TimePoint now) {
+  for (size_t index = 0; index < flows_.size(); ++index) EndFlow(index, now);
+  tasks_ = result.task_timings;
+  run_started_at_ = std::clamp(result.started_at, admitted_at_, now);
+  run_ended_at_ = now;
+}
+
+std::vector<WaitSpan> AttemptTimer::ListSpans(TimePoint now) const {
+  const TimePoint run_end = std::min(run_ended_at_, now);
+  TimePoint transfer_end = run_started_at_;
+  for (const TimedFlow& flow : flows_) {
+    transfer_end = std::max(transfer_end, std::min(flow.ended_at, run_end));
+  }
+  WaitSpan dispatch{.wait = proto::WAIT_CONTROL};
+  for (const TaskTiming& task : tasks_) {
+    if (!IsFlowEndpoint(task.node)) continue;
+    KeepLongest(std::min(task.sent_at, transfer_end) - run_started_at_, task.node, dispatch);
+  }
+  std::vector<WaitSpan> spans = {{proto::WAIT_COMMIT, run_started_at_ - admitted_at_}, dispatch};
+  AddTransferSpans(transfer_end - run_started_at_ - dispatch.duration, spans);
+  AddVerificationSpans(transfer_end, run_end, spans);
+  spans.push_back({proto::WAIT_COMMIT, now - run_end});
+  std::erase_if(spans, [](const WaitSpan& span) { return span.duration <= Duration::zero(); });
+  return spans;
+}
+
+void AttemptTimer::AddTransferSpans(Duration duration, std::vector<WaitSpan>& spans) const {
+  WaitSpan lease{.wait = proto::WAIT_LEASE};
+  std::array<WaitSpan, 5> delays = {{{proto::WAIT_DISK},
+                                     {proto::WAIT_CPU},
+                                     {proto::WAIT_NETWORK},
+                                     {proto::WAIT_READS},
+                                     {proto::WAIT_CONTROL}}};
+  for (const TaskTiming& task : tasks_) {
+    if (!IsFlowEndpoint(task.node)) continue;
+    KeepLongest(milliseconds(task.waits.lease_ms()), task.node, lease);
+    KeepLongest(milliseconds(task.waits.disk_ms()), task.node, delays[0]);
+    KeepLongest(milliseconds(task.waits.cpu_ms()), task.node, delays[1]);
+    KeepLongest(milliseconds(task.waits.network_ms()), task.node, delays[2]);
+    KeepLongest(milliseconds(task.waits.reads_ms()), task.node, delays[3]);
+    KeepLongest(GetTransitTime(task), task.node, delays[4]);
+  }
+  const Duration sending_time = TakeTime(sending_time_, duration);
+  // Flows are held while a lease is missing, so the lease is the cause.
+  lease.duration = TakeTime(lease.duration, duration);
+  spans.push_back({proto::WAIT_GRANT, TakeTime(held_time_, duration)});
+  spans.push_back({proto::WAIT_SENDING, sending_time});
+  spans.push_back(lease);
+  // The waits of different nodes overlap, so they can add up to more than the delay.
+  Duration reported_time{};
+  for (const WaitSpan& delay : delays) reported_time += delay.duration;
+  const double scale =
+      reported_time > duration ? ToSeconds(duration) / ToSeconds(reported_time) : 1;
+  for (WaitSpan& delay : delays) {
+    delay.duration = TakeTime(FromSeconds(scale * ToSeconds(delay.duration)), duration);
+    spans.push_back(delay);
+  }
+  spans.push_back({proto::WAIT_UNREPORTED, duration});
+}
+
+void AttemptTimer::AddVerificationSpans(TimePoint start, TimePoint end,
+                                        std::vector<WaitSpan>& spans) const {
+  Duration duration = end - start;
+  NodeId node = kNoNode;
+  if (!tasks_.empty()) {
+    const TaskTiming& last = *std::ranges::max_element(tasks_, {}, &TaskTiming::ended_at);
+    node = last.node;
+    // The transfer has accounted for the waits of its endpoints.
+    if (!IsFlowEndpoint(node)) {
+      const Duration control_time = std::max(last.sent_at - start, {}) + GetTransitTime(last);
+      spans.push_back({proto::WAIT_CONTROL, TakeTime(control_time, duration), node});
+      spans.push_back(
+          {proto::WAIT_LEASE, TakeTime(milliseconds(last.waits.lease_ms()), duration), node});
+      spans.push_back(
+          {proto::WAIT_CPU, TakeTime(milliseconds(last.waits.cpu_ms()), duration), node});
+    }
+  }
+  spans.push_back({proto::WAIT_VERIFY, duration, node});
+}
+
+bool AttemptTimer::IsFlowEndpoint(NodeId node) const {
+  // The model reports waits that no node causes.
+  return node == kNoNode || std::ranges::any_of(flows_, [node](const TimedFlow& timed) {
+           return timed.flow.source == node || timed.flow.destination == node;
+         });
+}
+
+}  // namespace stripeline
