@@ -31,6 +31,7 @@ stripeline_programs(fuzz "*_fuzzer.cc" -fsanitize=fuzzer)
 stripeline_programs(examples "*.cc")
 add_subdirectory(tests/simulation)
 
+add_subdirectory(lab/client)
 add_subdirectory(lab/emulated_disk)
 set(LAB_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/lab)
 configure_file(cmake/stripeline-lab.in bin/stripeline-lab @ONLY)

@@ -73,3 +73,16 @@ After the first job, on the same cluster:
 | GETs of 1 KiB, 64 connections on each gateway | 56,500/s, p99 208 ms. The voters' main threads are 69 to 93% busy. | 310,000/s |
 | PUTs of 8 KiB, likewise | 16,400/s, median 225 ms. The writer's main thread is 89% busy. | 14,000/s, and 35,000 at the peak |
 | A fast rack is killed: 10.2 GB, mostly stripe pieces | Rebuilt in 74 s after a delay of 12 s. 5.8 bytes cross racks for each, and uplinks use 48% of the repair share. No read fails; p99 goes from 117 to 137 ms. `status` is up to 35 s old and has no ETA. | At that rate, its 670 TB take a week |
+
+# The same job with `stripeline-lab machine`
+
+## Questions
+
+The scripts above kept no logs, sampled traffic too coarsely for the cap, and checked no disk. Only 66 machines can answer these:
+
+1. On ad20390, what do the archiver's logs, metrics and profile say about the idle uplinks and the lapsed leases? Do the promises and the cap hold?
+2. After each big change, with default settings: how far is the job from its bound, and what is the largest item then?
+3. Is the metadata writer idle beside 2,400 nodes and 300 gateways of eight threads?
+4. At the real link rates with 16 MiB blocks, what binds first?
+
+Twelve small machines come first, for a few minutes: they show whether the packet capture works on the tunnel between machines.

@@ -3,12 +3,14 @@
 import json
 import re
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from .errors import LabError
 from .linux import run_command
 from .s3 import S3Access
+from .topology import format_disk_name
 
 _COMMAND_TIMEOUT_S = 60
 _REPLACE_TIMEOUT_S = 120
@@ -30,6 +32,11 @@ class Stripe(NamedTuple):
     stripe_id: str
     pieces: tuple[StripePiece, ...]  # In index order: ten data pieces, then four parities.
     is_compacting: bool = False
+
+
+def parse_stripe(stripe_id: str, pieces: Iterable[Any], is_compacting: bool) -> Stripe:
+    """The inverse of a conversion to JSON."""
+    return Stripe(stripe_id, tuple(StripePiece(*items) for items in pieces), is_compacting)
 
 
 class ClusterAdmin:
@@ -83,6 +90,19 @@ class ClusterAdmin:
                     raise
             time.sleep(0.2)
 
+    def get_unready_cause(self, node_names: Iterable[str]) -> str | None:
+        """Returns None if these nodes are up and an archiver leads."""
+        try:
+            status = self.run_json_command("status")
+        except LabError as error:
+            return str(error)
+        states = {node["name"]: node["state"] for node in status["nodes"]}
+        for name in node_names:
+            if states.get(name) != "up":
+                return f"node {name} is {states.get(name, 'not listed')}"
+        has_leader = any(archiver["leader"] for archiver in status["archivers"])
+        return None if has_leader else "no archiver leads"
+
     def find_leader(self, role: str, timeout_s: float = 30) -> str:
         """Returns the name of the leading "meta" or "archiver", waiting through an election."""
         deadline = time.monotonic() + timeout_s
@@ -96,6 +116,16 @@ class ClusterAdmin:
                 cause = str(error)
             time.sleep(0.2)
         raise LabError(f"no {role} leader after {timeout_s=}: {cause}")
+
+
+def list_node_disks(processes: Iterable[dict[str, Any]]) -> dict[str, Path]:
+    """Returns the directory of each disk of the nodes among cluster.json's `processes`."""
+    return {
+        format_disk_name(process["name"], index): Path(directory)
+        for process in processes
+        if process["role"] == "node"
+        for index, directory in enumerate(process.get("disks") or [process["data_directory"]])
+    }
 
 
 def read_cluster_file(path: Path) -> dict[str, Any]:

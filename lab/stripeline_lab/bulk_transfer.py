@@ -23,7 +23,7 @@ _BUCKET_EXISTS_STATUS = 409
 
 
 def load_dataset(access: S3Access, dataset: Dataset) -> None:
-    asyncio.run(_create_buckets(access))
+    asyncio.run(create_buckets(access))
     values = dataset.list_values()
     for operation in _transfer_all(access, write_value, values, values):
         if operation.error:
@@ -41,7 +41,7 @@ async def _read_object(client: S3Client, versions: list[Value]) -> Operation:
     return await read_range(client, versions, None)
 
 
-async def _create_buckets(access: S3Access) -> None:
+async def create_buckets(access: S3Access) -> None:
     client = S3Client(access)
     for bucket in (COLD_BUCKET, HOT_BUCKET):
         for _ in range(_ATTEMPT_COUNT):

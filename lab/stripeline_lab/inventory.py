@@ -1,5 +1,6 @@
 """What is on the nodes' disks, identified by content."""
 
+import functools
 import hashlib
 import os
 import random
@@ -8,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .block_content import LITERAL, Fragment, extract_framing, read_fragments
+from .checks.fingerprint import compute_fingerprint
 from .piece_file import PieceFile, list_piece_files, list_unfinished_files
 from .topology import get_disk_host
 from .workers import map_in_processes
@@ -31,6 +33,7 @@ class StoredFile(NamedTuple):
     damaged_fragments: tuple[Fragment, ...] = ()  # Those that differ from their value.
     framing: str = ""
     digest: str = ""  # SHA-256 of a payload that may be a parity.
+    fingerprint: str = ""  # Of the payload, if the scan was asked for it.
 
     @property
     def node(self) -> str:
@@ -58,7 +61,11 @@ def compute_digest(payload: bytes) -> str:
 
 
 def describe_file(
-    disk: str, path: Path, read_all: bool, earlier: StoredFile | None = None
+    disk: str,
+    path: Path,
+    read_all: bool,
+    earlier: StoredFile | None = None,
+    has_fingerprint: bool = False,
 ) -> StoredFile | None:
     """Returns None if the file no longer exists. The frames of `earlier` are not read again."""
     try:
@@ -75,7 +82,12 @@ def describe_file(
                 os.fstat(file.fileno()).st_blocks * _STAT_BLOCK_BYTES,
                 (*frames, *read_fragments(piece, frames[-1].end_position if frames else 0)),
             )
-            return _verify_fragments(stored, piece.read(0, piece.length)) if read_all else stored
+            if not read_all:
+                return stored
+            payload = piece.read(0, piece.length)
+            if has_fingerprint:
+                stored = stored._replace(fingerprint=compute_fingerprint(payload).hex())
+            return _verify_fragments(stored, payload)
     except FileNotFoundError:
         return None
 
@@ -111,15 +123,18 @@ def corrupt_piece_file(path: Path, generator: random.Random) -> bool:
         return False
 
 
-def _read_file(disk_and_path: tuple[str, Path]) -> StoredFile | None:
-    return describe_file(*disk_and_path, read_all=True)
+def _read_file(has_fingerprint: bool, disk_and_path: tuple[str, Path]) -> StoredFile | None:
+    return describe_file(*disk_and_path, read_all=True, has_fingerprint=has_fingerprint)
 
 
 class InventoryScanner:
     """Reads every piece, finished or not. A later scan reads only new or modified files."""
 
-    def __init__(self, data_directories: Mapping[str, Path]) -> None:
+    def __init__(
+        self, data_directories: Mapping[str, Path], has_fingerprints: bool = False
+    ) -> None:
         self._data_directories = data_directories
+        self._read_file = functools.partial(_read_file, has_fingerprints)
         self._cache: dict[tuple[str, Path, int], StoredFile | None] = {}
 
     def scan_disks(self) -> list[StoredFile]:
@@ -132,6 +147,6 @@ class InventoryScanner:
                     continue
         new_keys = [key for key in keys if key not in self._cache]
         self._cache.update(
-            zip(new_keys, map_in_processes(_read_file, [key[:2] for key in new_keys]))
+            zip(new_keys, map_in_processes(self._read_file, [key[:2] for key in new_keys]))
         )
         return [file for key in keys if (file := self._cache[key])]

@@ -4,20 +4,43 @@ import contextlib
 import json
 import logging
 import subprocess
-import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from .admin import ClusterAdmin, Stripe
 from .checks.cap import ShareChange
+from .dataset import COLD_BUCKET
 from .errors import LabError
 from .linux import run_command
-from .report import Job
+from .periodic import collect_periodically
+from .scenario import Scenario
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_INTERVAL_S = 0.02
 _STRIPE_POLL_INTERVAL_S = 3.0
+_REPORT_TIMEOUT_S = 10
+
+
+class Job(NamedTuple):
+    """One `stripeline archive run`, as seen from outside."""
+
+    start_time: float
+    end_time: float
+    failure: str  # Empty if the command succeeded.
+    status: dict[str, Any]  # The command's own JSON output.
+    share_changes: Sequence[ShareChange]
+    archive_report: dict[str, Any] | None = None  # That of `archive report`, if it succeeded.
+
+
+def list_job_arguments(scenario: Scenario, strategy: str) -> list[str]:
+    return [
+        "--older-than=0s",
+        f"--bucket={COLD_BUCKET}",
+        f"--strategy={strategy}",
+        f"--stripe-policy={scenario.archive.stripe_policy}",
+    ]
 
 
 class JobRunner:
@@ -56,7 +79,12 @@ class JobRunner:
             last_lines = self._log_path.read_text().splitlines()[-1:]
             failure = f"exit_status={self._process.returncode} {' '.join(last_lines)}"
         status = json.loads(self._status_path.read_text() or "{}")
-        return Job(self.start_time, end_time, failure, status, changes)
+        archive_report = None
+        with contextlib.suppress(LabError):  # A fault may be in force, or the version lacks it.
+            archive_report = self._admin.run_json_command(
+                "archive", "report", timeout_s=_REPORT_TIMEOUT_S
+            )
+        return Job(self.start_time, end_time, failure, status, changes, archive_report)
 
     def _cancel_job(self) -> None:
         self._process.kill()
@@ -80,17 +108,9 @@ class StripeCollector:
         self.stripes_seen.update(stripes)
         return stripes
 
-    @contextlib.contextmanager
-    def poll_in_background(self) -> Iterator[None]:
-        is_stopped = threading.Event()
-
+    def poll_in_background(self) -> contextlib.AbstractContextManager[object]:
         def poll_stripes() -> None:
-            while not is_stopped.wait(_STRIPE_POLL_INTERVAL_S):
-                with contextlib.suppress(LabError):  # Metadata may be under a fault.
-                    self.list_stripes()
+            with contextlib.suppress(LabError):  # Metadata may be under a fault.
+                self.list_stripes()
 
-        thread = threading.Thread(target=poll_stripes, daemon=True)
-        thread.start()
-        yield
-        is_stopped.set()
-        thread.join()
+        return collect_periodically(poll_stripes, _STRIPE_POLL_INTERVAL_S)

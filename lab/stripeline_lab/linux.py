@@ -2,7 +2,9 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
+import socket
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -13,6 +15,7 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _CLONE_NEWNET = 0x40000000
 _MS_REMOUNT = 32
 _PR_SET_PDEATHSIG = 1
+_SIOCGIFADDR = 0x8915
 _MEASUREMENT_NICENESS = -10
 
 
@@ -49,6 +52,17 @@ def mount_tmpfs(directory: Path, size_bytes: int, remount: bool = False) -> None
         ctypes.c_ulong(_MS_REMOUNT if remount else 0),
         f"size={size_bytes}".encode(),
     )
+
+
+def find_interface(address: str) -> int:
+    """Returns the index of the interface whose first IPv4 address is `address`."""
+    with socket.socket() as control_socket:
+        for index, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):  # The interface has no address.
+                reply = fcntl.ioctl(control_socket, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))
+                if socket.inet_ntoa(reply[20:24]) == address:
+                    return index
+    raise LabError(f"no interface of this machine has {address=}")
 
 
 def set_parent_death_signal(signal_number: int) -> None:

@@ -9,6 +9,7 @@ from .commands import (
     cap_command,
     cluster_commands,
     generate_command,
+    machine_commands,
     plot_command,
     run_command,
     survey_command,
@@ -33,6 +34,7 @@ def main() -> int:
         survey_command,
         plot_command,
         topology_command,
+        machine_commands,
         cluster_commands,
         cap_command,
     ):

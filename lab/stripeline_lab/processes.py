@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .admin import ClusterAdmin
+from .cpu_usage import read_stat_fields
 from .errors import LabError
 from .linux import NetworkNamespace
 from .topology import Host
@@ -98,7 +99,7 @@ class ClusterProcesses:
         times = {}
         for process in list(self._running.values()):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Killed just now.
-                ticks = sum(map(int, _read_stat_fields(Path(f"/proc/{process.pid}"))[11:13]))
+                ticks = sum(map(int, read_stat_fields(Path(f"/proc/{process.pid}"))[11:13]))
                 times[process] = ticks / os.sysconf("SC_CLK_TCK")
         return times
 
@@ -132,24 +133,13 @@ class ClusterProcesses:
 
     def _wait_until_ready(self) -> None:
         deadline = time.monotonic() + _READY_TIMEOUT_S
-        while (cause := self._get_unready_cause()) is not None:
+        nodes = [name for name in self._running if self._hosts[name].role == "node"]
+        while cause := self._admin.get_unready_cause(nodes):
             if crashes := self.list_crashes():
                 raise LabError(f"the cluster did not start: {crashes[0]}")
             if time.monotonic() > deadline:
                 raise LabError(f"the cluster is not ready after {_READY_TIMEOUT_S} s: {cause}")
             time.sleep(0.2)
-
-    def _get_unready_cause(self) -> str | None:
-        """Returns None if every started node is up and an archiver leads."""
-        try:
-            status = self._admin.run_json_command("status")
-        except LabError as error:
-            return str(error)
-        for node in status["nodes"]:
-            if node["name"] in self._running and node["state"] != "up":
-                return f"node {node['name']} is {node['state']}"
-        has_leader = any(archiver["leader"] for archiver in status["archivers"])
-        return None if has_leader else "no archiver leads"
 
     def _signal_until(
         self, name: str, signal_number: int, is_reached: Callable[[str], bool]
@@ -165,15 +155,10 @@ class ClusterProcesses:
                         int(directory.name) != os.getpid()
                         and (directory / "ns/net").stat().st_ino == namespace_inode
                         and not all(
-                            is_reached(_read_stat_fields(thread)[0])
+                            is_reached(read_stat_fields(thread)[0])
                             for thread in (directory / "task").iterdir()
                         )
                     ):
                         is_pending = True
                         os.kill(int(directory.name), signal_number)
             time.sleep(_SIGNAL_POLL_S)
-
-
-def _read_stat_fields(directory: Path) -> list[str]:
-    """Returns the fields of a /proc stat file from the state on."""
-    return (directory / "stat").read_text().rpartition(")")[2].split()

@@ -18,11 +18,12 @@ from .bound import (
     compute_rack_caps,
 )
 from .checks import Violation
-from .checks.cap import ShareChange, check_cap, sum_windows
+from .checks.cap import check_cap, sum_windows
 from .checks.coverage import Coverage
 from .checks.final_state import FinalState
 from .checks.reed_solomon import DATA_COUNT
 from .checks.survival import ResolvedStripe, check_survival, compute_live_intervals, resolve_stripes
+from .cpu_usage import CpuSample
 from .dataset import Dataset
 from .disk_report import summarize_disks
 from .emulated_disk import Requests
@@ -30,8 +31,10 @@ from .errors import LabError
 from .faults import FiredFault
 from .file_events import CREATED, INITIAL, FileLog
 from .history import Operation
+from .job import Job
 from .resource_bound import compute_resource_bound
 from .scenario import Scenario
+from .time_breakdown import JobTimeline, build_time_breakdown
 from .traffic import ARCHIVAL, INTERVAL_S, INTERVALS_PER_S, Traffic
 from .verification import check_clients, summarize_checks, summarize_latency
 from .workload import ARCHIVAL_PHASE, WARM_UP_PHASE, get_burst_factor
@@ -42,17 +45,6 @@ _RECOVERED_FRACTION = 0.9
 _BASELINE_S = 3
 _DETECTION_S = 5
 _DIP_HORIZON_S = 4  # Longer than a grant's lease, after which a lost archiver shows.
-
-
-@dataclass(frozen=True)
-class Job:
-    """One `stripeline archive run`, as seen from outside."""
-
-    start_time: float
-    end_time: float
-    failure: str  # Empty if the command succeeded.
-    status: dict[str, Any]  # The command's own JSON output.
-    share_changes: Sequence[ShareChange]
 
 
 @dataclass(frozen=True)
@@ -71,6 +63,8 @@ class Observations:
     crashes: Sequence[str]
     job_cpu_s: Mapping[str, float]  # By role.
     disk_requests: Mapping[str, Requests]
+    cpu_samples: Mapping[str, Sequence[CpuSample]]  # By machine.
+    rack_machines: Mapping[str, str]
 
 
 def get_node_racks(scenario: Scenario) -> dict[str, str]:
@@ -84,16 +78,19 @@ def list_link_caps(scenario: Scenario, traffic: Traffic) -> list[float]:
     ]
 
 
-def build_report(run: Observations) -> dict[str, Any]:
+def build_report(run: Observations, other_violations: Sequence[Violation] = ()) -> dict[str, Any]:
     scenario, job, traffic = run.scenario, run.job, run.traffic
     stripes = resolve_stripes(run.stripes_seen, run.file_log.files)
     archived = Coverage((True, stripe.fragments) for stripe in stripes)
     archived_bytes = archived.count_bytes(run.dataset.cold)
-    elapsed_s = _find_reclaim_time(run, stripes) - job.start_time
+    reclaimed_blocks = _list_reclaimed_blocks(run, stripes)
+    end_time = max(reclaimed_blocks)[0] if reclaimed_blocks and not job.failure else job.end_time
+    elapsed_s = end_time - job.start_time
     bound_s = _compute_bound(run, stripes)
     crossing_bytes = int(traffic.archival_payload_bytes[traffic.list_uplink_indexes("out")].sum())
     cap = check_cap(traffic, scenario.archive.link_share, job.share_changes, job.start_time)
     violations = [
+        *other_violations,
         *check_clients(run.dataset, run.history),
         *cap.violations,
         *run.final_state.violations,
@@ -153,8 +150,24 @@ def build_report(run: Observations) -> dict[str, Any]:
         "puts": {phase: summarize_latency(_list_requests(run, "put", phase)) for phase in _PHASES},
         "faults_fired": [_describe_fault(run, fault) for fault in run.fired_faults],
         **summarize_checks(run.history, violations),
+        "time_breakdown": build_time_breakdown(
+            JobTimeline(
+                job.start_time,
+                elapsed_s,
+                bound_s,
+                scenario.racks,
+                compute_rack_caps(scenario),
+                traffic,
+                run.file_log.events,
+                reclaimed_blocks,
+                run.cpu_samples,
+                run.rack_machines,
+                [target for fault in run.fired_faults for target in fault.targets],
+            )
+        ),
         "start_time": job.start_time,
         "job": job.status,
+        "archive_report": job.archive_report,
     }
     if scenario.archive.window_s is not None:
         report["window_met"] = not job.failure and elapsed_s <= scenario.archive.window_s
@@ -191,16 +204,16 @@ def find_reclaim_times(log: FileLog, stripes: Collection[Stripe]) -> dict[tuple[
     return reclaim_times
 
 
-def _find_reclaim_time(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:
-    """Returns when the last archived block was first down to one file, else the command's end."""
+def _list_reclaimed_blocks(
+    run: Observations, stripes: Sequence[ResolvedStripe]
+) -> list[tuple[float, int]]:
+    """Returns when each block was down to one file (else the job's end), and its size."""
     reclaim_times = find_reclaim_times(run.file_log, run.stripes_seen)
-    if run.job.failure:
-        return run.job.end_time
     blocks = {block for stripe in stripes for block in _list_data_blocks(run, stripe)}
-    return max(
-        (reclaim_times.get(block, run.job.end_time) for block in blocks & run.loaded_blocks.keys()),
-        default=run.job.end_time,
-    )
+    return [
+        (reclaim_times.get(block, run.job.end_time), run.loaded_blocks[block].size)
+        for block in blocks & run.loaded_blocks.keys()
+    ]
 
 
 def _compute_bound(run: Observations, stripes: Sequence[ResolvedStripe]) -> float:

@@ -16,19 +16,21 @@ from .admin import ClusterAdmin
 from .bound import PlacedBlock, find_placed_blocks
 from .bulk_transfer import load_dataset
 from .checks.final_state import FinalState, FinalStateChecker
-from .dataset import COLD_BUCKET, create_dataset
+from .cpu_usage import SAMPLE_INTERVAL_S, take_cpu_sample
+from .dataset import create_dataset
 from .disks import Disks, choose_storage
 from .errors import LabError
 from .faults import FaultInjector, Testbed, list_disks_to_emulate, list_possible_disks, plan_faults
 from .file_events import FileLog, serve_file_events
 from .history import Operation
 from .inventory import InventoryScanner
-from .job import JobRunner, StripeCollector
+from .job import Job, JobRunner, StripeCollector, list_job_arguments
 from .linux import raise_priority, run_command
 from .network import Network, get_tap_point
+from .periodic import collect_periodically
 from .processes import ClusterProcesses
 from .records import write_records
-from .report import Job, Observations, build_report, get_node_racks, list_link_caps
+from .report import Observations, build_report, get_node_racks, list_link_caps
 from .scenario import Scenario
 from .topology import NODE_PORT, ROLE_PORTS, format_topology, list_hosts
 from .traffic import Traffic, serve_traffic
@@ -41,6 +43,7 @@ _WARM_UP_S = 3.0
 _MIN_READS_PER_PHASE = 10_000
 _MIN_CPUS_TO_RESERVE_ONE = 4
 _FORECAST_TIMEOUT_S = 600
+_MACHINE_NAME = "localhost"
 
 
 @dataclass(frozen=True)
@@ -69,6 +72,7 @@ class LabRun:
         self._options = options
         self._dataset = create_dataset(scenario)
         self._hosts = list_hosts(scenario)
+        self._job_arguments = list_job_arguments(scenario, options.strategy)
         self._planned_faults = plan_faults(scenario, self._hosts)
         self._storage = choose_storage(options.storage, scenario)
         self._client_cpus, cluster_cpus = _split_cpus()
@@ -119,7 +123,8 @@ class LabRun:
         injector = FaultInjector(testbed, self._planned_faults, self._scenario.seed)
         clients = self._start_clients(injector)
         forecast = self._request_forecast() if self._options.has_forecast else None
-        job, history = self._run_phases(clients, injector)
+        with collect_periodically(take_cpu_sample, SAMPLE_INTERVAL_S) as cpu_samples:
+            job, history = self._run_phases(clients, injector)
 
         _LOGGER.info("checking the disks")
         self._network.remove_shapers()
@@ -173,6 +178,8 @@ class LabRun:
                     self._processes.list_crashes(),
                     self._job_cpu_s,
                     disk_requests,
+                    {_MACHINE_NAME: cpu_samples},
+                    {rack.name: _MACHINE_NAME for rack in self._scenario.racks},
                 )
             )
             | {"resources": resources, "forecast": forecast}
@@ -261,18 +268,10 @@ class LabRun:
             clients.call(Phase(WARM_UP_PHASE, _WARM_UP_S))
         return clients
 
-    def _list_job_arguments(self) -> list[str]:
-        return [
-            "--older-than=0s",
-            f"--bucket={COLD_BUCKET}",
-            f"--strategy={self._options.strategy}",
-            f"--stripe-policy={self._scenario.archive.stripe_policy}",
-        ]
-
     def _request_forecast(self) -> Any:
         _LOGGER.info("requesting the forecast")
         return self._admin.run_json_command(
-            "archive", "plan", *self._list_job_arguments(), timeout_s=_FORECAST_TIMEOUT_S
+            "archive", "plan", *self._job_arguments, timeout_s=_FORECAST_TIMEOUT_S
         )
 
     def _run_phases(self, clients: Worker, injector: FaultInjector) -> tuple[Job, list[Operation]]:
@@ -281,15 +280,15 @@ class LabRun:
 
         _LOGGER.info("archiving: strategy=%s", options.strategy)
         clients.call(Phase(ARCHIVAL_PHASE))
-        cpu_times = self._processes.measure_cpu_times()
-        runner = JobRunner(self._admin, self._list_job_arguments(), options.output_directory)
-        injector.start_schedule(runner.start_time)
         # Only deletes lead to compaction, which retires stripes before the final listing.
         with (
             self._stripe_collector.poll_in_background()
             if self._scenario.writes
             else contextlib.nullcontext()
         ):
+            cpu_times = self._processes.measure_cpu_times()
+            runner = JobRunner(self._admin, self._job_arguments, options.output_directory)
+            injector.start_schedule(runner.start_time)
             job = runner.wait_for_job(options.job_timeout_s, options.share_schedule)
             self._job_cpu_s = self._processes.sum_cpu_times_since(cpu_times)
             _LOGGER.info(

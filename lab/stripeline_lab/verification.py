@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from .admin import Stripe
@@ -124,14 +124,15 @@ def check_clients(dataset: Dataset, history: Sequence[Operation]) -> list[Violat
 
 def summarize_latency(operations: Sequence[Operation]) -> dict[str, Any]:
     """Times count from scheduled arrival. A failed request is infinitely slow."""
-    latencies_ms = sorted(
+    return summarize_latencies(
         math.inf if operation.error else (operation.end_time - operation.scheduled_time) * 1000
         for operation in operations
     )
-    summary: dict[str, Any] = {
-        "count": len(operations),
-        "errors": sum(bool(operation.error) for operation in operations),
-    }
+
+
+def summarize_latencies(values_ms: Iterable[float]) -> dict[str, Any]:
+    latencies_ms = sorted(values_ms)
+    summary: dict[str, Any] = {"count": len(latencies_ms), "errors": latencies_ms.count(math.inf)}
     for name, fraction in (("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999), ("max_ms", 1)):
         summary[name] = (
             round(latencies_ms[math.ceil(fraction * len(latencies_ms)) - 1], 2)

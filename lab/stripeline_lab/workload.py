@@ -56,6 +56,23 @@ class _ZipfSampler:
         return generator.choices(self._values, cum_weights=self._cumulative_weights)[0]
 
 
+class ReadSampler:
+    """Draws the objects and ranges of reads. The order of popularity depends only on the seed."""
+
+    def __init__(self, scenario: Scenario, dataset: Dataset) -> None:
+        exponent = scenario.reads.zipf if scenario.reads else 0.0
+        order = create_random(scenario.seed, "popularity")
+        self.cold = _ZipfSampler(dataset.cold, exponent, order)
+        self._hot = _ZipfSampler(dataset.hot, exponent, order) if dataset.hot else self.cold
+
+    def draw_read(self, reads: Reads, generator: random.Random) -> tuple[Value, range]:
+        is_cold = generator.random() < reads.cold_fraction
+        value = (self.cold if is_cold else self._hot).draw_value(generator)
+        length = min(draw_size(generator, reads.sizes), value.size)
+        offset = generator.randint(0, value.size - length)
+        return value, range(offset, offset + length)
+
+
 class Workload:
     """Issues requests at Poisson arrival times, whether or not earlier ones have finished."""
 
@@ -71,12 +88,7 @@ class Workload:
         self._client = S3Client(access)
         self._versions = index_values_by_key(dataset, earlier_history)
         self._stream_name = str(len(earlier_history))
-        exponent = scenario.reads.zipf if scenario.reads else 0.0
-        order = create_random(scenario.seed, "popularity")
-        self._cold_sampler = _ZipfSampler(dataset.cold, exponent, order)
-        self._hot_sampler = (
-            _ZipfSampler(dataset.hot, exponent, order) if dataset.hot else self._cold_sampler
-        )
+        self._sampler = ReadSampler(scenario, dataset)
         self._history: list[Operation] = []
         self._requests: set[asyncio.Task[None]] = set()
         self._arrival_tasks: list[asyncio.Task[None]] = []
@@ -154,14 +166,9 @@ class Workload:
         task.add_done_callback(self._requests.discard)
 
     def _issue_read(self, reads: Reads, generator: random.Random, due_time: float) -> None:
-        is_cold = generator.random() < reads.cold_fraction
-        value = (self._cold_sampler if is_cold else self._hot_sampler).draw_value(generator)
-        length = min(draw_size(generator, reads.sizes), value.size)
-        offset = generator.randint(0, value.size - length)
+        value, byte_range = self._sampler.draw_read(reads, generator)
         self._phase_read_count += 1
-        request = read_range(
-            self._client, self._versions[value.key], range(offset, offset + length)
-        )
+        request = read_range(self._client, self._versions[value.key], byte_range)
         self._start_request(request, due_time, self._phase_name)
 
     def _issue_probe(self, key: str) -> None:
@@ -184,7 +191,7 @@ class Workload:
 
     def _issue_overwrite(self, generator: random.Random, due_time: float) -> None:
         # Popular keys, so that overwrites race with reads. The size stays, so ranges stay valid.
-        value = self._cold_sampler.draw_value(generator)
+        value = self._sampler.cold.draw_value(generator)
         self._issue_version(value.key, value.size, due_time)
 
     def _issue_delete(self, generator: random.Random, due_time: float) -> None:

@@ -52,7 +52,19 @@ class _Piece(NamedTuple):
         return list_committed_fragments(self.file, self.length)
 
 
+def _has_fingerprints(members: _Members) -> bool:
+    """Whether the data files' fingerprints are those of their blocks as written and committed."""
+    return all(
+        file.fingerprint and file.length == length and not file.damaged_fragments
+        for file, length in members
+    )
+
+
 def _compute_parity_digests(members: _Members) -> list[str]:
+    """Returns the parities' fingerprints if `members` have theirs, else their SHA-256."""
+    if _has_fingerprints(members):
+        fingerprints = [bytes.fromhex(file.fingerprint) for file, _ in members]
+        return [parity.hex() for parity in encode_parities(fingerprints)]
     blocks = [
         rebuild_payload(file.fragments, bytes.fromhex(file.framing))[:length]
         for file, length in members
@@ -168,8 +180,10 @@ class FinalStateChecker:
     ) -> None:
         for file, length in members:
             self._check_data_file(file, list_committed_fragments(file, length), state)
-        for file, digest in zip(parities, self._parity_digests[members]):
-            if not self._count_if_unrepaired(file, state) and file.digest != digest:
+        has_fingerprints = _has_fingerprints(members)
+        for file, expected_digest in zip(parities, self._parity_digests[members]):
+            digest = file.fingerprint if has_fingerprints else file.digest
+            if not self._count_if_unrepaired(file, state) and digest != expected_digest:
                 state.add_violation(
                     "parity",
                     f"stripe={stripe.stripe_id} node={file.node} file={file.name} "

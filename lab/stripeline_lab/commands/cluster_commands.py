@@ -7,7 +7,7 @@ import json
 import signal
 from pathlib import Path
 
-from ..admin import ClusterAdmin, read_cluster_file
+from ..admin import ClusterAdmin, list_node_disks, read_cluster_file
 from ..bound import compute_locality_bound, compute_rack_caps, find_placed_blocks
 from ..bulk_transfer import load_dataset
 from ..dataset import create_dataset
@@ -16,7 +16,6 @@ from ..history import Operation
 from ..inventory import InventoryScanner, StoredFile, parse_stored_file
 from ..records import read_records, write_records
 from ..report import write_report
-from ..topology import format_disk_name
 from ..verification import (
     check_clients,
     create_final_state_checker,
@@ -144,14 +143,7 @@ def _summarize_phases(history: list[Operation]) -> dict[str, object]:
 
 def write_inventory(arguments: argparse.Namespace) -> int:
     """Reads every piece of the nodes whose disks are on this machine."""
-    scanner = InventoryScanner(
-        {
-            format_disk_name(process["name"], index): Path(directory)
-            for process in read_cluster_file(arguments.cluster)["processes"]
-            if process["role"] == "node"
-            for index, directory in enumerate(process.get("disks") or [process["data_directory"]])
-        }
-    )
+    scanner = InventoryScanner(list_node_disks(read_cluster_file(arguments.cluster)["processes"]))
     write_records(arguments.output, scanner.scan_disks())
     return 0
 

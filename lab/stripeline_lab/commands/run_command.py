@@ -15,6 +15,7 @@ from ..network import QUEUE_DISCIPLINES
 from ..report import write_report
 from ..run import LabRun, RunOptions
 from ..sandbox import run_in_sandbox
+from ..time_table import format_time_table
 from .arguments import (
     STRATEGIES,
     Subparsers,
@@ -187,6 +188,5 @@ def run_scenario(arguments: argparse.Namespace) -> int:
 
 
 def _format_summary(report: dict[str, Any]) -> str:
-    return "".join(
-        f"{key:22} {json.dumps(report[key])}\n" for key in _SUMMARY_KEYS if key in report
-    )
+    lines = [f"{key:22} {json.dumps(report[key])}" for key in _SUMMARY_KEYS if key in report]
+    return "\n".join([*lines, "", format_time_table(report), ""])

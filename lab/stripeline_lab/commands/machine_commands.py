@@ -1,0 +1,101 @@
+"""`stripeline-lab machine`: the main job on one machine for each rack."""
+
+import argparse
+import signal
+import threading
+from pathlib import Path
+
+from ..admin import ClusterAdmin
+from ..errors import LabError
+from ..machines.machine import Machine
+from ..machines.recorder import record_machine
+from ..machines.steps import inspect_machine, load_machine, run_job
+from ..machines.summary import build_machines_report
+from ..report import write_report
+from ..time_table import format_time_table
+from .arguments import (
+    STRATEGIES,
+    Subparsers,
+    add_binary_argument,
+    add_command,
+    add_scenario_arguments,
+    find_program,
+    get_scenario,
+    parse_positive_number,
+)
+
+
+def define_commands(subparsers: Subparsers) -> None:
+    steps = subparsers.add_parser(
+        "machine", help="Runs one step of the main job on one machine of a cluster."
+    ).add_subparsers(required=True, metavar="STEP")
+    load = add_command(steps, "load", load_objects)
+    record = add_command(steps, "record", record_observations)
+    archive = add_command(steps, "archive", archive_objects)
+    inspect = add_command(steps, "inspect", inspect_disks)
+    for parser in (load, record, archive, inspect):
+        add_scenario_arguments(parser)
+        add_binary_argument(parser)
+        parser.add_argument("--cluster", type=Path, required=True, help="cluster.json")
+        parser.add_argument("--host", required=True, help="this machine, as the topology names it")
+        parser.add_argument(
+            "--output", type=Path, required=True, help="the directory for this machine's files"
+        )
+    archive.add_argument("--strategy", choices=STRATEGIES, default="auto")
+    archive.add_argument("--job-timeout", type=parse_positive_number, default=1800.0)
+    inspect.add_argument("--quick", action="store_true", help="does not read the objects back")
+    report = add_command(steps, "report", report_run)
+    add_scenario_arguments(report)
+    report.add_argument("directories", type=Path, nargs="+", help="the --output of each machine")
+    report.add_argument("--report", type=Path, required=True, help="JSON file to write")
+
+
+def _create_machine(arguments: argparse.Namespace) -> Machine:
+    scenario = get_scenario(arguments)
+    if scenario.writes or scenario.faults or (scenario.reads and scenario.reads.bursts):
+        raise LabError(f"{arguments.scenario}: `machine` runs no writes, faults or bursts")
+    return Machine(
+        scenario,
+        ClusterAdmin(arguments.binary, arguments.cluster),
+        arguments.host,
+        find_program("stripeline-lab-client"),
+        arguments.output,
+    )
+
+
+def load_objects(arguments: argparse.Namespace) -> int:
+    """Waits for the cluster, then uploads this machine's share through its own gateway."""
+    load_machine(_create_machine(arguments))
+    return 0
+
+
+def record_observations(arguments: argparse.Namespace) -> int:
+    """Runs this machine's share of the reads and records the machine, until SIGINT or SIGTERM."""
+    stop_requested = threading.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        # The interrupted thread may hold the event's lock.
+        signal.signal(signal_number, lambda *_: threading.Thread(target=stop_requested.set).start())
+    record_machine(_create_machine(arguments), stop_requested)
+    return 0
+
+
+def archive_objects(arguments: argparse.Namespace) -> int:
+    """Runs the job and samples its status. Run it on the first archiver's machine."""
+    run_job(_create_machine(arguments), arguments.strategy, arguments.job_timeout)
+    return 0
+
+
+def inspect_disks(arguments: argparse.Namespace) -> int:
+    """Verifies this machine's pieces, and reads its share of the objects back."""
+    inspect_machine(_create_machine(arguments), arguments.quick)
+    return 0
+
+
+def report_run(arguments: argparse.Namespace) -> int:
+    """Checks the promises in the files of all machines, and prints where the time went."""
+    report = build_machines_report(get_scenario(arguments), arguments.directories)
+    write_report(arguments.report, report)
+    print(format_time_table(report))
+    if report["promise_violations"] or report["job_failure"]:
+        raise LabError(report["job_failure"] or report["promise_violations"][0])
+    return 0

@@ -1,0 +1,117 @@
+"""Records one machine while its customers read: uplink, files, processors and metrics."""
+
+import contextlib
+import functools
+import http.client
+import json
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from ..cpu_usage import SAMPLE_INTERVAL_S, take_cpu_sample
+from ..file_events import FileLog, serve_file_events
+from ..linux import find_interface
+from ..periodic import collect_periodically
+from ..records import write_records
+from ..scenario import Rack
+from ..topology import list_links
+from ..traffic import Traffic, serve_traffic
+from ..workers import Worker
+from .customers import run_reads
+from .machine import (
+    CPU_FILE,
+    FILE_EVENTS_FILE,
+    MACHINE_FILE,
+    METRICS_FILE,
+    READS_FILE,
+    SEEN_FILES_FILE,
+    TRAFFIC_FILE,
+    Machine,
+)
+
+_METRICS_PORT_OFFSET = 3
+_METRICS_TIMEOUT_S = 5
+# A rack's machine has dozens of processes, so it is scraped less often.
+_METRICS_INTERVAL_S, _RACK_METRICS_INTERVAL_S = 1, 600
+
+
+class MetricsSample(NamedTuple):
+    time: float
+    process: str
+    # In Prometheus' format, without comments. Empty after a timeout, None if nothing listens.
+    text: str | None
+
+
+def record_machine(machine: Machine, stop_requested: threading.Event) -> None:
+    """Writes machine.json once it records, and the other files after `stop_requested`."""
+    directory, rack, client = machine.output_directory, machine.find_rack(), machine.create_client()
+    interval_s = _RACK_METRICS_INTERVAL_S if rack else _METRICS_INTERVAL_S
+    with (
+        _record_rack(machine, rack) if rack else contextlib.nullcontext(),
+        collect_periodically(take_cpu_sample, SAMPLE_INTERVAL_S) as cpu_samples,
+        collect_periodically(functools.partial(_scrape_metrics, machine), interval_s) as scrapes,
+    ):
+        description = {"host": machine.host, "rack": rack and rack.name, "start_time": time.time()}
+        (directory / MACHINE_FILE).write_text(json.dumps(description))
+        if client and machine.scenario.reads:
+            write_records(directory / READS_FILE, run_reads(machine, client, stop_requested))
+        stop_requested.wait()
+    write_records(directory / CPU_FILE, cpu_samples)
+    write_records(directory / METRICS_FILE, (sample for scrape in scrapes for sample in scrape))
+
+
+@contextlib.contextmanager
+def _record_rack(machine: Machine, rack: Rack) -> Iterator[None]:
+    interface = find_interface(socket.gethostbyname(machine.host))
+    tap_points = {
+        link: (interface, link.direction == "out") for link in list_links([rack]) if link.is_uplink
+    }
+    processes = machine.admin.description["processes"]
+    ports = {process["port"] for process in processes if process["role"] == "node"}
+    traffic_worker = Worker("traffic recorder", functools.partial(serve_traffic, tap_points, ports))
+    file_worker = Worker(
+        "file event recorder", functools.partial(serve_file_events, machine.list_disks())
+    )
+    # Each answers only once it records.
+    traffic_worker.call("recent")
+    file_worker.call(("list", None))
+    yield
+    log: FileLog = file_worker.call(("list", None))
+    write_records(machine.output_directory / FILE_EVENTS_FILE, log.events)
+    write_records(machine.output_directory / SEEN_FILES_FILE, log.files.values())
+    traffic: Traffic = traffic_worker.call("finish")
+    np.savez_compressed(
+        machine.output_directory / TRAFFIC_FILE,
+        start_time=traffic.start_time,
+        wire_bytes=traffic.wire_bytes,
+        archival_payload_bytes=traffic.archival_payload_bytes,
+    )
+
+
+def _fetch_metrics(host: str, port: int) -> str | None:
+    connection = http.client.HTTPConnection(host, port, timeout=_METRICS_TIMEOUT_S)
+    try:
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines()
+        return "\n".join(line for line in lines if not line.startswith("#"))
+    except ConnectionRefusedError:
+        return None
+    except (OSError, http.client.HTTPException):
+        return ""
+    finally:
+        connection.close()
+
+
+def _scrape_metrics(machine: Machine) -> list[MetricsSample]:
+    return [
+        MetricsSample(
+            time.time(),
+            process["name"],
+            _fetch_metrics(machine.host, process["port"] + _METRICS_PORT_OFFSET),
+        )
+        for process in machine.list_processes()
+    ]
