@@ -29,7 +29,8 @@ from .recorder import MetricsSample
 
 T = TypeVar("T")
 
-_WARM_UP_S = 5.0
+# Only the last reads before the job count: gateways open their connections during the earlier ones.
+_REFERENCE_PERIOD_S = 10.0
 # A delete is replayed this much later than its machine saw it, since clocks and recorders differ.
 _CLOCK_TOLERANCE_S = 0.25
 
@@ -156,7 +157,7 @@ def _summarize_results(results: Sequence[Result]) -> dict[str, Any]:
 
 def _summarize_reads(reads: Sequence[Result], job: Job) -> dict[str, Any]:
     periods = {
-        "before": (min((read.due_time for read in reads), default=0) + _WARM_UP_S, job.start_time),
+        "before": (job.start_time - _REFERENCE_PERIOD_S, job.start_time),
         "during": (job.start_time, job.end_time),
         "after": (job.end_time, math.inf),
     }
