@@ -15,6 +15,7 @@
 #include "gateway/http/connection_backlog.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
+#include "gateway/storage/run_on_executor.h"
 #include "gateway/storage/upload_expiry.h"
 #include "net/certificate_validity.h"
 #include "net/time_slice.h"
@@ -22,14 +23,10 @@
 namespace stripeline::gateway {
 namespace {
 
-constexpr Duration kStartPollInterval = 20ms;
-constexpr Duration kFlushPollInterval = 1ms;
 constexpr Duration kMetaProbeInterval = 1s;
 constexpr Duration kCertificateCheckInterval = 1s;
 // Longer than a failover, so that a load balancer does not drop every gateway during one.
 constexpr Duration kMaxMetaSilence = 10s;
-// An upload computes up to two slow digests at once.
-constexpr int kDigestThreadsPerWorker = 2;
 
 HttpLimits GetWorkerLimits(const GatewayOptions& options) {
   HttpLimits limits = options.http_limits;
@@ -44,53 +41,31 @@ asio::ip::tcp GetProtocol(int descriptor) {
   return domain == AF_INET6 ? asio::ip::tcp::v6() : asio::ip::tcp::v4();
 }
 
-// An event loop on its own thread, with its own connections to clients and to the cluster. It runs
-// until the process exits.
+// Serves client connections on an event loop with a thread of its own, until the process exits.
 class Worker {
  public:
-  Worker(SharedResources& shared, const GatewayOptions& options, const Credentials& credentials,
+  Worker(EventLoop& loop, SharedResources& shared, size_t index, const Credentials& credentials,
          const TlsContext& https, ConnectionTable& connections)
-      : backend_(loop_.executor(), shared, options.buffer_memory_bytes / options.thread_count),
+      : loop_(loop),
+        backend_(shared, index),
         service_(backend_, credentials),
-        server_(GetWorkerLimits(options), connections, https,
+        server_(GetWorkerLimits(shared.options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
         backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this),
                  std::bind_front(&HttpServer::IsOverloaded, &server_)),
         thread_([this] { loop_.Run(Run()); }) {}
 
   // These may be called from any thread.
-  Packer& packer() { return backend_.packer(); }
-  bool is_ready() const { return is_ready_; }
-  TimePoint meta_answer_time() const { return meta_answer_time_; }
   size_t connection_count() const { return connection_count_ + backlog_.GetConnectionCount(); }
-
-  bool are_reads_reported() const { return are_reads_reported_; }
-
-  void CloseReadReporter() {
-    Spawn(loop_.executor(), [this]() -> Task<void> {
-      co_await backend_.reporter().Close();
-      are_reads_reported_ = true;
-    });
+  Task<void> CloseReadReporter() {
+    return RunOnExecutor(backend_.executor(), backend_.reporter().Close());
   }
-
   void Adopt(Socket socket) { backlog_.Add(socket.release()); }
 
  private:
   Task<void> Run() {
-    co_await backend_.Start();
-    // Every S3 request needs this query.
-    proto::ListAccessKeysRequest probe;
-    probe.add_access_keys("probe");
-    while (true) {
-      const absl::Status status = (co_await backend_.meta().Call(probe)).status();
-      if (status.ok()) {
-        meta_answer_time_ = Clock::now();
-        is_ready_ = true;
-      } else if (!is_ready_) {
-        spdlog::warn("cannot serve yet: {}", ToStd(status.message()));
-      }
-      co_await Sleep(kMetaProbeInterval);
-    }
+    backend_.Start();
+    co_await Event().Wait();
   }
 
   void StartServing(int descriptor) { SpawnNow(loop_.executor(), Serve(descriptor)); }
@@ -101,17 +76,26 @@ class Worker {
     --connection_count_;
   }
 
-  EventLoop loop_;
+  EventLoop& loop_;
   Backend backend_;
   S3Service service_;
   HttpServer server_;
   ConnectionBacklog backlog_;
-  std::atomic<bool> is_ready_ = false;
-  std::atomic<bool> are_reads_reported_ = false;
-  std::atomic<TimePoint> meta_answer_time_;
   std::atomic<size_t> connection_count_ = 0;
   std::thread thread_;
 };
+
+// Sends a query that, like the lookup of an S3 request, needs a quorum.
+Task<absl::Status> ProbeMeta(MetaClient& meta) {
+  co_return (co_await meta.Call(proto::GetLeaseRequest())).status();
+}
+
+Task<void> MonitorMeta(MetaClient& meta, TimePoint& answer_time) {
+  while (true) {
+    co_await Sleep(kMetaProbeInterval);
+    if ((co_await ProbeMeta(meta)).ok()) answer_time = Clock::now();
+  }
+}
 
 // Logs an error and adds a line to /health while `chain` is outside its validity period. The
 // gateway stays healthy: a load balancer that does not verify it would otherwise drop every gateway
@@ -153,36 +137,43 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const auto acceptors, Listen(context.executor, context.process.address,
                                                    {.user_timeout = Duration::zero()}));
 
-  SharedResources shared{
-      .config = context.config,
-      .cluster_tls = context.tls,
-      .placement = placement,
-      .reads = options.reads,
-      .metrics = GatewayMetrics(context.metrics),
-      .slice_cache = SliceCache(options.cache_memory_bytes),
-      .digest_pool = BlockingPool(kDigestThreadsPerWorker * options.thread_count)};
+  std::deque<EventLoop> loops(options.thread_count);
+  std::vector<Executor> worker_executors;
+  worker_executors.reserve(loops.size());
+  for (const EventLoop& loop : loops) worker_executors.push_back(loop.executor());
+  SharedResources shared{.config = context.config,
+                         .options = options,
+                         .placement = placement,
+                         .cluster_tls = context.tls,
+                         .main_executor = context.executor,
+                         .worker_executors = std::move(worker_executors),
+                         .metrics = GatewayMetrics(context.metrics)};
   SetTimeSlice(kReadPathTimeSlice);
+  co_await shared.cluster.Start(context.config.nodes.size());
+  for (absl::Status status; !(status = co_await ProbeMeta(shared.meta)).ok();) {
+    spdlog::warn("cannot serve yet: {}", ToStd(status.message()));
+    co_await Sleep(kMetaProbeInterval);
+  }
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
-  for (int index = 0; index < options.thread_count; ++index) {
-    workers.emplace_back(shared, options, credentials, https, connections);
+  for (EventLoop& loop : loops) {
+    workers.emplace_back(loop, shared, workers.size(), credentials, https, connections);
   }
-  for (Worker& worker : workers) shared.packers.push_back(&worker.packer());
-  while (!std::ranges::all_of(workers, &Worker::is_ready)) co_await Sleep(kStartPollInterval);
-  MetaClient meta(context.executor, context.tls, context.config);
-  Spawn(context.executor, ExpireUploadsForever(meta, options.upload_expiry));
+  TimePoint meta_answer_time = Clock::now();
+  Spawn(context.executor, MonitorMeta(shared.meta, meta_answer_time));
+  Spawn(context.executor, ExpireUploadsForever(shared.meta, options.upload_expiry));
 
   context.check_health = [&] {
-    const Worker& worker = *std::ranges::min_element(workers, {}, &Worker::meta_answer_time);
-    const Duration silence = Clock::now() - worker.meta_answer_time();
+    const Duration silence = Clock::now() - meta_answer_time;
     if (silence <= kMaxMetaSilence) return absl::OkStatus();
     return absl::UnavailableError("has had no answer from the metadata for " +
                                   FormatDuration(silence));
   };
-  context.flush_reports = [&]() -> Task<void> {
-    for (Worker& worker : workers) worker.CloseReadReporter();
-    while (!std::ranges::all_of(workers, &Worker::are_reads_reported))
-      co_await Sleep(kFlushPollInterval);
+  context.flush_reports = [&] {
+    std::vector<Task<void>> closes;
+    closes.reserve(workers.size());
+    for (Worker& worker : workers) closes.push_back(worker.CloseReadReporter());
+    return WhenAll(std::move(closes));
   };
   context.update_metrics = [&] {
     shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));

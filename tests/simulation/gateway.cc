@@ -16,13 +16,14 @@ constexpr size_t kKeyCount = 12;  // Of each customer.
 Task<void> Gateway::Run() {
   prometheus::Registry metrics;
   gateway::SharedResources shared{.config = world_.config,
+                                  .options = {.cache_memory_bytes = 0},
                                   .placement = *GetPlacementOptions(world_.config),
-                                  .metrics = gateway::GatewayMetrics(metrics),
-                                  .slice_cache = gateway::SliceCache(0),
-                                  .digest_pool = BlockingPool(1)};
-  gateway::Backend backend(executor(), shared, kGiB);
-  shared.packers.push_back(&backend.packer());
-  co_await backend.Start();
+                                  .main_executor = executor(),
+                                  .worker_executors = {executor()},
+                                  .metrics = gateway::GatewayMetrics(metrics)};
+  co_await shared.cluster.Start(world_.config.nodes.size());
+  gateway::Backend backend(shared, /*worker_index=*/0);
+  backend.Start();
   backend_ = &backend;
   for (int customer = 0; customer < kCustomerCount; ++customer) Spawn(RunCustomer(customer));
   co_await Event().Wait();

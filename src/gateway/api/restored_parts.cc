@@ -17,7 +17,8 @@ Task<absl::StatusOr<bool>> IsBlockLost(Backend& backend, std::string block_id) {
   request.add_block_ids(std::move(block_id));
   request.set_follow_forwarding(true);
   CO_ASSIGN_OR_RETURN(const auto found, co_await backend.meta().Call(std::move(request)));
-  CO_ASSIGN_OR_RETURN(const bool are_deletes_frozen, co_await backend.AreDeletesFrozen());
+  CO_ASSIGN_OR_RETURN(const bool are_deletes_frozen,
+                      co_await backend.cluster_monitor().AreDeletesFrozen());
   const auto is_damaged = [](const auto& copy) { return copy.state() == proto::COPY_DAMAGED; };
   co_return !are_deletes_frozen &&
       std::ranges::all_of(found.blocks(), [&](const proto::BlockRecord& block) {

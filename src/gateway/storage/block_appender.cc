@@ -29,7 +29,7 @@ struct Round {
 
   void RecordFailure(Backend& backend, NodeId node) {
     failed_nodes.insert(node);
-    backend.AvoidNode(node);
+    backend.replica_chooser().RecordFailure(node);
   }
 
   int CountFinished() const { return static_cast<int>(std::ranges::count(pending_counts, 0)); }
@@ -40,7 +40,7 @@ Task<void> Send(Backend& backend, std::shared_ptr<Round> round, int index,
   proto::SyncedCopy& copy = *round->block.mutable_copies(index);
   request.set_copy_id(copy.copy_id());
   const auto response =
-      co_await backend.AppendToCopy(copy.node_id(), std::move(request), std::move(bytes));
+      co_await backend.nodes().Append(copy.node_id(), std::move(request), std::move(bytes));
   if (response.ok()) {
     copy.set_incarnation(response->incarnation());
     copy.set_disk_index(response->disk_index());
@@ -63,7 +63,8 @@ Task<absl::Status> WaitForReplicas(Backend& backend, Round& round, uint64_t byte
   while (round.status.ok() && round.CountFinished() == 0) co_await round.changed.Wait();
   Duration transfer_time{};
   for (const proto::SyncedCopy& copy : round.block.copies()) {
-    transfer_time = std::max(transfer_time, backend.GetTransferTime(copy.node_id(), byte_count));
+    transfer_time =
+        std::max(transfer_time, backend.cluster().GetTransferTime(copy.node_id(), byte_count));
   }
   const Duration lag = kMinLag + kLagFactor * (Clock::now() - start_time + transfer_time);
   const TimePoint deadline = Clock::now() + lag * (1 << failure_count);

@@ -1,10 +1,9 @@
 #include "gateway/storage/object_writer.h"
 
 #include <algorithm>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <utility>
 
+#include "gateway/storage/run_on_executor.h"
 #include "metadata/limits.h"
 #include "placement/random.h"
 
@@ -151,8 +150,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
   }
   // The parts of an upload arrive on many connections, and should fill blocks of their own.
   Packer& packer = backend_.GetUploadPacker(commit_.upload_id());
-  return asio::co_spawn(packer.executor(), packer.Write(commit_, std::move(header), *remainder_),
-                        asio::use_awaitable);
+  return RunOnExecutor(packer.executor(), packer.Write(commit_, std::move(header), *remainder_));
 }
 
 }  // namespace stripeline::gateway

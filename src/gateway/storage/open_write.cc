@@ -39,7 +39,7 @@ Task<absl::StatusOr<Semaphore::Permit>> OpenWrite::FillCommit(proto::CommitWrite
 Task<absl::Status> OpenWrite::WaitForAvailableCopies() {
   const TimePoint deadline = Clock::now() + kHolderReturnTimeout;
   while (true) {
-    CO_RETURN_IF_ERROR(co_await backend_.RefreshClusterView());
+    CO_RETURN_IF_ERROR(co_await backend_.cluster_monitor().Refresh());
     const auto unavailable = std::ranges::find_if(
         blocks_, [&](const auto& block) { return !HasAvailableCopy(block->finished_block()); });
     if (unavailable == blocks_.end()) co_return absl::OkStatus();
@@ -58,7 +58,7 @@ Task<absl::StatusOr<bool>> OpenWrite::RewriteStaleBlocks() {
   bool is_rewritten = false;
   for (const std::shared_ptr<BlockWriter>& writer : blocks_) {
     const proto::WrittenBlock& block = writer->finished_block();
-    if (!backend_.HasStaleCopy(block) || !HasAvailableCopy(block)) continue;
+    if (!backend_.cluster().HasStaleCopy(block) || !HasAvailableCopy(block)) continue;
     CO_RETURN_IF_ERROR(co_await writer->Rewrite());
     is_rewritten = true;
   }
@@ -74,7 +74,7 @@ void OpenWrite::Abort() {
 
 Task<void> OpenWrite::RenewUntilClosed(std::shared_ptr<OpenWrite> self) {
   while (!co_await self->is_closed_.WaitFor(kRenewInterval)) {
-    const absl::Status status = co_await self->backend_.OpenCopies(self->write_id_, {});
+    const absl::Status status = co_await OpenCopies(self->backend_, self->write_id_, {});
     // After any other error, a later renewal may still be in time.
     if (absl::IsAborted(status)) self->status_->Update(status);
   }
@@ -87,7 +87,7 @@ Task<void> OpenWrite::RepairUntilClosed(std::shared_ptr<OpenWrite> self) {
     for (size_t index = 0; index < self->blocks_.size() && !self->is_closed_.is_set(); ++index) {
       BlockWriter& writer = *self->blocks_[index];
       const proto::WrittenBlock& block = writer.GetIdleBlock();
-      if (!self->backend_.NeedsOtherHolders(block) || !self->HasAvailableCopy(block)) {
+      if (!self->backend_.cluster().NeedsOtherHolders(block) || !self->HasAvailableCopy(block)) {
         continue;
       }
       const std::string block_id = block.block_id();
@@ -101,7 +101,7 @@ Task<void> OpenWrite::RepairUntilClosed(std::shared_ptr<OpenWrite> self) {
 }
 
 bool OpenWrite::HasAvailableCopy(const proto::WrittenBlock& block) const {
-  return backend_.CountUnavailableCopies(block) < block.copies_size();
+  return backend_.cluster().CountUnavailableCopies(block) < block.copies_size();
 }
 
 }  // namespace stripeline::gateway

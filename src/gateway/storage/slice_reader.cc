@@ -131,14 +131,16 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 
   TimePoint GetExpiryTime(const Request& request, Expiry expiry) const {
     if (expiry == Expiry::kLate) return request.late_time;
-    return std::max(request.start_time, backend_.GetReceiveTime(request.node)) + kMaxSilence;
+    return std::max(request.start_time, backend_.nodes().GetReceiveTime(request.node)) +
+           kMaxSilence;
   }
 
   // Retries do not count, so that a read of unreadable data ends although its nodes are sending.
   void ExtendDeadline() {
     for (const auto& [copy_id, request] : requests_) {
       if (!request.is_pending || request.is_retry) continue;
-      deadline_ = std::max(deadline_, backend_.GetReceiveTime(request.node) + kProgressTimeout);
+      deadline_ =
+          std::max(deadline_, backend_.nodes().GetReceiveTime(request.node) + kProgressTimeout);
     }
   }
 
@@ -229,8 +231,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     std::optional<Source> best;
     std::optional<Duration> second_cost;
     for (const proto::BlockCopy& copy : piece.copies()) {
-      if (requests_.contains(copy.copy_id()) || !backend_.IsNodeKnown(copy.node_id())) continue;
-      ReadEstimate estimate = backend_.EstimateRead(copy, GetLengthIn(piece), now);
+      if (requests_.contains(copy.copy_id()) || !backend_.cluster().IsNodeKnown(copy.node_id()))
+        continue;
+      ReadEstimate estimate = backend_.copy_reader().EstimateRead(copy, GetLengthIn(piece), now);
       if (backend_.read_options().random_replica_choice) {
         estimate.cost = (RawId::Generate().low % 1000) * 1ns;
       }
@@ -290,7 +293,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   // Returns whether a decode needs a piece whose copies are all down or have failed in this read.
   bool IsDecodeSpeculative() const {
     const auto is_readable = [&](const proto::BlockCopy& copy) {
-      return backend_.CanRead(copy) && !failed_copy_ids_.contains(copy.copy_id());
+      return backend_.cluster().CanRead(copy) && !failed_copy_ids_.contains(copy.copy_id());
     };
     return std::ranges::count_if(ListOtherPieces(), [&](const proto::BlockRecord* piece) {
              return HasBytesOf(*piece) || std::ranges::any_of(piece->copies(), is_readable);
@@ -335,8 +338,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (!alternative.is_decode) return false;
     const std::optional<Source> direct = ChooseCopy(block(), now);
     return direct && failed_copy_ids_.empty() && direct->copy->state() != proto::COPY_DAMAGED &&
-           backend_.CanRead(*direct->copy) &&
-           backend_.GetReceiveTime(direct->copy->node_id()) + kMaxSilence > now;
+           backend_.cluster().CanRead(*direct->copy) &&
+           backend_.nodes().GetReceiveTime(direct->copy->node_id()) + kMaxSilence > now;
   }
 
   // Sends more requests if they are due, and returns when to decide again.
@@ -379,7 +382,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       if (is_admitted) decode_memory_ = backend_.decode_budget().TryAcquire(GetDecodeBytes());
       if (decode_memory_) {
         if (IsDecodeOptional(direct, now)) backend_.decode_limiter().RecordDecode();
-      } else if (direct && backend_.CanRead(*direct->copy)) {
+      } else if (direct && backend_.cluster().CanRead(*direct->copy)) {
         speculation_permit_.reset();
         alternative->sources = {*direct};
       } else if (!is_admitted) {
@@ -412,10 +415,11 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         .hedge_permit =
             with_permit ? backend_.hedge_limiter().Acquire(GetLengthIn(*source.piece)) : nullptr,
         .is_retry = is_retrying_};
-    Spawn(backend_.executor(), AwaitRequest(shared_from_this(), source.copy->copy_id(),
-                                            backend_.StartCopyRead(block_id, *source.copy, offset_,
-                                                                   GetLengthIn(*source.piece),
-                                                                   late_delay, source.max_wait)));
+    Spawn(backend_.executor(),
+          AwaitRequest(shared_from_this(), source.copy->copy_id(),
+                       backend_.copy_reader().StartRead(block_id, *source.copy, offset_,
+                                                        GetLengthIn(*source.piece), late_delay,
+                                                        source.max_wait)));
   }
 
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
@@ -527,11 +531,12 @@ bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t len
   Duration whole_cost = Duration::max();
   std::vector<std::pair<Duration, RackId>> halves;
   for (const proto::BlockCopy& copy : block.copies()) {
-    if (copy.state() == proto::COPY_DAMAGED || !backend.IsNodeKnown(copy.node_id())) continue;
-    whole_cost = std::min(whole_cost, backend.EstimateRead(copy, length, now).cost);
+    if (copy.state() == proto::COPY_DAMAGED || !backend.cluster().IsNodeKnown(copy.node_id()))
+      continue;
+    whole_cost = std::min(whole_cost, backend.copy_reader().EstimateRead(copy, length, now).cost);
     if (whole_cost <= kSlowReadCost) return false;
-    halves.emplace_back(backend.EstimateRead(copy, length / 2, now).cost,
-                        backend.GetRack(copy.node_id()));
+    halves.emplace_back(backend.copy_reader().EstimateRead(copy, length / 2, now).cost,
+                        backend.cluster().topology().rack_of(copy.node_id()));
   }
   std::ranges::sort(halves);
   return std::ranges::any_of(halves, [&](const auto& half) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/version.h"
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 #include "gateway/storage/object_reader.h"
@@ -42,6 +43,13 @@ class SliceReaderTest : public testing::Test {
       AddNode(node);
       AddPiece(node);
     }
+    shared_.reset(
+        new SharedResources{.config = config_,
+                            .options = {.buffer_memory_bytes = kMiB, .cache_memory_bytes = 0},
+                            .cluster_tls = CreateTls("gateway0"),
+                            .main_executor = loop_.executor(),
+                            .worker_executors = {loop_.executor()},
+                            .metrics = GatewayMetrics(registry_)});
   }
 
   // Reads piece 0, whose link is `slowdown` times slower than the others. Returns the indexes of
@@ -49,15 +57,15 @@ class SliceReaderTest : public testing::Test {
   std::vector<int> ReadFirstPiece(double slowdown) {
     view_.mutable_nodes(0)->mutable_declaration()->set_link_bytes_per_second(
         view_.nodes(1).declaration().link_bytes_per_second() / slowdown);
-    backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
-    loop_.Run(backend_->Start());
+    StartBackend();
     const auto location = std::make_shared<BlockLocation>(stripe_.pieces(0), stripe_);
     EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
     // The requests share one connection, so all have arrived once a later one is answered.
     const proto::BlockRecord& piece = stripe_.pieces(1);
-    EXPECT_TRUE(
-        loop_.Run(backend_->StartCopyRead(piece.block_id(), piece.copies(0), 0, kChunkBytes, 1h))
-            .ok());
+    EXPECT_TRUE(loop_
+                    .Run(backend_->copy_reader().StartRead(piece.block_id(), piece.copies(0), 0,
+                                                           kChunkBytes, 1h))
+                    .ok());
     requested_indexes_.pop_back();
     return requested_indexes_;
   }
@@ -69,8 +77,7 @@ class SliceReaderTest : public testing::Test {
     proto::BlockRecord block = stripe_.pieces(0);
     block.clear_stripe_id();
     for (const int node : {1, 2}) *block.add_copies() = stripe_.pieces(node).copies(0);
-    backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
-    loop_.Run(backend_->Start());
+    StartBackend();
     const auto location = std::make_shared<BlockLocation>(block);
     EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
     return requested_indexes_;
@@ -95,10 +102,7 @@ class SliceReaderTest : public testing::Test {
   absl::Status ReadPagedObject(const proto::LookupObjectResponse& first_page,
                                proto::LookupObjectResponse later_page) {
     later_page_ = std::move(later_page);
-    if (backend_ == nullptr) {
-      backend_ = std::make_unique<Backend>(loop_.executor(), shared_, kMiB);
-      loop_.Run(backend_->Start());
-    }
+    if (backend_ == nullptr) StartBackend();
     ObjectReader reader(*backend_, first_page, 0, 2 * kChunkBytes, "bucket");
     std::string bytes;
     while (!reader.is_finished()) {
@@ -110,7 +114,7 @@ class SliceReaderTest : public testing::Test {
   }
 
   void ExhaustDecodeLimit() {
-    while (shared_.decode_limiter.CanDecode()) shared_.decode_limiter.RecordDecode();
+    while (shared_->decode_limiter.CanDecode()) shared_->decode_limiter.RecordDecode();
   }
 
   // Makes every link so fast that a piece takes `seconds`.
@@ -129,6 +133,12 @@ class SliceReaderTest : public testing::Test {
       blocks[index] = MakeRandomBytes(kChunkBytes, index);
     }
     return EncodeWithIsal(blocks);
+  }
+
+  void StartBackend() {
+    loop_.Run(shared_->cluster.Start(/*expected_node_count=*/0));
+    backend_ = std::make_unique<Backend>(*shared_, /*worker_index=*/0);
+    backend_->Start();
   }
 
   TlsContext CreateTls(const std::string& name) const {
@@ -177,6 +187,7 @@ class SliceReaderTest : public testing::Test {
 
   Task<absl::StatusOr<proto::MetaResponse>> ServeMeta(proto::MetaRequest request) {
     proto::MetaResponse response;
+    response.set_protocol_version(kProtocolVersion);
     const bool is_lookup = request.method() == proto::LookupObjectRequest::descriptor()->name();
     response.set_body(is_lookup ? later_page_.SerializeAsString() : view_.SerializeAsString());
     co_return response;
@@ -206,13 +217,9 @@ class SliceReaderTest : public testing::Test {
   const KeyPair authority_ = CreateCertificateAuthority().value();
   ClusterConfig config_;
   prometheus::Registry registry_;
-  SharedResources shared_{.config = config_,
-                          .cluster_tls = CreateTls("gateway0"),
-                          .metrics = GatewayMetrics(registry_),
-                          .slice_cache = SliceCache(0),
-                          .digest_pool = BlockingPool(1)};
   EventLoop loop_;
   std::deque<RpcServer> servers_;
+  std::unique_ptr<SharedResources> shared_;
   std::unique_ptr<Backend> backend_;
 };
 

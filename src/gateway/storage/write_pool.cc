@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gateway/storage/backend.h"
+#include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -14,15 +15,24 @@ constexpr Duration kEntryLifetime = 1s;
 
 }  // namespace
 
+Task<absl::Status> OpenCopies(Backend& backend, WriteId write_id,
+                              std::vector<proto::CopyLocation> copies) {
+  proto::OpenWriteRequest request;
+  request.set_write_id(write_id.ToBytes());
+  request.mutable_copies()->Add(copies.begin(), copies.end());
+  co_return (co_await backend.meta().Call(std::move(request))).status();
+}
+
 Task<absl::StatusOr<OpenedBlock>> OpenBlock(Backend& backend, WriteId write_id,
                                             uint64_t placement_seed, uint64_t length,
                                             std::set<NodeId> failed_nodes) {
-  CO_ASSIGN_OR_RETURN(
-      const ReplicaNodes nodes,
-      co_await backend.ChooseReplicas(placement_seed, length, std::move(failed_nodes)));
+  CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes,
+                      co_await backend.replica_chooser().ChooseReplicas(placement_seed, length,
+                                                                        std::move(failed_nodes)));
   OpenedBlock block{.write_id = write_id, .placement_seed = placement_seed};
-  for (const NodeId node : nodes) block.copies.push_back(GenerateCopyLocation(node));
-  CO_RETURN_IF_ERROR(co_await backend.OpenCopies(write_id, block.copies));
+  for (const NodeId node : nodes)
+    block.copies.push_back(MakeCopyLocation(node, CopyId::Generate().ToBytes()));
+  CO_RETURN_IF_ERROR(co_await OpenCopies(backend, write_id, block.copies));
   co_return block;
 }
 

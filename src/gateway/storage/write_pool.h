@@ -22,6 +22,10 @@ struct OpenedBlock {
   std::vector<proto::CopyLocation> copies;
 };
 
+// Lists `copies` in the write `write_id`, which it opens or renews.
+Task<absl::Status> OpenCopies(Backend& backend, WriteId write_id,
+                              std::vector<proto::CopyLocation> copies);
+
 // Chooses nodes for a block of `length` bytes and lists their copies in the write `write_id`.
 // `failed_nodes` have failed earlier attempts to write the same bytes.
 Task<absl::StatusOr<OpenedBlock>> OpenBlock(Backend& backend, WriteId write_id,

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "client/meta_client.h"
+#include "gateway/metrics.h"
+#include "gateway/options.h"
+#include "gateway/storage/cluster_monitor.h"
+#include "gateway/storage/decode_limiter.h"
+#include "gateway/storage/in_flight_limiter.h"
+#include "gateway/storage/node_pool.h"
+#include "gateway/storage/read_cost_model.h"
+#include "gateway/storage/replica_chooser.h"
+#include "gateway/storage/slice_cache.h"
+
+namespace stripeline::gateway {
+
+class Packer;
+
+// What exists once in a gateway process. Set the members up to `metrics`, on the main event loop,
+// and await cluster.Start() before the workers serve. It must outlive all event loops.
+struct SharedResources {
+  // An upload computes up to two slow digests at once.
+  static constexpr int kDigestThreadsPerWorker = 2;
+
+  const ClusterConfig& config;
+  const GatewayOptions options;
+  const PlacementOptions placement;
+  const TlsContext cluster_tls;
+  const Executor main_executor;
+  const std::vector<Executor> worker_executors;
+  GatewayMetrics metrics;
+
+  MetaClient meta{main_executor, cluster_tls, config};  // Only for the main loop.
+  ClusterMonitor cluster{main_executor, meta, worker_executors};
+  NodePool nodes{cluster, worker_executors, cluster_tls};
+  ReplicaChooser replica_chooser{cluster, placement};
+  ReadCostModel read_costs;
+  DecodeLimiter decode_limiter;
+  InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};
+  InFlightLimiter hedge_limiter{8 * kMiB, 100ms};  // Also for decodes around a slow holder.
+  SliceCache slice_cache{options.cache_memory_bytes};
+  BlockingPool digest_pool{kDigestThreadsPerWorker * static_cast<int>(worker_executors.size())};
+  std::vector<Packer*> packers;  // By worker index. Constant once requests are served.
+};
+
+}  // namespace stripeline::gateway
