@@ -47,6 +47,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} copies await repair. `stripeline fsck` lists their blocks."
+      - alert: StripelinePolicySuspended
+        expr: max(stripeline_metadata_policy_suspended) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The metadata went back in time. S3 and archival wait for `stripeline metadata confirm`.
       - alert: StripelineDeletesFrozen
         expr: max(stripeline_metadata_deletes_frozen) == 1
         for: 1h

@@ -367,6 +367,9 @@ std::string ArchiveJob::GetStallCause(const std::string& admission_cause) const 
     return "the metadata service has not answered for " +
            FormatDuration(Clock::now() - counters_time_);
   }
+  if (services_.directory.is_policy_suspended()) {
+    return "the shares are unconfirmed after a recovery; run `stripeline metadata confirm`";
+  }
   const Duration idle_time = meter_.GetIdleTime();
   if (!admission_cause.empty() || idle_time < kMaxCommitInterval) return admission_cause;
   return "no stripe was committed for " + FormatDuration(idle_time);

@@ -86,6 +86,7 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
     UpdateHolders();
     const TimePoint now = Clock::now();
     engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
+                       services_.directory.is_policy_suspended() ||
                        now < services_.directory.links_idle_at());
     Decisions decisions = engine_->Poll(now);
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));

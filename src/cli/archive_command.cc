@@ -8,7 +8,6 @@
 #include "cli/archive_output.h"
 #include "cli/archive_selection.h"
 #include "cli/command.h"
-#include "cli/policy_replication.h"
 #include "client/archiver_client.h"
 #include "client/meta_client.h"
 #include "client/meta_listings.h"
@@ -210,9 +209,7 @@ Task<absl::Status> SetShare(ClientContext& context, const ShareFlags& flags) {
   }
   ArchiverClient client = CreateClient(context);
   client.AnnounceShare(request);
-  const auto response = co_await client.Call<proto::SetShareResponse>(request);
-  if (!response.ok()) co_return co_await ExplainPolicyFailure(context, response.status());
-  co_await WaitForPolicyReplication(context);
+  CO_RETURN_IF_ERROR((co_await client.Call<proto::SetShareResponse>(request)).status());
   CO_ASSIGN_OR_RETURN(const auto current, co_await client.Call<proto::GetJobStatusResponse>(
                                               proto::GetJobStatusRequest()));
   if (context.is_json) {

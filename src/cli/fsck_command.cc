@@ -123,8 +123,7 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
   }
   proto::UnfreezeDeletesRequest request;
   request.set_freeze_id(*freeze_id);
-  // The call is repeated until the nodes have returned revocations and share overrides.
-  co_return (co_await context.meta.Call(std::move(request), kReconcileTimeout)).status();
+  co_return (co_await context.meta.Call(std::move(request))).status();
 }
 
 Task<void> PrintProgress(const FsckReport& report, Event& has_finished) {

@@ -11,7 +11,6 @@
 
 #include "cli/cluster_files.h"
 #include "cli/command.h"
-#include "cli/policy_replication.h"
 #include "client/access_keys.h"
 #include "gateway/s3/target.h"
 
@@ -42,7 +41,8 @@ Task<absl::Status> PutKey(MetaClient& meta, proto::AccessKeyRecord key) {
 Task<absl::StatusOr<AccessKeys>> FetchKeys(ClientContext& context, MetaClient& meta,
                                            std::set<std::string> access_keys = {}) {
   CO_ASSIGN_OR_RETURN(const Credentials initial, LoadCredentials(context.config));
-  co_return co_await FetchAccessKeys(meta, initial, std::move(access_keys));
+  co_return co_await FetchAccessKeys(meta, initial, std::move(access_keys),
+                                     /*ignores_suspension=*/true);
 }
 
 Task<absl::Status> CreateKey(ClientContext& context, const KeyFlags& flags) {
@@ -98,7 +98,6 @@ Task<absl::Status> RevokeKey(ClientContext& context, const KeyFlags& flags) {
   entry->second.set_revoked(true);
   entry->second.clear_secret_key();
   CO_RETURN_IF_ERROR(co_await PutKey(meta, entry->second));
-  co_await WaitForPolicyReplication(context);
   PrintKeys(context, {*entry});
   co_return absl::OkStatus();
 }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "client/meta_client.h"
 #include "metalog/backup.h"
 #include "metalog/identity.h"
 #include "metalog/recovery_quorum.h"
@@ -81,8 +82,25 @@ Task<absl::Status> ForceRecovery(ClientContext& context) {
                {"index", generation.base().index()}});
   } else {
     std::cout << absl::StrFormat(
-        "Resuming from %s at %s. Deletes are frozen until `stripeline fsck` passes.\n",
+        "Resuming from %s at %s.\n"
+        "S3 and archival are suspended: repeat each `key revoke` and `archive set-share` that may "
+        "be lost, then run `stripeline metadata confirm`.\n"
+        "Deletes are frozen until `stripeline fsck` passes.\n",
         generation.source(), metalog::FormatPosition(generation.base()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ConfirmPolicy(ClientContext& context) {
+  MetaClient meta(context.executor, context.tls, context.config);
+  // The voters may still be electing a writer after a forced recovery.
+  CO_RETURN_IF_ERROR(
+      (co_await meta.Call(proto::ConfirmPolicyRequest(), kForceRecoveryTimeout)).status());
+  if (context.is_json) {
+    PrintJson({{"policy_suspended", false}});
+  } else {
+    std::cout << "The keys of `stripeline key list` and the shares of `stripeline archive status` "
+                 "are in force.\n";
   }
   co_return absl::OkStatus();
 }
@@ -149,6 +167,11 @@ void DefineMetadata(CLI::App& root) {
       "force-recover", "Resume from the most recent reachable voter, and freeze deletes");
   force->add_flag("--accept-data-loss")->description("Acknowledged writes may be lost")->required();
   SetClientAction(*force, ForceRecovery);
+
+  SetClientAction(
+      *group->add_subcommand(
+          "confirm", "Confirm the keys and shares after a recovery, and resume S3 and archival"),
+      ConfirmPolicy);
 }
 
 const CommandRegistration kMetadata(DefineMetadata);

@@ -114,7 +114,10 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
     free_bytes += node.value("free_bytes", 0.0);
   }
   absl::PrintF(
-      "Cluster    %s%s\n", status["ready"].get<bool>() ? "ready" : "not ready",
+      "Cluster    %s%s%s\n", status["ready"].get<bool>() ? "ready" : "not ready",
+      status["policy_suspended"].get<bool>()
+          ? "; S3 and archival wait for `stripeline metadata confirm`"
+          : "",
       status["deletes_frozen"].get<bool>() ? "; deletes are frozen until fsck passes" : "");
   absl::PrintF("Redundancy %s\nRepair     %s\n", DescribeRedundancy(redundancy),
                DescribeRepairBacklog(redundancy));
@@ -158,6 +161,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
       {"cluster_id", EncodeHex(view.cluster().cluster_id())},
       {"ready",
        HasLeader(archivers) && std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
+      {"policy_suspended", view.cluster().is_policy_suspended()},
       {"deletes_frozen", view.cluster().deletes_frozen()},
       {"cluster_version", view.cluster().format_version()},
       {"upgrade", DescribeUpgrade(view)},

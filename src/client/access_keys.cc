@@ -3,8 +3,10 @@
 namespace stripeline {
 
 Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
-                                                 std::set<std::string> access_keys) {
+                                                 std::set<std::string> access_keys,
+                                                 bool ignores_suspension) {
   proto::ListAccessKeysRequest request;
+  request.set_ignores_suspension(ignores_suspension);
   request.mutable_access_keys()->Add(access_keys.begin(), access_keys.end());
   CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.JoinPages(std::move(request)));
   AccessKeys keys;

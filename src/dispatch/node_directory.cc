@@ -72,6 +72,7 @@ void UpdateAverages(const std::vector<double>& samples, std::vector<double>& ave
 void NodeDirectory::Refresh(const proto::ClusterView& view, const Topology& view_topology,
                             TimePoint now) {
   if (topology_version_ != view.cluster().topology_version()) AdoptTopology(view, view_topology);
+  is_policy_suspended_ = view.cluster().is_policy_suspended();
   if (now >= next_load_refresh_) slow_disks_ = FindSlowDisks(view, view_topology);
   slow_disks_.resize(view_topology.node_count());
   bool has_changed = RefreshNodes(view, view_topology, now);

@@ -80,6 +80,8 @@ class NodeDirectory {
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
   // Until then a node that is not alive in topology() may well be running.
   bool is_settled() const { return is_settled_; }
+  // A recovery may have lost lower shares, so no stripe may start. See metadata/policy.h.
+  bool is_policy_suspended() const { return is_policy_suspended_; }
   // Nothing may be granted before this. It moves forward once every node that could hold a lease of
   // an earlier leader has exchanged it for one of this leader.
   TimePoint links_idle_at() const { return links_idle_at_; }
@@ -123,6 +125,7 @@ class NodeDirectory {
   std::optional<TimePoint> leading_since_;
   TimePoint last_node_join_;
   bool is_settled_ = false;
+  bool is_policy_suspended_ = false;
   uint64_t topology_revision_ = 0;
   uint64_t state_revision_ = 0;
 

@@ -1,8 +1,6 @@
 #include "meta/heartbeat_responder.h"
 
 #include "metadata/disk_state.h"
-#include "metadata/policy.h"
-#include "metadata/recovery.h"
 
 namespace stripeline {
 
@@ -13,9 +11,6 @@ absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadS
     snapshot_ = snapshot;
     cluster_ = state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
     nodes_.Validate(cluster_);
-    is_policy_recovering_ = metadata::IsPolicyRecovering(state);
-    response_.set_policy_digest(cluster_.policy_digest());
-    response_.set_is_policy_incomplete(!metadata::CheckPolicyIsCurrent(state).ok());
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
   return nodes_.GetNode(state, node_id);
@@ -27,12 +22,6 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
   if (node.ok() && (*node)->incarnation() == request.incarnation()) {
     response_.set_record_checksum(ComputeRecordChecksum(**node));
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
-    response_.set_is_policy_holder(metadata::IsPolicyHolder(**node));
-    // The lost entries may have cancelled a drain that precedes the recovery.
-    if (is_policy_recovering_ && !response_.is_policy_holder() &&
-        (*node)->drain_recovery_number() != GetRecoveryNumber(cluster_)) {
-      response_.clear_is_policy_holder();
-    }
     return response_.SerializeAsString();
   }
   return absl::FailedPreconditionError(

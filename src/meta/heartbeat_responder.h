@@ -8,7 +8,7 @@
 
 namespace stripeline {
 
-// Answers the nodes' heartbeats with four reads of the store per snapshot, and not per heartbeat.
+// Answers the nodes' heartbeats with two reads of the store per snapshot, and not per heartbeat.
 // Use a new one in each term of a writer.
 class HeartbeatResponder {
  public:
@@ -23,7 +23,6 @@ class HeartbeatResponder {
  private:
   std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
   proto::ClusterRecord cluster_;
-  bool is_policy_recovering_ = false;
   metadata::NodeCache nodes_;
   proto::NodeHeartbeatResponse response_;
 };

@@ -93,10 +93,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
   VersionGate version_gate(context, *store, server);
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
-  std::vector<std::string> node_names;
-  node_names.reserve(context.config.nodes.size());
-  for (const ProcessConfig& node : context.config.nodes) node_names.push_back(node.name);
-  MetaService service(*store, std::move(node_names), options.quarantine_duration);
+  MetaService service(*store, options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
   GatewayGate gateway_gate(context.config);
   const auto handle = [&](proto::MetaRequest request,

@@ -13,7 +13,6 @@
 #include "metadata/cluster_view_pages.h"
 #include "metadata/history.h"
 #include "metadata/maintenance.h"
-#include "metadata/policy.h"
 #include "metadata/state_machine.h"
 
 namespace stripeline {
@@ -43,13 +42,12 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 }  // namespace
 
-MetaService::MetaService(ReplicatedStore& store, std::vector<std::string> configured_node_names,
-                         Duration quarantine_duration, Duration write_timeout)
+MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
+                         Duration write_timeout)
     : store_(store),
       scan_pool_(kScanThreadCount),
       view_pool_(kViewThreadCount),
       query_pool_(kQueryThreadCount) {
-  environment_.configured_node_names = std::move(configured_node_names);
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
@@ -162,9 +160,6 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   const auto call = std::make_shared<Call>(Call{.request = request});
   const auto run = [this, call](KeyValueTransaction& transaction) {
     environment_.now_unix_ms = GetUnixMilliseconds();
-    if (IsMethod<proto::CollectGarbageRequest>(call->request)) {
-      metadata::CreatePolicySecret(transaction);
-    }
     ASSIGN_OR_RETURN(call->response,
                      metadata::RunTransaction(transaction, environment_, call->request));
     return absl::OkStatus();

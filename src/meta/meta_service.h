@@ -16,8 +16,7 @@ namespace stripeline {
 // store's event loop; long queries run on a pool.
 class MetaService {
  public:
-  MetaService(ReplicatedStore& store, std::vector<std::string> configured_node_names,
-              Duration quarantine_duration,
+  MetaService(ReplicatedStore& store, Duration quarantine_duration,
               Duration write_timeout = metadata::kDefaultWriteTimeout);
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);

@@ -40,9 +40,6 @@ absl::Status AuthorizeNodeRequest(const KeyValueReader& store, const std::string
   if (IsMethod<proto::AttachDisksRequest>(request)) {
     return CheckNodeId<proto::AttachDisksRequest>(store, node_name, request);
   }
-  if (IsMethod<proto::ExchangePolicyRequest>(request)) {
-    return CheckNodeId<proto::ExchangePolicyRequest>(store, node_name, request);
-  }
   if (IsMethod<proto::GetNodeRequest>(request)) {
     ASSIGN_OR_RETURN(const auto query, metadata::ParseRequestBody<proto::GetNodeRequest>(request));
     if (query.name() == node_name) return absl::OkStatus();

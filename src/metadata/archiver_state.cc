@@ -1,9 +1,8 @@
-// The archiver's lease, jobs and share overrides.
+// The archiver's lease and jobs.
 
 #include "base/units.h"
 #include "metadata/handlers.h"
 #include "metadata/job_order.h"
-#include "metadata/policy.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -92,21 +91,6 @@ absl::StatusOr<proto::ListJobsResponse> ListJobs(const Reader& state,
   for (proto::StoredJob& job : *response.mutable_jobs()) AttachCounters(state, job);
   SortJobsByAge(response);
   return response;
-}
-
-absl::StatusOr<proto::MetaAck> SetShareOverrides(Transaction& state,
-                                                 const proto::SetShareOverridesRequest& request) {
-  RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
-  RETURN_IF_ERROR(CheckShareOverrides(request.overrides()));
-  // `request` replaces all overrides, including any that the nodes have not returned yet.
-  RETURN_IF_ERROR(CheckPolicyIsCurrent(state));
-  auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
-  *cluster.mutable_share_overrides() = request.overrides();
-  state.Put(kClusterKey, cluster);
-  proto::PolicyRecord record;
-  *record.mutable_share_overrides() = request.overrides();
-  AddPolicyRecord(state, std::move(record));
-  return proto::MetaAck();
 }
 
 }  // namespace stripeline::metadata

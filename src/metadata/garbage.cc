@@ -6,7 +6,6 @@
 #include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
-#include "metadata/policy.h"
 #include "metadata/quarantine.h"
 #include "metadata/releases.h"
 
@@ -89,7 +88,6 @@ bool ForgetResults(Transaction& state) {
 
 absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
     Transaction& state, const proto::CollectGarbageRequest& /*request*/) {
-  AdvancePolicyRecovery(state);
   proto::CollectGarbageResponse response;
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
                         !ForgetResults(state) && !ExpireCompletions(state) &&

@@ -1,5 +1,6 @@
 #include "metadata/history.h"
 
+#include <algorithm>
 #include <string_view>
 #include <utility>
 
@@ -31,6 +32,12 @@ void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string br
   state.Put(std::string(kBranchKey), std::move(branch_id));
 }
 
+int64_t GetMarkUnixMs(const KeyValueReader& state, int64_t now_unix_ms) {
+  const auto cluster =
+      metadata::Reader(state).GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
+  return std::max(now_unix_ms, cluster.policy_confirmed_at_unix_ms());
+}
+
 MarkState GetMarkState(const KeyValueReader& state, uint64_t index,
                        const proto::HistoryMark& mark) {
   if (mark.branch_id() == GetBranchId(state)) {
@@ -54,7 +61,7 @@ bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::History
   if (branch.is_loss_recorded()) return false;
   branch.set_is_loss_recorded(true);
   state.Put(MakeBranchKey(mark.branch_id()), branch.SerializeAsString());
-  BeginRecovery(state, fresh_id);
+  BeginRecovery(state, fresh_id, mark.unix_ms());
   return true;
 }
 

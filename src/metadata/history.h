@@ -26,6 +26,10 @@ std::string GetBranchId(const KeyValueReader& state);
 // Ends the current branch at `last_index` and starts the branch `branch_id`.
 void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string branch_id);
 
+// Returns the time for a mark of `state`. It never precedes the state's confirmation of the policy,
+// even if the clock has gone back since.
+int64_t GetMarkUnixMs(const KeyValueReader& state, int64_t now_unix_ms);
+
 // Compares `mark` with the history of `state`, which is the result of the entry `index`.
 MarkState GetMarkState(const KeyValueReader& state, uint64_t index, const proto::HistoryMark& mark);
 

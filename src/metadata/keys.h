@@ -10,7 +10,8 @@
 
 namespace stripeline::metadata {
 
-// The first byte of a key. Integers in keys are big-endian, so they sort numerically.
+// The first byte of a key. Integers in keys are big-endian, so they sort numerically. Stores of
+// version 0.2.1 may have entries under 'L', which nothing reads.
 enum class Table : char {
   kSingleton = 'M',        // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
   kBucket = 'B',           // bucket -> BucketRecord
@@ -51,7 +52,6 @@ enum class Table : char {
   kNodeName = 'N',         // name -> node ID
   kRack = 'R',             // rack ID -> RackRecord
   kAccessKey = 'A',        // access key -> AccessKeyRecord
-  kPolicy = 'L',           // Unix time -> PolicyRecord
   kJob = 'J',              // job ID -> StoredJob, without its counters
   kJobCounters = 'K',      // job ID -> JobCounters
 };

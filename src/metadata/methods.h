@@ -63,7 +63,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ConfirmManifests,  MetaAck,                  kTransaction) \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
-  X(ExchangePolicy,    ExchangePolicyResponse,   kTransaction) \
+  X(ConfirmPolicy,     MetaAck,                  kRecorded)    \
   X(AcquireLease,      AcquireLeaseResponse,     kTransaction) \
   X(ReleaseLease,      MetaAck,                  kTransaction) \
   X(GetLease,          LeaseRecord,              kQuery)       \

@@ -1,49 +1,27 @@
 #pragma once
 
-// Revocations of keys and share overrides must outlast a recovery. Each such change adds a signed
-// *policy record*. The nodes store copies, and return those that the metadata lacks.
+// The *policy* is the access keys and the share overrides. A recovery may have lost revocations and
+// lowered shares, so it *suspends* the policy: no key is accepted and no stripe starts until the
+// operator has repeated those changes and confirmed the result.
 
+#include <cstdint>
 #include <string>
 
-#include "metadata/transaction.h"
+#include "metadata/key_value.h"
+#include "metadata/reader.h"
 
 namespace stripeline::metadata {
 
-inline constexpr int kPolicyPageSize = 100;
+void SuspendPolicy(KeyValueTransaction& store);
 
-// NodeLoad.stored_policy_unix_ms of a node that has not read its records yet.
-inline constexpr int64_t kPolicyNotLoaded = -1;
-// The same of a node that may lack records, as one that was told that it is drained.
-inline constexpr int64_t kFormerPolicyHolder = -2;
-// The same of a node that has just started with only new disks.
-inline constexpr int64_t kEmptyPolicyHolder = -3;
+bool IsPolicySuspended(const Reader& state);
 
-// A backup may predate the secret, or have another one than the lost entries. A record whose
-// signature does not match is recovered only if a majority of the nodes returns it.
-void CreatePolicySecret(KeyValueTransaction& store);
+// Returns whether the operator has confirmed the policy after the cluster time `unix_ms`. The loss
+// of entries that were written until then needs no further confirmation.
+bool IsPolicyConfirmedAfter(const Reader& state, int64_t unix_ms);
 
-// Returns whether `node` counts toward the quorums.
-bool IsPolicyHolder(const proto::NodeRecord& node);
-
-// Returns how many of `holder_count` nodes must store a record for a recovery to wait for it.
-int GetPolicyWriteQuorum(int holder_count);
-
-using ShareOverrideList = google::protobuf::RepeatedPtrField<proto::ShareOverride>;
-
-// Returns InvalidArgument for a share outside (0, 1].
-absl::Status CheckShareOverrides(const ShareOverrideList& overrides);
-
-// Sets the time and signature of `record` and stores it. The caller applies the change.
-void AddPolicyRecord(Transaction& state, proto::PolicyRecord record);
-
-// Returns whether the nodes may still hold records that the metadata lacks.
-bool IsPolicyRecovering(const Reader& state);
-
-// After a recovery, no access key is valid and no share changes until a node of every write quorum
-// has returned its records. CheckPolicyIsCurrent returns Unavailable from BeginPolicyRecovery until
-// then.
-void BeginPolicyRecovery(KeyValueTransaction& store);
-void AdvancePolicyRecovery(Transaction& state);
-absl::Status CheckPolicyIsCurrent(const Reader& state);
+// A gateway authenticates a request at its header, which may be days before its commit. So each
+// transaction checks its signer again. An empty `signer_access_key` is never refused.
+bool IsSignerRefused(const Reader& state, const std::string& signer_access_key);
 
 }  // namespace stripeline::metadata

@@ -8,7 +8,6 @@
 #include "metadata/blocks.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
-#include "metadata/policy.h"
 #include "metadata/quarantine.h"
 
 namespace stripeline::metadata {
@@ -158,8 +157,6 @@ absl::StatusOr<proto::MetaAck> PurgeCopies(Transaction& state,
 absl::StatusOr<proto::MetaAck> UnfreezeDeletes(Transaction& state,
                                                const proto::UnfreezeDeletesRequest& request) {
   if (state.store().Get(kDeletesFrozenKey) == request.freeze_id()) {
-    // Only the freeze keeps keys from being served before their revocations have returned.
-    RETURN_IF_ERROR(CheckPolicyIsCurrent(state));
     state.Delete(std::string(kDeletesFrozenKey));
     // The nodes must repeat the reports of unknown files that the freeze has ignored.
     auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);

@@ -15,10 +15,11 @@ constexpr uint32_t kMaxRecoveryNumberStep = 1U << 20U;
 
 }  // namespace
 
-void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id) {
+void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id, int64_t lost_unix_ms) {
   state.Put(std::string(kDeletesFrozenKey), freeze_id);
   const uint64_t step = ComputeCrc32c(freeze_id);
   const metadata::Reader reader(state);
+  if (!metadata::IsPolicyConfirmedAfter(reader, lost_unix_ms)) metadata::SuspendPolicy(state);
 
   auto cluster = reader.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
   cluster.set_topology_version(cluster.topology_version() +
@@ -28,7 +29,6 @@ void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id) {
   auto lease = reader.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   DeposeLeader(lease, 1 + step);
   state.Put(std::string(metadata::kLeaseKey), lease.SerializeAsString());
-  if (cluster.node_count() > 0) metadata::BeginPolicyRecovery(state);
 }
 
 void DeposeLeader(proto::LeaseRecord& lease, uint64_t step) {

@@ -16,8 +16,10 @@
 namespace stripeline {
 
 // Freezes deletes, invalidates every cluster view and deposes the archiver leader. `freeze_id` is
-// random.
-void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id);
+// random. Also suspends the policy of metadata/policy.h, unless it was confirmed after
+// `lost_unix_ms`, the cluster time at which the lost entries were seen.
+void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id,
+                   int64_t lost_unix_ms = INT64_MAX);
 
 // Advances the epoch by `step`. The lease is not released, so a successor still waits until the
 // leader's grants have expired.

@@ -5,7 +5,6 @@
 #include "base/version.h"
 #include "metadata/handlers.h"
 #include "metadata/policy.h"
-#include "metadata/revocation.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -32,7 +31,7 @@ Method DefineMethod() {
          const proto::MetaRequest& envelope) -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const Request request, ParseRequestBody<Request>(envelope));
     if constexpr (kNeedsSignerCheck<Request>) {
-      if (IsSignerRevoked(state, request.signer_access_key())) {
+      if (IsSignerRefused(state, request.signer_access_key())) {
         MetaResponseOf<Request> refusal;
         refusal.set_outcome(proto::OBJECT_SIGNER_REVOKED);
         return refusal.SerializeAsString();
@@ -142,8 +141,8 @@ proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_t
   if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
     view.mutable_cluster()->set_deletes_frozen(true);
     view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
-    view.mutable_cluster()->set_policy_error(std::string(CheckPolicyIsCurrent(state).message()));
   }
+  view.mutable_cluster()->set_is_policy_suspended(IsPolicySuspended(state));
   *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
   *view.mutable_space() = state.GetSpace();
   if (view.cluster().topology_version() == known_topology_version) return view;

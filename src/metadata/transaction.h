@@ -29,8 +29,6 @@ struct Environment {
   Duration write_timeout = kDefaultWriteTimeout;
   // How long an unknown file stays on its disk. `meta` takes it from the configuration.
   Duration quarantine_duration{};
-  // The nodes of the configuration, which restored metadata may lack.
-  std::vector<std::string> configured_node_names;
   // The failure detector. It may be wrong: it only ever defers or refuses a change.
   std::function<bool(NodeId)> is_node_alive = [](NodeId) { return true; };
   std::function<bool(NodeId, DiskIndex)> is_disk_serving = [](NodeId, DiskIndex) { return true; };

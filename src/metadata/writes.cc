@@ -15,8 +15,8 @@
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
+#include "metadata/policy.h"
 #include "metadata/recovery.h"
-#include "metadata/revocation.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -128,7 +128,7 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
 proto::ObjectOutcome PublishObjectOrPart(Transaction& state,
                                          const proto::CommitWriteRequest& request,
                                          Extents& released) {
-  if (IsSignerRevoked(state, request.signer_access_key())) return proto::OBJECT_SIGNER_REVOKED;
+  if (IsSignerRefused(state, request.signer_access_key())) return proto::OBJECT_SIGNER_REVOKED;
   if (IsSourceChanged(state, request)) return proto::OBJECT_SOURCE_CHANGED;
   return request.upload_id().empty() ? PublishObject(state, request, released)
                                      : PublishPart(state, request, released);

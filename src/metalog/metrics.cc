@@ -30,6 +30,8 @@ Metrics::Metrics(const MetricFactory& factory)
           "0 until the state of an earlier release is compared with three voters")),
       deletes_frozen(
           factory.AddGauge("deletes_frozen", "1 from a recovery or rollback until fsck")),
+      policy_suspended(factory.AddGauge("policy_suspended",
+                                        "1 from a recovery or rollback until `metadata confirm`")),
       appended_entries(factory.AddCounter("entries_total", "Log entries appended as the writer")),
       appended_bytes(factory.AddCounter("entry_bytes_total", "Log bytes appended as the writer")),
       takeovers(factory.AddCounter("takeovers_total", "Times this replica became the writer")),

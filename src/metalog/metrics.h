@@ -17,6 +17,7 @@ struct Metrics {
   prometheus::Gauge& commit_index;
   prometheus::Gauge& state_verified;
   prometheus::Gauge& deletes_frozen;
+  prometheus::Gauge& policy_suspended;
   prometheus::Counter& appended_entries;
   prometheus::Counter& appended_bytes;
   prometheus::Counter& takeovers;

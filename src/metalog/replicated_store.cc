@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "metadata/history.h"
+#include "metadata/policy.h"
 #include "metalog/checkpoint_transfer.h"
 #include "metalog/disk_space.h"
 #include "metalog/follower.h"
@@ -117,7 +118,7 @@ class EtcdStore final : public ReplicatedStore {
                               index = replica_->committed_index()](KeyValueTransaction& state) {
       if (RecordLoss(state, index, mark, RawId::Generate().ToBytes())) {
         spdlog::error(
-            "the metadata lacks acknowledged writes, so deletes are frozen until fsck passes: "
+            "the metadata lacks acknowledged writes, so a recovery begins (docs/recovery.md): "
             "branch_id={} witnessed_index={}",
             EncodeHex(mark.branch_id()), mark.index());
       }
@@ -157,6 +158,7 @@ class EtcdStore final : public ReplicatedStore {
       mark_.set_cluster_id(replica_->cluster_id());
       mark_.set_branch_id(GetBranchId(*snapshot));
       mark_.set_index(replica_->committed_index());
+      mark_.set_unix_ms(GetMarkUnixMs(*snapshot, GetUnixMilliseconds()));
     }
     return mark_;
   }
@@ -179,7 +181,10 @@ class EtcdStore final : public ReplicatedStore {
     metrics_.synced_index.Set(static_cast<double>(replica_->position().index()));
     metrics_.commit_index.Set(static_cast<double>(replica_->committed_index()));
     metrics_.state_verified.Set(replica_->database()->is_state_verified() ? 1 : 0);
-    metrics_.deletes_frozen.Set(GetLocalSnapshot()->Get(kDeletesFrozenKey).has_value() ? 1 : 0);
+    const ReadSnapshot snapshot = GetLocalSnapshot();
+    const metadata::Reader state(*snapshot);
+    metrics_.deletes_frozen.Set(state.AreDeletesFrozen() ? 1 : 0);
+    metrics_.policy_suspended.Set(metadata::IsPolicySuspended(state) ? 1 : 0);
   }
 
   std::unique_ptr<BlockingPool> pool_;

@@ -36,16 +36,6 @@ Duration AddJitter(Duration delay) {
   return FromSeconds(ToSeconds(delay) * absl::Uniform(absl::BitGen(), 0.5, 1.5));
 }
 
-bool HasAcceptedUsedDisk(const proto::RegisterNodeRequest& request,
-                         const proto::RegisterNodeResponse& response) {
-  for (int index = 0; index < std::min(request.disks_size(), response.decisions_size()); ++index) {
-    if (response.decisions(index).refusal().empty() && !request.disks(index).cluster_id().empty()) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks)
@@ -58,7 +48,6 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
              meta_,
              {.on_state_change = [this] { is_heartbeat_due_.Set(); },
               .request_reconcile = [this] { ScheduleReconcile(0s); }}),
-      policy_(context, meta_, [this] { is_heartbeat_due_.Set(); }),
       last_traffic_{.time = Clock::now()} {}
 
 Task<absl::Status> NodeAgent::TryToRegister() {
@@ -68,9 +57,6 @@ Task<absl::Status> NodeAgent::TryToRegister() {
   request.mutable_disks()->Assign(disks.begin(), disks.end());
   absl::StatusOr<proto::RegisterNodeResponse> response = co_await meta_.Call(request);
   CO_RETURN_IF_ERROR(AddContext(response.status(), "meta refused the registration"));
-  if (context_.incarnation == 0 && !HasAcceptedUsedDisk(request, *response)) {
-    policy_.NoteAllDisksAreNew();
-  }
   context_.node_id = response->node().node_id();
   context_.incarnation = response->node().incarnation();
   reconcile_request_count_ = response->reconcile_request_count();
@@ -97,7 +83,6 @@ Task<absl::Status> NodeAgent::Run() {
   Spawn(role_.executor, disks_.RunForever());
   Spawn(role_.executor, ReconcileRepeatedly());
   Spawn(role_.executor, RenewLeaseRepeatedly());
-  Spawn(role_.executor, policy_.RunForever());
   Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, context_.disks));
   while (true) {
     const TimePoint started_at = Clock::now();
@@ -139,13 +124,11 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   request.set_incarnation(context_.incarnation);
   MeasureTraffic();
   disks_.ReportLoad(*request.mutable_load() = traffic_);
-  request.mutable_load()->set_stored_policy_unix_ms(policy_.stored_unix_ms());
   const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;
   context_.heartbeats.RecordAnswer(Clock::now(), GetUnixMilliseconds());
   disks_.NoteRecordChecksum(response.record_checksum());
-  policy_.NoteHeartbeat(response);
   const uint32_t request_count = response.reconcile_request_count();
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {
     ScheduleReconcile(AddJitter(kRequestedReconcileDelay));

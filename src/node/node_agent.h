@@ -10,7 +10,6 @@
 #include "net/rpc.h"
 #include "node/disk_manager.h"
 #include "node/node_context.h"
-#include "node/policy_replica.h"
 #include "node/task_service.h"
 
 namespace stripeline {
@@ -57,7 +56,6 @@ class NodeAgent {
   MetaClient meta_;
   RpcClient archiver_client_;
   DiskManager disks_;
-  PolicyReplica policy_;
 
   TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
   double disk_share_ = 0;        // Of the latest lease.

@@ -52,6 +52,7 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     cluster.start(*VOTERS, wait=False)
     wait_for_reachable_voters(cluster, 5)
     cluster.run(*force_recover)
+    cluster.run("metadata", "confirm")
     cluster.start()
     assert cluster.run_json("metadata", "status")["has_writer"]
     verify_objects(s3, "media", objects)

@@ -76,6 +76,7 @@ def test_old_metadata_freezes_deletes(
     assert (
         set(list_piece_files(cluster)) == files and not get_space(cluster)["tombstoned_copy_count"]
     )
+    cluster.run("metadata", "confirm")
     verify_objects(state.s3, BUCKET, state.old_objects)
 
     # One loss freezes deletes once, and an ordinary restart never does.
@@ -138,4 +139,6 @@ def test_nodes_keep_four_voters_from_resuming_without_acknowledged_writes(
         shutil.rmtree(cluster.directory / E)
     cluster.start()
     assert state.are_deletes_frozen() == is_last_disk_lost
+    if is_last_disk_lost:
+        cluster.run("metadata", "confirm")
     verify_objects(state.s3, BUCKET, state.old_objects | ({} if is_last_disk_lost else new_objects))

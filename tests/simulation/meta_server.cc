@@ -15,7 +15,7 @@ constexpr double kLateCommitProbability = 0.1;
 }  // namespace
 
 Task<absl::Status> MetaServer::Run() {
-  MetaService service(*this, /*configured_node_names=*/{}, kQuarantineDuration, kWriteTimeout);
+  MetaService service(*this, kQuarantineDuration, kWriteTimeout);
   RpcServer server(executor(), nullptr);
   server.Register<proto::MetaRequest>(
       [&](proto::MetaRequest request) { return HandleRequest(service, std::move(request)); });

@@ -23,7 +23,7 @@ def stop_and_back_up(cluster: Cluster, running_names: Sequence[str] = ()) -> Pat
 
 
 def restore_backup(cluster: Cluster, backup: Path) -> None:
-    """Follows "Restore" in docs/metadata.md up to `fsck`. Only the voters restart."""
+    """Follows docs/recovery.md up to `fsck`. Only the voters restart."""
     restore_voters(cluster, backup)
     wait_until(lambda: cluster.run("metadata", "status", check=False).returncode == 0, "a writer")
 

@@ -20,6 +20,16 @@ def restore_metadata(cluster: Cluster, backup: Path) -> None:
 
 def restore_voters(cluster: Cluster, backup: Path) -> None:
     """Restarts the voters from `backup`, and leaves the other processes running."""
+    force_recovery(cluster, backup)
+    confirm_policy(cluster)
+
+
+def confirm_policy(cluster: Cluster) -> None:
+    cluster.run("metadata", "confirm")
+
+
+def force_recovery(cluster: Cluster, backup: Path) -> None:
+    """As `restore_voters`, but leaves the keys and shares suspended."""
     cluster.stop(*VOTERS)
     for name in VOTERS:
         shutil.rmtree(cluster.directory / name)

@@ -46,6 +46,11 @@ Task<void> KeyCache::PollForever() {
 Task<void> KeyCache::RefreshKeys(std::set<std::string> access_keys) {
   const TimePoint request_time = Clock::now();
   auto keys = co_await FetchAccessKeys(meta_, initial_, access_keys);
+  absl::Status refusal;
+  if (absl::IsFailedPrecondition(keys.status())) {
+    refusal = absl::UnavailableError(keys.status().message());
+    keys = AccessKeys();
+  }
   if (!keys.ok()) co_return;
   for (const std::string& access_key : access_keys) {
     Entry& entry = *entries_.at(access_key);
@@ -53,6 +58,7 @@ Task<void> KeyCache::RefreshKeys(std::set<std::string> access_keys) {
     entry.key = found == keys->end()
                     ? nullptr
                     : std::make_shared<const proto::AccessKeyRecord>(std::move(found->second));
+    entry.refusal = refusal;
     entry.request_time = request_time;
   }
   keys_changed_.NotifyAll();
@@ -81,6 +87,7 @@ Task<absl::StatusOr<KeyCache::Key>> KeyCache::FetchKey(std::string access_key) {
       co_return absl::UnavailableError("ListAccessKeys: no answer from the metadata service");
     }
   }
+  CO_RETURN_IF_ERROR(entry->refusal);
   co_return entry->key;
 }
 

@@ -26,11 +26,13 @@ class KeyCache {
   Key FindKey(std::string_view access_key);
 
   // As FindKey, but waits for the metadata. Null means that the key did not exist at this call.
+  // Returns Unavailable while all keys are suspended.
   Task<absl::StatusOr<Key>> FetchKey(std::string access_key);
 
  private:
   struct Entry {
     Key key;
+    absl::Status refusal;  // Set in place of `key` while all keys are suspended.
     TimePoint request_time = TimePoint::min();  // Of `key`.
     TimePoint last_use_time;
   };
