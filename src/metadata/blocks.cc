@@ -340,8 +340,9 @@ void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
 void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
                   uint64_t length) {
   // After a restore, an object may name bytes that compaction has already removed.
-  const ByteRanges holes =
-      MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}});
+  const ByteRanges holes = SubtractHoles(
+      state, block,
+      MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}}));
   if (holes.empty()) return;
   proto::BlockRecord after = block;
   NoteDeleteTime(after, state.now_unix_ms());

@@ -68,7 +68,7 @@ void MarkCopyDamaged(Transaction& state, NodeId node_id, std::string_view copy_i
 void ReleaseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
 
 // Makes a hole of the bytes at [offset, offset + length) of the original block, and releases a
-// block without other bytes. `block` is a result of FindCurrentBlock.
+// block without other bytes. `block` is a result of FindCurrentBlock. Idempotent.
 void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t offset,
                   uint64_t length);
 

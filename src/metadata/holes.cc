@@ -14,10 +14,14 @@ namespace {
 constexpr int kMinSegmentBits = 18;
 constexpr int kSegmentPrecisionBits = 6;
 
-std::string MakeHoleKey(std::string_view block_id, uint64_t offset) {
+uint64_t GetSegmentBegin(uint64_t offset) {
   const int shift =
       std::max(kMinSegmentBits, static_cast<int>(std::bit_width(offset)) - kSegmentPrecisionBits);
-  return MakeKey(Table::kHoles, block_id, static_cast<uint32_t>(offset >> shift << shift));
+  return offset >> shift << shift;
+}
+
+std::string MakeHoleKey(std::string_view block_id, uint64_t offset) {
+  return MakeKey(Table::kHoles, block_id, static_cast<uint32_t>(GetSegmentBegin(offset)));
 }
 
 ByteRanges DecodeHoles(const proto::HoleRecord& record) {
@@ -26,7 +30,36 @@ ByteRanges DecodeHoles(const proto::HoleRecord& record) {
   return *std::move(holes);
 }
 
+// Returns the holes that overlap `range`, and some others. A hole may extend beyond its segment, so
+// this reads back to the last one that begins before `range`. None exceeds the deleted_bytes.
+ByteRanges ListHolesAround(const Reader& state, const proto::BlockRecord& block, ByteRange range) {
+  ByteRanges holes;
+  for (uint64_t end = range.end; end > 0 && end + block.deleted_bytes() > range.begin;
+       end = GetSegmentBegin(end - 1)) {
+    const ByteRanges segment_holes =
+        DecodeHoles(state.GetOrDefault<proto::HoleRecord>(MakeHoleKey(block.block_id(), end - 1)));
+    holes.insert(holes.begin(), segment_holes.begin(), segment_holes.end());
+    if (!holes.empty() && holes.front().begin <= range.begin) break;
+  }
+  return holes;
+}
+
 }  // namespace
+
+ByteRanges SubtractHoles(const Reader& state, const proto::BlockRecord& block,
+                         const ByteRanges& ranges) {
+  if (block.deleted()) return {};
+  if (block.deleted_bytes() == 0) return ranges;
+  ByteRanges remainder;
+  for (const ByteRange& range : ranges) {
+    for (const ByteRange& live :
+         InvertRanges(ListHolesAround(state, block, range), block.length())) {
+      AppendRange(remainder, {.begin = std::max(live.begin, range.begin),
+                              .end = std::min(live.end, range.end)});
+    }
+  }
+  return remainder;
+}
 
 void AddHoles(Transaction& state, std::string_view block_id, const ByteRanges& ranges) {
   for (const ByteRange& range : ranges) {

@@ -7,6 +7,10 @@
 
 namespace stripeline::metadata {
 
+// Returns the parts of `ranges` that are not deleted yet.
+ByteRanges SubtractHoles(const Reader& state, const proto::BlockRecord& block,
+                         const ByteRanges& ranges);
+
 // `ranges` must not overlap the block's holes.
 void AddHoles(Transaction& state, std::string_view block_id, const ByteRanges& ranges);
 
