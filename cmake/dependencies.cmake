@@ -15,5 +15,8 @@ pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+endif()
 # rocksdb.pc asks for -std=c++17, which would override C++20.
 set_property(TARGET PkgConfig::rocksdb PROPERTY INTERFACE_COMPILE_OPTIONS "")

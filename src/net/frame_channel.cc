@@ -1,16 +1,18 @@
 #include "net/frame_channel.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/crc.hpp>
 
+#include "base/wire_cost.h"
+
 namespace stripeline {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
-constexpr size_t kTlsRecordBytes = 16 * kKiB;
 // Ciphertext is handed to the kernel in batches of this size.
 constexpr size_t kFlushBytes = 96 * kKiB;
 // Other tasks run at least once per this many bytes, even if the socket never blocks.
@@ -20,9 +22,7 @@ uint64_t GetFrameSize(const OutgoingFrame& frame) {
   return sizeof(FrameHeader) + frame.message.size() + frame.payload.size();
 }
 
-// Appends `frame` to `output`, but no more of its payload than fills one TLS record. Returns the
-// rest of the payload.
-std::string_view AppendFrame(const OutgoingFrame& frame, std::string& output) {
+void AppendHeaderAndMessage(const OutgoingFrame& frame, std::string& output) {
   FrameHeader header{};
   header.call_id = frame.call_id;
   header.code = frame.code;
@@ -30,10 +30,12 @@ std::string_view AppendFrame(const OutgoingFrame& frame, std::string& output) {
   header.payload_size = frame.payload.size();
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   output.append(frame.message);
-  const std::string_view payload = frame.payload;
-  const size_t count = std::min(payload.size(), kTlsRecordBytes - output.size() % kTlsRecordBytes);
-  output.append(payload.substr(0, count));
-  return payload.substr(count);
+}
+
+std::string_view TakePrefix(std::string_view& bytes, size_t max_size) {
+  const std::string_view prefix = bytes.substr(0, max_size);
+  bytes.remove_prefix(prefix.size());
+  return prefix;
 }
 
 }  // namespace
@@ -64,7 +66,6 @@ Task<absl::Status> FrameChannel::Open(Socket socket, TlsSocket::Side side, Addre
   const TimeoutGuard guard(executor_, kHandshakeTimeout, [this] { Close(); });
   CO_RETURN_IF_ERROR(co_await RunHandshake());
   CO_RETURN_IF_ERROR(socket_->CheckPeerName(peer));
-  socket_->EnableReadAhead();
   Spawn(executor_, [self = shared_from_this()]() -> Task<void> {
     // The reader reports the failure.
     (co_await self->WriteFrames()).IgnoreError();
@@ -107,35 +108,36 @@ void FrameChannel::Close() {
 }
 
 Task<absl::Status> FrameChannel::WriteFrames() {
+  ByteQueue& ciphertext = socket_->ciphertext();
   while (!is_closed_) {
+    if (queue_.empty() && ciphertext.size() > 0) {
+      CO_RETURN_IF_ERROR(co_await Flush());
+      continue;
+    }
     if (queue_.empty()) {
       // A process has thousands of idle connections.
-      if (socket_->ciphertext().capacity() > kTlsRecordBytes) socket_->ciphertext().shrink_to_fit();
+      if (ciphertext.capacity() > kMaxTlsRecordBytes) ciphertext.shrink_to_fit();
       co_await queue_changed_.Wait();
       continue;
     }
-    // Small frames share a record; the bulk of a payload is encrypted without a copy.
+    // Frames share a record up to the first payload, which is encrypted without a copy.
     std::string batch;
     OutgoingFrame last_frame;
-    std::string_view remainder;
-    while (!queue_.empty() && batch.size() < kTlsRecordBytes && remainder.empty()) {
+    while (!queue_.empty() && batch.size() < kMaxTlsRecordBytes && last_frame.payload.empty()) {
       last_frame = std::move(queue_.front());
       queue_.pop_front();
       queued_bytes_ -= GetFrameSize(last_frame);
-      remainder = AppendFrame(last_frame, batch);
+      AppendHeaderAndMessage(last_frame, batch);
     }
-    if (!remainder.empty()) socket_->ciphertext().reserve(kFlushBytes + kTlsRecordBytes);
-    CO_RETURN_IF_ERROR(co_await WriteBytes(batch));
-    CO_RETURN_IF_ERROR(co_await WriteBytes(remainder));
-    CO_RETURN_IF_ERROR(co_await Flush());
-  }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> FrameChannel::WriteBytes(std::string_view bytes) {
-  for (size_t offset = 0; offset < bytes.size(); offset += kTlsRecordBytes) {
-    CO_RETURN_IF_ERROR(socket_->Encrypt(bytes.substr(offset, kTlsRecordBytes)));
-    if (socket_->ciphertext().size() >= kFlushBytes) CO_RETURN_IF_ERROR(co_await Flush());
+    std::string_view messages = batch;
+    std::string_view payload = last_frame.payload;
+    if (!payload.empty()) ciphertext.reserve(kFlushBytes + (2 * kMaxTlsRecordBytes));
+    while (!messages.empty() || !payload.empty()) {
+      const std::string_view prefix = TakePrefix(messages, kMaxTlsRecordBytes);
+      CO_RETURN_IF_ERROR(
+          socket_->Encrypt(prefix, TakePrefix(payload, kMaxTlsRecordBytes - prefix.size())));
+      if (ciphertext.size() >= kFlushBytes) CO_RETURN_IF_ERROR(co_await Flush());
+    }
   }
   co_return absl::OkStatus();
 }
@@ -144,24 +146,9 @@ Task<absl::Status> FrameChannel::Flush() {
   while (const size_t size = socket_->ciphertext().size()) {
     CO_ASSIGN_OR_RETURN(const size_t count, socket_->SendCiphertext(size));
     bytes_since_yield_ += count;
-    if (count == 0) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_write));
+    if (count < size) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_write));
   }
-  co_await YieldIfBusy();
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> FrameChannel::ReadBytes(std::span<char> destination) {
-  while (!destination.empty()) {
-    const absl::StatusOr<size_t> count = socket_->ReadSome(destination);
-    if (!count.ok()) {
-      co_return absl::UnavailableError(absl::StrCat("connection lost: ", count.status().message()));
-    }
-    destination = destination.subspan(*count);
-    if (*count > 0) receive_time_ = Clock::now();
-    bytes_since_yield_ += *count;
-    if (*count == 0) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_read));
-    co_await YieldIfBusy();
-  }
+  if (bytes_since_yield_ >= kYieldBytes) co_await Yield();
   co_return absl::OkStatus();
 }
 
@@ -173,21 +160,38 @@ Task<absl::Status> FrameChannel::WaitForSocket(Socket::wait_type type) {
   co_return ToStatus(error, "connection lost");
 }
 
-Task<void> FrameChannel::YieldIfBusy() {
-  if (bytes_since_yield_ < kYieldBytes) co_return;
+Task<void> FrameChannel::Yield() {
   bytes_since_yield_ = 0;
-  co_await asio::post(executor_, asio::use_awaitable);
+  return asio::post(executor_, asio::use_awaitable);
 }
 
 Task<absl::StatusOr<ReceivedFrame>> FrameChannel::Receive() {
   FrameHeader header{};
-  CO_RETURN_IF_ERROR(co_await ReadBytes({reinterpret_cast<char*>(&header), sizeof(header)}));
-  CO_RETURN_IF_ERROR(CheckFrameSize(header.message_size.value(), header.payload_size.value()));
-  ReceivedFrame frame{.call_id = header.call_id.value(), .code = header.code.value()};
-  frame.message.resize(header.message_size.value());
-  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.message));
-  frame.payload = ByteBuffer::Allocate(header.payload_size.value());
-  CO_RETURN_IF_ERROR(co_await ReadBytes(frame.payload.span()));
+  ReceivedFrame frame;
+  // The header sets the sizes of the other two.
+  std::array<std::span<char>, 3> parts = {{{reinterpret_cast<char*>(&header), sizeof(header)}}};
+  for (std::span<char>& part : parts) {
+    while (!part.empty()) {
+      if (socket_->IsInputDrained()) CO_RETURN_IF_ERROR(co_await WaitForSocket(Socket::wait_read));
+      if (bytes_since_yield_ >= kYieldBytes) co_await Yield();
+      const absl::StatusOr<size_t> count = socket_->ReadSome(part);
+      if (!count.ok()) {
+        co_return absl::UnavailableError(
+            absl::StrCat("connection lost: ", count.status().message()));
+      }
+      part = part.subspan(*count);
+      if (*count > 0) receive_time_ = Clock::now();
+      bytes_since_yield_ += *count;
+    }
+    if (&part != &parts.front()) continue;
+    CO_RETURN_IF_ERROR(CheckFrameSize(header.message_size.value(), header.payload_size.value()));
+    frame = {.call_id = header.call_id.value(),
+             .code = header.code.value(),
+             .message = std::string(header.message_size.value(), '\0'),
+             .payload = ByteBuffer::Allocate(header.payload_size.value())};
+    parts[1] = frame.message;
+    parts[2] = frame.payload.span();
+  }
   co_return frame;
 }
 

@@ -83,11 +83,9 @@ class FrameChannel : public std::enable_shared_from_this<FrameChannel> {
  private:
   Task<absl::Status> RunHandshake();
   Task<absl::Status> WriteFrames();
-  Task<absl::Status> WriteBytes(std::string_view bytes);
   Task<absl::Status> Flush();
-  Task<absl::Status> ReadBytes(std::span<char> destination);
   Task<absl::Status> WaitForSocket(Socket::wait_type type);
-  Task<void> YieldIfBusy();
+  Task<void> Yield();
 
   Executor executor_;
   TlsContext tls_;

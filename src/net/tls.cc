@@ -9,6 +9,7 @@
 #include "config/files.h"
 #include "net/certificate_validity.h"
 #include "net/certificates.h"
+#include "net/tls_secrets.h"
 
 namespace stripeline {
 namespace {
@@ -78,6 +79,7 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_alpn_protos(handle, kProtocolNames.data(), kProtocolNames.size());
   SSL_CTX_set_alpn_select_cb(handle, SelectProtocol, nullptr);
+  SSL_CTX_set_keylog_callback(handle, StoreTrafficSecret);
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   return context;

@@ -9,17 +9,19 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <cstring>
 #include <utility>
 
+#include "base/saturating.h"
+#include "base/units.h"
 #include "base/wire_cost.h"
 #include "net/certificates.h"
+#include "net/tls_secrets.h"
 
 namespace stripeline {
 namespace {
 
 // Lets one recv() fetch several records.
-constexpr size_t kReadAheadBytes = size_t{64} * 1024;
+constexpr size_t kReadAheadBytes = 96 * kKiB;
 
 constexpr auto kRecordOverheadBytes = static_cast<uint64_t>(kTlsRecordOverheadBytes);
 
@@ -43,18 +45,16 @@ BIO* CreateQueueBio(ByteQueue& queue) {
 
 }  // namespace
 
-void AppendBytes(ByteQueue& queue, std::string_view bytes) {
-  std::memcpy(queue.prepare(bytes.size()).data(), bytes.data(), bytes.size());
-  queue.commit(bytes.size());
-}
-
-TlsSocket::TlsSocket(Socket socket, const TlsContext& tls, Side side)
-    : socket_(std::move(socket)), ssl_(SSL_new(tls->native_handle()), SSL_free) {
+TlsSocket::TlsSocket(Socket socket, const TlsContext& tls, Side side,
+                     const TlsRecords::Options& record_options)
+    : socket_(std::move(socket)),
+      ssl_(SSL_new(tls->native_handle()), SSL_free),
+      record_options_(record_options) {
   STRIPELINE_CHECK(ssl_ != nullptr);
   socket_.non_blocking(true);
   SSL_set_bio(ssl_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
               CreateQueueBio(ciphertext_));
-  SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
+  RetainTrafficSecrets(ssl_.get());
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
   } else {
@@ -62,22 +62,27 @@ TlsSocket::TlsSocket(Socket socket, const TlsContext& tls, Side side)
   }
 }
 
-template <typename Call>
-absl::StatusOr<size_t> TlsSocket::Invoke(const char* operation, Call call) {
-  // OpenSSL holds the descriptor's number, which may have been reused since.
-  if (!socket_.is_open()) return absl::AbortedError(absl::StrCat(operation, ": socket is closed"));
-  ERR_clear_error();
-  const int result = call(ssl_.get());
-  if (result > 0) return result;
-  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return 0;
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  return absl::UnavailableError(
-      absl::StrCat(operation, ": ", reason != nullptr ? reason : "the connection was reset"));
+// OpenSSL holds the descriptor's number, which may have been reused after a close.
+absl::Status TlsSocket::CheckOpen(const char* operation) const {
+  if (socket_.is_open()) return absl::OkStatus();
+  return absl::AbortedError(absl::StrCat(operation, ": socket is closed"));
 }
 
+// OpenSSL does not read ahead, so the first record after the handshake stays in the socket.
 absl::StatusOr<bool> TlsSocket::AdvanceHandshake() {
-  ASSIGN_OR_RETURN(const size_t result, Invoke("TLS handshake", SSL_do_handshake));
-  return result > 0;
+  RETURN_IF_ERROR(CheckOpen("TLS handshake"));
+  if (records_) return true;
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result <= 0) {
+    if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
+    const char* reason = ERR_reason_error_string(ERR_get_error());
+    return absl::UnavailableError(
+        absl::StrCat("TLS handshake: ", reason != nullptr ? reason : "the connection was reset"));
+  }
+  const TrafficSecrets secrets = TakeTrafficSecrets(ssl_.get());
+  records_.emplace(secrets.send, secrets.receive, record_options_);
+  SSL_free_buffers(ssl_.get());
+  return true;
 }
 
 PeerIdentity TlsSocket::GetPeerIdentity() const {
@@ -96,12 +101,11 @@ absl::Status TlsSocket::CheckPeerName(const Address& expected) const {
                                              ": expected=", expected.name, " actual=", actual));
 }
 
-absl::Status TlsSocket::Encrypt(std::string_view plaintext) {
-  ASSIGN_OR_RETURN(const size_t count, Invoke("TLS write", [&](SSL* ssl) {
-                     return SSL_write(ssl, plaintext.data(), static_cast<int>(plaintext.size()));
-                   }));
-  if (count == plaintext.size()) return absl::OkStatus();
-  return absl::UnavailableError("TLS write: the session is not established");
+absl::Status TlsSocket::Encrypt(std::string_view plaintext, std::string_view suffix) {
+  RETURN_IF_ERROR(CheckOpen("TLS write"));
+  if (!records_) return absl::UnavailableError("TLS write: the session is not established");
+  records_->Encrypt({plaintext, suffix}, ciphertext_);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<size_t> TlsSocket::SendCiphertext(size_t max_bytes) {
@@ -113,22 +117,60 @@ absl::StatusOr<size_t> TlsSocket::SendCiphertext(size_t max_bytes) {
 }
 
 absl::StatusOr<size_t> TlsSocket::ReadSome(std::span<char> buffer) {
-  ASSIGN_OR_RETURN(const size_t count, Invoke("TLS read", [&](SSL* ssl) {
-                     return SSL_read(ssl, buffer.data(), static_cast<int>(buffer.size()));
-                   }));
-  if (count > 0) next_record_offset_ += count + kRecordOverheadBytes;
+  RETURN_IF_ERROR(CheckOpen("TLS read"));
+  RETURN_IF_ERROR(read_status_);
+  absl::StatusOr<size_t> count = ReadRecord(buffer);
+  read_status_ = count.status();
+  if (input_.size() == 0 && unread_plaintext_.empty()) input_.shrink_to_fit();
   return count;
 }
 
-void TlsSocket::EnableReadAhead() {
-  SSL_set_read_ahead(ssl_.get(), 1);
-  next_record_offset_ = BIO_number_read(SSL_get_rbio(ssl_.get()));
+absl::StatusOr<size_t> TlsSocket::ReadRecord(std::span<char> buffer) {
+  if (!records_) return absl::UnavailableError("TLS read: the session is not established");
+  while (unread_plaintext_.empty()) {
+    ASSIGN_OR_RETURN(const size_t record_size, GetCompleteRecordSize());
+    if (record_size == 0) {
+      ASSIGN_OR_RETURN(const bool has_received, ReceiveCiphertext());
+      if (!has_received) return 0;
+      continue;
+    }
+    ASSIGN_OR_RETURN(
+        const std::string_view plaintext,
+        records_->Decrypt({static_cast<char*>(input_.data().data()), record_size}, buffer));
+    input_.consume(record_size);
+    if (plaintext.data() == buffer.data() && !plaintext.empty()) return plaintext.size();
+    unread_plaintext_ = plaintext;
+  }
+  const size_t count = unread_plaintext_.copy(buffer.data(), buffer.size());
+  unread_plaintext_.remove_prefix(count);
+  return count;
+}
+
+absl::StatusOr<size_t> TlsSocket::GetCompleteRecordSize() const {
+  if (input_.size() < kTlsHeaderBytes) return 0;
+  ASSIGN_OR_RETURN(const size_t size,
+                   TlsRecords::GetRecordSize(static_cast<const char*>(input_.data().data())));
+  return size <= input_.size() ? size : 0;
+}
+
+absl::StatusOr<bool> TlsSocket::ReceiveCiphertext() {
+  const asio::mutable_buffer space = input_.prepare(kReadAheadBytes - input_.size());
+  boost::system::error_code error;
+  const size_t count = socket_.read_some(space, error);
+  if (error != asio::error::would_block) RETURN_IF_ERROR(ToStatus(error, "TLS read"));
+  input_.commit(count);
+  is_socket_drained_ = count < space.size();
+  return count > 0;
+}
+
+bool TlsSocket::IsInputDrained() const {
+  return is_socket_drained_ && unread_plaintext_.empty() &&
+         GetCompleteRecordSize().value_or(1) == 0;
 }
 
 void TlsSocket::DeferWakeup(uint64_t record_bytes) {
-  const uint64_t record_end = next_record_offset_ + record_bytes + kRecordOverheadBytes;
-  const uint64_t read_bytes = BIO_number_read(SSL_get_rbio(ssl_.get()));
-  const auto missing_bytes = static_cast<int>(record_end - std::min(record_end, read_bytes));
+  const auto missing_bytes =
+      static_cast<int>(SubtractSaturating(record_bytes + kRecordOverheadBytes, input_.size()));
   // A failure only costs wakeups.
   setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &missing_bytes,
              sizeof(missing_bytes));

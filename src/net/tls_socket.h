@@ -1,29 +1,22 @@
 #pragma once
 
-#include <boost/beast/core/flat_buffer.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "base/status.h"
+#include "net/byte_queue.h"
 #include "net/privileges.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
+#include "net/tls_records.h"
 
 struct ssl_st;
 
 namespace stripeline {
-
-// A contiguous FIFO of bytes.
-using ByteQueue = boost::beast::flat_buffer;
-
-inline std::string_view ViewBytes(const ByteQueue& queue) {
-  return {static_cast<const char*>(queue.data().data()), queue.size()};
-}
-
-void AppendBytes(ByteQueue& queue, std::string_view bytes);
 
 // A non-blocking TLS connection that sends only when told to. Unlike asio::ssl::stream it keeps
 // ciphertext, the handshake's included, in a queue, so that a pacer can pay for every byte and cut
@@ -32,7 +25,9 @@ class TlsSocket {
  public:
   enum class Side : uint8_t { kClient, kServer };
 
-  TlsSocket(Socket socket, const TlsContext& tls, Side side);
+  // `tls` is a context for mutual TLS.
+  TlsSocket(Socket socket, const TlsContext& tls, Side side,
+            const TlsRecords::Options& record_options = {});
   TlsSocket(const TlsSocket&) = delete;
   TlsSocket& operator=(const TlsSocket&) = delete;
 
@@ -44,20 +39,20 @@ class TlsSocket {
   // Returns Unavailable if the peer is not the process that `expected` names.
   absl::Status CheckPeerName(const Address& expected) const;
 
-  // Appends one record of at most 16 KiB to the ciphertext.
-  absl::Status Encrypt(std::string_view plaintext);
+  // Appends one record to the ciphertext: `plaintext` and then `suffix`, at most 16 KiB in all.
+  absl::Status Encrypt(std::string_view plaintext, std::string_view suffix = {});
 
   // Hands up to `max_bytes` of ciphertext to the kernel and returns how many it took.
   absl::StatusOr<size_t> SendCiphertext(size_t max_bytes);
 
-  // Returns the number of bytes decrypted into `buffer`; 0 if none have arrived.
+  // Returns the number of bytes decrypted into `buffer`, from one record; 0 if none have arrived.
+  // A buffer that holds the whole record saves a copy.
   absl::StatusOr<size_t> ReadSome(std::span<char> buffer);
+  // Returns whether ReadSome has returned all that had arrived when it last asked the kernel.
+  bool IsInputDrained() const;
 
-  // Lets reads fetch several records at once. Call it between two records.
-  void EnableReadAhead();
-
-  // Makes WaitForInput wait until the next record, of `record_bytes`, is complete. Requires that
-  // every read since EnableReadAhead has returned one whole record.
+  // Makes WaitForInput wait until the next record, of at least `record_bytes`, is complete. Call it
+  // after ReadSome has returned 0.
   void DeferWakeup(uint64_t record_bytes);
   // Makes it return for any byte again.
   void ResetWakeup();
@@ -69,14 +64,22 @@ class TlsSocket {
   Socket& socket() { return socket_; }
 
  private:
-  // Runs an OpenSSL call and returns its positive result, or 0 if it needs more input.
-  template <typename Call>
-  absl::StatusOr<size_t> Invoke(const char* operation, Call call);
+  absl::Status CheckOpen(const char* operation) const;
+  // Returns the size of the first record of `input_`, or 0 if it is incomplete.
+  absl::StatusOr<size_t> GetCompleteRecordSize() const;
+  // Returns whether any bytes had arrived.
+  absl::StatusOr<bool> ReceiveCiphertext();
+  absl::StatusOr<size_t> ReadRecord(std::span<char> buffer);
 
   Socket socket_;
   ByteQueue ciphertext_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
-  uint64_t next_record_offset_ = 0;  // In the received ciphertext.
+  const TlsRecords::Options record_options_;
+  std::optional<TlsRecords> records_;  // Set by the handshake.
+  ByteQueue input_;                    // Has no memory between two bursts.
+  std::string_view unread_plaintext_;  // Within the memory of `input_`.
+  bool is_socket_drained_ = false;
+  absl::Status read_status_;
 };
 
 }  // namespace stripeline

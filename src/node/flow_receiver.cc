@@ -24,7 +24,6 @@ Task<absl::Status> AcceptFlowHandshake(TlsSocket& connection) {
     if (is_finished) break;
     co_await connection.WaitForInput();
   }
-  connection.EnableReadAhead();
   co_return absl::OkStatus();
 }
 
