@@ -16,12 +16,28 @@ constexpr uint32_t kLowTerms = 0b1100'0101;
 // x^-1 modulo P, which is (P - 1) / x.
 constexpr uint32_t kInverseOfX = (1U << (kDegree - 1)) | (kLowTerms >> 1);
 
-// Small enough for the L1 cache.
-constexpr size_t kSegmentBytes = size_t{16} * 1024;
+// For a power of two s, P(x^s) = P^s is a multiple of P whose terms are far apart, so a division by
+// it is a few XORs of long runs of bytes.
+constexpr size_t kStride = 64;
+constexpr size_t kRingBytes = kDegree * kStride;
+constexpr size_t kRepeatedBytes = kLowExponents.front() * kStride;
+
+// Replaces `size` coefficients of the quotient with those that are kRingBytes later.
+#if defined(__x86_64__) && !__has_feature(thread_sanitizer)
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
+void AdvanceQuotient(const char* __restrict dividend, size_t size, char* __restrict quotient) {
+  for (size_t index = 0; index < size; ++index) {
+    char sum = dividend[index];
+#pragma unroll
+    for (const size_t exponent : kLowExponents) {
+      sum = static_cast<char>(sum ^ quotient[index + (exponent * kStride)]);
+    }
+    quotient[index] = sum;
+  }
+}
 
 // Reduces `polynomial` (descending powers) modulo P(x^stride) in place and returns the remainder.
-// For a power-of-two `stride`, P(x^stride) = P^stride is a multiple of P whose terms are far
-// apart, so the division is a few XORs of long runs of bytes.
 std::span<char> ReduceWithStride(std::span<char> polynomial, size_t stride) {
   const size_t degree = kDegree * stride;
   const size_t max_run_bytes = (kDegree - kLowExponents.front()) * stride;
@@ -38,7 +54,7 @@ std::span<char> ReduceWithStride(std::span<char> polynomial, size_t stride) {
 
 // `polynomial` has at least kDegree coefficients. Returns the kDegree of its remainder modulo P.
 std::span<char> Reduce(std::span<char> polynomial) {
-  for (const size_t stride : {64, 8, 1}) polynomial = ReduceWithStride(polynomial, stride);
+  for (const size_t stride : {8, 1}) polynomial = ReduceWithStride(polynomial, stride);
   return polynomial;
 }
 
@@ -65,26 +81,40 @@ uint32_t RaiseInverseOfX(uint64_t exponent) {
 }  // namespace
 
 void PieceDigester::Update(std::string_view bytes) {
-  length_ += bytes.size();
-  alignas(64) std::array<char, kDegree + kSegmentBytes> polynomial;  // Not initialized.
+  static_assert(sizeof(quotient_) == kRingBytes + kRepeatedBytes);
   while (!bytes.empty()) {
-    const std::string_view segment = bytes.substr(0, kSegmentBytes);
+    // Small enough for the L1 cache.
+    std::string_view segment = bytes.substr(0, 8 * kRingBytes);
     bytes.remove_prefix(segment.size());
     crc32c_ = ExtendCrc32c(crc32c_, segment);
-    std::ranges::copy(remainder_, polynomial.begin());
-    std::copy(segment.begin(), segment.end(), polynomial.begin() + kDegree);
-    std::ranges::copy(Reduce(std::span(polynomial).first(kDegree + segment.size())),
-                      remainder_.begin());
+    while (!segment.empty()) {
+      const size_t index = length_ % kRingBytes;
+      const bool is_repeated = index < kRepeatedBytes;
+      const size_t size =
+          std::min(segment.size(), (is_repeated ? kRepeatedBytes : kRingBytes) - index);
+      AdvanceQuotient(&segment.front(), size, &quotient_[index]);
+      if (is_repeated) std::copy_n(&quotient_[index], size, &quotient_[kRingBytes + index]);
+      segment.remove_prefix(size);
+      length_ += size;
+    }
   }
 }
 
 std::string PieceDigester::GetFingerprint() const {
+  // One more round, over zeros and with no further quotient, leaves the remainder of the bytes
+  // times x^kRingBytes.
+  static constexpr std::array<char, kRingBytes> kZeros{};
+  decltype(quotient_) ring{};
+  std::rotate_copy(quotient_.data(), &quotient_[length_ % kRingBytes], &quotient_[kRingBytes],
+                   ring.data());
+  AdvanceQuotient(kZeros.data(), kRingBytes, ring.data());
+  const std::span<char> remainder = Reduce(std::span(ring).first(kRingBytes));
   // Dividing by x^length makes a byte's weight depend on its offset and not on the length.
-  const uint32_t factor = RaiseInverseOfX(length_);
+  const uint32_t factor = RaiseInverseOfX(length_ + kRingBytes);
   std::array<char, 2 * kDegree> product{};
   for (size_t exponent = 0; exponent < kDegree; ++exponent) {
     if (((factor >> exponent) & 1) != 0) {
-      XorBytes({remainder_.data(), kDegree}, &product[kDegree - exponent]);
+      XorBytes({remainder.data(), kDegree}, &product[kDegree - exponent]);
     }
   }
   const std::span<char> fingerprint = Reduce(product);

@@ -22,7 +22,6 @@ inline constexpr size_t kFingerprintBytes = 32;
 // Computes the two digests that a block record holds, over bytes that arrive in order.
 class PieceDigester {
  public:
-  // Accepts any length; calls of 16 KiB or more are fastest.
   void Update(std::string_view bytes);
 
   uint64_t length() const { return length_; }
@@ -31,8 +30,9 @@ class PieceDigester {
   std::string GetFingerprint() const;
 
  private:
-  // The bytes so far as a polynomial in descending powers, reduced.
-  std::array<char, kFingerprintBytes> remainder_{};
+  // The bytes so far are a polynomial in descending powers, which is divided by P(x^64). This is a
+  // ring of the last 32 x 64 coefficients of the quotient, followed by a copy of its first 7 x 64.
+  std::array<char, size_t{32 + 7} * 64> quotient_{};
   uint64_t length_ = 0;
   uint32_t crc32c_ = 0;
 };

@@ -25,7 +25,7 @@ const GeneratorMatrix& GetGeneratorMatrix() {
 bool IsPieceIndex(int index) { return index >= 0 && index < kStripePieceCount; }
 
 #if defined(__x86_64__) && !__has_feature(thread_sanitizer)
-[[gnu::target_clones("avx2", "default")]]
+[[gnu::target_clones("avx512f", "avx2", "default")]]
 #endif
 void XorWithWidestVectors(const char* source, size_t size, char* __restrict target) {
   for (size_t index = 0; index < size; ++index) {
