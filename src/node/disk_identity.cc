@@ -78,11 +78,8 @@ absl::Status ReadIdentity(const TomlTable& table, proto::FoundDisk& disk) {
 absl::Status CheckIdentityFile(const fs::path& directory, const proto::FoundDisk& disk) {
   const fs::path path = directory / kFileName;
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  std::string text;
-  RETURN_IF_ERROR(file.ReadRange(0, kMaxFileBytes, [&](std::string_view part) {
-    text.append(part);
-    return absl::OkStatus();
-  }));
+  ASSIGN_OR_RETURN(const ByteBuffer bytes, file.ReadRange(0, kMaxFileBytes));
+  const std::string text(bytes);
   ASSIGN_OR_RETURN(const TomlTable table, TomlTable::Parse(text, path.string()));
   proto::FoundDisk current;
   RETURN_IF_ERROR(ReadIdentity(table, current));

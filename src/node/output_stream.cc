@@ -83,10 +83,11 @@ Task<absl::Status> OutputStream::WriteSegment(std::string_view segment) {
   if (!current_) {
     current_ = std::make_shared<Run>();
     current_->size = file_.disk().ReserveRun(end_offset_ - run_offset_, segment_bytes_);
-    current_->bytes.reserve(*current_->size);
+    current_->bytes = ByteBuffer::Allocate(*current_->size);
   }
-  current_->bytes.append(segment.substr(0, *current_->size - current_->bytes.size()));
-  if (current_->bytes.size() < *current_->size) co_return absl::OkStatus();
+  const std::span<char> space = current_->bytes.span().subspan(current_->filled_bytes);
+  current_->filled_bytes += segment.copy(space.data(), space.size());
+  if (current_->filled_bytes < *current_->size) co_return absl::OkStatus();
 
   CO_RETURN_IF_ERROR(co_await WaitForPreviousRun());
   previous_ = std::move(current_);
@@ -104,6 +105,7 @@ Task<absl::Status> OutputStream::WaitForPreviousRun() {
 
 Task<void> OutputStream::WriteRun(OutputFile file, uint64_t offset, std::shared_ptr<Run> run) {
   run->status = co_await file.Write(offset, run->bytes);
+  run->bytes = {};
   run->finished.Set();
 }
 

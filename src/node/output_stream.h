@@ -55,7 +55,8 @@ class OutputStream {
  private:
   struct Run {
     Disk::RunReservation size;
-    std::string bytes;
+    ByteBuffer bytes;
+    uint64_t filled_bytes = 0;
     absl::Status status;
     Event finished;
   };

@@ -146,8 +146,10 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> PieceService::ReadPiece(
     ASSIGN_OR_RETURN(const PieceReader reader, OpenForRead(store, request));
     ChunkBuffer chunks;
     RETURN_IF_ERROR(reader.ReadChunks(request.offset(), request.length(), chunks));
-    chunks.payload = TrimChunks(reader.info().block_id, request.offset(), request.length(),
-                                chunks.payload, chunks.checksums);
+    const std::string_view range =
+        TrimChunks(reader.info().block_id, request.offset(), request.length(),
+                   chunks.payload.span(), chunks.checksums);
+    chunks.payload = chunks.payload.Slice(range.data() - chunks.payload.data(), range.size());
     return chunks;
   };
   CO_ASSIGN_OR_RETURN(ChunkBuffer chunks,

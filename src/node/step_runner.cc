@@ -25,7 +25,7 @@ StepRunner::StepRunner(const Executor& executor, const proto::TaskStep& step, Ta
     : step_(step),
       ports_(ports),
       segment_bytes_(GetRowSegmentBytes(step, segment_bytes)),
-      rows_(step.row_count() * segment_bytes_, '\0') {
+      rows_(ByteBuffer::Allocate(step.row_count() * segment_bytes_)) {
   for (const proto::StepInput& description : step.inputs()) {
     Input input{.description = &description};
     if (const std::string& coefficients = description.coefficients(); !coefficients.empty()) {
@@ -70,7 +70,7 @@ Task<absl::Status> StepRunner::Run() {
   for (uint64_t position = 0; position < step_.length(); position += segment_bytes_) {
     CO_RETURN_IF_ERROR(ports_.status);
     const uint64_t size = ClipRangeLength(position, segment_bytes_, step_.length());
-    std::ranges::fill(rows_, '\0');
+    std::ranges::fill(rows_.span(), '\0');
     CO_RETURN_IF_ERROR(co_await FoldSources(position));
     CO_RETURN_IF_ERROR(co_await ExchangeColumns(position, size));
     for (FileOutput& output : file_outputs_) {
@@ -131,7 +131,7 @@ void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t 
 }
 
 char* StepRunner::GetRow(uint32_t row, uint64_t position) {
-  return &rows_[row * segment_bytes_ + position % segment_bytes_];
+  return &rows_.span()[row * segment_bytes_ + position % segment_bytes_];
 }
 
 }  // namespace stripeline

@@ -75,7 +75,7 @@ class StepRunner {
   std::vector<Input> flow_inputs_;
   std::vector<FileOutput> file_outputs_;
   std::vector<const proto::StepOutput*> flow_outputs_;
-  std::string rows_;  // One segment of each row.
+  ByteBuffer rows_;  // One segment of each row.
 };
 
 }  // namespace stripeline

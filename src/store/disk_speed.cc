@@ -17,6 +17,8 @@ constexpr uint64_t kMinRunBytes = 512 * kKiB;
 constexpr uint64_t kMaxRunBytes = 16 * kMiB;
 // With its checksums, this much payload is one request.
 constexpr uint64_t kFlashRunBytes = kMaxDiskRequestBytes - (32 * kKiB);
+// A long run saves nothing on a device this fast, and a short one stays in the CPU's cache.
+constexpr Duration kMaxMemoryAccessTime = 50us;
 
 constexpr size_t kMinSampleCount = 3;
 constexpr size_t kMaxSampleCount = 15;
@@ -42,7 +44,7 @@ uint64_t DiskSpeed::GetRequestBytes() const {
 }
 
 uint64_t DiskSpeed::GetRunBytes() const {
-  if (is_flash()) return kFlashRunBytes;
+  if (is_flash()) return access_time < kMaxMemoryAccessTime ? kMinRunBytes : kFlashRunBytes;
   return GetTransferredBytes(bytes_per_s, kAccessTimesPerRun * access_time, kMinRunBytes,
                              kMaxRunBytes);
 }

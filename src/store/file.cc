@@ -3,15 +3,17 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 #include <memory>
 
+#include "base/buffer_pool.h"
 #include "base/saturating.h"
 #include "base/units.h"
 #include "store/disk_queue.h"
@@ -69,24 +71,24 @@ absl::Status RunCall(DiskOperation operation, const char* name, const fs::path& 
   });
 }
 
-// Returns the calling thread's buffer for uncached reads, or an empty one if memory is exhausted.
-// It is in huge pages, since the kernel splits a request that has too many separate pages.
-std::span<char> GetTransferBuffer() {
-  static constexpr size_t kHugePageBytes = 2 * kMiB;
-  static constexpr size_t kMappedBytes = kMaxDiskRequestBytes + kHugePageBytes;
-  thread_local std::unique_ptr<void, void (*)(void*)> mapping(
-      nullptr, [](void* address) { munmap(address, kMappedBytes); });
-  if (!mapping) {
-    void* address =
-        mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) return {};
-    madvise(address, kMappedBytes, MADV_HUGEPAGE);
-    mapping.reset(address);
+// Returns the vectors of one system call for at most the first `max_bytes` of `parts`.
+std::vector<iovec> SelectVectors(std::span<const std::string_view> parts, uint64_t max_bytes) {
+  std::vector<iovec> vectors;
+  vectors.reserve(std::min<size_t>(parts.size(), IOV_MAX));
+  for (const std::string_view part : parts) {
+    if (max_bytes == 0 || vectors.size() == IOV_MAX) break;
+    vectors.push_back({const_cast<char*>(part.data()), std::min<uint64_t>(part.size(), max_bytes)});
+    max_bytes -= vectors.back().iov_len;
   }
-  void* address = mapping.get();
-  size_t size = kMappedBytes;
-  return {static_cast<char*>(std::align(kHugePageBytes, kMaxDiskRequestBytes, address, size)),
-          kMaxDiskRequestBytes};
+  return vectors;
+}
+
+// Also removes the empty parts that follow those bytes.
+void RemovePrefix(std::span<std::string_view>& parts, uint64_t size) {
+  for (; !parts.empty() && parts.front().size() <= size; parts = parts.subspan(1)) {
+    size -= parts.front().size();
+  }
+  if (size > 0) parts.front().remove_prefix(size);
 }
 
 }  // namespace
@@ -114,42 +116,42 @@ void File::SetCachePolicy(CachePolicy policy) {
   if (cache_mode_ != CacheMode::kDirect) posix_fadvise(descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
 
-absl::Status File::ReadRange(uint64_t offset, uint64_t length,
-                             absl::FunctionRef<absl::Status(std::string_view)> consume) const {
+absl::StatusOr<ByteBuffer> File::ReadRange(
+    uint64_t offset, uint64_t length,
+    absl::FunctionRef<absl::Status(std::span<char>)> process) const {
   if (cache_mode_ == CacheMode::kCached) {
-    // NOLINTNEXTLINE(modernize-avoid-c-arrays): a container would fill the bytes first.
-    const auto buffer = std::make_unique_for_overwrite<char[]>(length);
-    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(offset, {buffer.get(), length}));
-    return consume({buffer.get(), count});
+    const ByteBuffer buffer = ByteBuffer::Allocate(length);
+    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(offset, buffer.span()));
+    RETURN_IF_ERROR(process(buffer.span().first(count)));
+    return buffer.Slice(0, count);
   }
-  const std::span<char> buffer = GetTransferBuffer();
-  if (buffer.empty()) return MakeFileError("mmap a buffer for", path_);
+  const uint64_t begin = AlignDownToPage(offset);
+  const uint64_t end = AlignUpToPage(offset + length);
+  const ByteBuffer pages = ByteBuffer::Allocate(std::max(end - begin, kMinPooledBytes));
+  const ByteBuffer range = pages.Slice(offset - begin, length);
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
-  const uint64_t end = offset + length;
   uint64_t max_size =
       offset == 0 || !speed.is_flash() ? kSeekRequestBytes : speed.GetRequestBytes();
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
-  for (uint64_t position = AlignDownToPage(offset); position < end;) {
-    const uint64_t size = std::min(max_size, AlignUpToPage(end) - position);
-    ASSIGN_OR_RETURN(const uint64_t count, ReadUpTo(position, buffer.first(size)));
-    std::string_view part(buffer.data(), std::min(count, end - position));
-    part.remove_prefix(std::min<uint64_t>(SubtractSaturating(offset, position), part.size()));
-    RETURN_IF_ERROR(consume(part));
+  uint64_t read_bytes = 0;
+  for (uint64_t position = begin; position < end;) {
+    const uint64_t size = std::min(max_size, end - position);
+    ASSIGN_OR_RETURN(const uint64_t count,
+                     ReadUpTo(position, pages.span().subspan(position - begin, size)));
+    position += count;
+    read_bytes = std::min(SubtractSaturating(position, offset), length);
+    RETURN_IF_ERROR(process(range.span().first(read_bytes)));
     // A short read also ends before a bad sector, which the caller then finds as a truncation.
     if (count < size) break;
-    position += size;
     max_size = speed.GetRequestBytes();
   }
   if (cache_mode_ == CacheMode::kEvicted) DropCachedPages();
-  return absl::OkStatus();
+  return range.Slice(0, read_bytes);
 }
 
 absl::Status File::ReadAt(uint64_t offset, std::span<char> buffer) const {
-  uint64_t count = 0;
-  RETURN_IF_ERROR(ReadRange(offset, buffer.size(), [&](std::string_view part) {
-    count += part.copy(buffer.data() + count, part.size());
-    return absl::OkStatus();
-  }));
+  ASSIGN_OR_RETURN(const ByteBuffer bytes, ReadRange(offset, buffer.size()));
+  const uint64_t count = bytes.view().copy(buffer.data(), bytes.size());
   if (count == buffer.size()) return absl::OkStatus();
   return absl::DataLossError(absl::StrFormat("pread %s: unexpected end of file: offset=%d",
                                              path_.string(), offset + count));
@@ -170,26 +172,27 @@ absl::StatusOr<uint64_t> File::ReadUpTo(uint64_t offset, std::span<char> buffer)
   return count;
 }
 
-absl::Status File::WriteAt(uint64_t offset, std::string_view bytes) const {
+absl::Status File::WriteAt(uint64_t offset, std::span<std::string_view> parts) const {
+  uint64_t total_bytes = 0;
+  for (const std::string_view part : parts) total_bytes += part.size();
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
   const std::optional<IoClass> io_class = DiskQueue::GetCurrentClass();
-  const bool needs_writeback = bytes.size() >= kMinWritebackBytes && io_class;
+  const bool needs_writeback = total_bytes >= kMinWritebackBytes && io_class;
   // The disk must have finished before the request ends, or the queue would take it for idle.
   const bool must_wait = speed.has_seeks() || (io_class && IsBackground(*io_class));
   const unsigned flags = SYNC_FILE_RANGE_WRITE | (must_wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
-  while (!bytes.empty()) {
-    const DiskRequest request{
-        .operation = DiskOperation::kWrite,
-        .descriptor = descriptor(),
-        .offset = offset,
-        .bytes = std::min<uint64_t>(bytes.size(),
-                                    AlignDownToPage(offset + speed.GetRequestBytes()) - offset)};
+  for (RemovePrefix(parts, 0); !parts.empty();) {
+    const std::vector<iovec> vectors =
+        SelectVectors(parts, AlignDownToPage(offset + speed.GetRequestBytes()) - offset);
+    DiskRequest request{
+        .operation = DiskOperation::kWrite, .descriptor = descriptor(), .offset = offset};
+    for (const iovec& vector : vectors) request.bytes += vector.iov_len;
     RETURN_IF_ERROR(DiskQueue::RunRequest(request, [&] {
-      const ssize_t count =
-          pwrite(descriptor(), bytes.data(), request.bytes, static_cast<off_t>(offset));
+      const ssize_t count = pwritev(descriptor(), vectors.data(), static_cast<int>(vectors.size()),
+                                    static_cast<off_t>(offset));
       if (count < 0) return MakeFileError("pwrite", path_);
       const auto first_page = static_cast<off_t>(AlignDownToPage(offset));
-      bytes.remove_prefix(count);
+      RemovePrefix(parts, count);
       offset += count;
       const auto size = static_cast<off_t>(AlignDownToPage(offset)) - first_page;
       if (needs_writeback && size > 0 &&

@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_buffer.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
@@ -35,14 +36,21 @@ class File {
   // reads the disk and leaves nothing in the page cache.
   void SetCachePolicy(CachePolicy policy);
 
-  // Passes the range, cut at the end of the file, to `consume` in consecutive parts. A part is
-  // valid during that call, which must not read a file. Returns the first error of either side.
-  absl::Status ReadRange(uint64_t offset, uint64_t length,
-                         absl::FunctionRef<absl::Status(std::string_view)> consume) const;
+  // Returns the range, cut at the end of the file. After each request, `process` gets all bytes so
+  // far, which it may change, while the latest are in the CPU's cache. Its error ends the read.
+  absl::StatusOr<ByteBuffer> ReadRange(
+      uint64_t offset, uint64_t length,
+      absl::FunctionRef<absl::Status(std::span<char>)> process = [](std::span<char>) {
+        return absl::OkStatus();
+      }) const;
   // Fills `buffer`, or returns DataLoss if the file ends first.
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const;
   // On a thread of a DiskQueue, long writes go to the disk at once, so that Sync stays short.
-  absl::Status WriteAt(uint64_t offset, std::string_view bytes) const;
+  absl::Status WriteAt(uint64_t offset, std::string_view bytes) const {
+    return WriteAt(offset, std::span(&bytes, 1));
+  }
+  // Writes the concatenation of `parts`, which it consumes.
+  absl::Status WriteAt(uint64_t offset, std::span<std::string_view> parts) const;
   absl::StatusOr<uint64_t> GetSize() const;
 
   absl::Status Sync() const;

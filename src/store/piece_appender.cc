@@ -41,15 +41,20 @@ absl::Status PieceAppender::Append(std::string_view bytes) {
     FillSlot(info_.block_id, AlignDownToChunk(offset), latest_slot_index_, open_cell_);
   }
   // One write, which repeats the earlier bytes of the open cell unchanged.
-  std::string cells = open_cell_;
-  AppendCells(info_.block_id, offset + head.size(), bytes.substr(head.size()), cells);
-  if (cells.size() > open_cell_.size()) {
+  std::vector<std::string_view> parts = {open_cell_};
+  const std::string_view rest = bytes.substr(head.size());
+  const std::vector<char> slots =
+      AppendCellParts(info_.block_id, offset + head.size(), rest, parts);
+  std::string last_cell = open_cell_;
+  if (!rest.empty()) {
     latest_slot_index_ = 0;
     is_latest_slot_synced_ = false;
+    last_cell.assign(parts[parts.size() - 2]).append(parts.back());
   }
-  open_cell_ = cells.substr(cells.size() / kCellBytes * kCellBytes);
+  RETURN_IF_ERROR(file_.WriteAt(GetCellOffset(offset), parts));
+  open_cell_ = last_cell.size() < kCellBytes ? std::move(last_cell) : "";
   info_.length += bytes.size();
-  return file_.WriteAt(GetCellOffset(offset), cells);
+  return absl::OkStatus();
 }
 
 absl::Status PieceAppender::Sync() {

@@ -26,9 +26,10 @@ class PieceAppenderTest : public testing::Test {
     if (!bytes.ok()) return testing::AssertionFailure() << bytes.status();
     if (*bytes != contents_.substr(0, length)) return testing::AssertionFailure() << "other bytes";
     EXPECT_TRUE(reader.ReadChunks(length - 1, 1, buffer).ok());
-    buffer.payload = TrimChunks(kBlock, length - 1, 1, buffer.payload, buffer.checksums);
+    const std::string_view last_byte =
+        TrimChunks(kBlock, length - 1, 1, buffer.payload.span(), buffer.checksums);
     return testing::AssertionResult(
-        VerifyTrimmedChunks(kBlock, length - 1, buffer.payload, buffer.checksums).ok());
+        VerifyTrimmedChunks(kBlock, length - 1, last_byte, buffer.checksums).ok());
   }
 
   std::string ReadFile() const { return ReadWholeFile(store_->GetPiecePath(kCopy), kMiB).value(); }

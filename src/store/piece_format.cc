@@ -63,14 +63,23 @@ absl::StatusOr<BlockId> DecodePieceHeader(std::string_view bytes, CopyId copy_id
   return BlockId::FromBytes({header.block_id.data(), kIdSizeBytes});
 }
 
-void AppendCells(BlockId block_id, uint64_t offset, std::string_view bytes, std::string& cells) {
-  cells.reserve(cells.size() + GetPieceFileSize(bytes.size()));
+std::vector<char> AppendCellParts(BlockId block_id, uint64_t offset, std::string_view bytes,
+                                  std::vector<std::string_view>& parts) {
+  std::vector<char> slots(CountChunks(bytes.size()) * kCellSlotsBytes);
   for (uint64_t start = 0; start < bytes.size(); start += kChunkBytes) {
     const std::string_view chunk = bytes.substr(start, kChunkBytes);
-    std::array<char, kCellSlotsBytes> slots{};
-    StoreSlot(chunk.size(), ComputeChunkChecksums(block_id, offset + start, chunk), slots.data());
-    cells.append(slots.data(), slots.size()).append(chunk);
+    char* const slot = &slots[start / kChunkBytes * kCellSlotsBytes];
+    StoreSlot(chunk.size(), ComputeChunkChecksums(block_id, offset + start, chunk), slot);
+    parts.emplace_back(slot, kCellSlotsBytes);
+    parts.push_back(chunk);
   }
+  return slots;
+}
+
+void AppendCells(BlockId block_id, uint64_t offset, std::string_view bytes, std::string& cells) {
+  std::vector<std::string_view> parts;
+  const std::vector<char> slots = AppendCellParts(block_id, offset, bytes, parts);
+  for (const std::string_view part : parts) cells.append(part);
 }
 
 void FillSlot(BlockId block_id, uint64_t offset, size_t slot_index, std::string& cell) {

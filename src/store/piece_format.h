@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/saturating.h"
@@ -53,8 +54,12 @@ std::string EncodePieceHeader(CopyId copy_id, BlockId block_id);
 // another format version or of a copy other than `copy_id`.
 absl::StatusOr<BlockId> DecodePieceHeader(std::string_view bytes, CopyId copy_id);
 
-// Appends the cells of `bytes`, which starts at the chunk-aligned `offset` of the block. Each uses
-// its first slot.
+// Appends to `parts` the cells of `bytes`, which starts at the chunk-aligned `offset` of the block.
+// Each uses its first slot. The parts are views of `bytes` and of the result.
+[[nodiscard]] std::vector<char> AppendCellParts(BlockId block_id, uint64_t offset,
+                                                std::string_view bytes,
+                                                std::vector<std::string_view>& parts);
+// As that, but copies them.
 void AppendCells(BlockId block_id, uint64_t offset, std::string_view bytes, std::string& cells);
 
 // Makes slot `slot_index` of `cell` cover all of the cell's payload, which starts at `offset`.

@@ -1,20 +1,23 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/byte_buffer.h"
 #include "base/status.h"
 #include "store/file.h"
 #include "store/piece_format.h"
 
 namespace stripeline {
 
-// Whole chunks of a piece and their stored checksums. Reusable between reads.
+// Whole chunks of a piece and their stored checksums.
 struct ChunkBuffer {
-  std::string payload;
+  ByteBuffer payload;
   std::string checksums;
 };
 
@@ -37,17 +40,27 @@ class PieceReader {
   absl::Status ReadChunks(uint64_t offset, uint64_t length, ChunkBuffer& buffer) const;
 
   // Returns the range as a view of `buffer`. Returns DataLoss if it does not match its write-time
-  // checksums.
-  absl::StatusOr<std::string_view> ReadVerified(uint64_t offset, uint64_t length,
-                                                ChunkBuffer& buffer) const;
+  // checksums. `on_verified` gets the range's consecutive parts and their offsets, each while it
+  // is in the CPU's cache.
+  absl::StatusOr<std::string_view> ReadVerified(
+      uint64_t offset, uint64_t length, ChunkBuffer& buffer,
+      absl::FunctionRef<void(uint64_t, std::string_view)> on_verified =
+          [](uint64_t, std::string_view) {}) const;
 
  private:
+  // Gets the offset of a chunk, and the chunk.
+  using ChunkVisitor = absl::FunctionRef<absl::Status(uint64_t, const StoredChunk&)>;
+
   PieceReader(File file, const PieceInfo& info, bool is_version_1)
       : file_(std::move(file)), info_(info), is_version_1_(is_version_1) {}
 
+  absl::Status VisitChunks(uint64_t offset, uint64_t length, ChunkBuffer& buffer,
+                           ChunkVisitor visit) const;
   // `begin` is chunk-aligned.
-  absl::Status ReadCells(uint64_t begin, uint64_t end, ChunkBuffer& buffer) const;
-  absl::Status ReadVersion1Chunks(uint64_t begin, uint64_t end, ChunkBuffer& buffer) const;
+  absl::Status ReadCells(uint64_t begin, uint64_t end, ChunkBuffer& buffer,
+                         ChunkVisitor visit) const;
+  absl::Status ReadVersion1Chunks(uint64_t begin, uint64_t end, ChunkBuffer& buffer,
+                                  ChunkVisitor visit) const;
   absl::Status MakeTruncationError(uint64_t offset) const;
 
   File file_;

@@ -9,11 +9,13 @@ absl::StatusOr<std::string_view> PieceScanner::ReadVerified(uint64_t offset, uin
   if (!reader_) {
     ASSIGN_OR_RETURN(reader_, store_.OpenPiece(info_, CachePolicy::kBypass));
   }
-  ASSIGN_OR_RETURN(const std::string_view bytes, reader_->ReadVerified(offset, length, buffer));
-  if (needs_digests_ && offset <= digester_.length() && digester_.length() < offset + length) {
-    digester_.Update(bytes.substr(digester_.length() - offset));
-  }
-  return bytes;
+  return reader_->ReadVerified(
+      offset, length, buffer, [this](uint64_t begin, std::string_view part) {
+        const uint64_t next = digester_.length();
+        if (needs_digests_ && begin <= next && next < begin + part.size()) {
+          digester_.Update(part.substr(next - begin));
+        }
+      });
 }
 
 absl::StatusOr<bool> PieceScanner::DigestMore(uint64_t max_bytes) {

@@ -39,10 +39,8 @@ absl::StatusOr<std::optional<std::string>> PieceStore::ReadManifestFile(CopyId c
   std::string contents;
   const absl::Status status = [&]() -> absl::Status {
     ASSIGN_OR_RETURN(const File file, File::Open(manifests_ / copy_id.ToHex(), O_RDONLY));
-    return file.ReadRange(0, kMaxPieceTrailerBytes, [&](std::string_view part) {
-      contents.append(part);
-      return absl::OkStatus();
-    });
+    ASSIGN_OR_RETURN(contents, file.ReadRange(0, kMaxPieceTrailerBytes));
+    return absl::OkStatus();
   }();
   if (absl::IsNotFound(status) || absl::IsDataLoss(status)) return std::nullopt;
   RETURN_IF_ERROR(status);

@@ -20,14 +20,18 @@ absl::Status PieceWriter::WritePayload(uint64_t offset, std::string_view bytes) 
   const uint64_t whole_begin = std::min(AlignUpToChunk(offset), end);
   const uint64_t whole_end =
       std::max(end == info_.length ? end : AlignDownToChunk(end), whole_begin);
-  std::string cells;
-  const bool has_head = AddToPartialChunk(offset, bytes.substr(0, whole_begin - offset), cells);
+  std::string head;
+  const bool has_head = AddToPartialChunk(offset, bytes.substr(0, whole_begin - offset), head);
   const uint64_t first_offset = has_head ? AlignDownToChunk(offset) : whole_begin;
-  if (first_offset == 0) cells.insert(0, EncodePieceHeader(info_.copy_id, info_.block_id));
-  AppendCells(info_.block_id, whole_begin,
-              bytes.substr(whole_begin - offset, whole_end - whole_begin), cells);
-  AddToPartialChunk(whole_end, bytes.substr(whole_end - offset), cells);
-  return file_.WriteAt(first_offset == 0 ? 0 : GetCellOffset(first_offset), cells);
+  if (first_offset == 0) head.insert(0, EncodePieceHeader(info_.copy_id, info_.block_id));
+  std::vector<std::string_view> parts = {head};
+  const std::vector<char> slots =
+      AppendCellParts(info_.block_id, whole_begin,
+                      bytes.substr(whole_begin - offset, whole_end - whole_begin), parts);
+  std::string tail;
+  AddToPartialChunk(whole_end, bytes.substr(whole_end - offset), tail);
+  parts.emplace_back(tail);
+  return file_.WriteAt(first_offset == 0 ? 0 : GetCellOffset(first_offset), parts);
 }
 
 bool PieceWriter::AddToPartialChunk(uint64_t offset, std::string_view part, std::string& cells) {
