@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
-# The guard with three generations and two damaged disks takes minutes and 3 GiB.
-FULL_GUARD_CHECK = pytest.mark.skipif(
+# The largest bounds take minutes and up to 7 GiB.
+FULL_CHECK = pytest.mark.skipif(
     "STRIPELINE_FULL_MODELS" not in os.environ, reason="set STRIPELINE_FULL_MODELS=1"
 )
 # These need three generations; two find the others sooner.
@@ -42,6 +42,11 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
     [
         ("commit", "DEFAULT_BOUNDS"),
         ("packing", "DEFAULT_BOUNDS"),
+        ("bucket_deletion", "DEFAULT_BOUNDS"),
+        ("copy_intent", "DEFAULT_BOUNDS"),
+        ("slot_move", "DEFAULT_BOUNDS"),
+        ("slot_move", "HAS_PUT=0 LAST_EPOCH=3 LAST_BATCH=3"),
+        ("slot_move", "ROLLBACKS=0 LAST_EPOCH=3 LAST_BATCH=4"),
         ("guard", "LAST_GENERATION=2"),
         ("guard", "MAX_DAMAGED_DISKS=1"),
         ("guard", "LAST_GENERATION=2 REQUIRE_ALL_VOTERS"),
@@ -49,7 +54,8 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
         ("guard", "LAST_GENERATION=2 REPLACED_VOTERS=1"),
         ("guard", "LAST_GENERATION=2 REPLACED_VOTERS=2"),
         ("guard", "MAX_DAMAGED_DISKS=0 REPLACED_VOTERS=1"),
-        pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_GUARD_CHECK),
+        pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_CHECK),
+        pytest.param("slot_move", "LAST_EPOCH=3 LAST_BATCH=3", marks=FULL_CHECK),
     ],
 )
 def test_model_holds(model: str, bounds: str, tmp_path: Path) -> None:
