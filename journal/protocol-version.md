@@ -33,8 +33,11 @@ None of them sends a version, so each role is recognized by something that 0.2.1
 |---|---|---|
 | Voter, by a voter | Its status has no voter set | It is not eligible, and its proposals are refused. The upgraded voter stays out and logs why. |
 | Meta, by a client | It lacks `ForwardToWriterRequest` | The call fails with the cause |
-| Node | The release in its declaration | Its registration and heartbeats are refused, and it exits |
+| Node | The release in its declaration | Its registration and heartbeats are refused |
 | Gateway, archiver | It polls the cluster view without pages | Its requests are refused until a poll has pages |
+
+The metas' refusal is retryable. It was final at first, and in a run against a real 0.2.0 one voter that had been upgraded by mistake then
+failed PUTs of the otherwise healthy old cluster.
 
 A gateway of 0.2.0 that runs while all voters are replaced can make requests until its first poll, at most half a second. Refusing writes
 until a peer has proved its release would close that gap, but would pause the gateways of 0.2.1 at each change of the writer.

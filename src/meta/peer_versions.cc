@@ -87,7 +87,7 @@ absl::Status ReleaseFilter::CheckRequest(const KeyValueReader& state, const std:
   }
   // Commands of several releases share the admin's name.
   if (peer_name != kAdminIdentity) refused_names_.insert(peer_name);
-  return absl::FailedPreconditionError(peer_name + kUnsupportedReleaseMessage);
+  return absl::UnavailableError(peer_name + kUnsupportedReleaseMessage);
 }
 
 }  // namespace stripeline

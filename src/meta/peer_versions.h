@@ -44,8 +44,9 @@ class PeerVersionTable {
 // declares its release; an earlier gateway or archiver polls the cluster view without pages.
 class ReleaseFilter {
  public:
-  // Returns FailedPrecondition if this request of `peer_name`, or its latest one that showed its
-  // release, is from 0.2.0 or earlier.
+  // Returns Unavailable if this request of `peer_name`, or its latest one that showed its release,
+  // is from 0.2.0 or earlier. The peer then tries other members, so that one member upgraded by
+  // mistake fails no request.
   absl::Status CheckRequest(const KeyValueReader& state, const std::string& peer_name,
                             const proto::MetaRequest& request);
 

@@ -16,7 +16,7 @@ class VersionGate {
  public:
   VersionGate(RoleContext& context, ReplicatedStore& store, RpcServer& server);
 
-  // Returns FailedPrecondition if `peer` runs a release before the previous one.
+  // Returns Unavailable if `peer` runs a release before the previous one.
   absl::Status CheckRelease(const PeerIdentity& peer, const proto::MetaRequest& request);
 
   // Runs forever, and acts while this member is the writer.
