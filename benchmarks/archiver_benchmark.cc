@@ -18,10 +18,6 @@
 namespace stripeline::benchmarks {
 namespace {
 
-// Lets the nodes get their leases and the leader connect to them.
-constexpr Duration kSettleTime = 5s;
-constexpr Duration kUndisturbedTime = 10s;
-
 struct Options {
   uint32_t node_count = 10'000;
   uint32_t block_count = 1'500'000;
@@ -29,21 +25,23 @@ struct Options {
   double writes_per_s = 1000;
   double lookups_per_s = 2000;
   double max_job_s = 3600;
+  double settle_s = 5;  // Lets the nodes get their leases and the leader connect to them.
 };
 
 // Restarts the stubs of `restarted` and returns the customers' figures before and meanwhile.
 Task<absl::StatusOr<nlohmann::json>> MeasureRestart(const ClusterConfig& config,
                                                     ClusterViewWatcher& watcher,
                                                     const CustomerLoad& customers,
-                                                    StubOptions restarted) {
-  co_await Sleep(kUndisturbedTime);
+                                                    StubOptions restarted, Duration settle_time) {
+  const Duration undisturbed_time = 2 * settle_time;
+  co_await Sleep(undisturbed_time);
   const TimePoint start = Clock::now();
   CO_RETURN_IF_ERROR(StartStubNodes(config, restarted));
   CO_RETURN_IF_ERROR(co_await WaitForStubNodes(watcher, restarted));
   const TimePoint end = Clock::now();
-  co_await Sleep(kSettleTime);
+  co_await Sleep(settle_time);
   co_return nlohmann::json{{"reconcile_s", ToSeconds(end - start)},
-                           {"before", customers.Summarize(start - kUndisturbedTime, start)},
+                           {"before", customers.Summarize(start - undisturbed_time, start)},
                            {"during", customers.Summarize(start, end)},
                            {"after", customers.Summarize(end, Clock::now())}};
 }
@@ -64,7 +62,7 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
   const StubOptions running{.begin_node = restarted_count, .end_node = node_count};
   CO_RETURN_IF_ERROR(StartStubNodes(config, running));
   CO_RETURN_IF_ERROR(co_await WaitForStubNodes(watcher, running));
-  co_await Sleep(kSettleTime);
+  co_await Sleep(FromSeconds(options.settle_s));
 
   CustomerLoad customers(executor, meta, watcher);
   customers.StartWrites(options.writes_per_s);
@@ -72,7 +70,8 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
   ArchiverClient archiver(executor, tls, config);
   const absl::StatusOr<nlohmann::json> report = co_await (
       is_restart ? MeasureRestart(config, watcher, customers,
-                                  {.end_node = restarted_count, .is_restart = true})
+                                  {.end_node = restarted_count, .is_restart = true},
+                                  FromSeconds(options.settle_s))
                  : MeasureJob(config, archiver, customers, FromSeconds(options.max_job_s)));
   if (report.ok()) std::cout << *report << '\n' << std::flush;
   ExitWith(report.status());
@@ -98,6 +97,7 @@ int main(int argument_count, char** arguments) {
   restart->add_option("--lookups-per-s", options.lookups_per_s);
   for (CLI::App* command : {job, restart}) {
     command->add_option("--writes-per-s", options.writes_per_s, "Block writes");
+    command->add_option("--settle-seconds", options.settle_s, "Wait after the nodes are up");
   }
   CLI11_PARSE(app, argument_count, arguments);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);

@@ -4,7 +4,7 @@
 #   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS job [--seconds 120]
 #   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS restart [--nodes 1000]
 #
-# DIRECTORY must not exist, and is deleted at the end. 10,000 nodes need 20,000 file descriptors.
+# DIRECTORY must not exist, and is deleted at the end. The archiver needs two descriptors a node.
 set -euo pipefail
 
 directory=$1 node_count=$2 block_count=$3

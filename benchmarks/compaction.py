@@ -117,6 +117,7 @@ def main() -> None:
             print(json.dumps({"object_count": len(objects), "footprint": footprint}), flush=True)
             for _ in range(arguments.rounds):
                 print(json.dumps(run_round(cluster, objects)), flush=True)
+            assert read_counters(cluster)[0] > 0, "compaction rewrote nothing: raise --size-mib"
             assert run_fsck(cluster)["problems"] == []
             cluster.stop(*(f"r0n{index}" for index in range(arguments.nodes_per_rack)))
             verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)

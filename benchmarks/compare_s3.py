@@ -9,6 +9,7 @@ SeaweedFS does not sync by itself, so `seaweedfs-synced` runs it under `chattr +
 import argparse
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -100,7 +101,7 @@ def run_seaweedfs(directory: Path, weed: Path) -> Iterator[list[str]]:
         yield client
 
 
-def measure_rows(system: str, client: list[str], pattern: str) -> None:
+def measure_rows(system: str, client: list[str], pattern: str, scale: float) -> None:
     for name, bucket, options in ROWS:
         is_put = options.startswith("put")
         is_redundant = system == "seaweedfs-synced" and (not is_put or bucket == "empty")
@@ -110,18 +111,28 @@ def measure_rows(system: str, client: list[str], pattern: str) -> None:
         if is_put:
             subprocess.check_call([*command, "create"])
             # SeaweedFS creates a bucket's volumes on its first writes, which can fail.
-            retry_command([*command, "put", "--objects=200"])
+            retry_command([*command, "put", f"--objects={math.ceil(200 * min(scale, 1))}"])
+        options = re.sub(
+            r"(?<=--objects=)\d+|(?<=--requests=)\d+",
+            lambda count: str(math.ceil(int(count[0]) * scale)),
+            options,
+        )
         result = json.loads(subprocess.check_output([*command, *options.split()]))
         print(json.dumps({"system": system, "row": name} | result), flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--weed", type=Path, required=True, help="the SeaweedFS executable")
+    parser.add_argument("--weed", type=Path, help="the SeaweedFS executable")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--rows", default="", help="a regular expression, such as '4k|1m'")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies objects and requests")
     arguments = parser.parse_args()
+    if not arguments.weed and set(arguments.systems) != {"stripeline"}:
+        parser.error("SeaweedFS needs --weed")
+    if not any(re.search(arguments.rows, name) for name, _, _ in ROWS):
+        parser.error(f"--rows={arguments.rows} matches no row")
     for system in list(arguments.systems) * arguments.runs:
         with tempfile.TemporaryDirectory() as directory:
             if system == "seaweedfs-synced":
@@ -131,7 +142,7 @@ def main() -> None:
             else:
                 servers = run_seaweedfs(Path(directory), arguments.weed.resolve())
             with servers as client:
-                measure_rows(system, client, arguments.rows)
+                measure_rows(system, client, arguments.rows, arguments.scale)
 
 
 if __name__ == "__main__":

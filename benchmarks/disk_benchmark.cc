@@ -60,7 +60,6 @@ class DiskBenchmark {
       tasks.push_back(ReadRange(time));
     }
     co_await WhenAll(std::move(tasks));
-    if (latencies_ms_.empty()) co_return;
     std::ranges::sort(latencies_ms_);
     const size_t count = latencies_ms_.size();
     const DiskSpeed speed = disk_->queue().GetSpeed();

@@ -5,11 +5,11 @@
 The arguments go to s3_benchmark. Each of the 24 nodes in turn is stopped for three seconds.
 """
 
+import contextlib
 import itertools
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from support.cluster import BINARY_DIRECTORY, Cluster
@@ -26,7 +26,8 @@ def measure_puts(cluster: Cluster) -> int:
     names = itertools.cycle(node["name"] for node in cluster.list_processes("node"))
     while client.poll() is None:
         cluster.pause(name := next(names))
-        time.sleep(FREEZE_S)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            client.wait(FREEZE_S)
         cluster.resume(name)
     return client.returncode
 

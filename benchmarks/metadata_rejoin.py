@@ -23,7 +23,7 @@ from support.cluster import Cluster
 from support.metalog_cluster import VOTERS, MetalogCluster
 
 CORES = sorted(os.sched_getaffinity(0))
-ON_VOTER_CORES = ["taskset", "--cpu-list", f"{CORES[0]},{CORES[1]}"]
+ON_VOTER_CORES = ["taskset", "--cpu-list", f"{CORES[0]},{CORES[:2][-1]}"]
 READ_INTERVAL_S = 0.02
 DOWNTIME_S = 1
 VALUE = "x" * 2000
@@ -82,7 +82,7 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--directory", type=Path, required=True, help="must not exist")
     arguments = parser.parse_args()
-    os.sched_setaffinity(0, CORES[2:])
+    os.sched_setaffinity(0, CORES[2:] or CORES)
     arguments.directory.mkdir(parents=True)
     generator = random.Random(1)
     read_times: list[float] = []
@@ -100,6 +100,7 @@ def main() -> None:
             measure_rejoin(metas, generator.sample(VOTERS, 2), read_times)
             for _ in range(arguments.trials)
         ]
+    assert read_times, "no read succeeded"
     for name, values in zip(("rejoin_s", "read_gap_s"), zip(*results)):
         print(f"{name}: median={statistics.median(values):.2f} max={max(values):.2f}")
 

@@ -25,7 +25,6 @@ from support.metalog_cluster import VOTERS, MetalogCluster
 READ_REPLICAS = ("meta5", "meta6", "meta7")
 SETTINGS = '[meta]\nlog_retention = "64MiB"\n'
 CLIENT_PROCESSES_PER_REPLICA = 2
-DURATION_S = 5
 
 
 def print_result(name: str, value: object) -> None:
@@ -95,7 +94,7 @@ def measure_lookups(
     ]
     clients = [
         subprocess.Popen(
-            [*metas.get_command(name), "lookup", f"--seconds={DURATION_S}", *options],
+            [*metas.get_command(name), "lookup", f"--seconds={arguments.seconds}", *options],
             stdout=subprocess.PIPE,
         )
         for name in list(names) * CLIENT_PROCESSES_PER_REPLICA
@@ -155,14 +154,16 @@ def start_without_timeout(metas: MetalogCluster, name: str) -> None:
         time.sleep(0.1)
 
 
-def measure_commits(metas: MetalogCluster) -> None:
+def measure_commits(metas: MetalogCluster, arguments: argparse.Namespace) -> None:
     clone_replica(metas, VOTERS[0], VOTERS[1:])
     metas.start(*VOTERS)
     writer = metas.find_writer()
     for client_count, record_count in ((1, 1), (64, 15), (256, 15), (1024, 1)):
-        path = f"/commit/{client_count}/{DURATION_S}/{record_count}"
+        path = f"/commit/{client_count}/{arguments.seconds}/{record_count}"
         name = f"commits clients={client_count} records_per_transaction={record_count}"
-        print_result(name, metas.request(writer, path, timeout_s=60)[1])
+        status, result = metas.request(writer, path, timeout_s=60)
+        assert status == 200, f"{name}: {status=} {result}"
+        print_result(name, result)
     metas.kill(writer)
     report_duration("writer_failover", lambda: metas.put("failover"))
 
@@ -171,6 +172,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", type=int, required=True, help="block records")
     parser.add_argument("--objects", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=5, help="of each measurement")
     parser.add_argument("--catch-up-directory", type=Path, help="must not exist")
     parser.add_argument("--directory", type=Path, required=True, help="must not exist")
     parser.add_argument("--step", choices=("load", "measure"), help="the default is both")
@@ -186,7 +188,7 @@ def main() -> None:
                 load_records(metas, arguments)
             if arguments.step != "load":
                 measure_meta_role(metas, arguments)
-                measure_commits(metas)
+                measure_commits(metas, arguments)
     finally:
         cluster.stop()
         if arguments.step != "load":

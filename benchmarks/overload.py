@@ -21,11 +21,12 @@ from pathlib import Path
 from support.archival import create_slow_topology, start_job, upload_blocks
 from support.cluster import Cluster
 
-CLIENT_COUNT = 3000
 PROCESS_COUNT = 6
 TIMEOUT_S = 0.5
 RETRY_DELAY_S = 0.05
-WARM_UP_S, PAUSE_START_S, PAUSE_END_S, END_S = 7, 12, 22, 42
+# Recovery is the first of these many seconds that average 90% of the normal goodput and each have
+# half of it. The normal goodput is that of as many seconds before the pause.
+WINDOW_S = 5
 OBJECT_COUNT = 200
 
 
@@ -48,10 +49,11 @@ async def run_client(
     objects: list[tuple[str, bytes]],
     interval_s: float,
     start: float,
+    duration_s: int,
     counts: collections.Counter[int],
 ) -> None:
     delay_s = random.expovariate(1 / interval_s)
-    while time.monotonic() + delay_s < start + END_S:
+    while time.monotonic() + delay_s < start + duration_s:
         await asyncio.sleep(delay_s)
         delay_s = RETRY_DELAY_S
         try:
@@ -63,16 +65,19 @@ async def run_client(
 
 
 def run_clients(
-    objects: list[tuple[str, bytes]], rate: float, start: float
+    objects: list[tuple[str, bytes]], arguments: argparse.Namespace, start: float
 ) -> collections.Counter[int]:
     """Returns the number of successful requests in each second."""
     random.seed()
     counts: collections.Counter[int] = collections.Counter()
 
     async def run_all() -> None:
-        client_count = CLIENT_COUNT // PROCESS_COUNT
+        interval_s = arguments.clients / arguments.rate
         await asyncio.gather(
-            *(run_client(objects, CLIENT_COUNT / rate, start, counts) for _ in range(client_count))
+            *(
+                run_client(objects, interval_s, start, sum(arguments.seconds), counts)
+                for _ in range(arguments.clients // PROCESS_COUNT)
+            )
         )
 
     asyncio.run(run_all())
@@ -80,7 +85,7 @@ def run_clients(
 
 
 def measure_goodput(cluster: Cluster, arguments: argparse.Namespace) -> list[int]:
-    upload_blocks(cluster, [2**20] * 600)
+    upload_blocks(cluster, [2**20] * arguments.cold_mib)
     bodies = upload_blocks(cluster, [arguments.object_size] * OBJECT_COUNT, bucket="hot")
     s3 = cluster.create_s3_client()
     objects = [
@@ -91,14 +96,14 @@ def measure_goodput(cluster: Cluster, arguments: argparse.Namespace) -> list[int
     start = time.monotonic()
     with concurrent.futures.ProcessPoolExecutor(PROCESS_COUNT) as pool:
         futures = [
-            pool.submit(run_clients, objects, arguments.rate, start) for _ in range(PROCESS_COUNT)
+            pool.submit(run_clients, objects, arguments, start) for _ in range(PROCESS_COUNT)
         ]
-        time.sleep(start + PAUSE_START_S - time.monotonic())
+        time.sleep(max(start + arguments.seconds[0] - time.monotonic(), 0))
         cluster.pause(*arguments.pause)
-        time.sleep(start + PAUSE_END_S - time.monotonic())
+        time.sleep(max(start + sum(arguments.seconds[:2]) - time.monotonic(), 0))
         cluster.resume(*arguments.pause)
         results = [future.result() for future in futures]
-    return [sum(counts[second] for counts in results) for second in range(END_S)]
+    return [sum(counts[second] for counts in results) for second in range(sum(arguments.seconds))]
 
 
 def main() -> None:
@@ -107,6 +112,11 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=600, help="requests a second")
     parser.add_argument("--object-size", type=int, default=2**18)
     parser.add_argument("--pause", nargs="+", default=["gateway0"])
+    parser.add_argument("--clients", type=int, default=3000)
+    parser.add_argument("--cold-mib", type=int, default=600, help="what the job archives")
+    parser.add_argument(
+        "--seconds", type=int, nargs=3, default=[12, 10, 20], help="before, of and after the pause"
+    )
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cores = sorted(os.sched_getaffinity(0))
@@ -115,19 +125,19 @@ def main() -> None:
         try:
             os.sched_setaffinity(0, cores[: arguments.cores])
             cluster.start()
-            os.sched_setaffinity(0, cores[arguments.cores :])
+            os.sched_setaffinity(0, cores[arguments.cores :] or cores)
             goodput = measure_goodput(cluster, arguments)
         finally:
             cluster.stop()
-    normal = sum(goodput[WARM_UP_S:PAUSE_START_S]) / (PAUSE_START_S - WARM_UP_S)
-    after = goodput[PAUSE_END_S:]
-    # The first of five seconds that average 90% of the normal goodput and each have half of it.
+    before = goodput[: arguments.seconds[0]][-WINDOW_S:]
+    normal, after = sum(before) / len(before), goodput[sum(arguments.seconds[:2]) :]
+    assert normal > 0, "no request succeeded before the pause"
     recovery_s = next(
         (
             second + 1
-            for second in range(len(after) - 4)
-            if sum(after[second : second + 5]) >= 4.5 * normal
-            and min(after[second : second + 5]) >= normal / 2
+            for second in range(len(after) - WINDOW_S + 1)
+            if sum(after[second : second + WINDOW_S]) >= 0.9 * WINDOW_S * normal
+            and min(after[second : second + WINDOW_S]) >= normal / 2
         ),
         None,
     )

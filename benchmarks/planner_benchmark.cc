@@ -124,6 +124,7 @@ absl::Status RunBenchmark(const std::string& scenario_path, const std::string& s
   absl::PrintF("%s %s: blocks=%d stripes=%d skipped=%d prepare_s=%.3f\n", scenario.name,
                strategy_name, workload.cold_blocks.size(), batch.stripes.size(),
                batch.skipped.size(), GetSecondsSince(start));
+  if (batch.stripes.empty()) return absl::FailedPreconditionError("the blocks form no stripe");
   PrintAssignment(workload, batch, options.striping.policy);
   return PrintPlanSample(workload, batch, options);
 }

@@ -11,7 +11,9 @@ import time
 from pathlib import Path
 
 from support.cluster import Cluster, wait_until
+from support.compaction import get_metric
 from support.objects import upload_objects, verify_objects
+from support.status_page import get_leader
 from support.storage import list_blocks, wait_until_evacuated
 
 BUCKET = "repair"
@@ -30,7 +32,9 @@ repair_delay = "1s"
 
 def count_copy_bytes(cluster: Cluster, node: str) -> int:
     blocks = list_blocks(cluster)
-    return sum(b["length"] for b in blocks for copy in b["copies"] if copy["node"] == node)
+    lengths = [b["length"] for b in blocks for copy in b["copies"] if copy["node"] == node]
+    assert lengths, f"{node=} holds no copy: raise --blocks"
+    return sum(lengths)
 
 
 def print_result(name: str, copy_bytes: int, elapsed_s: float, reference_s: float) -> None:
@@ -42,10 +46,12 @@ def print_result(name: str, copy_bytes: int, elapsed_s: float, reference_s: floa
 def measure_loss(cluster: Cluster, name: str, node: str) -> None:
     """The reference is one crossing per copy, spread over all uplinks. A decode needs more."""
     copy_bytes = count_copy_bytes(cluster, node)
+    leader = get_leader(cluster)
+    lost_count = get_metric(cluster, leader, "repair_lost_nodes")
     cluster.stop(node)
-    message = f"node {node} is lost"
-    archivers = [process["name"] for process in cluster.list_processes("archiver")]
-    wait_until(lambda: any(message in cluster.read_log(name) for name in archivers), message)
+    wait_until(
+        lambda: get_metric(cluster, leader, "repair_lost_nodes") > lost_count, f"{node} is lost"
+    )
     start_time = time.monotonic()
     wait_until_evacuated(cluster, {node})
     print_result(

@@ -89,7 +89,7 @@ int main(int argument_count, char** arguments) {
   int piece_count = 500'000;
   CLI::App app("Loads pieces for the measurement of a node's restart");
   app.add_option("--config", config_path, "The cluster's stripeline.toml")->required();
-  app.add_option("--pieces", piece_count, "Pieces per node");
+  app.add_option("--pieces", piece_count, "Pieces per node")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
   const stripeline::ClusterConfig config = stripeline::LoadClusterConfig(config_path).value();
   const absl::Status status =

@@ -12,9 +12,9 @@
 namespace stripeline {
 namespace {
 
-constexpr Duration kRunTime = 1s;
+double run_time_s = 1;
 
-// Repeats `operation` on each thread for kRunTime and prints its rate.
+// Repeats `operation` on each thread for run_time_s and prints its rate.
 void Measure(const std::string& name, uint64_t bytes_per_call, int thread_count,
              const std::function<void()>& operation) {
   std::atomic<uint64_t> call_count = 0;
@@ -23,7 +23,10 @@ void Measure(const std::string& name, uint64_t bytes_per_call, int thread_count,
   threads.reserve(thread_count);
   for (int index = 0; index < thread_count; ++index) {
     threads.emplace_back([&] {
-      for (; Clock::now() < started_at + kRunTime; ++call_count) operation();
+      do {
+        operation();
+        ++call_count;
+      } while (Clock::now() < started_at + FromSeconds(run_time_s));
     });
   }
   for (std::thread& thread : threads) thread.join();
@@ -77,6 +80,7 @@ int main(int argument_count, char** arguments) {
   std::filesystem::path directory = std::filesystem::temp_directory_path();
   CLI::App app("Measures coding and the piece store");
   app.add_option("--directory", directory, "A directory on the disk to measure");
+  app.add_option("--seconds", stripeline::run_time_s, "Of each measurement");
   CLI11_PARSE(app, argument_count, arguments);
   stripeline::MeasureCoding();
   for (const uint64_t length : {4 * kKiB, 1024 * kKiB, 4096 * kKiB}) {

@@ -82,6 +82,11 @@ Task<absl::StatusOr<nlohmann::json>> MeasureJob(const ClusterConfig& config,
         status.eta_s());
   }
   const double elapsed_s = ToSeconds(Clock::now() - started_at);
+  if (status.stripes_committed() == 0 || status.record().state() == proto::JOB_STATE_FAILED) {
+    co_return absl::InternalError(absl::StrFormat(
+        "the job failed or committed no stripe: state=%s elapsed_s=%.1f error=%s",
+        GetJobStateName(status.record().state()), elapsed_s, status.record().error()));
+  }
   report.update({{"state", GetJobStateName(status.record().state())},
                  {"selected_blocks", status.record().selected_blocks()},
                  {"stripes", status.stripes_committed()},

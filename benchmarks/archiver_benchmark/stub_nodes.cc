@@ -41,8 +41,6 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kViewPollInterval = 500ms;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kLeaseInterval = 500ms;
-// Keeps an archiver with 10,000 stubs within 20,000 file descriptors.
-constexpr int kStubsPerLeaseConnection = 2;
 constexpr int kConcurrentRegistrations = 64;
 
 template <typename Copy>
@@ -71,14 +69,16 @@ class StubProcess {
         tls_(tls),
         config_(config),
         shared_meta_(std::make_shared<MetaClient>(executor, tls, config)),
-        client_(executor, tls),
         authority_(std::move(authority)) {}
 
-  // Each stub answers with a certificate of its own name.
-  absl::Status StartServer(const proto::NodeDeclaration& stub) {
+  // The archiver accepts a stub's answers and lease renewals only under the stub's own name.
+  absl::StatusOr<TlsContext> CreateStubTls(const proto::NodeDeclaration& stub) const {
     ASSIGN_OR_RETURN(const KeyPair identity,
                      IssueCertificate(authority_, stub.name(), stub.host(), {}));
-    ASSIGN_OR_RETURN(const TlsContext tls, CreateMutualTls(identity, authority_.certificate));
+    return CreateMutualTls(identity, authority_.certificate);
+  }
+
+  absl::Status StartServer(const proto::NodeDeclaration& stub, const TlsContext& tls) {
     RpcServer& server = servers_.emplace_back(executor_, tls);
     server.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
     server.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
@@ -104,14 +104,15 @@ class StubProcess {
         options_.is_restart ? std::make_shared<MetaClient>(executor_, tls_, config_) : shared_meta_;
     proto::RegisterNodeRequest registration;
     *registration.mutable_declaration() = DeclareStub(config_, node);
-    CO_RETURN_IF_ERROR(StartServer(registration.declaration()));
+    CO_ASSIGN_OR_RETURN(const TlsContext stub_tls, CreateStubTls(registration.declaration()));
+    CO_RETURN_IF_ERROR(StartServer(registration.declaration(), stub_tls));
     CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
     if (registered.node().node_id() != node || registered.node().incarnation() != kIncarnation) {
       co_return absl::FailedPreconditionError("the benchmark needs freshly loaded metadata");
     }
     Spawn(executor_, SendHeartbeats(meta, node));
     while (!(co_await Reconcile(*meta, node)).ok()) co_await Sleep(kRetryDelay);
-    Spawn(executor_, RenewLeases(node, started_count_++));
+    Spawn(executor_, RenewLeases(node, stub_tls));
     co_return absl::OkStatus();
   }
 
@@ -181,15 +182,15 @@ class StubProcess {
     }
   }
 
-  Task<void> RenewLeases(NodeId node, int local_index) {
+  Task<void> RenewLeases(NodeId node, TlsContext tls) {
+    RpcClient client(executor_, tls);
     proto::RenewLeaseRequest request;
     request.set_node_id(node);
     request.set_incarnation(kIncarnation);
     while (true) {
       const TimePoint start = Clock::now();
       if (leader_.port != 0) {
-        const auto response = co_await client_.Call<proto::RenewLeaseResponse>(
-            leader_, request, {.lane = local_index / kStubsPerLeaseConnection});
+        const auto response = co_await client.Call<proto::RenewLeaseResponse>(leader_, request);
         if (response.ok()) {
           request.set_epoch(response->epoch());
           request.set_session(response->session());
@@ -210,11 +211,9 @@ class StubProcess {
   const ClusterConfig& config_;
   std::shared_ptr<MetaClient> shared_meta_;
   StubFlows flows_;
-  RpcClient client_;
   KeyPair authority_;
   std::deque<RpcServer> servers_;
   Semaphore registration_slots_{kConcurrentRegistrations};
-  int started_count_ = 0;
   Address leader_;
   absl::flat_hash_map<uint64_t, PendingReports> pending_reports_;
 };

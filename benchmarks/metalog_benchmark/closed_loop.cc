@@ -21,7 +21,7 @@ Task<void> RunClient(const ClientOperation* operation, TimePoint deadline,
 }  // namespace
 
 Task<absl::StatusOr<std::string>> MeasureClosedLoop(ClientOperation operation,
-                                                    uint64_t client_count, uint64_t seconds) {
+                                                    uint64_t client_count, double seconds) {
   const TimePoint start = Clock::now();
   std::vector<Duration> latencies;
   absl::Status first_error;
@@ -29,7 +29,7 @@ Task<absl::StatusOr<std::string>> MeasureClosedLoop(ClientOperation operation,
   clients.reserve(client_count);
   for (uint64_t index = 0; index < client_count; ++index) {
     clients.push_back(
-        RunClient(&operation, start + std::chrono::seconds(seconds), &latencies, &first_error));
+        RunClient(&operation, start + FromSeconds(seconds), &latencies, &first_error));
   }
   co_await WhenAll(std::move(clients));
   CO_RETURN_IF_ERROR(first_error);

@@ -12,7 +12,7 @@ struct LookupOptions {
   std::string query = "blocks";      // Or "object" or "listing".
   uint64_t records_per_request = 1;  // Of "blocks" and "listing".
   uint64_t client_count = 512;
-  uint64_t seconds = 5;
+  double seconds = 5;
 };
 
 // Sends linearizable queries for uniformly chosen records to the replica at `address`, checks every

@@ -43,10 +43,10 @@ class Workload {
       co_return snapshot->Get(kDeletesFrozenKey).has_value() ? "1" : "0";
     }
     uint64_t client_count = 0;
-    uint64_t seconds = 0;
+    double seconds = 0;
     uint64_t record_count = 0;
     if (path[0] != "commit" || !absl::SimpleAtoi(path[1], &client_count) ||
-        !absl::SimpleAtoi(path[2], &seconds) || !absl::SimpleAtoi(path[3], &record_count) ||
+        !absl::SimpleAtod(path[2], &seconds) || !absl::SimpleAtoi(path[3], &record_count) ||
         record_count == 0) {
       co_return absl::NotFoundError("unknown page: " + path[0]);
     }

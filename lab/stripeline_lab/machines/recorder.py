@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import http.client
+import itertools
 import json
 import socket
 import threading
@@ -35,8 +36,7 @@ from .machine import (
 
 _METRICS_PORT_OFFSET = 3
 _METRICS_TIMEOUT_S = 5
-# A rack's machine has dozens of processes, so it is scraped less often.
-_METRICS_INTERVAL_S, _RACK_METRICS_INTERVAL_S = 1, 600
+_METRICS_INTERVALS_S = {"meta": 1, "archiver": 1, "gateway": 2, "node": 600}
 
 
 class MetricsSample(NamedTuple):
@@ -49,19 +49,23 @@ class MetricsSample(NamedTuple):
 def record_machine(machine: Machine, stop_requested: threading.Event) -> None:
     """Writes machine.json once it records, and the other files after `stop_requested`."""
     directory, rack, client = machine.output_directory, machine.find_rack(), machine.create_client()
-    interval_s = _RACK_METRICS_INTERVAL_S if rack else _METRICS_INTERVAL_S
-    with (
-        _record_rack(machine, rack) if rack else contextlib.nullcontext(),
-        collect_periodically(take_cpu_sample, SAMPLE_INTERVAL_S) as cpu_samples,
-        collect_periodically(functools.partial(_scrape_metrics, machine), interval_s) as scrapes,
-    ):
+    with contextlib.ExitStack() as stack:
+        if rack:
+            stack.enter_context(_record_rack(machine, rack))
+        cpu_samples = stack.enter_context(collect_periodically(take_cpu_sample, SAMPLE_INTERVAL_S))
+        scrapes = [
+            stack.enter_context(
+                collect_periodically(functools.partial(_scrape_metrics, machine, role), interval_s)
+            )
+            for role, interval_s in _METRICS_INTERVALS_S.items()
+        ]
         description = {"host": machine.host, "rack": rack and rack.name, "start_time": time.time()}
         (directory / MACHINE_FILE).write_text(json.dumps(description))
         if client and machine.scenario.reads:
             write_records(directory / READS_FILE, run_reads(machine, client, stop_requested))
         stop_requested.wait()
     write_records(directory / CPU_FILE, cpu_samples)
-    write_records(directory / METRICS_FILE, (sample for scrape in scrapes for sample in scrape))
+    write_records(directory / METRICS_FILE, itertools.chain(*itertools.chain(*scrapes)))
 
 
 @contextlib.contextmanager
@@ -106,12 +110,12 @@ def _fetch_metrics(host: str, port: int) -> str | None:
         connection.close()
 
 
-def _scrape_metrics(machine: Machine) -> list[MetricsSample]:
+def _scrape_metrics(machine: Machine, role: str) -> list[MetricsSample]:
     return [
         MetricsSample(
             time.time(),
             process["name"],
             _fetch_metrics(machine.host, process["port"] + _METRICS_PORT_OFFSET),
         )
-        for process in machine.list_processes()
+        for process in machine.list_processes(role)
     ]
