@@ -86,3 +86,39 @@ The scripts above kept no logs, sampled traffic too coarsely for the cap, and ch
 4. At the real link rates with 16 MiB blocks, what binds first?
 
 Twelve small machines come first, for a few minutes: they show whether the packet capture works on the tunnel between machines.
+
+## ad20390 again
+
+The method is that of [full-size-lab.md](full-size-lab.md), with `scenarios/machines-full-size.toml` and one thread a gateway. Popularity is now Zipf 0.7 over all
+objects, not within each client's own. The archiver also wrote a trace. These machines were calmer, and **the same code took 48 s, not 75 s**:
+versions can only be compared on the same machines.
+
+| | 344 GB | Half of it, without the admission limit |
+|---|---|---|
+| Time / uplink bound (0.2 x bytes / the sum of the caps) | 48.0 s / 29.8 s = **1.61** | 27.2 s / 14.9 s = 1.83 |
+| Rate from 10% to 90% of the bytes / the bound's | 0.82 | 0.67 |
+| Crossings per stripe; stripes with one chain | 2.29; 23% | 2.36; 37% |
+| Aborted attempts | 0 | 0 |
+| Reads, p50 / p99 in ms: before; during | 9 / 47; 14 / 104 | 10 / 53; 15 / 123 |
+| Racks, 50% / 90% / last: first bytes moved, s | 3.6 / 3.9 / 4.2 | 3.0 / 3.2 / 3.3 |
+| 99% of their bytes moved | 46.4 / 46.7 / 47.2 | 25.0 / 25.3 / 26.7 |
+| Last spare replica deleted | 47.9 / 47.9 / 48.0 | 27.0 / 27.0 / 27.2 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 35% / 11% / 0% / 54% | 33% / 16% / 0% / 50% |
+| Their uplinks' use of the cap, least / median / most | 57% / 74% / 76% | 45% / 72% / 76% |
+| Last racks | Two of six had over 30% stolen; the rest waited | Five of six had |
+| Metadata writer's main thread, before / during | 74% / 81% | 72% / 84% |
+| Largest use of a cap in 1 s; violations | 0.96; none | 0.96; none |
+
+The 18 s above the bound:
+
+| Item | Seconds | Evidence |
+|---|---|---|
+| Flows run under their grants, headers included | 5 | 92% of the caps is granted, and 81% is on the wire. TCP retransmits 2,500 segments a second, against 10 before the job. |
+| Extra crossings | 4.3 | 2.29 instead of 2 |
+| Capacity that is not granted | 3.5 | The other 8% |
+| Start | 3.0 | No byte moves |
+| Tail | 1.3 | |
+| One dip | 1.1 | Stripes in flight rise from 435 to 928 in 15 s, then grants fall to 39% for 2 s |
+
+These are estimates from the series by second. The admission limit, the suspect of the first run, does not bind: the plateau is the same without it.
+No lease lapsed, so these runs say nothing about the aborts.
