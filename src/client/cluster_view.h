@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "client/cluster_snapshot.h"
 #include "client/meta_client.h"
+#include "client/node_table_client.h"
 #include "net/async.h"
 #include "topology/topology.h"
 
@@ -14,18 +18,18 @@ namespace stripeline {
 // is `alive` in it only if it sends heartbeats and has reconciled.
 absl::StatusOr<Topology> BuildTopology(const proto::ClusterView& view);
 
-Address GetNodeAddress(const proto::NodeRecord& node);
-
-// Keeps a copy of the cluster view current by polling `meta`. While `meta` is unreachable the last
-// view stays in place. Used from one event loop; it and `meta` must outlive that loop's tasks.
+// Keeps a copy of the cluster view current by polling `meta` for its changes. A process has one.
+// While `meta` is unreachable the last view stays in place. Used from one event loop; it and `meta`
+// must outlive that loop's tasks.
 //
 // view() and topology() are replaced in place by each update, so do not keep references to their
 // elements across a suspension. Node and rack IDs stay valid until a recovery of the metadata
 // (metadata/recovery.h), which can remove them or assign them to other nodes.
 class ClusterViewWatcher {
  public:
-  ClusterViewWatcher(Executor executor, MetaClient& meta, Duration poll_interval = 500ms)
-      : executor_(std::move(executor)), meta_(meta), poll_interval_(poll_interval) {}
+  ClusterViewWatcher(Executor executor, MetaClient& meta,
+                     proto::ViewPrecision precision = proto::VIEW_EXACT)
+      : executor_(std::move(executor)), meta_(meta), precision_(precision) {}
 
   // Starts polling in the background.
   void Start();
@@ -37,7 +41,9 @@ class ClusterViewWatcher {
 
   // Fetches the view now, for example on meeting a node ID that topology() does not have yet.
   // Works without Start.
-  Task<absl::Status> Refresh(Duration timeout = kDefaultMetaTimeout);
+  Task<absl::Status> Refresh(Duration timeout = kDefaultMetaTimeout) {
+    return Poll(/*max_age=*/0s, timeout);
+  }
 
   Task<void> WaitUntilLoaded() { return loaded_.Wait(); }
   // Returns after the next successful poll.
@@ -55,19 +61,27 @@ class ClusterViewWatcher {
   // The node's base port.
   Address GetAddress(NodeId node_id) const { return GetNodeAddress(node(node_id)); }
 
+  // Returns a copy for other threads: the same one until the view changes.
+  std::shared_ptr<const ClusterSnapshot> GetSnapshot();
+
  private:
   Task<void> PollForever();
-  absl::Status Apply(proto::ClusterView update);
+  Task<absl::Status> Poll(Duration max_age, Duration timeout);
+  absl::Status ApplyDelta(ClusterViewDelta delta);
+  absl::Status ApplyRecords(ClusterViewDelta& delta);
+  void ChangeStatus(NodeId node_id, absl::FunctionRef<void(proto::NodeStatus&)> change);
+  void UpdateNodeState(NodeId node_id);
 
   Executor executor_;
   MetaClient& meta_;
-  Duration poll_interval_;
+  proto::ViewPrecision precision_;
+  proto::NodeTablePosition position_;
   proto::ClusterView view_;
   Topology topology_;
-  Semaphore refresh_lock_{1};
-  TimePoint last_request_time_;  // Of the last successful poll.
-  TimePoint next_disk_loads_time_;
-  size_t disk_count_ = 0;
+  ClusterSnapshot shared_parts_;  // A part is nullptr if it has changed since GetSnapshot.
+  std::shared_ptr<const ClusterSnapshot> snapshot_;
+  Semaphore poll_lock_{1};
+  TimePoint view_time_;  // The view has every change before this time.
   bool invalidates_on_recovery_ = false;
   bool is_invalidated_ = false;
   Event loaded_;

@@ -60,11 +60,11 @@ void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
 }
 
 // Serves proto/meta_forwarding.proto. The writer authorizes a forwarded request as a direct one.
-void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder,
+void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder, MetaService& service,
                                RequestCounters& request_counters) {
   server.Register<proto::ForwardToWriterRequest>(
-      [&forwarder](proto::ForwardToWriterRequest request,
-                   ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+      [&forwarder, &service](proto::ForwardToWriterRequest request,
+                             ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
         const std::optional<MetaMethodKind> kind =
             metadata::FindMethodKind(request.request().method());
         if (kind && IsReadOnly(*kind)) {
@@ -74,13 +74,13 @@ void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder,
         proto::ForwardedMetaRequest forwarded;
         *forwarded.mutable_request() = std::move(*request.mutable_request());
         if (!call.peer->has_control_privilege) forwarded.set_node_name(call.peer->name);
-        co_return co_await forwarder.ForwardRequest(std::move(forwarded));
+        co_return co_await forwarder.ForwardRequest(std::move(forwarded), service);
       });
   server.AllowStorageNodes<proto::ForwardToWriterRequest>();
   server.Register<proto::ForwardedMetaRequest>(
-      [&forwarder, &request_counters](proto::ForwardedMetaRequest forwarded) {
+      [&service, &request_counters](proto::ForwardedMetaRequest forwarded) {
         request_counters.Increment(forwarded.request().method());
-        return forwarder.HandleLocally(std::move(forwarded));
+        return HandleForwardedRequest(std::move(forwarded), service);
       });
 }
 
@@ -93,7 +93,9 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
   VersionGate version_gate(context, *store, server);
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
-  MetaService service(*store, options.quarantine_duration);
+  RequestForwarder forwarder(context, *store);
+  MetaService service(*store, std::bind_front(&RequestForwarder::QueryWriter, &forwarder),
+                      options.quarantine_duration);
   RequestCounters request_counters(context.metrics);
   GatewayGate gateway_gate(context.config);
   const auto handle = [&](proto::MetaRequest request,
@@ -121,8 +123,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
         call, [&handle, &call, request = std::move(request)] { return handle(request, call); });
   });
   server.AllowStorageNodes<proto::MetaRequest>();
-  RequestForwarder forwarder(context, *store, service);
-  RegisterForwardingMethods(server, forwarder, request_counters);
+  RegisterForwardingMethods(server, forwarder, service, request_counters);
   StartClockPoller(context, server);
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 

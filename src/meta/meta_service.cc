@@ -10,9 +10,7 @@
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
-#include "metadata/cluster_view_pages.h"
 #include "metadata/history.h"
-#include "metadata/maintenance.h"
 #include "metadata/state_machine.h"
 
 namespace stripeline {
@@ -21,7 +19,6 @@ namespace {
 using metadata::IsMethod;
 
 constexpr int kScanThreadCount = 4;
-constexpr int kViewThreadCount = 2;
 constexpr int kQueryThreadCount = 8;
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
 // it.
@@ -42,11 +39,13 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 
 }  // namespace
 
-MetaService::MetaService(ReplicatedStore& store, Duration quarantine_duration,
-                         Duration write_timeout)
+MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
+                         Duration quarantine_duration, Duration write_timeout)
     : store_(store),
+      views_(
+          store, [this] { return UpdateWriterState() ? &health_ : nullptr; },
+          std::move(query_writer)),
       scan_pool_(kScanThreadCount),
-      view_pool_(kViewThreadCount),
       query_pool_(kQueryThreadCount) {
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
@@ -84,7 +83,9 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
     result = co_await RecordHeartbeat(request);
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
-    result = co_await GetClusterView(request);
+    CO_ASSIGN_OR_RETURN(auto body,
+                        metadata::ParseRequestBody<proto::GetClusterViewRequest>(request));
+    result = co_await views_.GetClusterView(std::move(body));
   } else {
     result = co_await RunTransaction(request);
   }
@@ -136,6 +137,10 @@ bool MetaService::UpdateWriterState() {
 
 Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& request,
                                                 MetaMethodKind kind) {
+  if (IsMethod<proto::GetNodeTableRequest>(request)) {
+    CO_ASSIGN_OR_RETURN(auto body, metadata::ParseRequestBody<proto::GetNodeTableRequest>(request));
+    co_return co_await views_.GetNodeTable(std::move(body));
+  }
   ++query_count_;
   const absl::Cleanup finish = [this] { --query_count_; };
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
@@ -189,26 +194,6 @@ Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest&
   }
   if (response.ok()) health_.RecordHeartbeat(request.node_id(), request.load());
   co_return response;
-}
-
-Task<MetaService::Result> MetaService::GetClusterView(const proto::MetaRequest& envelope) {
-  CO_ASSIGN_OR_RETURN(const auto request,
-                      metadata::ParseRequestBody<proto::GetClusterViewRequest>(envelope));
-  CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-  proto::ClusterView view = co_await view_pool_.Run(
-      [&] { return metadata::ReadClusterView(*snapshot, request.known_topology_version()); });
-  if (!UpdateWriterState()) co_return absl::UnavailableError("no longer the metadata writer");
-  const int64_t now_unix_ms = environment_.now_unix_ms;
-  for (NodeId node_id = 0; node_id < view.cluster().node_count(); ++node_id) {
-    proto::NodeStatus& status = *view.add_statuses() =
-        health_.GetStatus(node_id, request.omit_serving_disks() && view.nodes().empty());
-    if (const auto node = heartbeats_.GetNode(snapshot, node_id); node.ok()) {
-      status.set_maintenance_remaining_ms(metadata::GetMaintenanceRemainingMs(**node, now_unix_ms));
-    }
-  }
-  view.set_writer_name(store_.GetWriter().value_or(WriterInfo{}).name);
-  if (request.is_paged()) TrimToPage(view, request.first_node_id());
-  co_return view.SerializeAsString();
 }
 
 Task<void> MetaService::CollectGarbageForever() {

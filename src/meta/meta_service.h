@@ -5,6 +5,7 @@
 #include "meta/batching_executor.h"
 #include "meta/heartbeat_responder.h"
 #include "meta/node_health.h"
+#include "meta/view_service.h"
 #include "metadata/methods.h"
 #include "metadata/transaction.h"
 #include "metalog/replicated_store.h"
@@ -16,7 +17,8 @@ namespace stripeline {
 // store's event loop; long queries run on a pool.
 class MetaService {
  public:
-  MetaService(ReplicatedStore& store, Duration quarantine_duration,
+  MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
+              Duration quarantine_duration,
               Duration write_timeout = metadata::kDefaultWriteTimeout);
 
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
@@ -37,15 +39,14 @@ class MetaService {
   Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind);
   Task<Result> RunTransaction(const proto::MetaRequest& request);
   Task<Result> RecordHeartbeat(const proto::MetaRequest& envelope);
-  Task<Result> GetClusterView(const proto::MetaRequest& envelope);
 
   ReplicatedStore& store_;
   uint64_t term_ = 0;  // In which this replica last was the writer.
   HeartbeatResponder heartbeats_;
   NodeHealthTable health_;
+  ViewService views_;
   metadata::Environment environment_;
   BlockingPool scan_pool_;
-  BlockingPool view_pool_;   // Apart, so that no client's queries delay the failure detection.
   BlockingPool query_pool_;  // Apart, so that a lookup does not queue behind scans.
   BatchingExecutor short_queries_{query_pool_};
   int query_count_ = 0;  // In progress.

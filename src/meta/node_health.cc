@@ -48,11 +48,15 @@ void NodeHealthTable::AdvanceTime(uint64_t term, TimePoint now) {
   last_call_time_ = now;
 }
 
-void NodeHealthTable::RecordHeartbeat(NodeId node_id, const proto::NodeLoad& reported_load) {
-  const proto::NodeLoad load = SanitizeLoad(reported_load);
+void NodeHealthTable::RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load) {
+  auto report = std::make_shared<Report>(SanitizeLoad(std::move(reported_load)));
+  if (std::ranges::all_of(report->load.disks(), IsHealthy)) {
+    auto disks = std::move(*report->load.mutable_disks());
+    report->short_load = report->load;
+    *report->load.mutable_disks() = std::move(disks);
+  }
   if (node_id >= heartbeats_.size()) heartbeats_.resize(node_id + 1);
-  Heartbeat& heartbeat = heartbeats_[node_id].emplace(running_time_, load, load);
-  if (std::ranges::all_of(load.disks(), IsHealthy)) heartbeat.short_load.clear_disks();
+  heartbeats_[node_id].emplace(running_time_, std::move(report));
 }
 
 const NodeHealthTable::Heartbeat* NodeHealthTable::FindHeartbeat(NodeId node_id) const {
@@ -61,22 +65,35 @@ const NodeHealthTable::Heartbeat* NodeHealthTable::FindHeartbeat(NodeId node_id)
   return heartbeat ? &*heartbeat : nullptr;
 }
 
-proto::NodeStatus NodeHealthTable::GetStatus(NodeId node_id, bool omit_healthy_disks) const {
+proto::NodeStatus NodeHealthTable::GetLiveness(NodeId node_id) const {
+  const Heartbeat* heartbeat = FindHeartbeat(node_id);
+  const Duration silence = running_time_ - (heartbeat != nullptr ? heartbeat->time : Duration());
   proto::NodeStatus status;
-  Duration silence = running_time_;
-  if (const Heartbeat* heartbeat = FindHeartbeat(node_id)) {
-    silence -= heartbeat->time;
-    status.set_reported(true);
-    *status.mutable_load() = omit_healthy_disks ? heartbeat->short_load : heartbeat->load;
-  }
+  status.set_reported(heartbeat != nullptr);
   status.set_alive(silence < kNodeSilenceTimeout);
   status.set_silent_ms(ToMilliseconds(silence));
   return status;
 }
 
+proto::NodeStatus NodeHealthTable::GetStatus(NodeId node_id, bool omit_healthy_disks) const {
+  proto::NodeStatus status = GetLiveness(node_id);
+  if (const Heartbeat* heartbeat = FindHeartbeat(node_id)) {
+    const Report& report = *heartbeat->report;
+    *status.mutable_load() =
+        omit_healthy_disks && report.short_load ? *report.short_load : report.load;
+  }
+  return status;
+}
+
+std::shared_ptr<const proto::NodeLoad> NodeHealthTable::GetLoad(NodeId node_id) const {
+  const Heartbeat* heartbeat = FindHeartbeat(node_id);
+  if (heartbeat == nullptr) return nullptr;
+  return {heartbeat->report, &heartbeat->report->load};
+}
+
 bool NodeHealthTable::IsDiskServing(NodeId node_id, DiskIndex disk_index) const {
   return IsKnownAlive(node_id) &&
-         GetDiskState(FindHeartbeat(node_id)->load, disk_index) == proto::DISK_SERVING;
+         GetDiskState(FindHeartbeat(node_id)->report->load, disk_index) == proto::DISK_SERVING;
 }
 
 bool NodeHealthTable::IsKnownAlive(NodeId node_id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,27 +15,35 @@ namespace stripeline {
 inline constexpr Duration kNodeSilenceTimeout = 3s;
 
 // The writer's failure detector and the nodes' last reported load. Soft state: it starts empty in
-// each term of a writer. Not thread-safe.
+// each term of a writer. Not thread-safe; a copy shares the loads and may go to another thread.
 class NodeHealthTable {
  public:
   // Call before the other methods and several times a second. A new `term` empties the table. A
   // longer gap between calls means that this process was stalled, and does not count as silence.
   void AdvanceTime(uint64_t term, TimePoint now);
 
-  void RecordHeartbeat(NodeId node_id, const proto::NodeLoad& reported_load);
+  void RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load);
 
   // With `omit_healthy_disks`, the load lists no disks unless one of them has a problem.
   proto::NodeStatus GetStatus(NodeId node_id, bool omit_healthy_disks = false) const;
+
+  // As GetStatus, without the load.
+  proto::NodeStatus GetLiveness(NodeId node_id) const;
+  // Returns nullptr for a node that has not reported in this term.
+  std::shared_ptr<const proto::NodeLoad> GetLoad(NodeId node_id) const;
 
   // Unlike NodeStatus::alive, false for a node that has not reported in this term.
   bool IsKnownAlive(NodeId node_id) const;
   bool IsDiskServing(NodeId node_id, DiskIndex disk_index) const;
 
  private:
+  struct Report {
+    proto::NodeLoad load;
+    std::optional<proto::NodeLoad> short_load;  // Without the disks, if all are healthy.
+  };
   struct Heartbeat {
     Duration time{};  // Running time at its arrival.
-    proto::NodeLoad load;
-    proto::NodeLoad short_load;  // Without the disks, if all are healthy.
+    std::shared_ptr<const Report> report;
   };
 
   const Heartbeat* FindHeartbeat(NodeId node_id) const;

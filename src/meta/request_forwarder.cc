@@ -14,7 +14,7 @@ constexpr Duration kForwardTimeout = 4500ms;
 }  // namespace
 
 Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::ForwardRequest(
-    proto::ForwardedMetaRequest request) {
+    proto::ForwardedMetaRequest request, MetaService& service) {
   const ProcessConfig* writer = FindRemoteWriter();
   if (writer != nullptr) {
     absl::StatusOr<proto::MetaResponse> response = co_await client_.Call<proto::MetaResponse>(
@@ -23,14 +23,27 @@ Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::ForwardRequest(
     if (!IsRetryable(response.status())) co_return response;
   }
   // This also notes the client's history mark, which voters without a writer need.
-  co_return co_await HandleLocally(std::move(request));
+  co_return co_await HandleForwardedRequest(std::move(request), service);
 }
 
-Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::HandleLocally(
-    proto::ForwardedMetaRequest request) {
+Task<absl::StatusOr<proto::MetaResponse>> RequestForwarder::QueryWriter(
+    proto::MetaRequest request) {
+  const ProcessConfig* writer = FindRemoteWriter();
+  if (writer == nullptr) co_return absl::UnavailableError("knows no metadata writer");
+  absl::StatusOr<proto::MetaResponse> response = co_await client_.Call<proto::MetaResponse>(
+      writer->address, std::move(request), {.timeout = kForwardTimeout});
+  // A writer of an earlier release has taken over, and the client's next poll finds that out.
+  if (absl::IsUnimplemented(response.status())) {
+    co_return absl::AbortedError(response.status().message());
+  }
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::MetaResponse>> HandleForwardedRequest(
+    proto::ForwardedMetaRequest request, MetaService& service) {
   proto::MetaRequest& envelope = *request.mutable_request();
-  return request.has_node_name() ? service_.HandleFromNode(request.node_name(), std::move(envelope))
-                                 : service_.Handle(std::move(envelope));
+  return request.has_node_name() ? service.HandleFromNode(request.node_name(), std::move(envelope))
+                                 : service.Handle(std::move(envelope));
 }
 
 const ProcessConfig* RequestForwarder::FindRemoteWriter() const {

@@ -8,20 +8,22 @@
 
 namespace stripeline {
 
+// Passes `request` to this member's `service`, with the privileges of its client.
+Task<absl::StatusOr<proto::MetaResponse>> HandleForwardedRequest(
+    proto::ForwardedMetaRequest request, MetaService& service);
+
 // Passes requests to the writer for clients that cannot reach it. Used from the role's event loop.
 class RequestForwarder {
  public:
-  RequestForwarder(RoleContext& context, const ReplicatedStore& store, MetaService& service)
-      : config_(context.config),
-        store_(store),
-        service_(service),
-        client_(context.executor, context.tls) {}
+  RequestForwarder(RoleContext& context, const ReplicatedStore& store)
+      : config_(context.config), store_(store), client_(context.executor, context.tls) {}
 
   // Returns the writer's response, or a redirect if no writer is known or it does not answer.
-  Task<absl::StatusOr<proto::MetaResponse>> ForwardRequest(proto::ForwardedMetaRequest request);
+  Task<absl::StatusOr<proto::MetaResponse>> ForwardRequest(proto::ForwardedMetaRequest request,
+                                                           MetaService& service);
 
-  // Passes `request` to this member's service, with the privileges of its client.
-  Task<absl::StatusOr<proto::MetaResponse>> HandleLocally(proto::ForwardedMetaRequest request);
+  // Returns Unavailable if no other member is known to be the writer, or it does not answer.
+  Task<absl::StatusOr<proto::MetaResponse>> QueryWriter(proto::MetaRequest request);
 
   // Fails the pending calls to each writer that is replaced, so that clients retry at once.
   Task<void> WatchWriterForever();
@@ -31,7 +33,6 @@ class RequestForwarder {
 
   const ClusterConfig& config_;
   const ReplicatedStore& store_;
-  MetaService& service_;
   RpcClient client_;
 };
 

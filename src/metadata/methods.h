@@ -97,6 +97,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
 
 #define STRIPELINE_META_SOFT_STATE_METHODS(X)                 \
   X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \
+  X(GetNodeTable,      NodeTablePage,            kScan)        \
   X(GetClusterView,    ClusterView,              kSoftState)
 // clang-format on
 

@@ -50,7 +50,8 @@ Method DefineMethod() {
 const Method* FindMethod(std::string_view name) {
 #define STRIPELINE_STATE_METHOD(name, response, kind) \
   {#name "Request", DefineMethod<proto::name##Request, name>()},
-#define STRIPELINE_SOFT_STATE_METHOD(name, response, kind) {#name "Request", Method{}},
+#define STRIPELINE_SOFT_STATE_METHOD(name, response, kind) \
+  {#name "Request", Method{MetaMethodKind::kind}},
   static const auto* const kMethods = new absl::flat_hash_map<std::string, Method>{
       STRIPELINE_META_STATE_METHODS(STRIPELINE_STATE_METHOD)
           STRIPELINE_META_SOFT_STATE_METHODS(STRIPELINE_SOFT_STATE_METHOD)};

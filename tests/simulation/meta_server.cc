@@ -15,7 +15,8 @@ constexpr double kLateCommitProbability = 0.1;
 }  // namespace
 
 Task<absl::Status> MetaServer::Run() {
-  MetaService service(*this, kQuarantineDuration, kWriteTimeout);
+  // This member is always the writer.
+  MetaService service(*this, /*query_writer=*/nullptr, kQuarantineDuration, kWriteTimeout);
   RpcServer server(executor(), nullptr);
   server.Register<proto::MetaRequest>(
       [&](proto::MetaRequest request) { return HandleRequest(service, std::move(request)); });
