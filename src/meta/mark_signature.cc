@@ -16,11 +16,16 @@ std::string MakeSecretKey(const std::string& node_name) {
   return std::string(kSecretKeyPrefix) + node_name;
 }
 
+}  // namespace
+
 std::string ComputeMarkSignature(const std::string& secret, const proto::HistoryMark& mark) {
   return ComputeSignature(secret, absl::StrCat(mark.index(), " ", mark.branch_id()));
 }
 
-}  // namespace
+std::optional<std::string> FindMarkSecret(const KeyValueReader& store,
+                                          const std::string& node_name) {
+  return store.Get(MakeSecretKey(node_name));
+}
 
 bool HasMarkSecret(const KeyValueReader& store, const std::string& node_name) {
   return store.Get(MakeSecretKey(node_name)).has_value();

@@ -4,12 +4,17 @@
 // recovery. Each node's marks are signed with a secret that is stored at its registration and never
 // changes. Metadata that was rolled back either has the same secret or has none.
 
+#include <optional>
 #include <string>
 
 #include "metadata/key_value.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
+
+std::optional<std::string> FindMarkSecret(const KeyValueReader& store,
+                                          const std::string& node_name);
+std::string ComputeMarkSignature(const std::string& secret, const proto::HistoryMark& mark);
 
 bool HasMarkSecret(const KeyValueReader& store, const std::string& node_name);
 

@@ -25,8 +25,14 @@ constexpr int kQueryThreadCount = 8;
 constexpr int kMaxInlineQueryCount = 16;
 // A longer request names many records, which a dry run reads off the event loop.
 constexpr size_t kMaxShortTransactionBytes = 2048;
+// A longer heartbeat needs FilterNodeRequest before it is parsed.
+constexpr size_t kMaxShortHeartbeatBytes = 16384;
 constexpr Duration kGarbageInterval = 1s;
 constexpr Duration kHealthInterval = 250ms;
+
+bool IsEarlierOnBranch(const proto::HistoryMark& mark, const proto::HistoryMark& current) {
+  return mark.branch_id() == current.branch_id() && mark.index() <= current.index();
+}
 
 void LogBadCopies(const proto::MetaRequest& envelope) {
   const auto request = metadata::ParseRequestBody<proto::ReportBadCopiesRequest>(envelope);
@@ -96,6 +102,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
                                                                       proto::MetaRequest request) {
+  if (auto response = TryAnswerHeartbeat(node_name, request)) co_return *std::move(response);
   CO_RETURN_IF_ERROR(FilterNodeRequest(request));
   if (!IsMarkAuthentic(*store_.GetLocalSnapshot(), node_name, request.known_mark())) {
     request.clear_known_mark();
@@ -124,12 +131,40 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
   co_return response;
 }
 
+std::optional<proto::MetaResponse> MetaService::TryAnswerHeartbeat(
+    const std::string& node_name, const proto::MetaRequest& envelope) {
+  if (!IsMethod<proto::NodeHeartbeatRequest>(envelope) ||
+      envelope.body().size() > kMaxShortHeartbeatBytes || !IsClusterTimeSynchronized() ||
+      !UpdateWriterState()) {
+    return std::nullopt;
+  }
+  proto::MetaResponse response;
+  proto::HistoryMark& mark = *response.mutable_mark() = store_.GetHistoryMark();
+  // Such a mark proves no loss, so it does not matter whether it is authentic.
+  if (!IsEarlierOnBranch(envelope.known_mark(), mark)) return std::nullopt;
+  const ReadSnapshot snapshot = store_.GetLocalSnapshot();
+  const NodeCredentials* credentials = credentials_.FindCredentials(*snapshot, node_name);
+  auto request = metadata::ParseRequestBody<proto::NodeHeartbeatRequest>(envelope);
+  if (credentials == nullptr || !request.ok() || request->node_id() != credentials->node_id) {
+    return std::nullopt;
+  }
+  Result body = heartbeats_.Answer(snapshot, *request);
+  if (!body.ok()) return std::nullopt;
+  health_.RecordHeartbeat(request->node_id(), std::move(*request->mutable_load()));
+  response.set_body(*std::move(body));
+  response.set_cluster_unix_ms(GetUnixMilliseconds());
+  response.set_protocol_version(kProtocolVersion);
+  mark.set_signature(ComputeMarkSignature(credentials->mark_secret, mark));
+  return response;
+}
+
 bool MetaService::UpdateWriterState() {
   const std::optional<WriterInfo> writer = store_.GetWriter();
   if (!writer || !writer->is_local) return false;
   if (std::exchange(term_, writer->term) != writer->term) {
     environment_.node_cache = {};
     heartbeats_ = {};
+    credentials_ = {};
   }
   health_.AdvanceTime(writer->term, Clock::now());
   return true;

@@ -4,6 +4,7 @@
 
 #include "meta/batching_executor.h"
 #include "meta/heartbeat_responder.h"
+#include "meta/node_credentials.h"
 #include "meta/node_health.h"
 #include "meta/view_service.h"
 #include "metadata/methods.h"
@@ -36,6 +37,10 @@ class MetaService {
   // Returns whether this replica is the writer and, if so, brings its soft state up to date.
   bool UpdateWriterState();
 
+  // Answers a heartbeat that the writer accepts and whose mark its history contains, from memory.
+  // Returns nullopt, with no effect, for any other request.
+  std::optional<proto::MetaResponse> TryAnswerHeartbeat(const std::string& node_name,
+                                                        const proto::MetaRequest& envelope);
   Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind);
   Task<Result> RunTransaction(const proto::MetaRequest& request);
   Task<Result> RecordHeartbeat(const proto::MetaRequest& envelope);
@@ -43,6 +48,7 @@ class MetaService {
   ReplicatedStore& store_;
   uint64_t term_ = 0;  // In which this replica last was the writer.
   HeartbeatResponder heartbeats_;
+  NodeCredentialCache credentials_;
   NodeHealthTable health_;
   ViewService views_;
   metadata::Environment environment_;
