@@ -4,9 +4,9 @@
 
 namespace stripeline {
 
-// A gateway collects reads for this long before it reports them to the metadata service.
+// Gateways and metadata members collect reads for this long before they report them to the writer.
 inline constexpr Duration kReadReportInterval = 3s;
-// From a read until the metadata service has recorded it, if the gateway reaches the service.
+// From a read until the metadata service has recorded it, if the writer is reachable.
 inline constexpr Duration kMaxReadReportDelay = kReadReportInterval + 2s;
 
 }  // namespace stripeline

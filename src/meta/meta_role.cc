@@ -1,5 +1,6 @@
 #include "meta/meta_role.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 
@@ -96,6 +97,10 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   RequestForwarder forwarder(context, *store);
   MetaService service(*store, std::bind_front(&RequestForwarder::QueryWriter, &forwarder),
                       options.quarantine_duration);
+  // A gateway may be newer than this member's configuration.
+  absl::flat_hash_set<std::string> control_names = {std::string(kAdminIdentity)};
+  for (const ProcessConfig& archiver : context.config.archivers)
+    control_names.insert(archiver.name);
   RequestCounters request_counters(context.metrics);
   GatewayGate gateway_gate(context.config);
   const auto handle = [&](proto::MetaRequest request,
@@ -108,7 +113,8 @@ Task<absl::Status> RunMeta(RoleContext& context) {
     if (!call.peer->has_control_privilege) {
       co_return co_await service.HandleFromNode(call.peer->name, std::move(request));
     }
-    absl::StatusOr<proto::MetaResponse> response = co_await service.Handle(std::move(request));
+    absl::StatusOr<proto::MetaResponse> response =
+        co_await service.Handle(std::move(request), !control_names.contains(call.peer->name));
     // A query waits for a writer, which may be that of a new cluster.
     if (!gateway_gate.is_open() && response.ok() && !response->redirect()) {
       CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
@@ -135,6 +141,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.AdvanceTimeForever());
+  Spawn(context.executor, service.ReportLookupsForever());
   Spawn(context.executor, forwarder.WatchWriterForever());
   Spawn(context.executor, version_gate.RaiseVersionWhenUpgraded());
   SetTimeSlice(kReadPathTimeSlice);

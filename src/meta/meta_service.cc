@@ -48,9 +48,9 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
 MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
                          Duration quarantine_duration, Duration write_timeout)
     : store_(store),
+      query_writer_(std::move(query_writer)),
       views_(
-          store, [this] { return UpdateWriterState() ? &health_ : nullptr; },
-          std::move(query_writer)),
+          store, [this] { return UpdateWriterState() ? &health_ : nullptr; }, query_writer_),
       scan_pool_(kScanThreadCount),
       query_pool_(kQueryThreadCount) {
   environment_.write_timeout = write_timeout;
@@ -64,7 +64,8 @@ MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_write
   };
 }
 
-Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request) {
+Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request,
+                                                              bool is_from_gateway) {
   const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
   if (!kind) co_return absl::UnimplementedError("unknown metadata method " + request.method());
   store_.NoteWitnessedMark(request.known_mark());
@@ -75,7 +76,8 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   response.set_cluster_unix_ms(GetUnixMilliseconds());
   response.set_protocol_version(kProtocolVersion);
   if (IsReadOnly(*kind)) {
-    CO_ASSIGN_OR_RETURN(*response.mutable_body(), co_await RunQuery(request, *kind));
+    CO_ASSIGN_OR_RETURN(*response.mutable_body(),
+                        co_await RunQuery(request, *kind, is_from_gateway));
     co_return response;
   }
   if (!UpdateWriterState()) {
@@ -88,6 +90,10 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   Result result;
   if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
     result = co_await RecordHeartbeat(request);
+  } else if (IsMethod<proto::ReportReadsRequest>(request)) {
+    result = co_await RecordReads(std::move(request));
+  } else if (IsMethod<proto::GetReadRatesRequest>(request)) {
+    result = co_await reads_.GetReadRates(request);
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
     CO_ASSIGN_OR_RETURN(auto body,
                         metadata::ParseRequestBody<proto::GetClusterViewRequest>(request));
@@ -171,7 +177,7 @@ bool MetaService::UpdateWriterState() {
 }
 
 Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& request,
-                                                MetaMethodKind kind) {
+                                                MetaMethodKind kind, bool is_from_gateway) {
   if (IsMethod<proto::GetNodeTableRequest>(request)) {
     CO_ASSIGN_OR_RETURN(auto body, metadata::ParseRequestBody<proto::GetNodeTableRequest>(request));
     co_return co_await views_.GetNodeTable(std::move(body));
@@ -181,8 +187,12 @@ Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& reques
   CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
   const auto query = [&, arrival_time = Clock::now()]() -> Result {
     RETURN_IF_ERROR(CheckQueryDelay(arrival_time));
-    return metadata::RunQuery(*snapshot, request);
+    return metadata::RunQuery(*snapshot, request, is_from_gateway ? &lookup_observer_ : nullptr);
   };
+  if (IsMethod<proto::SelectColdBlocksRequest>(request)) {
+    CO_ASSIGN_OR_RETURN(std::string page, co_await scan_pool_.Run(query));
+    co_return co_await reads_.AddReadRates(std::move(page), scan_pool_);
+  }
   if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
   if (query_count_ <= kMaxInlineQueryCount) co_return query();
   Result result;
@@ -229,6 +239,19 @@ Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest&
   }
   if (response.ok()) health_.RecordHeartbeat(request.node_id(), request.load());
   co_return response;
+}
+
+Task<MetaService::Result> MetaService::RecordReads(proto::MetaRequest request) {
+  CO_ASSIGN_OR_RETURN(*request.mutable_body(), co_await reads_.RecordRates(request));
+  if (request.body().empty()) co_return proto::MetaAck().SerializeAsString();
+  co_return co_await RunTransaction(request);
+}
+
+Task<MetaService::Result> MetaService::CallWriter(proto::MetaRequest request) {
+  auto call = UpdateWriterState() ? Handle(std::move(request)) : query_writer_(std::move(request));
+  CO_ASSIGN_OR_RETURN(proto::MetaResponse response, co_await std::move(call));
+  if (response.redirect()) co_return absl::UnavailableError("the metadata writer has changed");
+  co_return std::move(*response.mutable_body());
 }
 
 Task<void> MetaService::CollectGarbageForever() {

@@ -6,6 +6,7 @@
 #include "meta/heartbeat_responder.h"
 #include "meta/node_credentials.h"
 #include "meta/node_health.h"
+#include "meta/read_tracker.h"
 #include "meta/view_service.h"
 #include "metadata/methods.h"
 #include "metadata/transaction.h"
@@ -22,7 +23,9 @@ class MetaService {
               Duration quarantine_duration,
               Duration write_timeout = metadata::kDefaultWriteTimeout);
 
-  Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request);
+  // The blocks that a gateway looks up count as read.
+  Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request,
+                                                   bool is_from_gateway = false);
   // As Handle, for a peer that has only the certificate of the storage node `node_name`.
   Task<absl::StatusOr<proto::MetaResponse>> HandleFromNode(std::string node_name,
                                                            proto::MetaRequest request);
@@ -30,6 +33,7 @@ class MetaService {
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
   Task<void> AdvanceTimeForever();
+  Task<void> ReportLookupsForever() { return reads_.ReportLookupsForever(); }
 
  private:
   using Result = absl::StatusOr<std::string>;  // A serialized response.
@@ -41,7 +45,10 @@ class MetaService {
   // Returns nullopt, with no effect, for any other request.
   std::optional<proto::MetaResponse> TryAnswerHeartbeat(const std::string& node_name,
                                                         const proto::MetaRequest& envelope);
-  Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind);
+  Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind,
+                        bool is_from_gateway);
+  Task<Result> RecordReads(proto::MetaRequest request);
+  Task<Result> CallWriter(proto::MetaRequest request);
   Task<Result> RunTransaction(const proto::MetaRequest& request);
   Task<Result> RecordHeartbeat(const proto::MetaRequest& envelope);
 
@@ -50,7 +57,11 @@ class MetaService {
   HeartbeatResponder heartbeats_;
   NodeCredentialCache credentials_;
   NodeHealthTable health_;
+  WriterQueryFunction query_writer_;
   ViewService views_;
+  ReadTracker reads_{std::bind_front(&MetaService::CallWriter, this)};
+  const metadata::LookupObserver lookup_observer_ =
+      std::bind_front(&ReadTracker::NoteLookup, &reads_);
   metadata::Environment environment_;
   BlockingPool scan_pool_;
   BlockingPool query_pool_;  // Apart, so that a lookup does not queue behind scans.

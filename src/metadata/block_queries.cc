@@ -21,7 +21,9 @@ absl::StatusOr<proto::LookupBlocksResponse> LookupBlocks(
   for (const std::string& block_id : request.block_ids()) {
     auto block =
         request.follow_forwarding() ? state.FindCurrentBlock(block_id) : state.FindBlock(block_id);
-    if (block) *response.add_blocks() = *std::move(block);
+    if (!block) continue;
+    if (request.follow_forwarding()) state.NoteLookup(*block);
+    *response.add_blocks() = *std::move(block);
   }
   return response;
 }

@@ -1,7 +1,6 @@
-// Read statistics, and the selection of cold blocks for archival.
+// Last-read times, and the selection of cold blocks for archival.
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
 #include "metadata/block_copies.h"
@@ -11,43 +10,62 @@
 namespace stripeline::metadata {
 namespace {
 
-// The time constant of the decayed read rate.
-constexpr double kReadRateWindowSeconds = 600;
+// A stored read also covers the following quarter of the block's age, up to kMaxCoveredTime. That
+// is how much longer than it should the block can count as read.
+constexpr int kCoveredAgeDivisor = 4;
+constexpr Duration kMaxCoveredTime = 12h;
 
 // Write order follows the writers' clocks only roughly. So a selection does not end at the first
 // block that is too recent, but after this many in a row.
 constexpr int kMaxRecentRunLength = 1000;
-
-double GetDecayedReadRate(const proto::BlockReadRecord& reads, int64_t unix_ms) {
-  const Duration age = std::chrono::milliseconds(unix_ms - reads.last_read_at_unix_ms());
-  return reads.read_bytes_per_second() *
-         std::exp(-std::max(0.0, ToSeconds(age)) / kReadRateWindowSeconds);
-}
 
 bool IsTooRecent(const proto::SelectColdBlocksRequest& request, int64_t written_at_unix_ms) {
   return request.written_before_unix_ms() != 0 &&
          written_at_unix_ms > request.written_before_unix_ms();
 }
 
+int64_t GetLastReadUnixMs(const Reader& state, const proto::UnarchivedRecord& entry,
+                          int64_t reads_lost_at_unix_ms) {
+  const auto reads =
+      state.GetOrDefault<proto::BlockReadRecord>(MakeKey(Table::kBlockReads, entry.block_id()));
+  const bool may_have_lost_read = entry.written_at_unix_ms() <= reads_lost_at_unix_ms;
+  return std::max(reads.last_read_at_unix_ms(), may_have_lost_read ? reads_lost_at_unix_ms : 0);
+}
+
+void StoreRead(Transaction& state, const std::string& block_id) {
+  std::optional<proto::BlockRecord> block = state.FindBlock(block_id);
+  if (!block || block->deleted()) {
+    const auto forward = state.Find<proto::ForwardRecord>(MakeKey(Table::kForward, block_id));
+    if (forward) block = state.GetBlock(forward->block_id());
+  }
+  if (!block || !IsArchivable(*block) || state.now_unix_ms() <= block->read_until_unix_ms()) return;
+  const int64_t age_ms = state.now_unix_ms() - block->written_at_unix_ms();
+  block->set_read_until_unix_ms(
+      state.now_unix_ms() +
+      std::clamp<int64_t>(age_ms / kCoveredAgeDivisor, 0, ToMilliseconds(kMaxCoveredTime)));
+  // No index depends on this field.
+  state.Put(MakeKey(Table::kBlock, block->block_id()), *block);
+  proto::BlockReadRecord reads;
+  reads.set_last_read_at_unix_ms(block->read_until_unix_ms());
+  state.Put(MakeKey(Table::kBlockReads, block->block_id()), reads);
+}
+
 void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& request,
-               int64_t last_report_unix_ms, const std::string& block_id,
+               int64_t reads_lost_at_unix_ms, const proto::UnarchivedRecord& entry,
                proto::SelectColdBlocksResponse& response) {
-  proto::BlockRecord block = state.GetBlock(block_id);
+  proto::BlockRecord block = state.GetBlock(entry.block_id());
   if (!request.bucket().empty() && block.bucket() != request.bucket()) return;
   if (!block.is_packed() && !block.key().starts_with(request.prefix())) return;
   // The index has the time of a packed block's first append, and the block that of its last.
   if (IsTooRecent(request, block.written_at_unix_ms())) return;
-  const auto reads =
-      state.GetOrDefault<proto::BlockReadRecord>(MakeKey(Table::kBlockReads, block_id));
   if (request.last_read_before_unix_ms() != 0 &&
-      reads.last_read_at_unix_ms() > request.last_read_before_unix_ms()) {
+      std::max(block.read_until_unix_ms(), GetLastReadUnixMs(state, entry, reads_lost_at_unix_ms)) >
+          request.last_read_before_unix_ms()) {
     response.set_recently_read_block_count(response.recently_read_block_count() + 1);
     response.set_recently_read_bytes(response.recently_read_bytes() + block.length());
     return;
   }
-  proto::ColdBlock& cold = *response.add_blocks();
-  *cold.mutable_block() = std::move(block);
-  cold.set_read_bytes_per_second(GetDecayedReadRate(reads, last_report_unix_ms));
+  *response.add_blocks()->mutable_block() = std::move(block);
 }
 
 }  // namespace
@@ -55,23 +73,8 @@ void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& reques
 absl::StatusOr<proto::MetaAck> ReportReads(Transaction& state,
                                            const proto::ReportReadsRequest& request) {
   RETURN_IF_ERROR(CheckCount("reads", request.reads_size(), kMaxPageEntries));
-  for (const auto& read : request.reads()) {
-    std::string key = MakeKey(Table::kBlockReads, read.block_id());
-    // Only replicated blocks have a record, so the block is examined only on its first read, or if
-    // compaction has replaced it.
-    if (!state.Contains(key)) {
-      const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(read.block_id());
-      if (!block || !IsArchivable(*block)) continue;
-      key = MakeKey(Table::kBlockReads, block->block_id());
-    }
-    auto reads = state.GetOrDefault<proto::BlockReadRecord>(key);
-    reads.set_read_bytes_per_second(
-        GetDecayedReadRate(reads, state.now_unix_ms()) +
-        (static_cast<double>(read.read_bytes()) / kReadRateWindowSeconds));
-    reads.set_last_read_at_unix_ms(state.now_unix_ms());
-    state.Put(key, reads);
-  }
-  state.GetCursors().set_last_read_report_unix_ms(state.now_unix_ms());
+  for (const auto& read : request.reads()) StoreRead(state, read.block_id());
+  if (request.has_lost_reads()) state.GetCursors().set_reads_lost_at_unix_ms(state.now_unix_ms());
   return proto::MetaAck();
 }
 
@@ -122,7 +125,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
           return ++recent_run_length < kMaxRecentRunLength;
         }
         recent_run_length = 0;
-        AddIfCold(state, request, cursors.last_read_report_unix_ms(), entry.block_id(), response);
+        AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, response);
         return true;
       });
   return response;

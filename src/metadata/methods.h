@@ -48,7 +48,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(AbortUpload,       ObjectChangeResponse,     kRecorded)    \
   X(ListParts,         ListPartsResponse,        kScan)        \
   X(ListUploads,       ListUploadsResponse,      kScan)        \
-  X(ReportReads,       MetaAck,                  kRecorded)    \
+  X(ReportReads,       MetaAck,                  kTransaction) \
   X(ReportBadCopies,   MetaAck,                  kTransaction) \
   X(RegisterNode,      RegisterNodeResponse,     kRecorded)    \
   X(ListNodeCopies,    ListCopiesResponse,       kScan)        \
@@ -97,6 +97,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
 
 #define STRIPELINE_META_SOFT_STATE_METHODS(X)                 \
   X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \
+  X(GetReadRates,      GetReadRatesResponse,     kSoftState)   \
   X(GetNodeTable,      NodeTablePage,            kScan)        \
   X(GetClusterView,    ClusterView,              kSoftState)
 // clang-format on

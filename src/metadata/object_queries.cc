@@ -88,6 +88,7 @@ absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRe
       return absl::DataLossError("the object's block has no record: block_id=" +
                                  EncodeHex(extent.block_id()));
     }
+    state.NoteLookup(*block);
     *response.add_blocks() = *std::move(block);
   }
   return absl::OkStatus();

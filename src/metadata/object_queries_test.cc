@@ -146,7 +146,6 @@ TEST_F(ObjectQueriesTest, ColdSelectionFiltersAndPagesInWriteOrder) {
       const proto::SelectColdBlocksResponse page = Call(page_request);
       for (const proto::ColdBlock& cold : page.blocks()) {
         keys.push_back(cold.block().key());
-        EXPECT_EQ(cold.read_bytes_per_second() > 0, keys.back() == "logs/read");
       }
       page_request.set_after_write_sequence(page.next_after_write_sequence());
       is_finished = page.finished();
@@ -158,6 +157,54 @@ TEST_F(ObjectQueriesTest, ColdSelectionFiltersAndPagesInWriteOrder) {
   EXPECT_THAT(select(request), ElementsAre("logs/2", "logs/1"));
   request.set_bucket("another");
   EXPECT_THAT(select(request), ElementsAre());
+}
+
+class ReadReportTest : public MetadataTest {
+ protected:
+  void ReportRead(const proto::BlockRecord& block) {
+    proto::ReportReadsRequest report;
+    report.add_reads()->set_block_id(block.block_id());
+    Call(report);
+  }
+
+  std::vector<std::string> SelectUnreadFor(Duration duration) {
+    proto::SelectColdBlocksRequest request;
+    request.set_last_read_before_unix_ms(environment_.now_unix_ms - ToMilliseconds(duration));
+    const proto::SelectColdBlocksResponse page = Call(request);
+    std::vector<std::string> keys;
+    for (const proto::ColdBlock& cold : page.blocks()) keys.push_back(cold.block().key());
+    return keys;
+  }
+};
+
+TEST_F(ReadReportTest, CoveredReadWritesNothingAndStillCounts) {
+  const proto::BlockRecord block = PutObject("photo");
+  AdvanceTime(30 * 24h);
+  ReportRead(block);
+  AdvanceTime(11h);
+  proto::ReportReadsRequest report;
+  report.add_reads()->set_block_id(block.block_id());
+  BufferedTransaction transaction(store_);
+  ASSERT_TRUE(RunTransaction(transaction, environment_, Wrap(report)).ok());
+  EXPECT_TRUE(transaction.writes().empty());
+
+  AdvanceTime(1h - 1s);
+  EXPECT_THAT(SelectUnreadFor(1h), ElementsAre());
+  AdvanceTime(2h);
+  EXPECT_THAT(SelectUnreadFor(1h), ElementsAre("photo"));
+}
+
+TEST_F(ReadReportTest, LostReadsCountForEveryOlderBlock) {
+  PutObject("older");
+  AdvanceTime(1h);
+  proto::ReportReadsRequest report;
+  report.set_has_lost_reads(true);
+  Call(report);
+  AdvanceTime(1s);
+  PutObject("newer");
+  EXPECT_THAT(SelectUnreadFor(1min), ElementsAre("newer"));
+  AdvanceTime(1min);
+  EXPECT_THAT(SelectUnreadFor(1min), ElementsAre("older", "newer"));
 }
 
 }  // namespace

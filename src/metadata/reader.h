@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,10 +30,18 @@ Record ParseRecord(std::string_view value) {
   return record;
 }
 
+// Receives each block whose location a query returns for a read.
+using LookupObserver = std::function<void(const proto::BlockRecord&)>;
+
 // Typed access to a consistent view of the store, which must outlive the reader.
 class Reader {
  public:
-  explicit Reader(const KeyValueReader& store) : store_(store) {}
+  explicit Reader(const KeyValueReader& store, const LookupObserver* observer = nullptr)
+      : store_(store), observer_(observer) {}
+
+  void NoteLookup(const proto::BlockRecord& block) const {
+    if (observer_ != nullptr) (*observer_)(block);
+  }
 
   const KeyValueReader& store() const { return store_; }
   bool Contains(std::string_view key) const { return store_.Get(key).has_value(); }
@@ -128,6 +137,7 @@ class Reader {
 
  private:
   const KeyValueReader& store_;
+  const LookupObserver* observer_;
   mutable size_t decoded_object_bytes_ = 0;
 };
 

@@ -106,11 +106,11 @@ std::optional<MetaMethodKind> FindMethodKind(std::string_view method) {
   return found->kind;
 }
 
-absl::StatusOr<std::string> RunQuery(const KeyValueReader& store,
-                                     const proto::MetaRequest& request) {
+absl::StatusOr<std::string> RunQuery(const KeyValueReader& store, const proto::MetaRequest& request,
+                                     const LookupObserver* observer) {
   const Method* method = FindMethod(request.method());
   STRIPELINE_CHECK(method != nullptr && method->query != nullptr);
-  absl::StatusOr<std::string> result = method->query(Reader(store), request);
+  absl::StatusOr<std::string> result = method->query(Reader(store, observer), request);
   if (!result.ok()) return AddContext(result.status(), request.method());
   return result;
 }

@@ -18,8 +18,8 @@ namespace stripeline::metadata {
 std::optional<MetaMethodKind> FindMethodKind(std::string_view method);
 
 // Answers a kQuery or kScan request and returns the serialized response.
-absl::StatusOr<std::string> RunQuery(const KeyValueReader& store,
-                                     const proto::MetaRequest& request);
+absl::StatusOr<std::string> RunQuery(const KeyValueReader& store, const proto::MetaRequest& request,
+                                     const LookupObserver* observer = nullptr);
 
 // Runs a kTransaction or kRecorded request and returns the serialized response. After an error
 // the caller must discard what was written to `store`.

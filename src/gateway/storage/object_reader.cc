@@ -106,7 +106,8 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot,
   const proto::Extent& extent = GetCurrentExtent();
   if (!locations_.contains(extent.block_id())) CO_RETURN_IF_ERROR(co_await LookUpBlocks());
   const uint64_t length = GetNextSliceLength();
-  CO_RETURN_IF_ERROR(backend_.reporter().RecordRead(extent.block_id(), length));
+  CO_RETURN_IF_ERROR(
+      backend_.reporter().RecordRead(locations_.at(extent.block_id())->location->block, length));
   const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
   slice->slot = std::move(slot);
   Spawn(backend_.executor(),

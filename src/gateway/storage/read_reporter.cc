@@ -4,19 +4,13 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "client/read_report_timing.h"
 #include "metadata/copy_messages.h"
-#include "net/rpc_status.h"
 
 namespace stripeline::gateway {
 namespace {
 
-constexpr Duration kReadRetryInterval = 200ms;
-// Bounds the memory during an outage of `meta`.
-constexpr size_t kMaxPendingBlockCount = 200'000;
-constexpr size_t kMaxReportedBlockCount = 10000;
 constexpr Duration kBadCopyReportInterval = 200ms;
 constexpr int kMaxReportedCopyCount = 256;
 
@@ -31,11 +25,9 @@ void ReadReporter::Start(const Executor& executor) {
   Spawn(executor, SendBadCopies());
 }
 
-absl::Status ReadReporter::RecordRead(const std::string& block_id, uint64_t byte_count) {
+absl::Status ReadReporter::RecordRead(const proto::BlockRecord& block, uint64_t byte_count) {
   if (is_closed_) return absl::UnavailableError("the gateway is stopping");
-  if (read_bytes_by_block_.size() >= kMaxPendingBlockCount) return absl::OkStatus();
-  read_bytes_by_block_[block_id] += byte_count;
-  if (read_bytes_by_block_.size() >= kMaxReportedBlockCount / 2) reads_full_.Set();
+  reads_.AddRead(block, byte_count, GetUnixMilliseconds());
   return absl::OkStatus();
 }
 
@@ -52,8 +44,7 @@ void ReadReporter::RecordBadCopy(const proto::BlockCopy& copy, const absl::Statu
 
 Task<void> ReadReporter::SendReads() {
   while (true) {
-    co_await reads_full_.WaitFor(kReadReportInterval);
-    reads_full_.Reset();
+    co_await Sleep(kReadReportInterval);
     co_await FlushReads();
   }
 }
@@ -64,25 +55,9 @@ Task<void> ReadReporter::Close() {
 }
 
 Task<void> ReadReporter::FlushReads() {
-  const Semaphore::Permit lock = co_await flush_lock_.Acquire();
-  std::vector<proto::ReportReadsRequest> requests;
-  for (size_t index = 0;
-       const auto& [block_id, byte_count] : std::exchange(read_bytes_by_block_, {})) {
-    if (index++ % kMaxReportedBlockCount == 0) requests.emplace_back();
-    proto::ReportReadsRequest::Read& read = *requests.back().add_reads();
-    read.set_block_id(block_id);
-    read.set_read_bytes(byte_count);
-  }
-  for (const proto::ReportReadsRequest& request : requests) {
-    while (true) {
-      const absl::Status status = (co_await meta_.Call(request)).status();
-      if (!IsRetryable(status)) {
-        LogFailure(status);
-        break;
-      }
-      co_await Sleep(kReadRetryInterval);
-    }
-  }
+  return reads_.Flush([this](proto::ReportReadsRequest report) -> Task<absl::Status> {
+    co_return (co_await meta_.Call(std::move(report))).status();
+  });
 }
 
 Task<void> ReadReporter::SendBadCopies() {

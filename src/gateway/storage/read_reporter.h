@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
-#include <string>
 
 #include "client/meta_client.h"
+#include "client/pending_reads.h"
 #include "net/async.h"
 
 namespace stripeline::gateway {
@@ -21,7 +19,7 @@ class ReadReporter {
   void Start(const Executor& executor);
 
   // Returns Unavailable after Close. The read must then not be answered.
-  absl::Status RecordRead(const std::string& block_id, uint64_t byte_count);
+  absl::Status RecordRead(const proto::BlockRecord& block, uint64_t byte_count);
   void RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause);
 
   // Refuses further reads, and returns once the recorded ones are reported.
@@ -34,9 +32,7 @@ class ReadReporter {
   Task<void> SendBadCopies();
 
   MetaClient& meta_;
-  absl::flat_hash_map<std::string, uint64_t> read_bytes_by_block_;
-  Event reads_full_;
-  Semaphore flush_lock_{1};
+  PendingReads reads_;
   bool is_closed_ = false;
   proto::ReportBadCopiesRequest bad_copies_;
   Event has_bad_copies_;
