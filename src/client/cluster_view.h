@@ -49,6 +49,9 @@ class ClusterViewWatcher {
   // Returns after the next successful poll.
   Task<void> WaitForUpdate() { return updated_.Wait(); }
 
+  // The view has every change before this time.
+  TimePoint view_time() const { return view_time_; }
+
   // `racks`, `nodes` and `statuses` are complete and indexed by ID. Empty until loaded.
   const proto::ClusterView& view() const { return view_; }
   const Topology& topology() const { return topology_; }
@@ -81,7 +84,7 @@ class ClusterViewWatcher {
   ClusterSnapshot shared_parts_;  // A part is nullptr if it has changed since GetSnapshot.
   std::shared_ptr<const ClusterSnapshot> snapshot_;
   Semaphore poll_lock_{1};
-  TimePoint view_time_;  // The view has every change before this time.
+  TimePoint view_time_;
   bool invalidates_on_recovery_ = false;
   bool is_invalidated_ = false;
   Event loaded_;

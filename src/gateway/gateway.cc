@@ -90,9 +90,13 @@ Task<absl::Status> ProbeMeta(MetaClient& meta) {
   co_return (co_await meta.Call(proto::GetLeaseRequest())).status();
 }
 
-Task<void> MonitorMeta(MetaClient& meta, TimePoint& answer_time) {
+// Queries can succeed without a writer, so a late cluster view is not yet a failure.
+Task<void> MonitorMeta(MetaClient& meta, const ClusterViewWatcher& watcher,
+                       TimePoint& answer_time) {
   while (true) {
     co_await Sleep(kMetaProbeInterval);
+    answer_time = std::max(answer_time, watcher.view_time());
+    if (Clock::now() - answer_time < kMetaProbeInterval) continue;
     if ((co_await ProbeMeta(meta)).ok()) answer_time = Clock::now();
   }
 }
@@ -160,7 +164,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     workers.emplace_back(loop, shared, workers.size(), credentials, https, connections);
   }
   TimePoint meta_answer_time = Clock::now();
-  Spawn(context.executor, MonitorMeta(shared.meta, meta_answer_time));
+  Spawn(context.executor, MonitorMeta(shared.meta, shared.cluster.watcher(), meta_answer_time));
   Spawn(context.executor, ExpireUploadsForever(shared.meta, options.upload_expiry));
 
   context.check_health = [&] {

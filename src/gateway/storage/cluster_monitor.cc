@@ -1,6 +1,7 @@
 #include "gateway/storage/cluster_monitor.h"
 
 #include <boost/asio/dispatch.hpp>
+#include <utility>
 
 #include "gateway/storage/run_on_executor.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kNodeStartPollInterval = 50ms;
 
 ClusterMonitor::ClusterMonitor(const Executor& executor, MetaClient& meta,
                                const std::vector<Executor>& workers)
-    : executor_(executor), watcher_(executor, meta) {
+    : executor_(executor), watcher_(executor, meta, proto::VIEW_SUMMARY) {
   for (const Executor& worker : workers) workers_.push_back({.executor = worker});
 }
 
@@ -46,7 +47,9 @@ Task<absl::StatusOr<bool>> ClusterMonitor::AreDeletesFrozen() {
 }
 
 void ClusterMonitor::PublishState() {
-  const auto state = std::make_shared<const ClusterState>(watcher_);
+  const std::shared_ptr<const ClusterSnapshot> snapshot = watcher_.GetSnapshot();
+  if (std::exchange(published_snapshot_, snapshot) == snapshot) return;
+  const auto state = std::make_shared<const ClusterState>(snapshot);
   for (Worker& worker : workers_) {
     asio::dispatch(worker.executor, [&worker, state] { worker.state = state; });
   }

@@ -45,6 +45,7 @@ class ClusterMonitor {
 
   const Executor executor_;
   ClusterViewWatcher watcher_;
+  std::shared_ptr<const ClusterSnapshot> published_snapshot_;
   std::vector<Worker> workers_;
 };
 

@@ -8,7 +8,7 @@
 namespace stripeline::gateway {
 
 uint64_t ClusterState::GetStoredBytes() const {
-  return view_.space().replicated_bytes() + view_.space().archived_bytes();
+  return snapshot_->space().replicated_bytes() + snapshot_->space().archived_bytes();
 }
 
 bool ClusterState::IsNodeAlive(NodeId node) const {
@@ -19,10 +19,10 @@ bool ClusterState::CanRead(const proto::BlockCopy& copy) const {
   return IsNodeKnown(copy.node_id()) && topology_.CanRead(copy.node_id(), copy.disk_index());
 }
 
-Address ClusterState::GetAddress(NodeId node) const { return GetNodeAddress(GetRecord(node)); }
+Address ClusterState::GetAddress(NodeId node) const { return snapshot_->GetAddress(node); }
 
 ReadTarget ClusterState::GetReadTarget(const proto::BlockCopy& copy) const {
-  const proto::NodeLoad& load = GetStatus(copy.node_id()).load();
+  const proto::NodeLoad& load = snapshot_->status(copy.node_id()).load();
   ReadTarget target{.node = copy.node_id(), .disk = copy.disk_index()};
   if (std::cmp_less(target.disk, load.disks_size())) {
     const proto::DiskLoad& disk = load.disks(static_cast<int>(target.disk));
@@ -43,13 +43,14 @@ Duration ClusterState::GetTransferTime(NodeId node, uint64_t byte_count) const {
 int ClusterState::CountUnavailableCopies(const proto::WrittenBlock& block) const {
   return static_cast<int>(std::ranges::count_if(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
-           absl::IsAborted(CheckHolderIsServing(GetStatus(copy.node_id()), copy));
+           absl::IsAborted(CheckHolderIsServing(snapshot_->status(copy.node_id()), copy));
   }));
 }
 
 bool ClusterState::NeedsOtherHolders(const proto::WrittenBlock& block) const {
   const auto is_in_maintenance = [&](const proto::SyncedCopy& copy) {
-    return IsNodeKnown(copy.node_id()) && GetStatus(copy.node_id()).maintenance_remaining_ms() > 0;
+    return IsNodeKnown(copy.node_id()) &&
+           snapshot_->status(copy.node_id()).maintenance_remaining_ms() > 0;
   };
   return CountUnavailableCopies(block) > 0 ||
          (!block.copies().empty() && std::ranges::all_of(block.copies(), is_in_maintenance));
@@ -59,7 +60,7 @@ bool ClusterState::HasStaleCopy(const proto::WrittenBlock& block) const {
   if (NeedsOtherHolders(block)) return true;
   return std::ranges::any_of(block.copies(), [&](const proto::SyncedCopy& copy) {
     return IsNodeKnown(copy.node_id()) &&
-           !CheckCopyHolder(GetRecord(copy.node_id()), GetCopyHolder(copy)).ok();
+           !CheckCopyHolder(snapshot_->node(copy.node_id()), GetCopyHolder(copy)).ok();
   });
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <utility>
 
-#include "client/cluster_view.h"
+#include "client/cluster_snapshot.h"
 #include "gateway/storage/read_cost_model.h"
 
 namespace stripeline::gateway {
@@ -10,8 +12,8 @@ namespace stripeline::gateway {
 // One version of the cluster view. It is immutable, so all event loops share it.
 class ClusterState {
  public:
-  explicit ClusterState(const ClusterViewWatcher& watcher)
-      : view_(watcher.view()), topology_(watcher.topology()) {}
+  explicit ClusterState(std::shared_ptr<const ClusterSnapshot> snapshot)
+      : snapshot_(std::move(snapshot)), topology_(snapshot_->topology()) {}
 
   const Topology& topology() const { return topology_; }
   uint64_t GetStoredBytes() const;
@@ -36,15 +38,8 @@ class ClusterState {
   int CountUnavailableCopies(const proto::WrittenBlock& block) const;
 
  private:
-  const proto::NodeRecord& GetRecord(NodeId node) const {
-    return view_.nodes(static_cast<int>(node));
-  }
-  const proto::NodeStatus& GetStatus(NodeId node) const {
-    return view_.statuses(static_cast<int>(node));
-  }
-
-  const proto::ClusterView view_;
-  const Topology topology_;
+  const std::shared_ptr<const ClusterSnapshot> snapshot_;
+  const Topology& topology_;
 };
 
 }  // namespace stripeline::gateway
