@@ -13,8 +13,9 @@
 namespace stripeline {
 namespace {
 
-// Periodic polls share the writer's publications. A change takes at most the sum to arrive.
-constexpr Duration kPollInterval = 400ms;
+// Periodic polls share the writer's publications. With the delays of the relays, a
+// failure is known within 500 ms of its timeout.
+constexpr Duration kPollInterval = 350ms;
 constexpr Duration kMaxPolledAge = 100ms;
 
 uint64_t GetMaxCopyBytes(const proto::NodeRecord& node, const proto::NodeLoad& load) {
@@ -135,6 +136,7 @@ Task<absl::Status> ClusterViewWatcher::Poll(Duration max_age, Duration timeout) 
   const TimePoint request_time = Clock::now();
   proto::NodeTablePoll poll;
   poll.set_precision(precision_);
+  poll.set_node_count(topology_.node_count());
   poll.set_max_age_ms(ToMilliseconds(max_age));
   *poll.mutable_position() = position_;
   poll.mutable_position()->set_topology_version(view_.cluster().topology_version());

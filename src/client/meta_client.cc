@@ -35,6 +35,23 @@ constexpr Duration kMaxBackoff = 150ms;
 // time. So the load on a service that fails does not grow with the number of calls that wait.
 constexpr uint64_t kMaxRetryingCallCount = 32;
 
+// A call that a relay has not answered in this time goes to the writer, as do those of the
+// following kRelayBackoff.
+constexpr Duration kRelayTimeout = 200ms;
+constexpr Duration kRelayBackoff = 2s;
+// The writer takes the heartbeats of this many nodes directly, so a small cluster has no relays.
+constexpr NodeId kDirectNodeCount = 100;
+
+// Returns whether `request` is one of the periodic calls that all nodes or gateways make.
+bool ShouldRelay(const google::protobuf::Message& request) {
+  if (const auto* heartbeat = dynamic_cast<const proto::NodeHeartbeatRequest*>(&request)) {
+    return heartbeat->node_id() >= kDirectNodeCount;
+  }
+  const auto* view = dynamic_cast<const proto::GetClusterViewRequest*>(&request);
+  return view != nullptr && view->node_table().precision() == proto::VIEW_SUMMARY &&
+         view->node_table().max_age_ms() > 0 && view->node_table().node_count() > kDirectNodeCount;
+}
+
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 
 Duration GetHedgeDelay(MetaMethodKind kind, const proto::MetaRequest& request) {
@@ -81,6 +98,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     MetaMethodKind kind = MetaMethodKind::kQuery;
     std::vector<size_t> busy_members;
     size_t sent_count = 0;
+    bool should_relay = false;
     std::optional<absl::StatusOr<std::string>> result;
     absl::Status last_error = absl::UnavailableError("no member has answered");
     bool is_known_mark_lost = false;
@@ -96,6 +114,10 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   Task<absl::StatusOr<std::string>> Run(std::shared_ptr<PendingCall> call, Duration timeout) {
     const TimePoint deadline = Clock::now() + timeout;
+    if (call->should_relay && writer_ && Clock::now() >= next_relay_time_) {
+      co_await TryRelay(*call);
+      if (call->result) co_return *std::move(call->result);
+    }
     Semaphore& retry_budget = NeedsWriter(call->kind) ? writer_retry_budget_ : query_retry_budget_;
     std::optional<Semaphore::Permit> retry_permit;
     for (int rpc_count = 0; Clock::now() < deadline; ++rpc_count) {
@@ -169,6 +191,25 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     }
     if (fallback) next_member_ = *fallback + 1;
     return fallback;
+  }
+
+  // Leaves the call without a result if the relay fails. See meta/request_relay.h.
+  Task<void> TryRelay(PendingCall& call) {
+    if (members_.size() == 1) co_return;
+    while (!relay_ || relay_ == writer_) relay_ = RawId::Generate().low % members_.size();
+    const size_t index = *relay_;
+    proto::RelayRequest request;
+    *request.mutable_request() = call.request;
+    const TimePoint start_time = Clock::now();
+    auto response = co_await rpc_.Call<proto::MetaResponse>(
+        members_[index].address, std::move(request), {.timeout = kRelayTimeout});
+    if (!response.ok()) {
+      relay_.reset();
+      next_relay_time_ = Clock::now() + kRelayBackoff;
+      co_return;
+    }
+    SynchronizeClusterTime(response->cluster_unix_ms(), start_time);
+    RecordResponse(call, index, std::move(response));
   }
 
   // Returns false once it is time to hedge. A member that answers other calls of the kind meanwhile
@@ -292,6 +333,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   std::vector<Member> members_;
   std::optional<size_t> writer_;
   size_t next_member_;
+  std::optional<size_t> relay_;
+  TimePoint next_relay_time_;
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
   std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();
@@ -316,6 +359,7 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
                                       Duration timeout) {
   auto call = std::make_shared<Router::PendingCall>();
   call->kind = kind;
+  call->should_relay = ShouldRelay(request);
   call->request.set_method(request.GetDescriptor()->name());
   call->request.set_body(request.SerializeAsString());
   if (call->request.ByteSizeLong() > kMaxRpcMessageBytes) {

@@ -9,8 +9,10 @@ absl::StatusOr<const proto::NodeRecord*> HeartbeatResponder::GetNode(const ReadS
   const metadata::Reader state(*snapshot);
   if (snapshot_.lock() != snapshot) {
     snapshot_ = snapshot;
+    const uint64_t topology_version = cluster_.topology_version();
     cluster_ = state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
     nodes_.Validate(cluster_);
+    if (cluster_.topology_version() != topology_version) record_checksums_.clear();
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
   return nodes_.GetNode(state, node_id);
@@ -20,7 +22,9 @@ absl::StatusOr<std::string> HeartbeatResponder::Answer(const ReadSnapshot& snaps
                                                        const proto::NodeHeartbeatRequest& request) {
   const absl::StatusOr<const proto::NodeRecord*> node = GetNode(snapshot, request.node_id());
   if (node.ok() && (*node)->incarnation() == request.incarnation()) {
-    response_.set_record_checksum(ComputeRecordChecksum(**node));
+    const auto [checksum, is_new] = record_checksums_.try_emplace(request.node_id());
+    if (is_new) checksum->second = ComputeRecordChecksum(**node);
+    response_.set_record_checksum(checksum->second);
     response_.set_reconcile_request_count(CountReconcileRequests(cluster_, **node));
     return response_.SerializeAsString();
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <string>
 
@@ -24,6 +26,7 @@ class HeartbeatResponder {
   std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
   proto::ClusterRecord cluster_;
   metadata::NodeCache nodes_;
+  absl::flat_hash_map<NodeId, uint32_t> record_checksums_;
   proto::NodeHeartbeatResponse response_;
 };
 

@@ -11,6 +11,7 @@
 #include "meta/gateway_gate.h"
 #include "meta/meta_service.h"
 #include "meta/request_forwarder.h"
+#include "meta/request_relay.h"
 #include "meta/response_budget.h"
 #include "meta/version_gate.h"
 #include "metadata/state_machine.h"
@@ -130,6 +131,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   });
   server.AllowStorageNodes<proto::MetaRequest>();
   RegisterForwardingMethods(server, forwarder, service, request_counters);
+  RequestRelay relay(context, server, forwarder, service);
   StartClockPoller(context, server);
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 

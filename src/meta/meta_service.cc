@@ -108,7 +108,8 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::string node_name,
                                                                       proto::MetaRequest request) {
-  if (auto response = TryAnswerHeartbeat(node_name, request)) co_return *std::move(response);
+  if (auto response = TryAnswerHeartbeat(node_name, request, /*is_relayed=*/false))
+    co_return *std::move(response);
   CO_RETURN_IF_ERROR(FilterNodeRequest(request));
   if (!IsMarkAuthentic(*store_.GetLocalSnapshot(), node_name, request.known_mark())) {
     request.clear_known_mark();
@@ -138,7 +139,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
 }
 
 std::optional<proto::MetaResponse> MetaService::TryAnswerHeartbeat(
-    const std::string& node_name, const proto::MetaRequest& envelope) {
+    const std::string& node_name, const proto::MetaRequest& envelope, bool is_relayed) {
   if (!IsMethod<proto::NodeHeartbeatRequest>(envelope) ||
       envelope.body().size() > kMaxShortHeartbeatBytes || !IsClusterTimeSynchronized() ||
       !UpdateWriterState()) {
@@ -154,11 +155,17 @@ std::optional<proto::MetaResponse> MetaService::TryAnswerHeartbeat(
   if (credentials == nullptr || !request.ok() || request->node_id() != credentials->node_id) {
     return std::nullopt;
   }
+  const int64_t now_unix_ms = GetUnixMilliseconds();
+  if (is_relayed &&
+      !health_.IsHeartbeatFresh(request->node_id(), envelope.issued_at_unix_ms(), now_unix_ms)) {
+    return std::nullopt;
+  }
   Result body = heartbeats_.Answer(snapshot, *request);
   if (!body.ok()) return std::nullopt;
-  health_.RecordHeartbeat(request->node_id(), std::move(*request->mutable_load()));
+  health_.RecordHeartbeat(request->node_id(), std::move(*request->mutable_load()),
+                          envelope.issued_at_unix_ms());
   response.set_body(*std::move(body));
-  response.set_cluster_unix_ms(GetUnixMilliseconds());
+  response.set_cluster_unix_ms(now_unix_ms);
   response.set_protocol_version(kProtocolVersion);
   mark.set_signature(ComputeMarkSignature(credentials->mark_secret, mark));
   return response;
@@ -237,7 +244,8 @@ Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest&
     CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
     response = heartbeats_.Answer(snapshot, request);
   }
-  if (response.ok()) health_.RecordHeartbeat(request.node_id(), request.load());
+  if (response.ok())
+    health_.RecordHeartbeat(request.node_id(), request.load(), envelope.issued_at_unix_ms());
   co_return response;
 }
 

@@ -30,6 +30,12 @@ class MetaService {
   Task<absl::StatusOr<proto::MetaResponse>> HandleFromNode(std::string node_name,
                                                            proto::MetaRequest request);
 
+  // As TryAnswerHeartbeat. It also refuses one that a relay has delayed or reordered.
+  std::optional<proto::MetaResponse> AnswerRelayedHeartbeat(const std::string& node_name,
+                                                            const proto::MetaRequest& envelope) {
+    return TryAnswerHeartbeat(node_name, envelope, /*is_relayed=*/true);
+  }
+
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
   Task<void> AdvanceTimeForever();
@@ -44,7 +50,8 @@ class MetaService {
   // Answers a heartbeat that the writer accepts and whose mark its history contains, from memory.
   // Returns nullopt, with no effect, for any other request.
   std::optional<proto::MetaResponse> TryAnswerHeartbeat(const std::string& node_name,
-                                                        const proto::MetaRequest& envelope);
+                                                        const proto::MetaRequest& envelope,
+                                                        bool is_relayed);
   Task<Result> RunQuery(const proto::MetaRequest& request, MetaMethodKind kind,
                         bool is_from_gateway);
   Task<Result> RecordReads(proto::MetaRequest request);

@@ -8,6 +8,7 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kMaxTimeStep = 1s;
+constexpr Duration kMaxFreshAge = 200ms;
 constexpr size_t kMaxCauseBytes = 2048;
 constexpr double kMaxBytesPerSecond = 1e15;
 constexpr double kMaxAccessSeconds = 1e3;
@@ -18,9 +19,15 @@ Number SanitizeNumber(Number value, double max_value) {
   return value >= 0 && value <= max_value ? value : 0;
 }
 
+// Much faster than DiscardUnknownFields, which visits every field by reflection.
+template <typename Message>
+void DiscardOwnUnknownFields(Message& message) {
+  if (!Message::GetReflection()->GetUnknownFields(message).empty()) message.DiscardUnknownFields();
+}
+
 // Every role reads the load from the cluster view, which must fit one RPC and hold finite numbers.
 proto::NodeLoad SanitizeLoad(proto::NodeLoad load) {
-  load.DiscardUnknownFields();
+  DiscardOwnUnknownFields(load);
   load.set_customer_in_bytes_per_second(
       SanitizeNumber(load.customer_in_bytes_per_second(), kMaxBytesPerSecond));
   load.set_customer_out_bytes_per_second(
@@ -28,6 +35,7 @@ proto::NodeLoad SanitizeLoad(proto::NodeLoad load) {
   auto& disks = *load.mutable_disks();
   disks.erase(disks.begin() + std::min<int>(disks.size(), kAnyDisk), disks.end());
   for (proto::DiskLoad& disk : disks) {
+    DiscardOwnUnknownFields(disk);
     if (disk.cause().size() > kMaxCauseBytes) disk.set_cause("the reported cause is too long");
     disk.set_access_seconds(SanitizeNumber(disk.access_seconds(), kMaxAccessSeconds));
     disk.set_bytes_per_second(SanitizeNumber(disk.bytes_per_second(), kMaxBytesPerSecond));
@@ -48,7 +56,8 @@ void NodeHealthTable::AdvanceTime(uint64_t term, TimePoint now) {
   last_call_time_ = now;
 }
 
-void NodeHealthTable::RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load) {
+void NodeHealthTable::RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load,
+                                      int64_t issued_at_unix_ms) {
   auto report = std::make_shared<Report>(SanitizeLoad(std::move(reported_load)));
   if (std::ranges::all_of(report->load.disks(), IsHealthy)) {
     auto disks = std::move(*report->load.mutable_disks());
@@ -56,7 +65,14 @@ void NodeHealthTable::RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_l
     *report->load.mutable_disks() = std::move(disks);
   }
   if (node_id >= heartbeats_.size()) heartbeats_.resize(node_id + 1);
-  heartbeats_[node_id].emplace(running_time_, std::move(report));
+  heartbeats_[node_id].emplace(running_time_, issued_at_unix_ms, std::move(report));
+}
+
+bool NodeHealthTable::IsHeartbeatFresh(NodeId node_id, int64_t issued_at_unix_ms,
+                                       int64_t now_unix_ms) const {
+  const Heartbeat* last = FindHeartbeat(node_id);
+  return issued_at_unix_ms >= now_unix_ms - ToMilliseconds(kMaxFreshAge) &&
+         (last == nullptr || issued_at_unix_ms > last->issued_at_unix_ms);
 }
 
 const NodeHealthTable::Heartbeat* NodeHealthTable::FindHeartbeat(NodeId node_id) const {

@@ -22,7 +22,11 @@ class NodeHealthTable {
   // longer gap between calls means that this process was stalled, and does not count as silence.
   void AdvanceTime(uint64_t term, TimePoint now);
 
-  void RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load);
+  void RecordHeartbeat(NodeId node_id, proto::NodeLoad reported_load,
+                       int64_t issued_at_unix_ms = 0);
+
+  // Returns whether a heartbeat is recent and was issued after the node's last recorded one.
+  bool IsHeartbeatFresh(NodeId node_id, int64_t issued_at_unix_ms, int64_t now_unix_ms) const;
 
   // With `omit_healthy_disks`, the load lists no disks unless one of them has a problem.
   proto::NodeStatus GetStatus(NodeId node_id, bool omit_healthy_disks = false) const;
@@ -43,6 +47,7 @@ class NodeHealthTable {
   };
   struct Heartbeat {
     Duration time{};  // Running time at its arrival.
+    int64_t issued_at_unix_ms = 0;
     std::shared_ptr<const Report> report;
   };
 

@@ -51,6 +51,14 @@ TEST_F(NodeHealthTest, AReportedLoadIsBoundedAndFinite) {
   EXPECT_EQ(stored.disks(1).bytes_per_second(), 100);
 }
 
+TEST_F(NodeHealthTest, DelayedOrReorderedHeartbeatIsNotFresh) {
+  EXPECT_TRUE(table_.IsHeartbeatFresh(2, 5000, /*now_unix_ms=*/5050));
+  EXPECT_FALSE(table_.IsHeartbeatFresh(2, 5000, /*now_unix_ms=*/5500));
+  table_.RecordHeartbeat(2, {}, 5020);
+  EXPECT_FALSE(table_.IsHeartbeatFresh(2, 5000, /*now_unix_ms=*/5050));
+  EXPECT_TRUE(table_.IsHeartbeatFresh(2, 5040, /*now_unix_ms=*/5050));
+}
+
 TEST_F(NodeHealthTest, AStallOfTheWriterIsNotSilenceOfTheNodes) {
   table_.RecordHeartbeat(2, {});
   table_.AdvanceTime(1, now_ + 1min);

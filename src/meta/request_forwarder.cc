@@ -46,6 +46,19 @@ Task<absl::StatusOr<proto::MetaResponse>> HandleForwardedRequest(
                                  : service.Handle(std::move(envelope));
 }
 
+Task<absl::StatusOr<proto::RelayedBatchResponse>> RequestForwarder::ForwardBatch(
+    proto::RelayedBatchRequest batch) {
+  const ProcessConfig* writer = FindRemoteWriter();
+  if (writer == nullptr) co_return absl::UnavailableError("knows no metadata writer");
+  CO_ASSIGN_OR_RETURN(auto answers,
+                      co_await client_.Call<proto::RelayedBatchResponse>(
+                          writer->address, std::move(batch), {.timeout = kForwardTimeout}));
+  for (proto::MetaResponse& response : *answers.mutable_responses()) {
+    response.set_writer_name(writer->name);
+  }
+  co_return answers;
+}
+
 const ProcessConfig* RequestForwarder::FindRemoteWriter() const {
   const std::optional<WriterInfo> writer = store_.GetWriter();
   return writer && !writer->is_local ? config_.FindProcess(writer->name) : nullptr;

@@ -25,6 +25,9 @@ class RequestForwarder {
   // Returns Unavailable if no other member is known to be the writer, or it does not answer.
   Task<absl::StatusOr<proto::MetaResponse>> QueryWriter(proto::MetaRequest request);
 
+  // Fails as QueryWriter does.
+  Task<absl::StatusOr<proto::RelayedBatchResponse>> ForwardBatch(proto::RelayedBatchRequest batch);
+
   // Fails the pending calls to each writer that is replaced, so that clients retry at once.
   Task<void> WatchWriterForever();
 
