@@ -165,7 +165,8 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   }
   TimePoint meta_answer_time = Clock::now();
   Spawn(context.executor, MonitorMeta(shared.meta, shared.cluster.watcher(), meta_answer_time));
-  Spawn(context.executor, ExpireUploadsForever(shared.meta, options.upload_expiry));
+  Spawn(context.executor,
+        ExpireUploadsForever(shared.meta, options.upload_expiry, context.config.gateways.size()));
 
   context.check_health = [&] {
     const Duration silence = Clock::now() - meta_answer_time;

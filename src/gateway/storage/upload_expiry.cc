@@ -1,5 +1,6 @@
 #include "gateway/storage/upload_expiry.h"
 
+#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@ namespace {
 
 // Also the delay of the first scan, in which clients can resume after a long outage.
 constexpr Duration kMaxScanInterval = 1h;
+constexpr size_t kScansPerInterval = 3;
 
 template <typename Request>
 Request MakeUploadRequest(const std::string& bucket, const proto::UploadRecord& upload) {
@@ -74,9 +76,10 @@ int64_t GetLastActivityUnixMs(const proto::ListPartsResponse& upload) {
   return unix_ms;
 }
 
-Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry) {
+Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry, size_t gateway_count) {
   while (true) {
     co_await Sleep(std::min(expiry, kMaxScanInterval));
+    if (absl::Uniform<size_t>(absl::BitGen(), 0, gateway_count) >= kScansPerInterval) continue;
     const absl::Status status =
         co_await ExpireUploads(meta, GetUnixMilliseconds() - ToMilliseconds(expiry));
     if (!status.ok()) spdlog::warn("cannot expire uploads: {}", ToStd(status.message()));

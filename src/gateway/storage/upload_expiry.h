@@ -10,7 +10,8 @@ namespace stripeline::gateway {
 int64_t GetLastActivityUnixMs(const proto::ListPartsResponse& upload);
 
 // Aborts the multipart uploads that have received no part for `expiry`, which frees their parts.
-// Every gateway runs this, since aborting twice is harmless. `meta` must outlive it.
-Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry);
+// Every gateway runs this, and a random few of `gateway_count` scan in each interval. `meta` must
+// outlive it.
+Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry, size_t gateway_count);
 
 }  // namespace stripeline::gateway
