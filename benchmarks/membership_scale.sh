@@ -4,18 +4,18 @@
 #   benchmarks/membership_scale.sh DIRECTORY [--nodes 2400] [--gateways 300] [--busy]
 #
 # DIRECTORY must not exist, and is deleted at the end. STRIPELINE_BINARY_DIRECTORY selects another
-# build of the servers. A stub needs up to five file descriptors, and a stub gateway about 3 KB of
+# build of the servers. A stub needs up to five file descriptors, and a stub gateway about 6 KB of
 # memory for each node.
 set -euo pipefail
 
 directory=$1
 shift
 build_directory=$(dirname "$0")/../build/bin
-PATH=${STRIPELINE_BINARY_DIRECTORY:-$build_directory}:$PATH
+PATH=${STRIPELINE_BINARY_DIRECTORY:-$build_directory}:$build_directory:$PATH
 ulimit -n "$(ulimit -Hn)"
 
 mkdir "$directory"
 trap 'stripeline cluster down --dir "$directory" >&2; rm -r "$directory"' EXIT
 stripeline cluster up --dir "$directory" --racks 3 --nodes-per-rack 1 \
   --only meta0 meta1 meta2 meta3 meta4 archiver0 >&2
-"$build_directory/membership_benchmark" --dir "$directory" "$@"
+membership_benchmark --dir "$directory" "$@"

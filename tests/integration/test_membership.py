@@ -10,6 +10,7 @@ from support.monitoring import (
     list_names,
     wait_for_node_state,
     wait_for_writer,
+    wait_until_healthy,
 )
 
 SILENCE_TIMEOUT_S = 3
@@ -30,8 +31,11 @@ def test_liveness_does_not_depend_on_relays(create_cluster: Callable[..., Cluste
     time.sleep(SILENCE_TIMEOUT_S + 1)
     wait_for_node_state(cluster, "up", *nodes)
     cluster.resume(*busiest_relays)
+    wait_until_healthy(cluster, *VOTERS)
 
+    writer = wait_for_writer(cluster)
     cluster.stop(writer)
+    wait_for_writer(cluster, [name for name in VOTERS if name != writer])
     wait_for_node_state(cluster, "up", *nodes)
     cluster.stop(*nodes)
     wait_for_node_state(cluster, "down", *nodes)

@@ -32,6 +32,7 @@ RUNS = {
     "flow_benchmark backlog --directory . --block-mib 1 --chains 4": "4 chains in",
     "frozen_node.py --objects=100": '"operation": "put"',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
+    "membership_scale.sh c --nodes 150 --gateways 2 --seconds 1": '"median_s"',
     "metadata_rejoin.py --trials 1 --directory c": "read_gap_s",
     "metadata_scale.py --records 1000 --objects 5000 --seconds 0.1 --directory c": (
         "writer_failover_s"
@@ -44,7 +45,13 @@ RUNS = {
     "store_benchmark --directory . --seconds 0.02": "cached read",
 }
 # These are run by a script of RUNS, or by a test of their own.
-OTHER_PROGRAMS = {"archiver_benchmark", "metalog_benchmark", "s3_benchmark", "restart_benchmark"}
+OTHER_PROGRAMS = {
+    "archiver_benchmark",
+    "membership_benchmark",
+    "metalog_benchmark",
+    "s3_benchmark",
+    "restart_benchmark",
+}
 
 
 def test_every_benchmark_is_run() -> None:
