@@ -49,6 +49,7 @@ lint: test-packages
 	$(PYTHON) -m flake8 $(PYTHON_DIRECTORIES)
 	$(PYTHON) -m mypy
 	$(PYTHON) tools/check_layers.py
+	$(PYTHON) tools/check_links.py
 	cmake --preset release > /dev/null
 	cmake --build build --target stripeline_proto
 	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $$(nproc) -n 1 clang-tidy-19 --quiet -p build

@@ -1,4 +1,4 @@
-"""Upgrades a loaded cluster as docs/operations.md describes, and checks every answer."""
+"""Upgrades a loaded cluster as docs/deployment.md describes, and checks every answer."""
 
 import functools
 import time
