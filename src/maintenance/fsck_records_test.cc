@@ -32,6 +32,8 @@ class FsckRecordsTest : public metadata::MetadataTest {
 
   Task<absl::StatusOr<proto::MetaResponse>> HandleRequest(proto::MetaRequest request) {
     proto::MetaResponse response;
+    response.set_cluster_unix_ms(GetUnixMilliseconds());
+    response.set_protocol_version(kProtocolVersion);
     if (request.method() == proto::GetClusterViewRequest::descriptor()->name()) {
       proto::ClusterView view = metadata::ReadClusterView(store_, 0);
       for (NodeId node = 0; node < kNodeCount; ++node) {

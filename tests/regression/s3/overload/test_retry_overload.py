@@ -3,6 +3,7 @@
 The clients are those of benchmarks/overload.py, which measures the rate.
 """
 
+import argparse
 import contextlib
 import importlib
 import multiprocessing
@@ -29,7 +30,6 @@ def test_requests_succeed_after_pause(
 ) -> None:
     monkeypatch.syspath_prepend(REPOSITORY_DIRECTORY / "benchmarks")
     overload = importlib.import_module("overload")
-    monkeypatch.setattr(overload, "END_S", END_S)
     cores = sorted(os.sched_getaffinity(0))
     cleanup.callback(os.sched_setaffinity, 0, cores)
     core = cores[len(cores) // 4]  # The first and the last often serve interrupts.
@@ -43,7 +43,8 @@ def test_requests_succeed_after_pause(
     ]
 
     with multiprocessing.Pool(overload.PROCESS_COUNT) as pool:
-        arguments = [(objects, REQUESTS_PER_S, time.monotonic())] * overload.PROCESS_COUNT
+        load = argparse.Namespace(clients=3000, rate=REQUESTS_PER_S, seconds=[END_S])
+        arguments = [(objects, load, time.monotonic())] * overload.PROCESS_COUNT
         results = pool.starmap_async(overload.run_clients, arguments)
         time.sleep(PAUSE_START_S)
         cluster.pause("gateway0")
