@@ -14,7 +14,6 @@
 
 #include "net/frame_channel.h"
 #include "net/threaded_rpc_client.h"
-#include "net/tls_secrets.h"
 
 namespace stripeline {
 namespace {
@@ -149,7 +148,6 @@ TEST_F(RpcTest, PeerFromAnotherCertificateAuthorityIsRefused) {
 
 TEST_F(RpcTest, ClientWithoutCertificateIsRefused) {
   tls_ = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-  SSL_CTX_set_keylog_callback(tls_->native_handle(), StoreTrafficSecret);
   RpcClient anonymous_client(loop_.executor(), tls_);
   const auto response = loop_.Run(anonymous_client.Call<BytesValue>(address_, MakeBytes("x")));
   EXPECT_TRUE(absl::IsUnavailable(response.status())) << response.status();

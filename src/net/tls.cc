@@ -30,6 +30,7 @@ absl::StatusOr<TlsContext> CreateContext(const KeyPair& identity) {
     return absl::InvalidArgumentError("the private key does not match the certificate");
   }
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_keylog_callback(context->native_handle(), StoreTrafficSecret);
   return context;
 }
 
@@ -79,7 +80,6 @@ absl::StatusOr<TlsContext> CreateMutualTls(const KeyPair& identity,
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_alpn_protos(handle, kProtocolNames.data(), kProtocolNames.size());
   SSL_CTX_set_alpn_select_cb(handle, SelectProtocol, nullptr);
-  SSL_CTX_set_keylog_callback(handle, StoreTrafficSecret);
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   return context;
@@ -120,6 +120,11 @@ absl::StatusOr<TlsContext> LoadServerTls(const std::filesystem::path& certificat
   ASSIGN_OR_RETURN(const KeyPair key_pair, LoadKeyPair(certificate_path, private_key_path));
   absl::StatusOr<TlsContext> context = CreateContext(key_pair);
   RETURN_IF_ERROR(AddContext(context.status(), certificate_path.string()));
+  // The first suite has the fastest code here. A client that prefers ChaCha20 lacks AES hardware.
+  SSL_CTX* handle = (*context)->native_handle();
+  SSL_CTX_set_ciphersuites(
+      handle, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(handle, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   return context;
 }
 

@@ -24,6 +24,10 @@ static_assert(kOverheadBytes == static_cast<size_t>(kTlsRecordOverheadBytes));
 
 constexpr std::string_view kKeyUpdate = "\x18\x00\x00\x01\x00"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\x00\x00\x01\x01"sv;
+constexpr std::string_view kCloseNotify = "\x01\x00"sv;
+
+// More records without data would let a peer keep the event loop in one read.
+constexpr int kMaxEmptyRecordCount = 32;
 
 // HKDF-Expand-Label with an empty context. At most one hash of output takes one HMAC.
 template <size_t Size>
@@ -47,9 +51,14 @@ absl::Status MakeReadError(const std::string& cause) {
 
 }  // namespace
 
-TlsRecords::TrafficKey::TrafficKey(const TrafficSecret& secret, AesGcm::Direction direction,
-                                   AesGcm::Library library)
-    : secret_(secret), direction_(direction), library_(library) {
+TrafficSecrets::~TrafficSecrets() {
+  OPENSSL_cleanse(send.data(), send.size());
+  OPENSSL_cleanse(receive.data(), receive.size());
+}
+
+TlsRecords::TrafficKey::TrafficKey(const TrafficSecret& secret, uint64_t record_count,
+                                   AesGcm::Direction direction, AesGcm::Library library)
+    : secret_(secret), direction_(direction), library_(library), record_count_(record_count) {
   DeriveKey();
 }
 
@@ -61,12 +70,12 @@ void TlsRecords::TrafficKey::DeriveKey() {
   ExpandLabel(secret_, "iv", initial_nonce_);
   cipher_ = AesGcm::Create(key, direction_, library_);
   OPENSSL_cleanse(key.data(), key.size());
-  record_count_ = 0;
 }
 
 void TlsRecords::TrafficKey::Update() {
   ExpandLabel(secret_, "traffic upd", secret_);
   DeriveKey();
+  record_count_ = 0;
 }
 
 AesGcm& TlsRecords::TrafficKey::StartRecord(const char* header) {
@@ -77,11 +86,11 @@ AesGcm& TlsRecords::TrafficKey::StartRecord(const char* header) {
   return *cipher_;
 }
 
-TlsRecords::TlsRecords(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
-                       const Options& options)
+TlsRecords::TlsRecords(const TrafficSecrets& secrets, const Options& options)
     : max_records_per_key_(options.max_records_per_key),
-      send_key_(send_secret, AesGcm::Direction::kEncrypt, options.library),
-      receive_key_(receive_secret, AesGcm::Direction::kDecrypt, options.library) {}
+      send_key_(secrets.send, secrets.sent_record_count, AesGcm::Direction::kEncrypt,
+                options.library),
+      receive_key_(secrets.receive, 0, AesGcm::Direction::kDecrypt, options.library) {}
 
 void TlsRecords::Encrypt(std::initializer_list<std::string_view> parts, ByteQueue& ciphertext) {
   if (std::exchange(is_key_update_requested_, false) ||
@@ -90,6 +99,10 @@ void TlsRecords::Encrypt(std::initializer_list<std::string_view> parts, ByteQueu
     send_key_.Update();
   }
   AppendRecord(SSL3_RT_APPLICATION_DATA, parts, ciphertext);
+}
+
+void TlsRecords::EncryptCloseNotify(ByteQueue& ciphertext) {
+  AppendRecord(SSL3_RT_ALERT, {kCloseNotify}, ciphertext);
 }
 
 void TlsRecords::AppendRecord(char content_type, std::initializer_list<std::string_view> parts,
@@ -139,6 +152,14 @@ absl::StatusOr<std::string_view> TlsRecords::Decrypt(std::span<char> record,
   for (; content_type == 0 && !content.empty(); content.remove_suffix(1)) {
     content_type = content.back();
   }
+  if (content_type == SSL3_RT_APPLICATION_DATA && !content.empty()) {
+    empty_record_count_ = 0;
+    return content;
+  }
+  if (++empty_record_count_ > kMaxEmptyRecordCount) {
+    return MakeReadError(
+        absl::StrCat("too many records without data: limit=", kMaxEmptyRecordCount));
+  }
   if (content_type == SSL3_RT_APPLICATION_DATA) return content;
   if (content_type == SSL3_RT_ALERT && content.size() == 2) {
     return MakeReadError(std::string("the peer sent the alert ") +
@@ -151,7 +172,7 @@ absl::StatusOr<std::string_view> TlsRecords::Decrypt(std::span<char> record,
   return content.substr(0, 0);
 }
 
-// No process of the cluster sends session tickets or asks for a second authentication.
+// Only a server sends other messages, and none of the cluster's does on mutual TLS.
 absl::Status TlsRecords::ApplyKeyUpdate(std::string_view message) {
   if (message != kKeyUpdate && message != kKeyUpdateWithRequest) {
     return MakeReadError(absl::StrFormat("unexpected handshake message: size=%d", message.size()));

@@ -19,6 +19,14 @@ namespace stripeline {
 
 using TrafficSecret = std::array<uint8_t, 32>;
 
+struct TrafficSecrets {
+  ~TrafficSecrets();
+
+  TrafficSecret send{};
+  TrafficSecret receive{};
+  uint64_t sent_record_count = 0;  // Under `send`: the session tickets.
+};
+
 inline constexpr size_t kTlsHeaderBytes = 5;
 // RFC 8446, section 5.5, allows a key 2^24.5 records.
 inline constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 23;
@@ -31,13 +39,12 @@ class TlsRecords {
     AesGcm::Library library = AesGcm::GetFastestLibrary();
   };
 
-  // Neither secret has protected a record yet.
-  TlsRecords(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
-             const Options& options);
+  TlsRecords(const TrafficSecrets& secrets, const Options& options);
 
   // Appends one record with the concatenation of `parts`, at most 16 KiB, to `ciphertext`. A key
   // update precedes it if one is due.
   void Encrypt(std::initializer_list<std::string_view> parts, ByteQueue& ciphertext);
+  void EncryptCloseNotify(ByteQueue& ciphertext);
 
   // Returns the length of the record that starts with the kTlsHeaderBytes of `header`.
   static absl::StatusOr<size_t> GetRecordSize(const char* header);
@@ -50,7 +57,8 @@ class TlsRecords {
   // The key of one direction, and the count of its records.
   class TrafficKey {
    public:
-    TrafficKey(const TrafficSecret& secret, AesGcm::Direction direction, AesGcm::Library library);
+    TrafficKey(const TrafficSecret& secret, uint64_t record_count, AesGcm::Direction direction,
+               AesGcm::Library library);
     ~TrafficKey();
 
     // Returns the cipher, started for the next record.
@@ -77,6 +85,7 @@ class TlsRecords {
   TrafficKey send_key_;
   TrafficKey receive_key_;
   bool is_key_update_requested_ = false;
+  int empty_record_count_ = 0;  // Received in a row.
 };
 
 }  // namespace stripeline

@@ -10,51 +10,67 @@
 namespace stripeline {
 namespace {
 
-// The slot of an SSL object that owns its TrafficSecrets.
+struct Handshake {
+  TrafficSecrets secrets;
+  bool has_send_secret = false;
+  bool has_receive_secret = false;
+};
+
+// The slot of an SSL object that owns its Handshake.
 int GetSlotIndex() {
   static const int index = SSL_get_ex_new_index(
-      0, nullptr, nullptr, nullptr, [](void*, void* secrets, CRYPTO_EX_DATA*, int, auto, void*) {
-        delete static_cast<TrafficSecrets*>(secrets);
+      0, nullptr, nullptr, nullptr, [](void*, void* handshake, CRYPTO_EX_DATA*, int, auto, void*) {
+        delete static_cast<Handshake*>(handshake);
       });
   return index;
 }
 
-TrafficSecrets* FindSecrets(const SSL* ssl) {
-  return static_cast<TrafficSecrets*>(SSL_get_ex_data(ssl, GetSlotIndex()));
+Handshake* FindHandshake(const SSL* ssl) {
+  return static_cast<Handshake*>(SSL_get_ex_data(ssl, GetSlotIndex()));
+}
+
+// OpenSSL logs a secret when it starts to use it.
+void CountSentRecord(int is_write, int /*version*/, int type, const void* /*bytes*/,
+                     size_t /*size*/, SSL* ssl, void* /*argument*/) {
+  if (is_write == 0 || type != SSL3_RT_HEADER) return;
+  Handshake& handshake = *FindHandshake(ssl);
+  if (handshake.has_send_secret) ++handshake.secrets.sent_record_count;
 }
 
 }  // namespace
 
-TrafficSecrets::~TrafficSecrets() {
-  OPENSSL_cleanse(send.data(), send.size());
-  OPENSSL_cleanse(receive.data(), receive.size());
-}
-
 // `line` is a label, the client's random value and the secret in hexadecimal.
 void StoreTrafficSecret(const SSL* ssl, const char* line) {
-  TrafficSecrets* const secrets = FindSecrets(ssl);
+  Handshake* const handshake = FindHandshake(ssl);
   const bool is_servers = std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ");
   const bool is_clients = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (secrets == nullptr || !(is_servers || is_clients)) return;
-  TrafficSecret& secret =
-      is_servers == (SSL_is_server(ssl) == 1) ? secrets->send : secrets->receive;
-  size_t size = 0;
-  STRIPELINE_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size,
-                                         std::strrchr(line, ' ') + 1, '\0') == 1 &&
-                   size == secret.size());
-  ++secrets->stored_count;
+  const char* const digits = std::strrchr(line, ' ') + 1;
+  if (handshake == nullptr || !(is_servers || is_clients) ||
+      std::strlen(digits) != 2 * sizeof(TrafficSecret)) {
+    return;
+  }
+  const bool is_own = is_servers == (SSL_is_server(ssl) == 1);
+  TrafficSecret& secret = is_own ? handshake->secrets.send : handshake->secrets.receive;
+  STRIPELINE_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr, digits, '\0') == 1);
+  (is_own ? handshake->has_send_secret : handshake->has_receive_secret) = true;
 }
 
 void RetainTrafficSecrets(SSL* ssl) {
-  STRIPELINE_CHECK(SSL_set_ex_data(ssl, GetSlotIndex(), new TrafficSecrets) == 1);
+  STRIPELINE_CHECK(SSL_set_ex_data(ssl, GetSlotIndex(), new Handshake) == 1);
+  SSL_set_msg_callback(ssl, CountSentRecord);
 }
 
-TrafficSecrets TakeTrafficSecrets(SSL* ssl) {
-  const std::unique_ptr<TrafficSecrets> secrets(FindSecrets(ssl));
+std::optional<TrafficSecrets> TakeTrafficSecrets(SSL* ssl) {
+  const std::unique_ptr<Handshake> handshake(FindHandshake(ssl));
   SSL_set_ex_data(ssl, GetSlotIndex(), nullptr);
-  STRIPELINE_CHECK(secrets != nullptr && secrets->stored_count == 2);
-  STRIPELINE_CHECK(SSL_CIPHER_get_id(SSL_get_current_cipher(ssl)) == TLS1_3_CK_AES_128_GCM_SHA256);
-  return *secrets;
+  SSL_set_msg_callback(ssl, nullptr);
+  if (!handshake->has_send_secret || !handshake->has_receive_secret ||
+      SSL_CIPHER_get_id(SSL_get_current_cipher(ssl)) != TLS1_3_CK_AES_128_GCM_SHA256 ||
+      SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl)) !=
+          TLSEXT_max_fragment_length_DISABLED) {
+    return std::nullopt;
+  }
+  return handshake->secrets;
 }
 
 }  // namespace stripeline

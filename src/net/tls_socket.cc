@@ -68,20 +68,29 @@ absl::Status TlsSocket::CheckOpen(const char* operation) const {
   return absl::AbortedError(absl::StrCat(operation, ": socket is closed"));
 }
 
+template <typename Call>
+absl::StatusOr<size_t> TlsSocket::Invoke(const char* operation, Call call) {
+  ERR_clear_error();
+  const int result = call(ssl_.get());
+  if (result > 0) return result;
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return 0;
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  return absl::UnavailableError(
+      absl::StrCat(operation, ": ", reason != nullptr ? reason : "the connection was reset"));
+}
+
 // OpenSSL does not read ahead, so the first record after the handshake stays in the socket.
 absl::StatusOr<bool> TlsSocket::AdvanceHandshake() {
   RETURN_IF_ERROR(CheckOpen("TLS handshake"));
-  if (records_) return true;
-  ERR_clear_error();
-  if (const int result = SSL_do_handshake(ssl_.get()); result <= 0) {
-    if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
-    const char* reason = ERR_reason_error_string(ERR_get_error());
-    return absl::UnavailableError(
-        absl::StrCat("TLS handshake: ", reason != nullptr ? reason : "the connection was reset"));
+  if (is_established_) return true;
+  ASSIGN_OR_RETURN(is_established_, Invoke("TLS handshake", SSL_do_handshake));
+  if (!is_established_) return false;
+  if (const std::optional<TrafficSecrets> secrets = TakeTrafficSecrets(ssl_.get())) {
+    records_.emplace(*secrets, record_options_);
+    SSL_free_buffers(ssl_.get());
+  } else {
+    SSL_set_read_ahead(ssl_.get(), 1);
   }
-  const TrafficSecrets secrets = TakeTrafficSecrets(ssl_.get());
-  records_.emplace(secrets.send, secrets.receive, record_options_);
-  SSL_free_buffers(ssl_.get());
   return true;
 }
 
@@ -103,9 +112,27 @@ absl::Status TlsSocket::CheckPeerName(const Address& expected) const {
 
 absl::Status TlsSocket::Encrypt(std::string_view plaintext, std::string_view suffix) {
   RETURN_IF_ERROR(CheckOpen("TLS write"));
-  if (!records_) return absl::UnavailableError("TLS write: the session is not established");
-  records_->Encrypt({plaintext, suffix}, ciphertext_);
+  STRIPELINE_CHECK(is_established_);
+  if (records_) {
+    records_->Encrypt({plaintext, suffix}, ciphertext_);
+    return absl::OkStatus();
+  }
+  for (const std::string_view part : {plaintext, suffix}) {
+    if (part.empty()) continue;
+    ASSIGN_OR_RETURN(const size_t count, Invoke("TLS write", [&](SSL* ssl) {
+                       return SSL_write(ssl, part.data(), static_cast<int>(part.size()));
+                     }));
+    if (count < part.size()) return absl::UnavailableError("TLS write: a handshake is in progress");
+  }
   return absl::OkStatus();
+}
+
+void TlsSocket::EncryptCloseNotify() {
+  if (records_) {
+    records_->EncryptCloseNotify(ciphertext_);
+  } else if (is_established_ && read_status_.ok() && socket_.is_open()) {
+    SSL_shutdown(ssl_.get());
+  }
 }
 
 absl::StatusOr<size_t> TlsSocket::SendCiphertext(size_t max_bytes) {
@@ -126,7 +153,14 @@ absl::StatusOr<size_t> TlsSocket::ReadSome(std::span<char> buffer) {
 }
 
 absl::StatusOr<size_t> TlsSocket::ReadRecord(std::span<char> buffer) {
-  if (!records_) return absl::UnavailableError("TLS read: the session is not established");
+  STRIPELINE_CHECK(is_established_);
+  if (!records_) {
+    ASSIGN_OR_RETURN(const size_t count, Invoke("TLS read", [&](SSL* ssl) {
+                       return SSL_read(ssl, buffer.data(), static_cast<int>(buffer.size()));
+                     }));
+    is_socket_drained_ = count == 0;
+    return count;
+  }
   while (unread_plaintext_.empty()) {
     ASSIGN_OR_RETURN(const size_t record_size, GetCompleteRecordSize());
     if (record_size == 0) {

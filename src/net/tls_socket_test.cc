@@ -7,12 +7,14 @@
 
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/write.hpp>
+#include <fstream>
 #include <random>
 #include <string>
 #include <tuple>
 
 #include "base/wire_cost.h"
 #include "net/async.h"
+#include "tests/support/test_data.h"
 
 namespace stripeline {
 namespace {
@@ -21,16 +23,15 @@ using testing::HasSubstr;
 
 constexpr uint64_t kRecordsPerKey = 3;
 
-class TlsSocketTest : public testing::TestWithParam<std::tuple<TlsSocket::Side, bool>> {
+class TlsSocketFixture : public testing::Test {
  protected:
-  void SetUp() override {
-    const auto [side, uses_fastest_library] = GetParam();
+  void Connect(TlsSocket::Side side, const TlsContext& tls, bool uses_fastest_library = true) {
     const auto acceptor = Listen(loop_.executor(), {.host = "127.0.0.1"})->front();
     peer_socket_.connect(acceptor->local_endpoint());
     peer_socket_.set_option(asio::ip::tcp::no_delay(true));
     peer_socket_.non_blocking(true);
     socket_ = std::make_unique<TlsSocket>(
-        acceptor->accept(), tls_, side,
+        acceptor->accept(), tls, side,
         TlsRecords::Options{.max_records_per_key = kRecordsPerKey,
                             .library = uses_fastest_library ? AesGcm::GetFastestLibrary()
                                                             : AesGcm::Library::kOpenSsl});
@@ -107,6 +108,12 @@ class TlsSocketTest : public testing::TestWithParam<std::tuple<TlsSocket::Side, 
   std::mt19937 random_{1};
 };
 
+class TlsSocketTest : public TlsSocketFixture,
+                      public testing::WithParamInterface<std::tuple<TlsSocket::Side, bool>> {
+ protected:
+  void SetUp() override { Connect(std::get<0>(GetParam()), tls_, std::get<1>(GetParam())); }
+};
+
 TEST_P(TlsSocketTest, OpenSslReadsItsRecordsAcrossKeyUpdates) {
   const std::vector<size_t> sizes = {1, 15, 16, 17, 255, 767, 769, 4096, 16383, 16384};
   for (const size_t size : sizes) {
@@ -172,6 +179,15 @@ TEST_P(TlsSocketTest, RefusesARepeatedRecord) {
   EXPECT_THAT(Read(5).status().ToString(), HasSubstr("failed authentication"));
 }
 
+TEST_P(TlsSocketTest, RefusesEndlessRecordsWithoutData) {
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_EQ(SSL_key_update(peer(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+    ASSERT_EQ(SSL_do_handshake(peer()), 1);
+  }
+  SendRaw(EncryptOnPeer("late"));
+  EXPECT_THAT(Read(4).status().ToString(), HasSubstr("too many records without data"));
+}
+
 TEST_P(TlsSocketTest, ReportsAnAlert) {
   SSL_shutdown(peer());
   SendRaw(TakePeerOutput());
@@ -182,6 +198,51 @@ INSTANTIATE_TEST_SUITE_P(, TlsSocketTest,
                          testing::Combine(testing::Values(TlsSocket::Side::kClient,
                                                           TlsSocket::Side::kServer),
                                           testing::Bool()));
+
+enum class HttpsClient : uint8_t { kDefault, kTls12, kAes256, kChaCha, kShortRecords };
+
+class HttpsSocketTest : public TlsSocketFixture, public testing::WithParamInterface<HttpsClient> {};
+
+TEST_P(HttpsSocketTest, ServesTheClientAndClosesCleanly) {
+  const TemporaryDirectory directory;
+  const KeyPair identity =
+      IssueCertificate(CreateCertificateAuthority().value(), "gateway", "127.0.0.1", {}).value();
+  std::ofstream(directory.path() / "certificate") << identity.certificate;
+  std::ofstream(directory.path() / "key") << identity.private_key;
+  asio::ssl::context client(asio::ssl::context::tls_client);
+  peer_.reset(SSL_new(client.native_handle()));
+  if (GetParam() == HttpsClient::kTls12) SSL_set_max_proto_version(peer(), TLS1_2_VERSION);
+  if (GetParam() == HttpsClient::kAes256) SSL_set_ciphersuites(peer(), "TLS_AES_256_GCM_SHA384");
+  if (GetParam() == HttpsClient::kChaCha)
+    SSL_set_ciphersuites(peer(), "TLS_CHACHA20_POLY1305_SHA256");
+  if (GetParam() == HttpsClient::kShortRecords) {
+    SSL_set_tlsext_max_fragment_length(peer(), TLSEXT_max_fragment_length_512);
+  }
+  Connect(TlsSocket::Side::kServer,
+          LoadServerTls(directory.path() / "certificate", directory.path() / "key").value());
+  for (uint64_t count = 0; count < kRecordsPerKey; ++count) {
+    const std::string bytes = MakeBytes(5000);
+    SendRaw(EncryptOnPeer(bytes));
+    ASSERT_TRUE(Read(bytes.size()).value() == bytes);
+    ASSERT_EQ(socket_->Encrypt(bytes.substr(0, 100), bytes.substr(100)), absl::OkStatus());
+    Flush();
+    std::string response;
+    while (response.size() < bytes.size()) response += ReadOnPeer();
+    ASSERT_TRUE(response == bytes);
+  }
+  // Only TlsRecords updates its key.
+  EXPECT_EQ(received_key_update_count_, GetParam() == HttpsClient::kDefault);
+  EXPECT_EQ(SSL_SESSION_is_resumable(SSL_get0_session(peer())), 1);
+  socket_->EncryptCloseNotify();
+  Flush();
+  ReadOnPeer();
+  EXPECT_EQ(SSL_get_shutdown(peer()), SSL_RECEIVED_SHUTDOWN);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HttpsSocketTest,
+                         testing::Values(HttpsClient::kDefault, HttpsClient::kTls12,
+                                         HttpsClient::kAes256, HttpsClient::kChaCha,
+                                         HttpsClient::kShortRecords));
 
 TEST(TlsRecordsTest, RefusesAHeaderOfAnotherTypeOrAnImpossibleLength) {
   EXPECT_EQ(TlsRecords::GetRecordSize("\x17\x03\x03\x00\x11").value(), 22);
