@@ -13,6 +13,7 @@ namespace stripeline {
 using Endpoint = asio::ip::tcp::endpoint;
 
 // Returns the endpoints of `address.host`, the preferred one first, or Unavailable if it has none.
+// For listening: it has no cache and no timeout.
 Task<absl::StatusOr<std::vector<Endpoint>>> ResolveAddress(Address address);
 
 // Returns the first of `resolved`, which must not be empty, and each other one that this machine

@@ -12,6 +12,7 @@
 
 #include "base/units.h"
 #include "net/async.h"
+#include "net/host_cache.h"
 #include "net/resolver.h"
 
 namespace stripeline {
@@ -54,6 +55,29 @@ Task<absl::StatusOr<Socket>> ConnectEndpoint(Endpoint endpoint, Duration timeout
   co_await socket.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
   CO_RETURN_IF_ERROR(ToStatus(socket.is_open() ? error : asio::error::timed_out, operation));
   co_return socket;
+}
+
+Task<absl::StatusOr<Socket>> ConnectAnyEndpoint(std::vector<Endpoint> endpoints, TimePoint deadline,
+                                                SocketOptions options, std::string operation) {
+  if (endpoints.size() == 1) {
+    co_return co_await ConnectEndpoint(endpoints.front(), deadline - Clock::now(), options,
+                                       operation);
+  }
+  absl::Status first_error;
+  bool has_first_timed_out = false;
+  for (const Endpoint& endpoint : endpoints) {
+    const TimePoint start = Clock::now();
+    const auto timeout = std::min<Duration>(deadline - start, kAlternativeEndpointTimeout);
+    if (!first_error.ok() && timeout <= Duration::zero()) break;
+    absl::StatusOr<Socket> socket = co_await ConnectEndpoint(endpoint, timeout, options, operation);
+    if (socket.ok()) co_return socket;
+    if (first_error.ok()) has_first_timed_out = Clock::now() - start >= timeout;
+    first_error.Update(socket.status());
+  }
+  // The preferred endpoint may only be slow.
+  const Duration timeout = deadline - Clock::now();
+  if (!has_first_timed_out || timeout <= Duration::zero()) co_return first_error;
+  co_return co_await ConnectEndpoint(endpoints.front(), timeout, options, operation);
 }
 
 }  // namespace
@@ -135,27 +159,16 @@ Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
 
 Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options) {
   const std::string operation = "cannot connect to " + address.ToString();
-  const auto resolved = co_await ResolveAddress(address);
-  CO_RETURN_IF_ERROR(AddContext(resolved.status(), operation));
   const TimePoint deadline = Clock::now() + timeout;
-  if (resolved->size() == 1) {
-    co_return co_await ConnectEndpoint(resolved->front(), timeout, options, operation);
-  }
-  absl::Status first_error;
-  bool has_first_timed_out = false;
-  for (const Endpoint& endpoint : *resolved) {
-    const TimePoint start = Clock::now();
-    timeout = std::min<Duration>(deadline - start, kAlternativeEndpointTimeout);
-    if (!first_error.ok() && timeout <= Duration::zero()) break;
-    absl::StatusOr<Socket> socket = co_await ConnectEndpoint(endpoint, timeout, options, operation);
-    if (socket.ok()) co_return socket;
-    if (first_error.ok()) has_first_timed_out = Clock::now() - start >= timeout;
-    first_error.Update(socket.status());
-  }
-  // The preferred endpoint may only be slow.
-  timeout = deadline - Clock::now();
-  if (!has_first_timed_out || timeout <= Duration::zero()) co_return first_error;
-  co_return co_await ConnectEndpoint(resolved->front(), timeout, options, operation);
+  HostCache& hosts = HostCache::GetInstance();
+  const absl::StatusOr<IpAddresses> resolved = co_await hosts.Resolve(address.host, deadline);
+  CO_RETURN_IF_ERROR(AddContext(resolved.status(), operation));
+  std::vector<Endpoint> endpoints;
+  for (const auto& ip_address : *resolved) endpoints.emplace_back(ip_address, address.port);
+  absl::StatusOr<Socket> socket =
+      co_await ConnectAnyEndpoint(std::move(endpoints), deadline, options, operation);
+  if (!socket.ok()) hosts.ReportFailure(address.host);
+  co_return socket;
 }
 
 void ResetSocket(Socket& socket) {

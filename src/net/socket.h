@@ -45,8 +45,9 @@ absl::StatusOr<std::vector<std::shared_ptr<Acceptor>>> Listen(const Executor& ex
 Task<void> AcceptConnections(std::shared_ptr<Acceptor> acceptor,
                              std::function<Task<void>(Socket)> serve);
 
-// Tries the endpoints of `address` in order, within one `timeout`. Each of several gets 100 ms, and
-// the first one then the remainder if it has not answered. Returns the first one's error.
+// Resolves `address` through the HostCache and tries its endpoints in order, all within `timeout`.
+// Each of several gets 100 ms, and the first one then the remainder if it has not answered. Returns
+// the first one's error.
 Task<absl::StatusOr<Socket>> Connect(Address address, Duration timeout, SocketOptions options = {});
 
 // Closes `socket` with a reset, so that the kernel discards unsent data and retransmits nothing.
