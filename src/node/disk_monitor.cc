@@ -19,7 +19,8 @@ constexpr int kChecksPerUsageRefresh = 5;
 constexpr int kChecksPerIdentityRead = 50;
 // See journal/disk-health.md.
 constexpr Duration kStallTimeout = 3s;
-constexpr Duration kFailureTimeout = 60s;
+// Linux tries a command six times for 30 s, so one bad sector can hold a disk for 180 s.
+constexpr Duration kFailureTimeout = 200s;
 // After a pause of the whole process, every request looks old until its thread has run again.
 constexpr int kMinStalledCheckCount = 2;
 

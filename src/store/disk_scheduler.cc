@@ -39,7 +39,7 @@ void DiskScheduler::Add(DiskRequest& request, TimePoint now) {
 TimePoint DiskScheduler::GetStartTime(const DiskRequest& request, TimePoint now) const {
   if (IsNeverDelayed(request)) return now;
   if (const TimePoint share_time = GetShareTime(request); now < share_time) return share_time;
-  if (IsBackground(request.io_class) && now < backoff_end_time_) return backoff_end_time_;
+  if (IsBackground(request.io_class) && now < GetBackgroundTime()) return GetBackgroundTime();
   if (const TimePoint overdue_time = GetOverdueTime(request); now < overdue_time) {
     return IsOccupied(IoClass::kControl) || MustYield(request, now) ? overdue_time : now;
   }
@@ -78,7 +78,7 @@ bool DiskScheduler::MustYield(const DiskRequest& request, TimePoint now) const {
   for (const DiskRequest* other : waiting_) {
     is_earlier &= other != &request;
     if (other == &request || now < GetShareTime(*other)) continue;
-    if (IsBackground(other->io_class) && now < backoff_end_time_) continue;
+    if (IsBackground(other->io_class) && now < GetBackgroundTime()) continue;
     if (other->io_class < request.io_class || GetOverdueTime(*other) <= now ||
         (is_earlier && other->io_class == request.io_class)) {
       return true;
@@ -112,9 +112,19 @@ void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimeP
   std::erase(in_flight_, &request);
   if (request.operation == DiskOperation::kLookup) return;
   // Overlapping requests share the time, so the classes never add up to more than has passed.
-  GetState(request.io_class).busy_time += now - std::max(request.start_time, last_finish_time_);
+  const Duration own_time = now - std::max(request.start_time, last_finish_time_);
+  GetState(request.io_class).busy_time += own_time;
   last_finish_time_ = now;
-  const Duration time = std::max(now - request.start_time - request.cpu_wait, Duration::zero());
+  Duration time = std::max(now - request.start_time - request.cpu_wait, Duration::zero());
+  // A drive with a write cache answers before it has written. Unless the queue waits for that, the
+  // cache fills, and a customer read waits for all of it at the next sync.
+  if (request.is_written_back && IsBackground(request.io_class) && speed().has_seeks()) {
+    const Duration write_time = speed().EstimateTime(request.bytes, /*is_sequential=*/true);
+    cache_drain_time_ = request.start_time + write_time;
+    time = std::max(time, write_time);
+  } else if (now - own_time < cache_drain_time_) {
+    cache_drain_time_ += own_time;
+  }
   if (request.io_class == IoClass::kArchival) ChargeArchival(request, time, now);
   if (!has_succeeded || request.operation >= DiskOperation::kWrite) return;
   const bool is_uncached = request.operation == DiskOperation::kUncachedRead;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -40,6 +41,8 @@ struct DiskRequest {
   int descriptor = -1;
   uint64_t offset = 0;
   uint64_t bytes = 0;
+  // A write whose call also sends it to the drive. The drive may hold it in its cache.
+  bool is_written_back = false;
   bool starts_job = false;  // Only lookups have preceded it in its job.
   // How long the thread waited for a CPU between Start and Finish, which is not the disk's time.
   Duration cpu_wait{};
@@ -99,6 +102,7 @@ class DiskScheduler {
     return classes_[static_cast<size_t>(io_class)];
   }
   TimePoint GetShareTime(const DiskRequest& request) const;
+  TimePoint GetBackgroundTime() const { return std::max(backoff_end_time_, cache_drain_time_); }
   TimePoint GetOverdueTime(const DiskRequest& request) const;
   bool IsOccupied(IoClass highest_class) const;
   bool MustYield(const DiskRequest& request, TimePoint now) const;
@@ -107,6 +111,8 @@ class DiskScheduler {
   DiskSpeedMeter meter_;
   DiskBackoff backoff_;
   TimePoint backoff_end_time_;
+  // When a hard disk will have emptied its write cache of background writes.
+  TimePoint cache_drain_time_;
   double archival_share_;
   std::array<ClassState, kIoClassCount> classes_;
   std::vector<const DiskRequest*> waiting_;    // In order of arrival.

@@ -135,6 +135,30 @@ TEST(DiskSchedulerTest, WritesOverlapOnFlashButNotOnAHardDisk) {
   }
 }
 
+TEST(DiskSchedulerTest, BackgroundWritesNeverOutrunAHardDiskWithAWriteCache) {
+  constexpr uint64_t kBytes = 1'600'000;  // 8 ms on the platter.
+  for (const DiskSpeed& speed : {kHardDisk, kFlash}) {
+    DiskScheduler scheduler(speed, 1);
+    const TimePoint start = TimePoint() + 1h;
+    DiskRequest write{.io_class = IoClass::kRepair,
+                      .operation = DiskOperation::kWrite,
+                      .bytes = kBytes,
+                      .is_written_back = true};
+    scheduler.Add(write, start);
+    scheduler.Start(write, start);
+    scheduler.Finish(write, /*has_succeeded=*/true, start + 1ms);
+    scheduler.Add(write, start + 1ms);
+    EXPECT_EQ(scheduler.GetStartTime(write, start + 1ms) - start, speed.has_seeks() ? 8ms : 1ms);
+
+    DiskRequest read{.io_class = IoClass::kCustomerRead, .operation = DiskOperation::kRead};
+    scheduler.Add(read, start + 2ms);
+    ASSERT_EQ(scheduler.GetStartTime(read, start + 2ms), start + 2ms);
+    scheduler.Start(read, start + 2ms);
+    scheduler.Finish(read, /*has_succeeded=*/true, start + 12ms);
+    EXPECT_EQ(scheduler.GetStartTime(write, start + 12ms) - start, speed.has_seeks() ? 18ms : 12ms);
+  }
+}
+
 TEST(DiskSchedulerTest, ReportsTheWaitOfAReadAndAStall) {
   DiskSimulation disk({.access_time = 1h}, kHardDisk, 1);
   EXPECT_EQ(disk.scheduler().EstimateReadWait(disk.now()), 0s);

@@ -178,14 +178,16 @@ absl::Status File::WriteAt(uint64_t offset, std::span<std::string_view> parts) c
   const DiskSpeed speed = DiskQueue::GetCurrentSpeed();
   const std::optional<IoClass> io_class = DiskQueue::GetCurrentClass();
   const bool needs_writeback = total_bytes >= kMinWritebackBytes && io_class;
-  // The disk must have finished before the request ends, or the queue would take it for idle.
+  // The drive must have the bytes before the request ends, or the queue would take it for idle.
   const bool must_wait = speed.has_seeks() || (io_class && IsBackground(*io_class));
   const unsigned flags = SYNC_FILE_RANGE_WRITE | (must_wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
   for (RemovePrefix(parts, 0); !parts.empty();) {
     const std::vector<iovec> vectors =
         SelectVectors(parts, AlignDownToPage(offset + speed.GetRequestBytes()) - offset);
-    DiskRequest request{
-        .operation = DiskOperation::kWrite, .descriptor = descriptor(), .offset = offset};
+    DiskRequest request{.operation = DiskOperation::kWrite,
+                        .descriptor = descriptor(),
+                        .offset = offset,
+                        .is_written_back = needs_writeback};
     for (const iovec& vector : vectors) request.bytes += vector.iov_len;
     RETURN_IF_ERROR(DiskQueue::RunRequest(request, [&] {
       const ssize_t count = pwritev(descriptor(), vectors.data(), static_cast<int>(vectors.size()),
