@@ -13,7 +13,6 @@
 namespace emulated_disk {
 namespace {
 
-constexpr int kIoPriorityOfThread = 1;  // IOPRIO_WHO_PROCESS
 constexpr auto kBlockTimeout = std::chrono::milliseconds(100);
 constexpr auto kBlockPollInterval = std::chrono::microseconds(50);
 
@@ -31,9 +30,13 @@ std::optional<uint64_t> SumVectorLengths(pid_t thread_id, uint64_t address, uint
 
 }  // namespace
 
-uint16_t GetIoPriority(pid_t thread_id) {
-  const long priority = thread_id > 0 ? syscall(SYS_ioprio_get, kIoPriorityOfThread, thread_id) : 0;
-  return priority > 0 ? priority : 0;
+uint16_t GetIoClass(pid_t thread_id) {
+  std::string name;
+  std::ifstream("/proc/" + std::to_string(thread_id) + "/comm") >> name;
+  if (name == "disk-read") return 1;
+  if (name == "disk-write") return 2;
+  if (name == "disk-repair") return 3;
+  return name == "disk-scrub" || name == "disk-control" ? 4 : 0;
 }
 
 std::optional<uint64_t> GetSystemCallLength(pid_t thread_id) {

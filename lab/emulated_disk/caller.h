@@ -8,8 +8,9 @@
 
 namespace emulated_disk {
 
-// Returns the value that the thread passed to ioprio_set, or 0.
-uint16_t GetIoPriority(pid_t thread_id);
+// Returns the class that a node gives a thread of this name, as an index of IO_CLASSES in
+// disk_report.py. Any other thread counts as archival.
+uint16_t GetIoClass(pid_t thread_id);
 
 // Returns the total length of the read or write system call in which the thread waits, or nullopt
 // if it waits in none, as with io_uring.

@@ -72,7 +72,7 @@ RequestRecord Disk::ReserveTime(Operation operation, pid_t thread_id, double arr
           .start_time = start_time,
           .end_time = busy_until_,
           .byte_count = static_cast<uint32_t>(byte_count),
-          .io_priority = GetIoPriority(thread_id),
+          .io_class = GetIoClass(thread_id),
           .operation = operation,
           .access_count = needs_access,
           .thread_id = static_cast<uint32_t>(thread_id)};

@@ -21,7 +21,7 @@ struct RequestRecord {
   double end_time = 0;
   float reply_lag_s = 0;  // From end_time until the reply: the emulator's own error.
   uint32_t byte_count = 0;
-  uint16_t io_priority = 0;
+  uint16_t io_class = 0;
   Operation operation = Operation::kRead;
   uint8_t access_count = 0;
   uint32_t thread_id = 0;

@@ -12,22 +12,13 @@ from .scenario import Scenario
 
 _STORED_BYTES_PER_ARCHIVED_BYTE = 1.4
 _PEAK_WINDOW_S = 5.0
-_PRIORITY_CLASS_SHIFT = 13
-_BEST_EFFORT = 2 << _PRIORITY_CLASS_SHIFT
-_IDLE = 3 << _PRIORITY_CLASS_SHIFT
-# The I/O priorities of a node's threads. Any other priority counts as archival.
-_PRIORITIES = {
-    "customer_read": [_BEST_EFFORT],
-    "customer_write": [_BEST_EFFORT + 2],
-    "repair": [_BEST_EFFORT + 4],
-    "scrub": [_BEST_EFFORT + 7, _IDLE],
-}
+# In the order of GetIoClass in lab/emulated_disk/caller.cc.
+IO_CLASSES = ("archival", "customer_read", "customer_write", "repair", "scrub")
 
 
 def select_class(requests: Requests, io_class: str) -> Requests:
-    if io_class == "archival":
-        return requests[~np.isin(requests["io_priority"], sum(_PRIORITIES.values(), []))]
-    return requests[np.isin(requests["io_priority"], _PRIORITIES[io_class])]
+    selected: Requests = requests[requests["io_class"] == IO_CLASSES.index(io_class)]
+    return selected
 
 
 def select_period(requests: Requests, start_time: float, end_time: float) -> Requests:
@@ -100,9 +91,9 @@ def summarize_disks(
     peak_disk = max(peaks, key=lambda name: peaks[name])
     classes = {
         io_class: _describe_class(select_class(job_requests, io_class), elapsed_s * len(peaks))
-        for io_class in ("archival", *_PRIORITIES)
+        for io_class in IO_CLASSES
     }
-    # Whatever their priority, so that the figure does not depend on the product's labels.
+    # Whatever their class, so that the figure does not depend on the product's labels.
     reads = select_period(requests, min(read_times, default=0), max(read_times, default=0))
     access_count = int(reads["access_count"][reads["operation"] == READ].sum(dtype=np.int64))
     bound_s = compute_disk_bound(scenario, archived_bytes)

@@ -21,7 +21,7 @@ REQUEST_TYPE = np.dtype(
         ("end_time", "f8"),
         ("reply_lag_s", "f4"),
         ("byte_count", "u4"),
-        ("io_priority", "u2"),
+        ("io_class", "u2"),
         ("operation", "u1"),
         ("access_count", "u1"),
         ("thread_id", "u4"),

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,26 +17,9 @@
 namespace stripeline {
 namespace {
 
-struct ThreadLabel {
-  const char* name;
-  int io_priority_level;  // Best effort, from 0 down to 7.
-};
-
-// By IoClass. The kernel's scheduler, and tools that trace I/O, tell the classes apart by these.
-constexpr std::array<ThreadLabel, kIoClassCount> kThreadLabels = {{{"disk-control", 7},
-                                                                   {"disk-read", 0},
-                                                                   {"disk-write", 2},
-                                                                   {"disk-repair", 4},
-                                                                   {"disk-archival", 6},
-                                                                   {"disk-scrub", 7}}};
-
-void LabelThread(const ThreadLabel& label) {
-  pthread_setname_np(pthread_self(), label.name);
-  // From <linux/ioprio.h>, which is not valid C++.
-  constexpr int kWhoProcess = 1;
-  constexpr int kBestEffortClass = 2 << 13;
-  syscall(SYS_ioprio_set, kWhoProcess, 0, kBestEffortClass | label.io_priority_level);
-}
+// By IoClass. Tools that trace I/O tell the classes apart by these.
+constexpr std::array<const char*, kIoClassCount> kThreadNames = {
+    "disk-control", "disk-read", "disk-write", "disk-repair", "disk-archival", "disk-scrub"};
 
 // A probe does not wait for a listing.
 constexpr int kControlThreadCount = 2;
@@ -68,7 +50,7 @@ DiskQueue::DiskQueue(const DiskQueueOptions& options)
     for (int count = 0; count < thread_counts[index]; ++count) {
       threads_.emplace_back([this, index, prepare_thread = options.prepare_thread] {
         const auto io_class = static_cast<IoClass>(index);
-        LabelThread(kThreadLabels[index]);
+        pthread_setname_np(pthread_self(), kThreadNames[index]);
         if (prepare_thread) prepare_thread(io_class);
         RunJobs(io_class);
       });

@@ -138,11 +138,13 @@ def test_slow_disk_divides_its_speed_and_loading_is_not_delayed(disk: EmulatedDi
     )
 
 
-def test_io_priority_gives_the_class_and_the_default_is_archival(disk: EmulatedDisk) -> None:
-    for level, length in ((0, 1), (4, 2), (6, 3), (None, 4)):
-        prefix = [] if level is None else ["ionice", "-c2", f"-n{level}"]
-        command = ["dd", f"if={disk.mount_point}/file", f"bs={length}", "count=1"]
-        subprocess.run(prefix + command, check=True, capture_output=True)
+def test_thread_name_gives_the_class_and_the_default_is_archival(
+    disk: EmulatedDisk, tmp_path: Path
+) -> None:
+    for name, length in (("disk-read", 1), ("disk-repair", 2), ("disk-archival", 3), ("dd", 4)):
+        (tmp_path / name).symlink_to("/bin/dd")
+        command = [str(tmp_path / name), f"if={disk.mount_point}/file", f"bs={length}", "count=1"]
+        subprocess.run(command, check=True, capture_output=True)
     requests = disk.list_requests()
     assert [
         select_class(requests, io_class)["byte_count"].tolist()
