@@ -37,13 +37,12 @@ Task<Result> AbandonIfUnavailable(std::shared_ptr<Disk> disk, Task<Result> work)
   co_return *std::move(outcome->result);
 }
 
-// As Disk::Run, with AbandonIfUnavailable. Passes the disk's store to `function`.
-template <typename Function>
-auto RunOnStore(const std::shared_ptr<Disk>& disk, IoClass io_class, Function function) {
-  return AbandonIfUnavailable(
-      disk, disk->Run(io_class, [&store = disk->store(), function = std::move(function)] {
-        return function(store);
-      }));
+// As DiskQueue::RunAbandonable. Passes the disk's store to `function`.
+template <typename Function, typename Result = std::invoke_result_t<Function, PieceStore&>>
+Task<Result> RunOnStore(std::shared_ptr<Disk> disk, IoClass io_class, Function function) {
+  co_return co_await disk->queue().RunAbandonable(
+      io_class,
+      [&store = disk->store(), function = std::move(function)] { return function(store); });
 }
 
 // Runs the blocking `function` on a thread of its own, and resumes the caller with the result.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/asio/append.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <cstdlib>
@@ -68,24 +69,20 @@ void DiskQueue::Stop() {
   threads_.clear();
 }
 
-Task<absl::Status> DiskQueue::Execute(JobPriority priority, std::function<void()> function) {
-  const Executor executor = co_await asio::this_coro::executor;
-  absl::Status result;
-  const auto submit = [&](auto handler) {
+Task<absl::Status> DiskQueue::Execute(JobPriority priority, Job job) {
+  const auto submit = [this, priority](auto handler, Job owned_job) {
     auto resume = std::make_shared<decltype(handler)>(std::move(handler));
-    const auto run = [&function, &result, executor, resume](const absl::Status& refusal) {
-      result = refusal;
-      if (refusal.ok()) function();
-      asio::post(executor, std::move(*resume));
+    owned_job.finish = [resume](const absl::Status& status) {
+      asio::post(asio::append(std::move(*resume), status));
     };
-    Submit(priority, {.run = run, .is_refusable = priority.io_class != IoClass::kControl});
+    Submit(priority, std::move(owned_job));
   };
-  co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(submit, asio::use_awaitable);
-  co_return result;
+  return asio::async_initiate<decltype(asio::use_awaitable), void(absl::Status)>(
+      submit, asio::use_awaitable, std::move(job));
 }
 
 void DiskQueue::Post(IoClass io_class, std::function<void()> function) {
-  Submit(io_class, {.run = [function = std::move(function)](const absl::Status&) { function(); }});
+  Submit(io_class, {.run = std::move(function)});
 }
 
 void DiskQueue::Submit(JobPriority priority, Job job) {
@@ -93,7 +90,8 @@ void DiskQueue::Submit(JobPriority priority, Job job) {
   const absl::Status refusal = job.is_refusable ? availability_ : absl::OkStatus();
   if (!refusal.ok() || is_stopping_) {
     lock.unlock();
-    job.run(refusal);
+    if (refusal.ok()) job.run();
+    if (job.finish) job.finish(refusal);
     return;
   }
   Lane& lane = lanes_[static_cast<size_t>(priority.io_class)];
@@ -112,10 +110,16 @@ void DiskQueue::RunJobs(IoClass io_class) {
     lane.has_job.wait(lock, [&] { return is_stopping_ || !lane.jobs.empty(); });
     if (lane.jobs.empty()) return;
     {
-      const Job job = std::move(lane.jobs.extract(lane.jobs.begin()).mapped());
+      Job job = std::move(lane.jobs.extract(lane.jobs.begin()).mapped());
+      running_jobs_.push_back(&job);
       lock.unlock();
       is_at_job_start = true;
-      job.run(absl::OkStatus());
+      job.run();
+      job.run = nullptr;
+      lock.lock();
+      std::erase(running_jobs_, &job);
+      lock.unlock();
+      if (job.finish) job.finish(absl::OkStatus());
     }
     lock.lock();
     scheduler_.RemoveJob(io_class);
@@ -182,6 +186,11 @@ void DiskQueue::SetUnavailable(const absl::Status& status) {
     const std::scoped_lock lock(mutex_);
     availability_ = status;
     if (status.ok()) return;
+    for (Job* job : running_jobs_) {
+      if (job->is_abandonable && job->finish) {
+        refused_jobs.push_back({.finish = std::exchange(job->finish, nullptr)});
+      }
+    }
     for (size_t index = 0; index < kIoClassCount; ++index) {
       for (auto& [task_time, job] : std::exchange(lanes_[index].jobs, {})) {
         if (job.is_refusable) {
@@ -193,7 +202,7 @@ void DiskQueue::SetUnavailable(const absl::Status& status) {
       }
     }
   }
-  for (const Job& job : refused_jobs) job.run(status);
+  for (const Job& job : refused_jobs) job.finish(status);
 }
 
 absl::Status DiskQueue::CheckAvailable() const {

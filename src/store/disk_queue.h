@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -53,9 +54,27 @@ class DiskQueue {
   template <std::invocable Function, typename Result = std::invoke_result_t<Function>>
   Task<Result> Run(JobPriority priority, Function function) {
     std::optional<Result> result;
-    const absl::Status refusal = co_await Execute(priority, [&] { result.emplace(function()); });
+    const absl::Status refusal =
+        co_await Execute(priority, {.run = [&] { result.emplace(function()); },
+                                    .is_refusable = priority.io_class != IoClass::kControl});
     if (!result) co_return refusal;
     co_return *std::move(result);
+  }
+
+  // As Run, but returns the cause as soon as the disk is unavailable, even if the job has started.
+  // It then goes on in the background, so `function` must own everything that it refers to.
+  template <std::invocable Function, typename Result = std::invoke_result_t<Function>>
+  Task<Result> RunAbandonable(JobPriority priority, Function function) {
+    struct State {
+      Function function;
+      std::optional<Result> result;
+    };
+    const auto state = std::make_shared<State>(std::move(function));
+    CO_RETURN_IF_ERROR(
+        co_await Execute(priority, {.run = [state] { state->result.emplace(state->function()); },
+                                    .is_refusable = true,
+                                    .is_abandonable = true}));
+    co_return *std::move(state->result);
   }
 
   // Runs `function` later, even if the disk is unavailable.
@@ -94,9 +113,11 @@ class DiskQueue {
 
  private:
   struct Job {
-    // Gets the reason if it is refused.
-    std::function<void(const absl::Status&)> run;
+    std::function<void()> run;
+    // If set, is called once: with OK after `run`, or with the cause of a refusal or abandonment.
+    std::function<void(const absl::Status&)> finish;
     bool is_refusable = false;
+    bool is_abandonable = false;
   };
 
   struct Lane {
@@ -104,7 +125,7 @@ class DiskQueue {
     std::condition_variable has_job;
   };
 
-  Task<absl::Status> Execute(JobPriority priority, std::function<void()> function);
+  Task<absl::Status> Execute(JobPriority priority, Job job);
   void Submit(JobPriority priority, Job job);
   void RunJobs(IoClass io_class);
   void StartRequest(DiskRequest& request);
@@ -114,6 +135,7 @@ class DiskQueue {
   DiskScheduler scheduler_;
   std::condition_variable scheduler_changed_;
   std::array<Lane, kIoClassCount> lanes_;
+  std::vector<Job*> running_jobs_;
   absl::Status availability_;
   absl::Status fault_;
   bool has_space_error_ = false;

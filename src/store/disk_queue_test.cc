@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/post.hpp>
 #include <latch>
 
 #include "net/async.h"
@@ -37,6 +38,25 @@ TEST_F(DiskQueueTest, AHungJobDelaysNoOtherClassAndItsSuccessorsCanBeRefused) {
   resumed.count_down();
   queue_.SetUnavailable(absl::OkStatus());
   EXPECT_TRUE(RunEmptyJob(IoClass::kArchival).ok());
+}
+
+TEST_F(DiskQueueTest, TheCallerLeavesAnAbandonableJobThatHangs) {
+  const auto resumed = std::make_shared<std::latch>(1);
+  const absl::StatusOr<int> result =
+      loop_.Run(queue_.RunAbandonable(IoClass::kCustomerRead, [this, resumed] {
+        asio::post(loop_.executor(),
+                   [this] { queue_.SetUnavailable(absl::UnavailableError("hung")); });
+        resumed->wait();
+        return absl::StatusOr<int>(1);
+      }));
+  EXPECT_EQ(result.status(), absl::UnavailableError("hung"));
+  resumed->count_down();
+  queue_.SetUnavailable(absl::OkStatus());
+  EXPECT_EQ(
+      loop_
+          .Run(queue_.RunAbandonable(IoClass::kCustomerRead, [] { return absl::StatusOr<int>(2); }))
+          .value(),
+      2);
 }
 
 TEST_F(DiskQueueTest, RunsTheOldestTaskFirstAndItsJobsInOrder) {
