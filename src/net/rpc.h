@@ -12,6 +12,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/byte_buffer.h"
@@ -138,6 +139,16 @@ class RpcServer {
   // Runs `filter` before each call, which fails with its error.
   void SetPeerFilter(std::function<absl::Status(const PeerIdentity&)> filter);
 
+  // Spreads the connections of Listen over these further event loops too, which must outlive the
+  // server. Handlers still run on the server's own loop, in order of arrival, except for
+  // AllowAnyThread. Call both before Listen.
+  void AddEventLoops(const std::vector<Executor>& executors);
+  // Runs a thread-safe method on its connection's loop, which ReserveResponseBytes requires.
+  template <typename Request>
+  void AllowAnyThread() {
+    AllowAnyThread(*Request::descriptor());
+  }
+
   // Starts serving on `address` and returns the bound port. May be called for several addresses.
   // `receive_window_bytes` is as in SocketOptions.
   absl::StatusOr<uint16_t> Listen(const Address& address, int receive_window_bytes = 0);
@@ -158,6 +169,7 @@ class RpcServer {
   static absl::Status MakeParseError(const google::protobuf::Descriptor& type);
   void RegisterMethod(const google::protobuf::Descriptor& request_type, Method method);
   void AllowStorageNodes(const google::protobuf::Descriptor& request_type);
+  void AllowAnyThread(const google::protobuf::Descriptor& request_type);
 
   std::shared_ptr<State> state_;
 };

@@ -2,6 +2,13 @@
 #include <absl/container/node_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <atomic>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <deque>
+
 #include "net/frame_channel.h"
 #include "net/rpc.h"
 #include "proto/rpc.pb.h"
@@ -17,8 +24,9 @@ constexpr uint64_t kOverheadBytesPerRequest = 4 * kKiB;
 constexpr uint64_t kMaxResponseBytesPerConnection = 32 * kMiB;
 // What handlers may reserve for the responses of one connection.
 constexpr uint64_t kReservableResponseBytes = 4 * kMiB;
-// A connection that has read a request payload stops while handlers hold this many bytes of them.
-constexpr uint64_t kMaxRequestPayloadBytesPerServer = 32 * kMiB;
+// A connection that has read a request payload stops while those of its event loop hold this many
+// bytes.
+constexpr uint64_t kMaxRequestPayloadBytesPerLoop = 32 * kMiB;
 constexpr Duration kBacklogPollInterval = 5ms;
 
 std::string EncodeError(const absl::Status& status) {
@@ -30,30 +38,49 @@ std::string EncodeError(const absl::Status& status) {
   return error.SerializeAsString();
 }
 
+// The connections of one event loop.
+struct ConnectionGroup {
+  explicit ConnectionGroup(Executor loop) : executor(std::move(loop)) {}
+
+  const Executor executor;
+  absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
+  Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerLoop};
+  std::atomic<size_t> connection_count = 0;  // Read from the server's loop.
+};
+
 }  // namespace
 
 struct RpcServer::State : std::enable_shared_from_this<State> {
-  Task<absl::StatusOr<std::string>> RunMethod(ReceivedFrame& request, ServerCall& call) {
-    if (peer_filter) CO_RETURN_IF_ERROR(peer_filter(*call.peer));
-    const auto method = methods.find(request.code);
+  absl::StatusOr<const Method*> FindMethod(uint32_t method_id, const PeerIdentity& peer) const {
+    if (peer_filter) RETURN_IF_ERROR(peer_filter(peer));
+    const auto method = methods.find(method_id);
     if (method == methods.end()) {
-      co_return absl::UnimplementedError(absl::StrFormat("unknown method_id=%#x", request.code));
+      return absl::UnimplementedError(absl::StrFormat("unknown method_id=%#x", method_id));
     }
-    if (!call.peer->has_control_privilege && !storage_node_methods.contains(request.code)) {
-      co_return absl::PermissionDeniedError(
-          absl::StrFormat("method_id=%#x needs %s, which the certificate of %s lacks", request.code,
-                          kControlPrivilege, call.peer->name));
+    if (!peer.has_control_privilege && !storage_node_methods.contains(method_id)) {
+      return absl::PermissionDeniedError(
+          absl::StrFormat("method_id=%#x needs %s, which the certificate of %s lacks", method_id,
+                          kControlPrivilege, peer.name));
     }
-    CO_ASSIGN_OR_RETURN(std::string message,
-                        co_await method->second(std::move(request.message), call));
-    CO_RETURN_IF_ERROR(CheckFrameSize(message.size(), call.response_payload.size()));
-    co_return message;
+    return &method->second;
   }
 
   static Task<void> Answer(std::shared_ptr<State> state, std::shared_ptr<FrameChannel> channel,
-                           ReceivedFrame request, ServerCall call, Semaphore::Permit permit,
-                           Semaphore::Permit /*payload_permit*/) {
-    absl::StatusOr<std::string> message = co_await state->RunMethod(request, call);
+                           bool is_on_own_loop, ReceivedFrame request, ServerCall call,
+                           Semaphore::Permit permit, Semaphore::Permit /*payload_permit*/) {
+    absl::StatusOr<std::string> message;
+    if (const auto method = state->FindMethod(request.code, *call.peer); !method.ok()) {
+      message = method.status();
+    } else if (is_on_own_loop || state->any_thread_methods.contains(request.code)) {
+      message = co_await (**method)(std::move(request.message), call);
+    } else {
+      message = co_await asio::co_spawn(
+          state->executor, (**method)(std::move(request.message), call), asio::use_awaitable);
+    }
+    if (message.ok()) {
+      const absl::Status status = CheckFrameSize(message->size(), call.response_payload.size());
+      if (!status.ok()) message = status;
+    }
     OutgoingFrame response{.call_id = request.call_id,
                            .code = static_cast<uint32_t>(message.status().code()),
                            .permit = std::move(permit),
@@ -63,7 +90,8 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
     channel->Send(std::move(response));
   }
 
-  Task<absl::Status> ReceiveRequests(std::shared_ptr<FrameChannel> channel, Socket socket) {
+  Task<absl::Status> ReceiveRequests(ConnectionGroup& group, std::shared_ptr<FrameChannel> channel,
+                                     Socket socket) {
     CO_RETURN_IF_ERROR(co_await channel->Open(std::move(socket), TlsSocket::Side::kServer));
     const auto peer = std::make_shared<const PeerIdentity>(channel->GetPeerIdentity());
     Semaphore request_bytes(kMaxRequestBytesPerConnection);
@@ -73,32 +101,56 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
         co_await Sleep(kBacklogPollInterval);
       }
       CO_ASSIGN_OR_RETURN(ReceivedFrame request, co_await channel->Receive());
-      Semaphore::Permit permit = co_await request_bytes.Acquire(
-          kOverheadBytesPerRequest + request.message.size() + request.payload.size());
+      const uint64_t size =
+          kOverheadBytesPerRequest + request.message.size() + request.payload.size();
+      std::optional<Semaphore::Permit> permit = request_bytes.TryAcquire(size);
+      if (!permit) permit = co_await request_bytes.Acquire(size);
       Semaphore::Permit payload_permit;
       if (!request.payload.empty()) {
-        payload_permit = co_await request_payload_bytes.Acquire(request.payload.size());
+        payload_permit = co_await group.request_payload_bytes.Acquire(request.payload.size());
       }
       if (is_closed) co_return absl::OkStatus();
       ServerCall call{.peer = peer,
                       .request_payload = std::move(request.payload),
                       .connection_response_bytes = response_bytes};
-      Spawn(executor, Answer(shared_from_this(), channel, std::move(request), std::move(call),
-                             std::move(permit), std::move(payload_permit)));
+      Spawn(group.executor,
+            Answer(shared_from_this(), channel, &group == &groups.front(), std::move(request),
+                   std::move(call), *std::move(permit), std::move(payload_permit)));
     }
   }
 
-  static Task<void> Serve(std::shared_ptr<State> state, int receive_window_bytes, Socket socket) {
+  // Passes the connection to the event loop that has the fewest.
+  static Task<void> Assign(std::shared_ptr<State> state, int receive_window_bytes, Socket socket) {
+    ConnectionGroup& group = *std::ranges::min_element(
+        state->groups, {},
+        [](const ConnectionGroup& each) { return each.connection_count.load(); });
+    if (&group != &state->groups.front()) {
+      boost::system::error_code error;
+      const auto protocol = socket.local_endpoint(error).protocol();
+      if (error) co_return;
+      socket = Socket(group.executor, protocol, socket.release());
+    }
+    ++group.connection_count;
+    Spawn(
+        group.executor,
+        [state, &group, receive_window_bytes, socket = std::move(socket)]() mutable -> Task<void> {
+          co_await Serve(state, group, receive_window_bytes, std::move(socket));
+          --group.connection_count;
+        });
+  }
+
+  static Task<void> Serve(std::shared_ptr<State> state, ConnectionGroup& group,
+                          int receive_window_bytes, Socket socket) {
     if (state->is_closed) co_return;
     const auto channel =
-        std::make_shared<FrameChannel>(state->executor, state->tls, receive_window_bytes);
-    state->channels.insert(channel);
-    const absl::Status status = co_await state->ReceiveRequests(channel, std::move(socket));
+        std::make_shared<FrameChannel>(group.executor, state->tls, receive_window_bytes);
+    group.channels.insert(channel);
+    const absl::Status status = co_await state->ReceiveRequests(group, channel, std::move(socket));
     if (absl::IsInvalidArgument(status)) {
       spdlog::warn("closing an RPC connection: {}", ToStd(status.message()));
     }
     channel->Close();
-    state->channels.erase(channel);
+    group.channels.erase(channel);
   }
 
   Executor executor;
@@ -106,16 +158,17 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
   SocketOptions socket_options;
   absl::node_hash_map<uint32_t, Method> methods;
   absl::flat_hash_set<uint32_t> storage_node_methods;
+  absl::flat_hash_set<uint32_t> any_thread_methods;
   std::function<absl::Status(const PeerIdentity&)> peer_filter;
   std::vector<std::shared_ptr<Acceptor>> acceptors;
-  absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
-  Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerServer};
-  bool is_closed = false;
+  std::deque<ConnectionGroup> groups;  // The first is on `executor`.
+  std::atomic<bool> is_closed = false;
 };
 
 RpcServer::RpcServer(Executor executor, TlsContext tls, bool is_low_priority)
     : state_(std::make_shared<State>()) {
   state_->executor = std::move(executor);
+  state_->groups.emplace_back(state_->executor);
   state_->tls = std::move(tls);
   state_->socket_options.is_low_priority = is_low_priority;
 }
@@ -124,7 +177,12 @@ RpcServer::~RpcServer() {
   state_->is_closed = true;
   boost::system::error_code ignored;
   for (const auto& acceptor : state_->acceptors) std::ignore = acceptor->close(ignored);
-  for (const auto& channel : state_->channels) channel->Close();
+  for (const auto& channel : state_->groups.front().channels) channel->Close();
+  for (size_t index = 1; index < state_->groups.size(); ++index) {
+    asio::post(state_->groups[index].executor, [state = state_, index] {
+      for (const auto& channel : state->groups[index].channels) channel->Close();
+    });
+  }
 }
 
 absl::Status RpcServer::MakeParseError(const google::protobuf::Descriptor& type) {
@@ -139,12 +197,21 @@ void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& request_ty
   state_->storage_node_methods.insert(GetMethodId(request_type));
 }
 
+void RpcServer::AllowAnyThread(const google::protobuf::Descriptor& request_type) {
+  state_->any_thread_methods.insert(GetMethodId(request_type));
+}
+
+void RpcServer::AddEventLoops(const std::vector<Executor>& executors) {
+  for (const Executor& executor : executors) state_->groups.emplace_back(executor);
+}
+
 void RpcServer::SetPeerFilter(std::function<absl::Status(const PeerIdentity&)> filter) {
   state_->peer_filter = std::move(filter);
 }
 
 Task<void> RpcServer::ServeConnection(Socket socket) {
-  return State::Serve(state_, /*receive_window_bytes=*/0, std::move(socket));
+  return State::Serve(state_, state_->groups.front(), /*receive_window_bytes=*/0,
+                      std::move(socket));
 }
 
 absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_window_bytes) {
@@ -153,8 +220,8 @@ absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int receive_w
   ASSIGN_OR_RETURN(const auto acceptors, stripeline::Listen(state_->executor, address, options));
   for (const auto& acceptor : acceptors) {
     state_->acceptors.push_back(acceptor);
-    Spawn(state_->executor,
-          AcceptConnections(acceptor, std::bind_front(State::Serve, state_, receive_window_bytes)));
+    Spawn(state_->executor, AcceptConnections(acceptor, std::bind_front(State::Assign, state_,
+                                                                        receive_window_bytes)));
   }
   return acceptors.front()->local_endpoint().port();
 }

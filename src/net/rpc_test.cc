@@ -5,6 +5,7 @@
 #include <google/protobuf/wrappers.pb.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
@@ -106,6 +107,43 @@ TEST_F(RpcTest, AnExtendedTimeoutEndsAlthoughLaterCallsAreAnswered) {
   } while (!status);
   EXPECT_TRUE(absl::IsDeadlineExceeded(*status)) << *status;
   EXPECT_GT(client_.GetReceiveTime(address_), start_time);
+}
+
+TEST_F(RpcTest, FurtherLoopsRunOnlyThreadSafeMethodsAndKeepTheOrderOfTheOthers) {
+  EventLoop other_loop;
+  Event is_stopping;
+  std::jthread thread([&] { other_loop.Run(is_stopping.Wait()); });
+  const std::thread::id own_thread = std::this_thread::get_id();
+  server_ = std::make_unique<RpcServer>(loop_.executor(), tls_);
+  server_->AddEventLoops({other_loop.executor()});
+  server_->Register<Empty>([own_thread](Empty) -> Task<absl::StatusOr<BytesValue>> {
+    co_return MakeBytes(std::this_thread::get_id() == own_thread ? "own" : "other");
+  });
+  server_->AllowAnyThread<Empty>();
+  std::vector<int> arrivals;
+  server_->Register<Int32Value>([&](Int32Value request) -> Task<absl::StatusOr<Empty>> {
+    EXPECT_EQ(std::this_thread::get_id(), own_thread);
+    arrivals.push_back(request.value());
+    co_return Empty();
+  });
+  address_.port = server_->Listen({.host = address_.host}).value();
+  for (const int lane : {0, 1}) {
+    const auto response =
+        loop_.Run(client_.Call<BytesValue>(address_, Empty(), {.timeout = 60s, .lane = lane}));
+    EXPECT_EQ(response.value().value(), lane == 0 ? "own" : "other");
+  }
+  std::vector<int> numbers(1000);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::vector<Task<absl::StatusOr<Empty>>> calls;
+  for (const int number : numbers) {
+    Int32Value request;
+    request.set_value(number);
+    calls.push_back(client_.Call<Empty>(address_, request, {.timeout = 60s, .lane = 1}));
+  }
+  for (const auto& response : loop_.Run(WhenAll(std::move(calls)))) EXPECT_TRUE(response.ok());
+  EXPECT_EQ(arrivals, numbers);
+  server_.reset();
+  asio::post(other_loop.executor(), [&] { is_stopping.Set(); });
 }
 
 TEST_F(RpcTest, CallReachesOnlyTheNamedPeer) {

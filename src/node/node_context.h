@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "net/async.h"
 #include "net/tls.h"
@@ -22,6 +23,8 @@ namespace stripeline {
 struct NodeExecutors {
   Executor customer;  // The customer port, and the calls to `meta` and the archiver.
   Executor task;      // The archival and repair ports, tasks and flows.
+  // Behind a fast link, these share the customer port's connections and serve their reads.
+  std::vector<Executor> connections;
 };
 
 // What the parts of a node share. Thread-safe unless noted.

@@ -1,8 +1,11 @@
 #include "node/node_role.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <memory>
+#include <thread>
+#include <vector>
 
 #include "net/time_slice.h"
 #include "node/file_adoption.h"
@@ -13,10 +16,29 @@
 namespace stripeline {
 namespace {
 
+// What one thread encrypts and sends on a slow server's core. See journal/node-threads.md.
+constexpr double kBytesPerSecondPerLoop = 10e9 / 8;
+
+// Returns how many event loops serve customers. One without connections never wakes.
+size_t ChooseCustomerLoopCount(double link_bytes_per_s) {
+  const double max_count = std::max(std::thread::hardware_concurrency() / 2, 1U);
+  return static_cast<size_t>(
+      std::clamp(std::ceil(link_bytes_per_s / kBytesPerSecondPerLoop), 1.0, max_count));
+}
+
+std::vector<Executor> ListExecutors(const std::vector<EventLoop>& loops) {
+  std::vector<Executor> executors(loops.size());
+  std::ranges::transform(loops, executors.begin(), &EventLoop::executor);
+  return executors;
+}
+
 struct Node {
   Node(RoleContext& role, const NodeOptions& options)
-      : context({.customer = role.executor, .task = task_loop.executor()}, role.tls, options, disks,
-                role.metrics),
+      : connection_loops(ChooseCustomerLoopCount(role.process.link_bytes_per_s) - 1),
+        context({.customer = role.executor,
+                 .task = task_loop.executor(),
+                 .connections = ListExecutors(connection_loops)},
+                role.tls, options, disks, role.metrics),
         server(context),
         agent(role, context, server.tasks()) {
     server.customer_server().Register<proto::AdoptFilesRequest>(
@@ -24,6 +46,7 @@ struct Node {
   }
 
   EventLoop task_loop;
+  std::vector<EventLoop> connection_loops;
   DiskSet disks;
   NodeContext context;
   NodeServer server;
@@ -63,6 +86,9 @@ Task<absl::Status> RunNode(RoleContext& role) {
     node->task_loop.Run(SleepUntil(TimePoint::max()));
   }).detach();
   SetTimeSlice(kReadPathTimeSlice);
+  for (EventLoop& loop : node->connection_loops) {
+    std::thread([node, &loop] { loop.Run(SleepUntil(TimePoint::max())); }).detach();
+  }
   co_return co_await node->agent.Run();
 }
 

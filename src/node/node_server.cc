@@ -37,6 +37,7 @@ NodeServer::NodeServer(NodeContext& context)
       repair_server_(context.executors.task, context.tls, /*is_low_priority=*/true) {}
 
 absl::Status NodeServer::Start(const Address& address) {
+  customer_server_.AddEventLoops(context_.executors.connections);
   pieces_.RegisterCustomerMethods(customer_server_);
   pieces_.RegisterMaintenanceMethods(customer_server_, IoClass::kRepair);
   const int receive_window_bytes = GetReceiveWindowBytes(context_.options.inbound_bytes_per_s);

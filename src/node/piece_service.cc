@@ -73,6 +73,7 @@ void PieceService::RegisterCustomerMethods(RpcServer& server) {
       std::bind_front(&AppendService::AppendPiece, &appends_));
   server.Register<proto::WritePieceRequest>(std::bind_front(&PieceService::WritePiece, this));
   server.Register<proto::ReadPieceRequest>(std::bind_front(&PieceService::ReadPiece, this));
+  server.AllowAnyThread<proto::ReadPieceRequest>();
 }
 
 void PieceService::RegisterMaintenanceMethods(RpcServer& server, IoClass delete_class) {
