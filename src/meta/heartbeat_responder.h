@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "metadata/node_cache.h"
+#include "metadata/reader.h"
 #include "metalog/read_snapshot.h"
 
 namespace stripeline {
@@ -19,14 +19,20 @@ class HeartbeatResponder {
   absl::StatusOr<std::string> Answer(const ReadSnapshot& snapshot,
                                      const proto::NodeHeartbeatRequest& request);
 
-  // As NodeCache::GetNode.
-  absl::StatusOr<const proto::NodeRecord*> GetNode(const ReadSnapshot& snapshot, NodeId node_id);
-
  private:
+  struct CachedNode {
+    uint64_t topology_version = 0;  // At which the store last had `record_bytes`.
+    std::string record_bytes;
+    proto::NodeRecord record;
+    uint32_t checksum = 0;
+  };
+
+  // Returns nullptr for an unknown node.
+  const CachedNode* FindNode(const ReadSnapshot& snapshot, NodeId node_id);
+
   std::weak_ptr<const KeyValueReader> snapshot_;  // The one that the members below reflect.
   proto::ClusterRecord cluster_;
-  metadata::NodeCache nodes_;
-  absl::flat_hash_map<NodeId, uint32_t> record_checksums_;
+  absl::flat_hash_map<NodeId, CachedNode> nodes_;
   proto::NodeHeartbeatResponse response_;
 };
 
