@@ -4,7 +4,7 @@
 #   benchmarks/membership_scale.sh DIRECTORY [--nodes 2400] [--gateways 300] [--busy]
 #
 # DIRECTORY must not exist, and is deleted at the end. STRIPELINE_BINARY_DIRECTORY selects another
-# build of the servers. A stub needs up to five file descriptors, and a stub gateway about 6 KB of
+# build of the servers. A stub gateway needs about 6 KB of
 # memory for each node.
 set -euo pipefail
 

@@ -70,6 +70,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [The metadata guard](metadata-guard.md)
 - [Metadata records](metadata-records.md)
 - [Metadata at 10 and 100 million block records](metadata-scale.md)
+- [Membership](membership.md)
+- [Last-read times](last-read-times.md)
 - [A voter on a full disk, on corrupt tables and on another etcd](metadata-host-faults.md)
 - [Cluster time](cluster-time.md)
 

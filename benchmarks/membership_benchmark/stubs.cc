@@ -1,8 +1,12 @@
 #include "benchmarks/membership_benchmark/stubs.h"
 
 #include <absl/random/random.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include <boost/asio/this_coro.hpp>
+#include <csignal>
 #include <iostream>
 
 #include "base/units.h"
@@ -12,7 +16,9 @@ namespace stripeline::benchmarks {
 namespace {
 
 constexpr int kThreadCount = 2;
-constexpr int kConcurrentRegistrations = 32;
+// A stub needs up to five file descriptors.
+constexpr int kProcessCount = 4;
+constexpr int kConcurrentRegistrations = 8;
 constexpr int kNodesPerRack = 40;
 constexpr int kDiskCount = 12;
 constexpr uint64_t kDiskBytes = 4000 * kGiB;
@@ -92,23 +98,34 @@ Task<void> PollWholeViewForever(const ClusterConfig& config, TlsContext tls) {
 Task<absl::Status> StubNodes::Start() {
   CO_ASSIGN_OR_RETURN(authority_,
                       LoadKeyPair(config_.GetCaCertificatePath(), config_.GetPrivateKeyPath("ca")));
-  for (int index = 0; index < kThreadCount; ++index) {
-    SpawnOnNewThread([this, index] { return StartNodes(index); });
+  void* memory =
+      mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) co_return MakeErrnoStatus("mmap");
+  shared_ = new (memory) SharedState();
+  for (int index = 0; index < kProcessCount; ++index) {
+    const pid_t child = fork();
+    if (child < 0) co_return MakeErrnoStatus("fork");
+    if (child > 0) continue;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    EventLoop().Run(StartNodes(index));
   }
-  while (registered_count_ < options_.node_count) co_await Sleep(100ms);
+  while (shared_->registered_count < options_.node_count) {
+    if (shared_->has_failed) co_return absl::InternalError("a stub node has failed");
+    co_await Sleep(100ms);
+  }
   co_return absl::OkStatus();
 }
 
-Task<void> StubNodes::StartNodes(int thread_index) {
+Task<void> StubNodes::StartNodes(int process_index) {
   Semaphore registrations(kConcurrentRegistrations);
-  for (int index = thread_index; index < options_.node_count; index += kThreadCount) {
+  for (int index = process_index; index < options_.node_count; index += kProcessCount) {
     Semaphore::Permit permit = co_await registrations.Acquire();
     Spawn(co_await asio::this_coro::executor,
           [this, index, permit = std::move(permit)]() mutable -> Task<void> {
             const absl::Status status = co_await RunNode(index, std::move(permit));
             if (status.ok()) co_return;
             std::cerr << status << '\n';
-            std::_Exit(EXIT_FAILURE);
+            shared_->has_failed = true;
           });
   }
   co_await Event().Wait();
@@ -131,17 +148,17 @@ Task<absl::Status> StubNodes::RunNode(int index, Semaphore::Permit registration_
   reconcile.set_finished(true);
   CO_RETURN_IF_ERROR((co_await meta.Call(reconcile, 1min)).status());
   registration_permit.Release();
-  ++registered_count_;
+  ++shared_->registered_count;
 
   absl::InsecureBitGen random;
   co_await Sleep(DrawPhase(kHeartbeatInterval));
   for (uint64_t elapsed_s = 0;; ++elapsed_s) {
     const TimePoint start = Clock::now();
     *heartbeat.mutable_load() = MakeLoad(options_.is_busy, elapsed_s, random);
-    if ((co_await meta.Call(heartbeat, 3s)).ok()) ++heartbeat_count_;
-    if (index == 0 && must_first_node_stop_) {
-      first_node_id_ = heartbeat.node_id();
-      first_node_stop_time_ = start;
+    if ((co_await meta.Call(heartbeat, 3s)).ok()) ++shared_->heartbeat_count;
+    if (index == 0 && shared_->must_first_node_stop) {
+      shared_->first_node_id = heartbeat.node_id();
+      shared_->first_node_stop_time = start;
       co_return absl::OkStatus();
     }
     co_await SleepUntil(start + kHeartbeatInterval);
@@ -149,9 +166,9 @@ Task<absl::Status> StubNodes::RunNode(int index, Semaphore::Permit registration_
 }
 
 Task<std::pair<NodeId, TimePoint>> StubNodes::StopFirstNode() {
-  must_first_node_stop_ = true;
-  while (first_node_stop_time_.load() == TimePoint()) co_await Sleep(10ms);
-  co_return std::pair(first_node_id_.load(), first_node_stop_time_.load());
+  shared_->must_first_node_stop = true;
+  while (shared_->first_node_stop_time.load() == TimePoint()) co_await Sleep(10ms);
+  co_return std::pair(shared_->first_node_id.load(), shared_->first_node_stop_time.load());
 }
 
 void StartPreviousReleasePolls(const ClusterConfig& config, const TlsContext& tls,

@@ -16,7 +16,7 @@ struct StubOptions {
   bool is_busy = false;
 };
 
-// Nodes that only register and send heartbeats, on threads that run until the process exits.
+// Nodes that only register and send heartbeats, in child processes that end with this one.
 class StubNodes {
  public:
   StubNodes(const ClusterConfig& config, StubOptions options)
@@ -28,20 +28,26 @@ class StubNodes {
   // Returns the node's ID and the time of its last heartbeat.
   Task<std::pair<NodeId, TimePoint>> StopFirstNode();
 
-  uint64_t heartbeat_count() const { return heartbeat_count_; }
+  uint64_t heartbeat_count() const { return shared_->heartbeat_count; }
 
  private:
-  Task<void> StartNodes(int thread_index);
+  // In memory that all the processes share.
+  struct SharedState {
+    std::atomic<int> registered_count = 0;
+    std::atomic<bool> has_failed = false;
+    std::atomic<uint64_t> heartbeat_count = 0;
+    std::atomic<bool> must_first_node_stop = false;
+    std::atomic<NodeId> first_node_id = 0;
+    std::atomic<TimePoint> first_node_stop_time;
+  };
+
+  Task<void> StartNodes(int process_index);
   Task<absl::Status> RunNode(int index, Semaphore::Permit registration_permit);
 
   const ClusterConfig& config_;
   const StubOptions options_;
   KeyPair authority_;
-  std::atomic<int> registered_count_ = 0;
-  std::atomic<uint64_t> heartbeat_count_ = 0;
-  std::atomic<bool> must_first_node_stop_ = false;
-  std::atomic<NodeId> first_node_id_ = 0;
-  std::atomic<TimePoint> first_node_stop_time_;
+  SharedState* shared_ = nullptr;
 };
 
 // Polls as `thread_count` gateway threads of version 0.2.1 do, until the process exits.
