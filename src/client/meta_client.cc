@@ -41,6 +41,8 @@ constexpr Duration kRelayTimeout = 200ms;
 constexpr Duration kRelayBackoff = 2s;
 // The writer takes the heartbeats of this many nodes directly, so a small cluster has no relays.
 constexpr NodeId kDirectNodeCount = 100;
+// Such a cluster has too few gateways to fill batches, and a relayed poll costs two RPCs.
+constexpr NodeId kMaxDirectPollNodeCount = 500;
 
 // Returns whether `request` is one of the periodic calls that all nodes or gateways make.
 bool ShouldRelay(const google::protobuf::Message& request) {
@@ -49,7 +51,8 @@ bool ShouldRelay(const google::protobuf::Message& request) {
   }
   const auto* view = dynamic_cast<const proto::GetClusterViewRequest*>(&request);
   return view != nullptr && view->node_table().precision() == proto::VIEW_SUMMARY &&
-         view->node_table().max_age_ms() > 0 && view->node_table().node_count() > kDirectNodeCount;
+         view->node_table().max_age_ms() > 0 &&
+         view->node_table().node_count() > kMaxDirectPollNodeCount;
 }
 
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }

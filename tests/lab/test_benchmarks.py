@@ -32,7 +32,7 @@ RUNS = {
     "flow_benchmark backlog --directory . --block-mib 1 --chains 4": "4 chains in",
     "frozen_node.py --objects=100": '"operation": "put"',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
-    "membership_scale.sh c --nodes 150 --gateways 2 --seconds 1": '"median_s"',
+    "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',
     "metadata_rejoin.py --trials 1 --directory c": "read_gap_s",
     "metadata_scale.py --records 1000 --objects 5000 --seconds 0.1 --directory c": (
         "writer_failover_s"
