@@ -15,6 +15,7 @@
 #include "gateway/http/connection_backlog.h"
 #include "gateway/http/server.h"
 #include "gateway/options.h"
+#include "gateway/storage/packer.h"
 #include "gateway/storage/run_on_executor.h"
 #include "gateway/storage/upload_expiry.h"
 #include "net/certificate_validity.h"
@@ -158,6 +159,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     spdlog::warn("cannot serve yet: {}", ToStd(status.message()));
     co_await Sleep(kMetaProbeInterval);
   }
+  Packer packer(shared);
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (EventLoop& loop : loops) {

@@ -25,6 +25,7 @@ class PackedBlockBuilder {
       : block_id_(block_id), capacity_(capacity) {}
 
   BlockId block_id() const { return block_id_; }
+  uint64_t capacity() const { return capacity_; }
   uint64_t length() const { return length_; }
   bool is_full() const { return is_full_; }
 

@@ -3,6 +3,7 @@
 #include "client/placement_options.h"
 #include "gateway/storage/object_reader.h"
 #include "gateway/storage/object_writer.h"
+#include "gateway/storage/packer.h"
 #include "tests/simulation/invariants.h"
 
 namespace stripeline::simulation {
@@ -22,6 +23,7 @@ Task<void> Gateway::Run() {
                                   .worker_executors = {executor()},
                                   .metrics = gateway::GatewayMetrics(metrics)};
   co_await shared.cluster.Start(world_.config.nodes.size());
+  gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);
   backend.Start();
   backend_ = &backend;

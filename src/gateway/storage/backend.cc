@@ -13,17 +13,18 @@ uint64_t GetBudgetBytes(const SharedResources& shared) {
 Backend::Backend(SharedResources& shared, size_t worker_index)
     : shared_(shared),
       worker_index_(worker_index),
-      meta_(executor(), shared.cluster_tls, shared.config),
+      executor_(worker_index < shared.worker_executors.size()
+                    ? shared.worker_executors[worker_index]
+                    : shared.main_executor),
+      meta_(executor_, shared.cluster_tls, shared.config),
       transfer_budget_(GetBudgetBytes(shared)),
       decode_budget_(GetBudgetBytes(shared)) {
   meta_.ShareKnownMark(shared.meta);
-  shared.packers.push_back(&packer_);
 }
 
 void Backend::Start() {
   reporter_.Start(executor());
   write_pool_.Start();
-  packer_.Start();
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {
@@ -34,10 +35,6 @@ bool Backend::CanStore(NodeId node, uint64_t length) const {
 BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
   return stripeline::ChooseBlockSizes(cluster().GetStoredBytes() + added_bytes,
                                       config().max_block_size, config().pack_objects);
-}
-
-Packer& Backend::GetUploadPacker(const std::string& upload_id) {
-  return *shared_.packers[std::hash<std::string>()(upload_id) % shared_.packers.size()];
 }
 
 }  // namespace stripeline::gateway

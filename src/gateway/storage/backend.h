@@ -2,10 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string>
 
 #include "gateway/storage/copy_reader.h"
-#include "gateway/storage/packer.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/shared_resources.h"
 #include "gateway/storage/write_pool.h"
@@ -17,18 +15,18 @@ namespace stripeline::gateway {
 // budgets, and the resources of the process. It must outlive the worker's event loop.
 class Backend {
  public:
+  // The index after the last worker's stands for the main loop, which cannot read copies.
   Backend(SharedResources& shared, size_t worker_index);
 
   // Starts the background tasks. Call it from any thread, before the worker serves.
   void Start();
 
-  const Executor& executor() const { return shared_.worker_executors[worker_index_]; }
+  const Executor& executor() const { return executor_; }
   // Valid until the caller suspends.
   const ClusterState& cluster() const { return shared_.cluster.GetState(worker_index_); }
   MetaClient& meta() { return meta_; }
   ReadReporter& reporter() { return reporter_; }
   CopyReader& copy_reader() { return copy_reader_; }
-  Packer& packer() { return packer_; }
   WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
   Semaphore& decode_budget() { return decode_budget_; }
@@ -39,6 +37,8 @@ class Backend {
   const ReadOptions& read_options() const { return shared_.options.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   ClusterMonitor& cluster_monitor() { return shared_.cluster; }
+  Packer& packer() { return *shared_.packer; }
+  std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }
   NodePool& nodes() { return shared_.nodes; }
   ReplicaChooser& replica_chooser() { return shared_.replica_chooser; }
   BlockingPool& digest_pool() { return shared_.digest_pool; }
@@ -53,17 +53,14 @@ class Backend {
   // For a cluster that holds `added_bytes` more than it does now.
   BlockSizes ChooseBlockSizes(uint64_t added_bytes) const;
 
-  // Returns the packer that collects the parts of an upload. It may run on another event loop.
-  Packer& GetUploadPacker(const std::string& upload_id);
-
  private:
   SharedResources& shared_;
   const size_t worker_index_;
+  const Executor executor_;
   MetaClient meta_;
   ReadReporter reporter_{meta_};
   CopyReader copy_reader_{shared_, worker_index_, reporter_};
   WritePool write_pool_{*this};
-  Packer packer_{*this};
   Semaphore transfer_budget_;
   Semaphore decode_budget_;
   Semaphore speculative_decode_lock_{1};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -28,20 +29,27 @@ class BlockAppender {
   // The nodes that made Append fail.
   const std::set<NodeId>& failed_nodes() const { return failed_nodes_; }
 
-  // Whether the three nodes are still fit for `byte_count` more bytes.
-  bool CanStore(uint64_t byte_count) const;
-
   // Returns once the three nodes have synced `buffers`, which are not empty. Fails as soon as one
   // node fails, or lags far behind another; each earlier failure of the same bytes doubles the lag
-  // that is tolerated. One call at a time, and none after a failure or `is_last`.
-  Task<absl::Status> Append(std::vector<SharedBytes> buffers, bool is_last, int failure_count);
+  // that is tolerated, and `extra_lag` adds to it. One call at a time, and none after `is_last` or
+  // a failure, unless FinishLaggingAppend has succeeded.
+  Task<absl::Status> Append(std::vector<SharedBytes> buffers, bool is_last, int failure_count,
+                            Duration extra_lag = {});
+
+  // Whether the last Append has failed only because a node was late.
+  bool is_lagging() const { return lagging_round_ != nullptr; }
+  // Waits for that node. Returns whether synced() now includes the bytes of that Append.
+  Task<bool> FinishLaggingAppend();
 
  private:
+  struct Round;
+
   Backend& backend_;
   uint64_t expected_length_;
   std::set<NodeId> failed_nodes_;
   PieceDigester digester_;
   proto::WrittenBlock synced_;
+  std::shared_ptr<Round> lagging_round_;
 };
 
 }  // namespace stripeline::gateway

@@ -12,6 +12,9 @@ namespace {
 
 // Slices that share one sync. The other half of the window is refilled meanwhile.
 constexpr size_t kMaxBatchSliceCount = TransferWindow::kMaxSliceCount / 2;
+// Leaving a block costs a copy of its prefix, so a late replica gets as long as the prefix took, up
+// to this limit.
+constexpr Duration kMaxExtraLag = 3s;
 
 }  // namespace
 
@@ -76,12 +79,16 @@ Task<absl::Status> BlockWriter::AppendWithRetries(std::vector<SharedBytes> buffe
     if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender(failed_nodes));
     absl::Status status = co_await CopyAbandonedPrefix(*appender_, is_last && buffers.empty());
     if (status.ok() && !buffers.empty()) {
-      status = co_await appender_->Append(buffers, is_last, failure_count_);
+      const TimePoint start_time = Clock::now();
+      status = co_await appender_->Append(buffers, is_last, failure_count_,
+                                          std::min(append_time_, kMaxExtraLag));
+      if (status.ok()) append_time_ += Clock::now() - start_time;
     }
     if (status.ok() && is_last) finished_block_ = appender_->synced();
     if (status.ok()) co_return status;
     failed_nodes.insert(appender_->failed_nodes().begin(), appender_->failed_nodes().end());
     AbandonAppender();
+    if (absl::IsNotFound(status)) co_return absl::UnavailableError(status.message());
     if (attempt_count == kMaxAppendFailureCount) co_return status;
     failure_count_ = std::min(failure_count_ + 1, kMaxAppendFailureCount - 1);
     // The next attempt may need their space.
@@ -133,6 +140,7 @@ void BlockWriter::DropUnusedCopies() {
 Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block) {
   if (appender.synced().length() >= abandoned_.length()) co_return absl::OkStatus();
   const auto location = std::make_shared<BlockLocation>();
+  location->is_committed = false;
   location->block.set_block_id(abandoned_.block_id());
   location->block.set_length(abandoned_.length());
   for (const proto::SyncedCopy& copy : abandoned_.copies()) {
@@ -142,8 +150,8 @@ Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, boo
     absl::StatusOr<std::string> bytes = co_await ReadSlice(
         backend_, location, offset, std::min(kSliceBytes, abandoned_.length() - offset));
     if (!bytes.ok()) {
-      co_return absl::UnavailableError(absl::StrCat(
-          "cannot read any copy of the uncommitted block_id=", EncodeHex(abandoned_.block_id())));
+      co_return absl::NotFoundError(absl::StrCat("cannot read any copy of the uncommitted block: ",
+                                                 bytes.status().message()));
     }
     const bool is_last = is_whole_block && offset + kSliceBytes >= abandoned_.length();
     CO_RETURN_IF_ERROR(co_await appender.Append({std::make_shared<std::string>(*std::move(bytes))},

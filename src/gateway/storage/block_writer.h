@@ -54,6 +54,7 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   Task<absl::Status> OpenAppender(const std::set<NodeId>& failed_nodes);
   void AbandonAppender();
   void DropUnusedCopies();
+  // Returns NotFound if the prefix is unreadable, which another new block would not change.
   Task<absl::Status> CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block);
 
   Backend& backend_;
@@ -65,6 +66,7 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
   proto::WrittenBlock finished_block_;
   std::vector<std::string> listed_copy_ids_;  // Of every appender so far, unless dropped.
   int failure_count_ = 0;                     // Raises the lag that appends tolerate.
+  Duration append_time_{};                    // Of the successful appends.
   std::deque<Slice> queue_;                   // Drain is running if and only if this is not empty.
   Condition drained_;
   Semaphore append_lock_{1};  // Held around WriteBatch.

@@ -18,6 +18,7 @@ ClusterMonitor::ClusterMonitor(const Executor& executor, MetaClient& meta,
                                const std::vector<Executor>& workers)
     : executor_(executor), watcher_(executor, meta, proto::VIEW_SUMMARY) {
   for (const Executor& worker : workers) workers_.push_back({.executor = worker});
+  workers_.push_back({.executor = executor});
 }
 
 Task<void> ClusterMonitor::Start(size_t expected_node_count) {

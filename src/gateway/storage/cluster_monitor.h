@@ -24,7 +24,8 @@ class ClusterMonitor {
   ClusterViewWatcher& watcher() { return watcher_; }
   size_t CountAliveNodes() const;
 
-  // Only for that worker's loop. The result is valid until the caller suspends.
+  // Only for that worker's loop; the index after the last is that of the main loop. The result is
+  // valid until the caller suspends.
   const ClusterState& GetState(size_t worker_index) const { return *workers_[worker_index].state; }
 
   // For any loop. After success, the caller's state is newer than the call.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/storage/run_on_executor.h"
+#include "gateway/storage/packer.h"
 #include "metadata/limits.h"
 #include "placement/random.h"
 
@@ -14,6 +14,8 @@ namespace {
 constexpr int kMaxCommitCount = 4;
 // If no block had to be rewritten, the holders get the time of one heartbeat to settle.
 constexpr Duration kCommitRetryDelay = 1s;
+// A declared size is not validated yet. With this many bytes, blocks have their default maximum.
+constexpr uint64_t kMaxCountedBytes = 8 * kGiB;
 
 // FNV-1a, which unlike std::hash is the same in every build.
 uint64_t HashName(std::string_view name) {
@@ -34,10 +36,17 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
     : backend_(backend),
       commit_(std::move(destination)),
       size_(size),
-      sizes_(backend.ChooseBlockSizes(size.value_or(0))),
-      window_(backend.transfer_budget()) {}
+      counted_bytes_(size > kSliceBytes ? std::min(*size, kMaxCountedBytes) : 0),
+      window_(backend.transfer_budget()) {
+  // The stored bytes lack the uploads in progress, which at a cluster's first load are all there
+  // is. A load balancer gives each gateway about as many.
+  const uint64_t uploading_bytes = backend.uploading_bytes() += counted_bytes_;
+  sizes_ = backend.ChooseBlockSizes(
+      std::max(size.value_or(0), uploading_bytes * backend.config().gateways.size()));
+}
 
 ObjectWriter::~ObjectWriter() {
+  backend_.uploading_bytes() -= counted_bytes_;
   if (write_) write_->Abort();
 }
 
@@ -145,12 +154,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  if (commit_.upload_id().empty()) {
-    return backend_.packer().Write(commit_, std::move(header), *remainder_);
-  }
-  // The parts of an upload arrive on many connections, and should fill blocks of their own.
-  Packer& packer = backend_.GetUploadPacker(commit_.upload_id());
-  return RunOnExecutor(packer.executor(), packer.Write(commit_, std::move(header), *remainder_));
+  return backend_.packer().Write(commit_, std::move(header), *remainder_);
 }
 
 }  // namespace stripeline::gateway

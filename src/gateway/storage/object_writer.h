@@ -59,6 +59,7 @@ class ObjectWriter {
   Backend& backend_;
   proto::CommitWriteRequest commit_;
   std::optional<uint64_t> size_;
+  const uint64_t counted_bytes_;  // In SharedResources::uploading_bytes.
   BlockSizes sizes_;
   std::shared_ptr<OpenWrite> write_;  // Null until the first dedicated block.
   TransferWindow window_;

@@ -3,10 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "gateway/storage/backend.h"
-#include "gateway/storage/block_appender.h"
-#include "metadata/transaction.h"
-#include "packing/block_builder.h"
+#include "gateway/storage/run_on_executor.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -15,8 +12,14 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
 constexpr size_t kMaxBatchWriteCount = 256;
 constexpr size_t kMaxBatchBlockCount = 64;
-// `meta` seals a block kResultRetention after its first commit.
-constexpr Duration kMaxBlockAge = metadata::kResultRetention - 30s;
+// A queue appends to one more block at a time once this many bytes wait, or all its appends have
+// taken this long, for example on a slow rack.
+constexpr uint64_t kMaxQueuedBytes = kMiB;
+constexpr Duration kMaxQueueTime = 100ms;
+constexpr size_t kMaxAppendingBatchCount = 8;
+// The bytes of an append that lagged are written again elsewhere, and so are a hole in their block.
+// It stays open while such holes are at most this fraction of its capacity.
+constexpr uint64_t kMaxHoleDivisor = 16;
 // An upload that has written nothing for this long leaves its open block to another upload.
 constexpr Duration kUploadIdleTime = 5s;
 // Jobs and deletes seal blocks without any fault, so such retries do not count as failures.
@@ -33,6 +36,8 @@ struct Packer::PendingWrite {
   std::string_view payload;
   TimePoint start_time = Clock::now();
   int failure_count = 0;
+  bool is_queued = false;
+  bool is_deferred = false;
   std::optional<absl::StatusOr<proto::ObjectChangeResponse>> result;
   Condition changed;  // The write has a result, or `meta` has deferred it.
 
@@ -40,15 +45,6 @@ struct Packer::PendingWrite {
     result = std::move(outcome);
     changed.NotifyAll();
   }
-};
-
-struct Packer::OpenPackedBlock {
-  PackedBlockBuilder builder;
-  BlockAppender appender;
-  TimePoint open_time = Clock::now();
-  bool is_abandoned = false;  // An append or a commit has failed.
-
-  const std::string& id() const { return appender.synced().block_id(); }
 };
 
 // The writes of one round of appends.
@@ -65,6 +61,7 @@ struct Packer::Batch {
 
   std::vector<PendingWrite*> writes;
   std::vector<Append> appends;
+  std::shared_ptr<OpenPackedBlock> block;  // The last one to receive frames.
   std::vector<std::shared_ptr<OpenPackedBlock>> sealed_blocks;
   uint64_t payload_bytes = 0;
   size_t commit_bytes = 0;
@@ -84,98 +81,132 @@ struct Packer::Batch {
   }
 };
 
-Packer::Packer(Backend& backend)
-    : backend_(backend),
-      committer_(backend.executor(), backend.meta()),
-      deferred_write_limit_(kMaxDeferredWriteCount) {}
-
-void Packer::Start() { Spawn(executor(), RemoveIdleQueues()); }
-
-const Executor& Packer::executor() const { return backend_.executor(); }
+Packer::Packer(SharedResources& shared)
+    : backend_(shared, shared.worker_executors.size()),
+      committer_(backend_.executor(), backend_.meta()),
+      deferred_write_limit_(kMaxDeferredWriteCount) {
+  shared.packer = this;
+  backend_.write_pool().Start();
+  Spawn(backend_.executor(), RemoveIdleQueues());
+}
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(proto::CommitWriteRequest commit,
                                                                 FrameHeader header,
                                                                 std::string_view payload) {
+  return RunOnExecutor(backend_.executor(),
+                       RunWrite(std::move(commit), std::move(header), payload));
+}
+
+Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(proto::CommitWriteRequest commit,
+                                                                   FrameHeader header,
+                                                                   std::string_view payload) {
   PendingWrite write{.commit = std::move(commit), .header = std::move(header), .payload = payload};
-  Enqueue(write);
-  co_await write.changed.Wait();
+  co_await EnqueueAndWait(write);
   for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
     const TimePoint wait_start_time = Clock::now();
     const Semaphore::Permit permit = co_await deferred_write_limit_.Acquire(permit_count);
     write.start_time += Clock::now() - wait_start_time;
-    Enqueue(write);
-    co_await write.changed.Wait();
+    co_await EnqueueAndWait(write);
   }
   co_return *std::move(write.result);
 }
 
-void Packer::Enqueue(PendingWrite& write) {
-  Queue& queue = queues_[{write.commit.bucket(), write.commit.upload_id()}];
-  queue.bucket = write.commit.bucket();
-  queue.is_for_upload = !write.commit.upload_id().empty();
-  queue.writes.insert(write.failure_count > 0 ? queue.writes.begin() : queue.writes.end(), &write);
-  if (!std::exchange(queue.is_draining, true)) Spawn(executor(), Drain(queue));
+Task<void> Packer::EnqueueAndWait(PendingWrite& write) {
+  write.is_deferred = false;
+  Enqueue(write);
+  while (!write.result && !write.is_deferred) {
+    if (!co_await write.changed.WaitFor(kMaxQueueTime) && write.is_queued) {
+      StartBatchIfDue(GetQueue({write.commit.bucket(), write.commit.upload_id()}));
+    }
+  }
 }
 
-Task<void> Packer::Drain(Queue& queue) {
-  while (!queue.writes.empty()) {
-    const auto batch = std::make_shared<Batch>();
-    while (!queue.writes.empty() && !batch->is_full()) {
-      PendingWrite& write = *queue.writes.front();
-      queue.writes.pop_front();
-      if (const absl::Status status = co_await AddFrames(queue, write, *batch); !status.ok()) {
-        // The others would each wait as long for the same error.
-        for (PendingWrite* other : std::exchange(queue.writes, {})) other->Finish(status);
-        write.Finish(status);
-      }
-    }
-    co_await AppendBatch(*batch);
-    RecordFailedNodes(*batch, queue);
-    CommitBatch(queue.bucket, batch);
+Packer::Queue& Packer::GetQueue(const QueueKey& key) {
+  const auto [entry, is_new] = queues_.try_emplace(key);
+  if (is_new) entry->second.key = key;
+  return entry->second;
+}
+
+void Packer::Enqueue(PendingWrite& write) {
+  Queue& queue = GetQueue({write.commit.bucket(), write.commit.upload_id()});
+  queue.writes.insert(write.failure_count > 0 ? queue.writes.begin() : queue.writes.end(), &write);
+  queue.queued_bytes += write.payload.size();
+  write.is_queued = true;
+  StartBatchIfDue(queue);
+}
+
+Packer::PendingWrite& Packer::Dequeue(Queue& queue) {
+  PendingWrite& write = *queue.writes.front();
+  queue.writes.pop_front();
+  queue.queued_bytes -= write.payload.size();
+  write.is_queued = false;
+  return write;
+}
+
+void Packer::StartBatchIfDue(Queue& queue) {
+  const std::multiset<TimePoint>& start_times = queue.append_start_times;
+  if (queue.writes.empty() || queue.is_filling_batch ||
+      start_times.size() == kMaxAppendingBatchCount)
+    return;
+  if (start_times.empty() || queue.queued_bytes >= kMaxQueuedBytes ||
+      Clock::now() - *start_times.rbegin() >= kMaxQueueTime) {
+    queue.is_filling_batch = true;
+    Spawn(backend_.executor(), RunBatch(queue));
   }
-  queue.is_draining = false;
+}
+
+Task<void> Packer::RunBatch(Queue& queue) {
+  const auto batch = std::make_shared<Batch>();
+  while (!queue.writes.empty() && !batch->is_full()) {
+    PendingWrite& write = Dequeue(queue);
+    if (const absl::Status status = co_await AddFrames(queue, write, *batch); !status.ok()) {
+      // The others would each wait as long for the same error.
+      while (!queue.writes.empty()) Dequeue(queue).Finish(status);
+      write.Finish(status);
+    }
+  }
+  const auto start_time = queue.append_start_times.insert(Clock::now());
+  queue.is_filling_batch = false;
+  StartBatchIfDue(queue);
+  co_await AppendBatch(*batch);
+  RecordFailedNodes(*batch, queue);
+  CommitBatch(queue.key.first, batch);
+  if (batch->block != nullptr) ReleaseBlock(queue, std::move(batch->block));
+  queue.append_start_times.erase(start_time);
   queue.last_use_time = Clock::now();
+  StartBatchIfDue(queue);
 }
 
 Task<absl::Status> Packer::AddFrames(Queue& queue, PendingWrite& write, Batch& batch) {
   write.commit.clear_frames();
+  batch.failure_count = std::max(batch.failure_count, write.failure_count);
   FrameHeader header = write.header;
   std::string_view payload = write.payload;
   while (!payload.empty()) {
-    if (batch.appends.empty() || batch.appends.back().block != queue.block ||
-        queue.block->builder.is_full()) {
+    if (batch.block == nullptr || batch.block->builder.is_full()) {
       CO_RETURN_IF_ERROR(co_await ProvideBlock(queue, batch));
     }
-    if (std::optional<proto::Extent> frame = queue.block->builder.AddFrame(header, payload)) {
+    if (std::optional<proto::Extent> frame = batch.block->builder.AddFrame(header, payload)) {
       *write.commit.add_frames() = *std::move(frame);
     }
   }
   batch.writes.push_back(&write);
   batch.payload_bytes += write.payload.size();
   batch.commit_bytes += write.commit.ByteSizeLong();
-  batch.failure_count = std::max(batch.failure_count, write.failure_count);
   co_return absl::OkStatus();
 }
 
-// Gives `queue` a block that has room, and adds that block to `batch`.
+// Gives `batch` a block that has room.
 Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
-  for (auto other = queues_.lower_bound({queue.bucket, ""});
-       queue.block == nullptr && queue.is_for_upload && other != queues_.end() &&
-       other->second.bucket == queue.bucket;
-       ++other) {
-    Queue& idle = other->second;
-    if (idle.is_for_upload && !idle.is_draining &&
-        Clock::now() - idle.last_use_time > kUploadIdleTime) {
-      queue.block = std::move(idle.block);
-    }
+  if (batch.block != nullptr) batch.sealed_blocks.push_back(std::move(batch.block));
+  if (queue.idle_blocks.empty() && !queue.key.second.empty()) AdoptBlocksOfIdleUpload(queue);
+  queue.idle_blocks.RemoveFinishedBlocks(backend_.cluster(), batch.sealed_blocks);
+  // After a second failure, the placement of a new block avoids the failed racks.
+  if (batch.failure_count < 2) {
+    batch.block = queue.idle_blocks.TakeBlock(backend_,
+                                              /*is_retry=*/batch.failure_count > 0);
   }
-  if (const OpenPackedBlock* block = queue.block.get();
-      block != nullptr && (block->builder.is_full() || block->is_abandoned ||
-                           Clock::now() - block->open_time > kMaxBlockAge ||
-                           !block->appender.CanStore(/*byte_count=*/1))) {
-    batch.sealed_blocks.push_back(std::exchange(queue.block, nullptr));
-  }
-  if (queue.block == nullptr) {
+  if (batch.block == nullptr) {
     const uint64_t capacity = backend_.ChooseBlockSizes(0).packed_bytes;
     std::optional<OpenedBlock> opened;
     if (queue.failed_nodes.empty()) opened = backend_.write_pool().Take(capacity);
@@ -184,13 +215,22 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
           opened, co_await OpenBlock(backend_, WriteId::Generate(), RawId::Generate().low, capacity,
                                      queue.failed_nodes));
     }
-    const BlockId block_id(opened->write_id.high(), opened->write_id.low());
-    queue.block =
-        std::make_shared<OpenPackedBlock>(PackedBlockBuilder(block_id, capacity),
-                                          BlockAppender(backend_, block_id, *opened, capacity));
+    batch.block = std::make_shared<OpenPackedBlock>(backend_, *opened, capacity);
   }
-  batch.appends.push_back({.block = queue.block, .previous_length = queue.block->builder.length()});
+  batch.appends.push_back({.block = batch.block, .previous_length = batch.block->builder.length()});
   co_return absl::OkStatus();
+}
+
+void Packer::AdoptBlocksOfIdleUpload(Queue& queue) {
+  const std::string& bucket = queue.key.first;
+  for (auto other = queues_.upper_bound({bucket, ""});
+       queue.idle_blocks.empty() && other != queues_.end() && other->first.first == bucket;
+       ++other) {
+    Queue& idle = other->second;
+    if (idle.IsIdle() && Clock::now() - idle.last_use_time > kUploadIdleTime) {
+      std::swap(queue.idle_blocks, idle.idle_blocks);
+    }
+  }
 }
 
 Task<void> Packer::AppendBatch(Batch& batch) {
@@ -205,7 +245,6 @@ Task<void> Packer::AppendBatch(Batch& batch) {
     }
     append.status =
         co_await block.appender.Append(std::move(buffers), block.builder.is_full(), failure_count);
-    block.is_abandoned |= !append.status.ok();
   };
   if (batch.appends.size() == 1) co_return co_await run(batch.appends[0], batch.failure_count);
   std::vector<Task<void>> tasks;
@@ -224,11 +263,39 @@ void Packer::RecordFailedNodes(const Batch& batch, Queue& queue) {
   if (!has_failure) queue.failed_nodes.clear();
 }
 
+// Call it after the block's last append was submitted, so that a seal follows that.
+void Packer::ReleaseBlock(Queue& queue, std::shared_ptr<OpenPackedBlock> block) {
+  const uint64_t synced_length = block->appender.synced().length();
+  block->hole_bytes += block->builder.length() - synced_length;
+  if (block->appender.is_lagging() && synced_length > 0 && !block->builder.is_full() &&
+      block->hole_bytes <= block->builder.capacity() / kMaxHoleDivisor) {
+    Spawn(backend_.executor(), ResumeLaggingBlock(queue.key, std::move(block)));
+    return;
+  }
+  block->is_abandoned |= block->builder.length() != synced_length;
+  queue.idle_blocks.AddBlock(std::move(block));
+}
+
+// Commits the late append without its writes, so that the block can take further ones.
+Task<void> Packer::ResumeLaggingBlock(QueueKey key, std::shared_ptr<OpenPackedBlock> block) {
+  const uint64_t previous_length = block->appender.synced().length();
+  const bool is_synced = co_await block->appender.FinishLaggingAppend();
+  block->is_abandoned |= !is_synced;
+  if (!block->is_abandoned) {
+    const auto batch = std::make_shared<Batch>();
+    batch->appends.push_back({.block = block, .previous_length = previous_length});
+    CommitBatch(key.first, batch);
+  }
+  GetQueue(key).idle_blocks.AddBlock(std::move(block));
+}
+
 void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch) {
   proto::CommitAppendsRequest request;
   for (const auto& block : batch->sealed_blocks) {
     request.add_sealed_block_ids(block->id());
-    if (block->is_abandoned) request.add_abandoned_block_ids(block->id());
+    if (block->is_abandoned || block->builder.length() != block->appender.synced().length()) {
+      request.add_abandoned_block_ids(block->id());
+    }
   }
   for (const Batch::Append& append : batch->appends) {
     if (!append.status.ok()) continue;
@@ -276,6 +343,7 @@ void Packer::FinishBatch(const Batch& batch,
         is_deferred &= !is_refused(append);
       }
       if (is_deferred) {
+        write->is_deferred = true;
         write->changed.NotifyAll();
       } else {
         Enqueue(*write);
@@ -298,16 +366,12 @@ Task<void> Packer::RemoveIdleQueues() {
   while (true) {
     co_await Sleep(kUploadIdleTime);
     for (auto& [key, queue] : queues_) {
-      if (queue.is_draining || queue.block == nullptr ||
-          (!queue.block->is_abandoned && Clock::now() - queue.block->open_time <= kMaxBlockAge)) {
-        continue;
-      }
       const auto batch = std::make_shared<Batch>();
-      batch->sealed_blocks.push_back(std::exchange(queue.block, nullptr));
-      CommitBatch(queue.bucket, batch);
+      queue.idle_blocks.RemoveFinishedBlocks(backend_.cluster(), batch->sealed_blocks);
+      if (!batch->sealed_blocks.empty()) CommitBatch(key.first, batch);
     }
     std::erase_if(queues_, [](const auto& entry) {
-      return !entry.second.is_draining && entry.second.block == nullptr;
+      return entry.second.IsIdle() && entry.second.idle_blocks.empty();
     });
   }
 }

@@ -11,64 +11,75 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "gateway/storage/backend.h"
 #include "gateway/storage/group_committer.h"
+#include "gateway/storage/open_block_set.h"
 #include "net/async.h"
 #include "packing/frame.h"
 
 namespace stripeline::gateway {
 
-class Backend;
-
-// Appends small objects, and the ends of large ones, to the open blocks of one event loop. The
-// writes that arrive during one append share the next append, its sync and its transaction. It
-// takes only complete payloads, so no client can delay it. See journal/packing.md.
+// Appends small objects, and the ends of large ones, to the open blocks of a gateway process. The
+// writes that arrive during one append share the next append, its sync and its transaction. A
+// bucket appends to further blocks only while its writes would otherwise queue. The packer takes
+// only complete payloads, so no client can delay it. See journal/packing.md and
+// journal/full-blocks.md.
 class Packer {
  public:
-  explicit Packer(Backend& backend);
-
-  // The packer must outlive the event loop.
-  void Start();
-
-  const Executor& executor() const;
+  // It runs on the main event loop, which it must outlive. The cluster view must be loaded.
+  explicit Packer(SharedResources& shared);
 
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
-  // or part as CommitWrite would. `payload` must outlive the call.
+  // or part as CommitWrite would. `payload` must outlive the call. For any event loop.
   Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(proto::CommitWriteRequest commit,
                                                           FrameHeader header,
                                                           std::string_view payload);
 
  private:
   struct PendingWrite;
-  struct OpenPackedBlock;
   struct Batch;
 
   // The writes that fill the same blocks: the objects of a bucket, or the parts of one upload.
+  using QueueKey = std::pair<std::string, std::string>;  // Bucket and upload ID.
   struct Queue {
-    std::string bucket;
-    bool is_for_upload = false;
+    QueueKey key;
     std::deque<PendingWrite*> writes;
-    std::shared_ptr<OpenPackedBlock> block;
+    uint64_t queued_bytes = 0;
+    OpenBlockSet idle_blocks;
     std::set<NodeId> failed_nodes;  // Since the last batch whose appends all succeeded.
-    bool is_draining = false;
+    bool is_filling_batch = false;  // RunBatch is about to take `writes`.
+    std::multiset<TimePoint> append_start_times;  // Of the batches that are being appended.
     TimePoint last_use_time;
+
+    bool IsIdle() const { return !is_filling_batch && append_start_times.empty(); }
   };
 
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> RunWrite(proto::CommitWriteRequest commit,
+                                                             FrameHeader header,
+                                                             std::string_view payload);
+  Task<void> EnqueueAndWait(PendingWrite& write);
+  Queue& GetQueue(const QueueKey& key);
   void Enqueue(PendingWrite& write);
-  Task<void> Drain(Queue& queue);
+  static PendingWrite& Dequeue(Queue& queue);
+  void StartBatchIfDue(Queue& queue);
+  Task<void> RunBatch(Queue& queue);
   Task<absl::Status> AddFrames(Queue& queue, PendingWrite& write, Batch& batch);
   Task<absl::Status> ProvideBlock(Queue& queue, Batch& batch);
+  void AdoptBlocksOfIdleUpload(Queue& queue);
   Task<void> AppendBatch(Batch& batch);
   static void RecordFailedNodes(const Batch& batch, Queue& queue);
+  void ReleaseBlock(Queue& queue, std::shared_ptr<OpenPackedBlock> block);
+  Task<void> ResumeLaggingBlock(QueueKey key, std::shared_ptr<OpenPackedBlock> block);
   void CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch);
   void FinishBatch(const Batch& batch,
                    const absl::StatusOr<proto::CommitAppendsResponse>& response);
   void RetryWrite(PendingWrite& write, const absl::Status& cause);
   Task<void> RemoveIdleQueues();
 
-  Backend& backend_;
+  Backend backend_;
   GroupCommitter committer_;
   Semaphore deferred_write_limit_;
-  std::map<std::pair<std::string, std::string>, Queue> queues_;  // By bucket and upload ID.
+  std::map<QueueKey, Queue> queues_;
 };
 
 }  // namespace stripeline::gateway

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <vector>
 
 #include "client/meta_client.h"
@@ -41,7 +43,8 @@ struct SharedResources {
   InFlightLimiter hedge_limiter{8 * kMiB, 100ms};  // Also for decodes around a slow holder.
   SliceCache slice_cache{options.cache_memory_bytes};
   BlockingPool digest_pool{kDigestThreadsPerWorker * static_cast<int>(worker_executors.size())};
-  std::vector<Packer*> packers;  // By worker index. Constant once requests are served.
+  std::atomic<uint64_t> uploading_bytes = 0;  // The declared sizes of the writes in progress.
+  Packer* packer = nullptr;                   // Set by its constructor.
 };
 
 }  // namespace stripeline::gateway

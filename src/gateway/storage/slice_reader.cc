@@ -469,8 +469,10 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   }
 
   Task<absl::Status> RefreshLocation(bool with_block) {
-    BlockLocation fresh{.block = block(), .is_cached = location_->is_cached};
-    if (with_block) {
+    BlockLocation fresh{.block = block(),
+                        .is_cached = location_->is_cached,
+                        .is_committed = location_->is_committed};
+    if (with_block && fresh.is_committed) {
       proto::LookupBlocksRequest request;
       request.add_block_ids(block().block_id());
       CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));

@@ -3,17 +3,15 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "base/version.h"
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "gateway/storage/fake_cluster_test_support.h"
 #include "gateway/storage/object_reader.h"
-#include "net/certificates.h"
 #include "tests/support/reference_encoder.h"
 #include "tests/support/test_data.h"
 
@@ -33,23 +31,12 @@ constexpr double kUplinkRate = 1e9;
 class SliceReaderTest : public testing::Test {
  protected:
   SliceReaderTest() {
-    config_.metas.push_back({.name = "meta0", .address = StartServer("meta0")});
-    view_.mutable_cluster()->set_topology_version(1);
-    proto::RackRecord& rack = *view_.add_racks();
-    rack.set_name("r0");
-    rack.set_uplink_bytes_per_second(kUplinkRate);
-    rack.set_link_share(kDefaultLinkShare);
+    cluster_.AddRack(kUplinkRate);
     for (NodeId node = 0; node < kStripePieceCount; ++node) {
-      AddNode(node);
+      cluster_.AddNode(kNodeRate).Register<proto::ReadPieceRequest>(
+          std::bind_front(&SliceReaderTest::ServePiece, this));
       AddPiece(node);
     }
-    shared_.reset(
-        new SharedResources{.config = config_,
-                            .options = {.buffer_memory_bytes = kMiB, .cache_memory_bytes = 0},
-                            .cluster_tls = CreateTls("gateway0"),
-                            .main_executor = loop_.executor(),
-                            .worker_executors = {loop_.executor()},
-                            .metrics = GatewayMetrics(registry_)});
   }
 
   // Reads piece 0, whose link is `slowdown` times slower than the others. Returns the indexes of
@@ -102,7 +89,7 @@ class SliceReaderTest : public testing::Test {
   absl::Status ReadPagedObject(const proto::LookupObjectResponse& first_page,
                                proto::LookupObjectResponse later_page) {
     later_page_ = std::move(later_page);
-    if (backend_ == nullptr) StartBackend();
+    StartBackend();
     ObjectReader reader(*backend_, first_page, 0, 2 * kChunkBytes, "bucket");
     std::string bytes;
     while (!reader.is_finished()) {
@@ -114,7 +101,8 @@ class SliceReaderTest : public testing::Test {
   }
 
   void ExhaustDecodeLimit() {
-    while (shared_->decode_limiter.CanDecode()) shared_->decode_limiter.RecordDecode();
+    while (cluster_.shared().decode_limiter.CanDecode())
+      cluster_.shared().decode_limiter.RecordDecode();
   }
 
   // Makes every link so fast that a piece takes `seconds`.
@@ -135,43 +123,7 @@ class SliceReaderTest : public testing::Test {
     return EncodeWithIsal(blocks);
   }
 
-  void StartBackend() {
-    loop_.Run(shared_->cluster.Start(/*expected_node_count=*/0));
-    backend_ = std::make_unique<Backend>(*shared_, /*worker_index=*/0);
-    backend_->Start();
-  }
-
-  TlsContext CreateTls(const std::string& name) const {
-    const KeyPair identity =
-        IssueCertificate(authority_, name, "127.0.0.1", {kControlPrivilege}).value();
-    return CreateMutualTls(identity, authority_.certificate).value();
-  }
-
-  Address StartServer(const std::string& name) {
-    RpcServer& server = servers_.emplace_back(loop_.executor(), CreateTls(name));
-    server.Register<proto::MetaRequest>(std::bind_front(&SliceReaderTest::ServeMeta, this));
-    server.Register<proto::ReadPieceRequest>(
-        [this](proto::ReadPieceRequest request, ServerCall& call) {
-          return ServePiece(std::move(request), call);
-        });
-    Address address{.host = "127.0.0.1", .name = name};
-    address.port = server.Listen(address).value();
-    return address;
-  }
-
-  void AddNode(NodeId node_id) {
-    proto::NodeRecord& node = *view_.add_nodes();
-    node.set_node_id(node_id);
-    node.set_reconciled(true);
-    proto::NodeDeclaration& declaration = *node.mutable_declaration();
-    const Address address = StartServer(absl::StrCat("r0n", node_id));
-    declaration.set_name(address.name);
-    declaration.set_host(address.host);
-    declaration.set_port(address.port);
-    declaration.set_link_bytes_per_second(kNodeRate);
-    declaration.set_placement_weight(1);
-    view_.add_statuses()->set_alive(true);
-  }
+  void StartBackend() { backend_ = &cluster_.StartBackend(); }
 
   void AddPiece(NodeId index) {
     proto::BlockRecord& piece = *stripe_.add_pieces();
@@ -185,12 +137,9 @@ class SliceReaderTest : public testing::Test {
     copy.set_state(proto::COPY_LIVE);
   }
 
-  Task<absl::StatusOr<proto::MetaResponse>> ServeMeta(proto::MetaRequest request) {
-    proto::MetaResponse response;
-    response.set_protocol_version(kProtocolVersion);
+  std::string ServeMeta(const proto::MetaRequest& request) const {
     const bool is_lookup = request.method() == proto::LookupObjectRequest::descriptor()->name();
-    response.set_body(is_lookup ? later_page_.SerializeAsString() : view_.SerializeAsString());
-    co_return response;
+    return is_lookup ? later_page_.SerializeAsString() : "";
   }
 
   Task<absl::StatusOr<proto::ReadPieceResponse>> ServePiece(proto::ReadPieceRequest request,
@@ -210,17 +159,14 @@ class SliceReaderTest : public testing::Test {
 
   const std::vector<std::string> payloads_ = EncodePayloads();
   proto::StripeDetail stripe_;
-  proto::ClusterView view_;
   proto::LookupObjectResponse later_page_;
   std::vector<int> requested_indexes_;
   std::vector<uint32_t> busy_us_;
-  const KeyPair authority_ = CreateCertificateAuthority().value();
-  ClusterConfig config_;
-  prometheus::Registry registry_;
-  EventLoop loop_;
-  std::deque<RpcServer> servers_;
-  std::unique_ptr<SharedResources> shared_;
-  std::unique_ptr<Backend> backend_;
+  FakeCluster cluster_{{.buffer_memory_bytes = kMiB, .cache_memory_bytes = 0},
+                       std::bind_front(&SliceReaderTest::ServeMeta, this)};
+  EventLoop& loop_ = cluster_.loop();
+  proto::ClusterView& view_ = cluster_.view();
+  Backend* backend_ = nullptr;
 };
 
 TEST_F(SliceReaderTest, ReadsOnlyTheCopyIfItIsCheaperThanTenOtherPieces) {
