@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/hedge_delay.h"
 #include "base/ids.h"
 #include "base/version.h"
 #include "metadata/history.h"
@@ -20,7 +21,8 @@ namespace stripeline {
 namespace {
 
 // How long a member may take before the request also goes to another one.
-constexpr Duration kQueryHedgeDelay = 50ms;
+constexpr Duration kQueryHedgeMargin = 2ms;
+constexpr Duration kMaxQueryHedgeDelay = 50ms;
 constexpr Duration kWriterHedgeDelay = 300ms;
 constexpr Duration kScanHedgeDelay = 1s;
 
@@ -56,11 +58,6 @@ bool ShouldRelay(const google::protobuf::Message& request) {
 }
 
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
-
-Duration GetHedgeDelay(MetaMethodKind kind, const proto::MetaRequest& request) {
-  if (NeedsWriter(kind)) return kWriterHedgeDelay;
-  return IsLongQuery(kind, request.body().size()) ? kScanHedgeDelay : kQueryHedgeDelay;
-}
 
 proto::MetaRequest MakeProbe() {
   proto::MetaRequest probe;
@@ -106,6 +103,10 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     absl::Status last_error = absl::UnavailableError("no member has answered");
     bool is_known_mark_lost = false;
     Condition rpc_finished;
+
+    bool IsShortQuery() const {
+      return !NeedsWriter(kind) && !IsLongQuery(kind, request.body().size());
+    }
   };
 
   Router(const Executor& executor, TlsContext tls, const ClusterConfig& config)
@@ -142,6 +143,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       }
       if (call->result) co_return *std::move(call->result);
       if (!has_finished && member) members_[*member].is_suspect = true;
+      if (!has_finished && call->IsShortQuery()) query_hedge_delay_.RecordHedge();
     }
     co_return absl::DeadlineExceededError(absl::StrFormat(
         "%s: no answer from the metadata service within %d ms: %s", call->request.method(),
@@ -215,12 +217,17 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     RecordResponse(call, index, std::move(response));
   }
 
+  Duration GetHedgeDelay(const PendingCall& call) const {
+    if (call.IsShortQuery()) return query_hedge_delay_.GetDelay();
+    return NeedsWriter(call.kind) ? kWriterHedgeDelay : kScanHedgeDelay;
+  }
+
   // Returns false once it is time to hedge. A member that answers other calls of the kind meanwhile
   // is only busy, and hedging would multiply the load that makes it so.
   Task<bool> WaitForRpc(PendingCall& call, std::optional<size_t> member, TimePoint deadline) {
     while (true) {
       const TimePoint start_time = Clock::now();
-      const TimePoint hedge_time = start_time + GetHedgeDelay(call.kind, call.request);
+      const TimePoint hedge_time = start_time + GetHedgeDelay(call);
       if (co_await call.rpc_finished.WaitUntil(std::min(deadline, hedge_time))) co_return true;
       const bool is_busy = member && members_[*member].last_result_times[call.kind] > start_time;
       if (!is_busy || hedge_time >= deadline) co_return false;
@@ -270,6 +277,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   static Task<void> Send(std::shared_ptr<Router> self, std::shared_ptr<PendingCall> call,
                          size_t index) {
+    const TimePoint start_time = Clock::now();
     const google::protobuf::Message* request = &call->request;
     proto::ForwardToWriterRequest forward_request;
     if (NeedsWriter(call->kind) && self->writer_ != index && self->IsWriterUnreachable()) {
@@ -278,6 +286,9 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     }
     absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, *request);
     std::erase(call->busy_members, index);
+    if (response.ok() && call->IsShortQuery()) {
+      self->query_hedge_delay_.RecordLatency(Clock::now() - start_time);
+    }
     if (response.ok() && !response->redirect()) {
       self->members_[index].last_result_times[call->kind] = Clock::now();
     }
@@ -338,6 +349,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   size_t next_member_;
   std::optional<size_t> relay_;
   TimePoint next_relay_time_;
+  HedgeDelay query_hedge_delay_{kQueryHedgeMargin, kMaxQueryHedgeDelay};
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
   std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();

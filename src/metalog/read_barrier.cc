@@ -7,8 +7,9 @@
 namespace stripeline::metalog {
 namespace {
 
-// After this long, a round also asks the remaining voters.
-constexpr Duration kHedgeDelay = 10ms;
+// Of the delay after which a round also asks the remaining voters.
+constexpr Duration kHedgeMargin = 500us;
+constexpr Duration kMaxHedgeDelay = 10ms;
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kRetryDelay = 10ms;
 // How long a read waits for its index before it looks for a quorum with a lower one.
@@ -29,6 +30,7 @@ struct ReadBarrier::Round {
 ReadBarrier::ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server)
     : environment_(environment),
       client_(environment.executor, tls),
+      head_hedge_delay_(kHedgeMargin, kMaxHedgeDelay),
       head_query_([this] { return QueryHead(kCommitQuorum); }),
       lowest_head_query_([this] { return QueryHead(voters_.size()); }) {
   for (const ProcessConfig& meta : environment.config.metas) {
@@ -91,6 +93,9 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
   if (self != voters.end()) std::iter_swap(voters.begin(), self);
 
   const TimePoint start = Clock::now();
+  // A round with a minimum index also waits for the members' disks.
+  const bool is_head_query = minimum.index() == 0 && answer_count == kCommitQuorum;
+  const Duration hedge_delay = is_head_query ? head_hedge_delay_.GetDelay() : kMaxHedgeDelay;
   size_t queried_count = 0;
   size_t target_count = answer_count;
   while (round->answered.size() < kCommitQuorum) {
@@ -104,8 +109,12 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
       Spawn(environment_.executor, QueryVoter(round, voters[queried_count++]));
     }
     co_await round->changed.WaitUntil(
-        start + (queried_count < voters.size() ? kHedgeDelay : kRoundTimeout));
+        start + (queried_count < voters.size() ? hedge_delay : kRoundTimeout));
     target_count = voters.size();
+  }
+  if (is_head_query) {
+    head_hedge_delay_.RecordLatency(Clock::now() - start);
+    if (queried_count > answer_count) head_hedge_delay_.RecordHedge();
   }
   const TimePoint extra_deadline = Clock::now() + kExtraAnswerTimeout;
   while (round->answered.size() + round->failure_count < answer_count &&

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/hedge_delay.h"
 #include "metalog/call_coalescer.h"
 #include "metalog/environment.h"
 
@@ -41,6 +42,7 @@ class ReadBarrier {
   std::vector<const ProcessConfig*> voters_;  // The last to answer come first.
   pb::LogIndex required_;                     // The highest index that a caller waits for.
   bool is_confirming_ = false;                // ConfirmRequiredIndex is running.
+  HedgeDelay head_hedge_delay_;
   CallCoalescer<absl::StatusOr<pb::LogIndex>> head_query_;
   CallCoalescer<absl::StatusOr<pb::LogIndex>> lowest_head_query_;
 };
