@@ -18,8 +18,8 @@ Task<absl::StatusOr<PieceBytes>> ReadPieceRange(RpcClient& client, Address node,
   request.set_disk_index(range.disk_index);
   request.set_block_id(range.block_id.ToBytes());
   request.set_max_wait_us(std::min<int64_t>(range.max_wait / 1us, UINT32_MAX));
-  std::string bytes;
-  options.response_payload = &bytes;
+  ByteBuffer bytes;
+  options.response_buffer = &bytes;
   CO_ASSIGN_OR_RETURN(auto response, co_await client.Call<proto::ReadPieceResponse>(
                                          std::move(node), request, std::move(options)));
   if (response.busy_us() > 0) co_return PieceBytes{.disk_time = response.busy_us() * 1us};

@@ -29,8 +29,8 @@ struct PieceRange {
 };
 
 struct PieceBytes {
-  std::optional<std::string> bytes;  // Absent if the read was declined.
-  Duration disk_time{};              // What the read took on its disk, or would have had to wait.
+  std::optional<ByteBuffer> bytes;  // Absent if the read was declined.
+  Duration disk_time{};             // What the read took on its disk, or would have had to wait.
 };
 
 // Returns exactly the requested bytes, verified against their write-time checksums. NotFound if the

@@ -137,7 +137,7 @@ class StripeRebuild {
       CO_ASSIGN_OR_RETURN(range.block_id, BlockId::FromBytes(stripe_.GetBlockId(index)));
       auto read = co_await ReadPieceRange(context_.rpc, context_.cluster.GetAddress(file.node),
                                           range, {.timeout = kTransferTimeout});
-      if (read.ok()) co_return std::move(read->bytes).value_or("");
+      if (read.ok()) co_return std::string(read->bytes.value_or(ByteBuffer()));
       if (!absl::IsNotFound(read.status()) && !absl::IsDataLoss(read.status())) {
         status = read.status();
       }

@@ -36,7 +36,7 @@ Task<absl::StatusOr<std::string>> ReadFileRange(FsckContext& context, FileLocati
   CO_ASSIGN_OR_RETURN(PieceBytes read,
                       co_await ReadPieceRange(context.rpc, context.cluster.GetAddress(file.node),
                                               range, {.timeout = kReadTimeout}));
-  co_return std::move(read.bytes).value_or("");
+  co_return std::string(read.bytes.value_or(ByteBuffer()));
 }
 
 // Returns a usable file of `block`, intact or not, that a checked disk has not proved to be absent.

@@ -117,7 +117,7 @@ absl::StatusOr<std::string> NodeCluster::ReadCopy(NodeId node, CopyId copy_id, B
                    Run(ReadPieceRange(client_, GetAddress(node),
                                       {.copy_id = copy_id, .block_id = block_id, .length = length},
                                       {.timeout = 60s})));
-  return read.bytes.value();
+  return std::string(read.bytes.value());
 }
 
 Task<bool> NodeCluster::WaitUntil(std::function<bool()> is_met) {

@@ -1,6 +1,8 @@
 #include "packing/block_builder.h"
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 namespace stripeline {
 namespace {
@@ -12,7 +14,7 @@ constexpr uint64_t kMinSplitDivisor = 256;
 }  // namespace
 
 std::optional<proto::Extent> PackedBlockBuilder::AddFrame(FrameHeader& header,
-                                                          std::string_view& payload) {
+                                                          ByteBuffer& payload) {
   const uint64_t header_length = GetFrameHeaderLength(header);
   const uint64_t free_bytes = capacity_ - std::min(capacity_, length_ + header_length);
   if (free_bytes < payload.size() && free_bytes <= capacity_ / kMinSplitDivisor) is_full_ = true;
@@ -25,22 +27,34 @@ std::optional<proto::Extent> PackedBlockBuilder::AddFrame(FrameHeader& header,
   extent.set_offset(length_);
   extent.set_length(header.payload_length);
   extent.set_header_length(static_cast<uint32_t>(header_length));
-  AddBytes(payload.substr(0, header.payload_length));
-  payload.remove_prefix(header.payload_length);
+  AddBytes(payload.Slice(0, header.payload_length));
+  payload = payload.Slice(header.payload_length);
   header.object_offset += header.payload_length;
   is_full_ = ++frame_count_ == kMaxFramesPerBlock || length_ == capacity_;
   return extent;
 }
 
-void PackedBlockBuilder::AddBytes(std::string_view bytes) {
-  length_ += bytes.size();
-  while (!bytes.empty()) {
-    if (buffers_.empty() || buffers_.back().size() == kMaxAppendBufferBytes)
-      buffers_.emplace_back();
-    const std::string_view part = bytes.substr(0, kMaxAppendBufferBytes - buffers_.back().size());
-    buffers_.back().append(part);
-    bytes.remove_prefix(part.size());
+std::vector<ByteBuffer> PackedBlockBuilder::TakeBuffers() {
+  std::vector<ByteBuffer> buffers;
+  std::span<char> unfilled;
+  for (const ByteBuffer& part : std::exchange(parts_, {})) {
+    for (size_t offset = 0; offset < part.size();) {
+      if (unfilled.empty()) {
+        const uint64_t size = std::min(kMaxAppendBufferBytes, length_ - taken_length_);
+        unfilled = buffers.emplace_back(ByteBuffer::Allocate(size)).span();
+        taken_length_ += size;
+      }
+      const size_t count = part.view().copy(unfilled.data(), unfilled.size(), offset);
+      unfilled = unfilled.subspan(count);
+      offset += count;
+    }
   }
+  return buffers;
+}
+
+void PackedBlockBuilder::AddBytes(ByteBuffer bytes) {
+  length_ += bytes.size();
+  parts_.push_back(std::move(bytes));
 }
 
 }  // namespace stripeline

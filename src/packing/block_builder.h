@@ -2,11 +2,9 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
-#include <string_view>
-#include <utility>
 #include <vector>
 
+#include "base/byte_buffer.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "packing/frame.h"
@@ -31,20 +29,21 @@ class PackedBlockBuilder {
 
   // Adds a frame with as much of the non-empty `payload` as fits, and advances `payload` and
   // `header` past that. Returns nullopt, and the block is full, if too little would fit.
-  std::optional<proto::Extent> AddFrame(FrameHeader& header, std::string_view& payload);
+  std::optional<proto::Extent> AddFrame(FrameHeader& header, ByteBuffer& payload);
 
   // Returns the bytes added since the last call, in buffers of at most kMaxAppendBufferBytes.
-  std::vector<std::string> TakeBuffers() { return std::exchange(buffers_, {}); }
+  std::vector<ByteBuffer> TakeBuffers();
 
  private:
-  void AddBytes(std::string_view bytes);
+  void AddBytes(ByteBuffer bytes);
 
   BlockId block_id_;
   uint64_t capacity_;
   uint64_t length_ = 0;
   uint32_t frame_count_ = 0;
   bool is_full_ = false;
-  std::vector<std::string> buffers_;
+  std::vector<ByteBuffer> parts_;  // Added since TakeBuffers.
+  uint64_t taken_length_ = 0;
 };
 
 }  // namespace stripeline

@@ -15,13 +15,14 @@ FrameHeader MakeHeader() {
 TEST(PackedBlockBuilderTest, AnObjectContinuesInTheNextBlockAndBothListIt) {
   const std::string contents = std::string(5 * kMiB, 'a') + std::string(kMiB, 'b');
   FrameHeader header = MakeHeader();
-  std::string_view payload = contents;
+  ByteBuffer payload = contents;
   std::string reassembled;
   for (const bool expected_is_full : {true, false}) {
     PackedBlockBuilder builder(BlockId(1, 2), 5 * kMiB);
     const proto::Extent extent = builder.AddFrame(header, payload).value();
     EXPECT_EQ(builder.is_full(), expected_is_full);
-    const std::vector<std::string> buffers = builder.TakeBuffers();
+    const std::vector<ByteBuffer> taken = builder.TakeBuffers();
+    const std::vector<std::string> buffers(taken.begin(), taken.end());
     EXPECT_THAT(buffers, testing::Each(testing::SizeIs(testing::Le(kMaxAppendBufferBytes))));
     const std::string block = absl::StrJoin(buffers, "");
     EXPECT_EQ(block.size() == 5 * kMiB, expected_is_full);
@@ -44,7 +45,7 @@ TEST(PackedBlockBuilderTest, ABlockIsFullAtItsFrameLimitOrWhenLittleWouldFit) {
     PackedBlockBuilder builder(BlockId(1, 2), capacity);
     for (uint32_t count = 0;; ++count) {
       FrameHeader header = MakeHeader();
-      std::string_view payload = contents;
+      ByteBuffer payload = contents;
       if (!builder.AddFrame(header, payload)) return count;
     }
   };

@@ -67,8 +67,8 @@ Task<void> Gateway::PutObject(std::string key) {
   destination.set_key(key);
   gateway::ObjectWriter writer(*backend_, destination, bytes.size());
   while (!writer.is_finished()) {
-    const std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
-    bytes.copy(slice->data(), slice->size(), writer.written_bytes());
+    const gateway::UploadSlice slice = co_await writer.AllocateSlice();
+    bytes.copy(slice.bytes.data(), slice.bytes.size(), writer.written_bytes());
     if (!(co_await writer.AppendSlice(slice)).ok()) co_return;
   }
   const std::string md5 = RawId::Generate().ToBytes();
@@ -102,7 +102,7 @@ Task<absl::Status> Gateway::ReadObject(std::string key) {
   gateway::ObjectReader reader(*backend_, lookup, 0, lookup.object().size());
   std::string bytes;
   while (!reader.is_finished()) {
-    CO_ASSIGN_OR_RETURN(const std::string slice, co_await reader.ReadNextSlice());
+    CO_ASSIGN_OR_RETURN(const ByteBuffer slice, co_await reader.ReadNextSlice());
     bytes += slice;
   }
   if (bytes != contents_[lookup.object().etag()]) world_.Fail("read wrong bytes: key=" + key);

@@ -98,14 +98,14 @@ Task<absl::StatusOr<size_t>> CopySource::Read(std::span<char> buffer) {
   while (filled_bytes < buffer.size()) {
     if (slice_offset_ == slice_.size()) {
       if (reader_.is_finished()) break;
-      absl::StatusOr<std::string> slice = co_await reader_.ReadNextSlice();
+      absl::StatusOr<ByteBuffer> slice = co_await reader_.ReadNextSlice();
       if (absl::IsNotFound(slice.status())) co_return MakeSourceChangedError();
       if (!slice.ok()) co_return absl::UnavailableError(slice.status().message());
       slice_ = *std::move(slice);
       slice_offset_ = 0;
     }
     const size_t byte_count =
-        slice_.copy(&buffer[filled_bytes], buffer.size() - filled_bytes, slice_offset_);
+        slice_.view().copy(&buffer[filled_bytes], buffer.size() - filled_bytes, slice_offset_);
     slice_offset_ += byte_count;
     filled_bytes += byte_count;
   }

@@ -34,7 +34,7 @@ class CopySource final : public ByteSource {
   const proto::LookupObjectResponse lookup_;
   const uint64_t size_;
   ObjectReader reader_;
-  std::string slice_;
+  ByteBuffer slice_;
   size_t slice_offset_ = 0;
 };
 

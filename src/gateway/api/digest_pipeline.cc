@@ -17,7 +17,7 @@ constexpr size_t kMaxBatchSliceCount = 4;
 struct DigestPipeline::Worker {
   const DigestAlgorithm* algorithm = nullptr;
   std::unique_ptr<Digest> digest;
-  std::deque<SharedBytes> queue;  // Drain is running if and only if this is not empty.
+  std::deque<UploadSlice> queue;  // Drain is running if and only if this is not empty.
   Condition drained;
 };
 
@@ -29,10 +29,10 @@ DigestPipeline::DigestPipeline(Executor executor, BlockingPool& pool,
   }
 }
 
-void DigestPipeline::Update(const SharedBytes& slice) {
+void DigestPipeline::Update(const UploadSlice& slice) {
   for (const std::shared_ptr<Worker>& worker : workers_) {
-    if (worker->queue.empty() && slice->size() < kMinOffloadBytes) {
-      worker->digest->Update(*slice);
+    if (worker->queue.empty() && slice.bytes.size() < kMinOffloadBytes) {
+      worker->digest->Update(ToAbsl(slice.bytes));
       continue;
     }
     if (worker->queue.empty()) Spawn(executor_, Drain(worker, &pool_));
@@ -52,9 +52,9 @@ Task<DigestValues> DigestPipeline::Finish() {
 Task<void> DigestPipeline::Drain(std::shared_ptr<Worker> worker, BlockingPool* pool) {
   while (!worker->queue.empty()) {
     const auto count = static_cast<ptrdiff_t>(std::min(worker->queue.size(), kMaxBatchSliceCount));
-    const std::vector<SharedBytes> batch(worker->queue.begin(), worker->queue.begin() + count);
+    const std::vector<UploadSlice> batch(worker->queue.begin(), worker->queue.begin() + count);
     co_await pool->Run([&] {
-      for (const SharedBytes& slice : batch) worker->digest->Update(*slice);
+      for (const UploadSlice& slice : batch) worker->digest->Update(ToAbsl(slice.bytes));
     });
     worker->queue.erase(worker->queue.begin(), worker->queue.begin() + count);
   }

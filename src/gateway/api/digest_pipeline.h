@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "gateway/s3/payload.h"
+#include "gateway/storage/transfer_window.h"
 #include "net/async.h"
-#include "net/rpc.h"
 
 namespace stripeline::gateway {
 
@@ -17,7 +17,7 @@ class DigestPipeline {
   DigestPipeline(Executor executor, BlockingPool& pool,
                  const std::vector<const DigestAlgorithm*>& algorithms);
 
-  void Update(const SharedBytes& slice);
+  void Update(const UploadSlice& slice);
   Task<DigestValues> Finish();
 
  private:

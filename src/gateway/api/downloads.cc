@@ -113,8 +113,8 @@ Task<absl::Status> SendWithBody(Call& call, HttpResponse response, ObjectReader 
   CO_ASSIGN_OR_RETURN(response.body, co_await reader.ReadNextSlice());
   CO_RETURN_IF_ERROR(co_await call.Send(std::move(response)));
   while (!reader.is_finished()) {
-    CO_ASSIGN_OR_RETURN(const std::string slice, co_await reader.ReadNextSlice());
-    CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(slice));
+    CO_ASSIGN_OR_RETURN(const ByteBuffer slice, co_await reader.ReadNextSlice());
+    CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(ToAbsl(slice)));
   }
   co_return absl::OkStatus();
 }

@@ -43,8 +43,8 @@ Task<absl::Status> SendWithKeepAlive(Call& call, Task<absl::StatusOr<HttpRespons
     CO_RETURN_IF_ERROR(result.status());
     co_return co_await call.Send(*std::move(result));
   }
-  const std::string document =
-      result.ok() ? result->body : call.MakeErrorResponse(ToS3Error(result.status())).body;
+  const std::string document = std::string(
+      result.ok() ? result->body : call.MakeErrorResponse(ToS3Error(result.status())).body);
   CO_RETURN_IF_ERROR(
       co_await call.exchange.WriteBody(absl::StripPrefix(document, kXmlDeclaration)));
   CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(""));

@@ -24,15 +24,15 @@ absl::Status ValidateSize(const ObjectWriter& writer, uint64_t size) {
 Task<absl::Status> TransferSlices(ByteSource& source, bool has_size, ObjectWriter& writer,
                                   DigestPipeline& digests) {
   while (!writer.is_finished()) {
-    const std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
-    CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await source.Read(*slice));
-    if (has_size && byte_count < slice->size()) {
+    UploadSlice slice = co_await writer.AllocateSlice();
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await source.Read(slice.bytes.span()));
+    if (has_size && byte_count < slice.bytes.size()) {
       co_return MakeS3Error(kIncompleteBody, "the body is shorter than its declared length");
     }
-    slice->resize(byte_count);
+    slice.bytes = slice.bytes.Slice(0, byte_count);
     CO_RETURN_IF_ERROR(ValidateSize(writer, writer.written_bytes() + byte_count));
     digests.Update(slice);
-    CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
+    CO_RETURN_IF_ERROR(co_await writer.AppendSlice(std::move(slice)));
   }
   co_return absl::OkStatus();
 }

@@ -24,7 +24,7 @@ Task<absl::Status> FlushXmlIfLarge(Call& call, XmlWriter& xml) {
 Task<absl::Status> FinishXmlResponse(Call& call, XmlWriter& xml) {
   HttpResponse response = xml.Finish();
   if (!call.exchange.has_sent_response()) co_return co_await call.Send(std::move(response));
-  CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(response.body));
+  CO_RETURN_IF_ERROR(co_await call.exchange.WriteBody(ToAbsl(response.body)));
   co_return co_await call.exchange.WriteBody("");
 }
 

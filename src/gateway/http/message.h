@@ -9,6 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "base/byte_buffer.h"
+
 namespace stripeline::gateway {
 
 // Header fields or query parameters, sorted by name.
@@ -68,7 +70,7 @@ struct HttpResponse {
   int status_code = 200;
   FieldMap headers;
   // The whole body, or its first part if `content_length` is larger.
-  std::string body;
+  ByteBuffer body;
   // The size of `body` if absent.
   std::optional<uint64_t> content_length;
   // The body's length is unknown. It starts with `body`, which must not be empty.

@@ -126,9 +126,9 @@ class Connection final : public HttpExchange {
     const std::string header = FormatHeader(response, keep_alive_, request().accepts_chunks);
     if (request().method == "HEAD") co_return co_await Write(header, {});
     has_open_chunks_ = response.is_chunked;
-    if (has_open_chunks_) co_return co_await Write(header, FormatChunk(response.body));
+    if (has_open_chunks_) co_return co_await Write(header, FormatChunk(ToAbsl(response.body)));
     unsent_bytes_ = response.content_length.value_or(response.body.size()) - response.body.size();
-    co_return co_await Write(header, response.body);
+    co_return co_await Write(header, ToAbsl(response.body));
   }
 
   Task<absl::Status> WriteBody(absl::string_view bytes) override {

@@ -8,7 +8,8 @@ namespace {
 TEST(XmlWriterTest, EscapesText) {
   XmlWriter xml("Root");
   xml.Add("Key", "<a>&\r");
-  EXPECT_THAT(xml.Finish().body, testing::EndsWith("<Key>&lt;a&gt;&amp;&#13;</Key></Root>"));
+  EXPECT_THAT(std::string(xml.Finish().body),
+              testing::EndsWith("<Key>&lt;a&gt;&amp;&#13;</Key></Root>"));
 }
 
 }  // namespace

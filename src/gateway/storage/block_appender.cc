@@ -28,7 +28,7 @@ struct BlockAppender::Round {
   explicit Round(Backend& owner) : backend(owner) {}
 
   static Task<void> Send(std::shared_ptr<Round> round, int index, proto::AppendPieceRequest request,
-                         SharedBytes bytes) {
+                         ByteBuffer bytes) {
     proto::SyncedCopy& copy = *round->block.mutable_copies(index);
     request.set_copy_id(copy.copy_id());
     const auto response = co_await round->backend.nodes().Append(copy.node_id(), std::move(request),
@@ -106,23 +106,23 @@ BlockAppender::BlockAppender(Backend& backend, BlockId block_id, const OpenedBlo
   }
 }
 
-Task<absl::Status> BlockAppender::Append(std::vector<SharedBytes> buffers, bool is_last,
+Task<absl::Status> BlockAppender::Append(std::vector<ByteBuffer> buffers, bool is_last,
                                          int failure_count, Duration extra_lag) {
   const auto round = std::make_shared<Round>(backend_);
   round->block = synced_;
   round->pending_counts.fill(buffers.size());
-  for (const SharedBytes& bytes : buffers) {
+  for (const ByteBuffer& bytes : buffers) {
     proto::AppendPieceRequest request;
     request.set_block_id(synced_.block_id());
     request.set_offset(digester_.length());
     request.set_expected_length(expected_length_);
-    request.set_crc32c(ComputeCrc32c(*bytes));
+    request.set_crc32c(ComputeCrc32c(bytes));
     request.set_defer_sync(&bytes != &buffers.back());
     request.set_is_last(is_last && !request.defer_sync());
     for (int index = 0; index < synced_.copies_size(); ++index) {
       Spawn(backend_.executor(), Round::Send(round, index, request, bytes));
     }
-    digester_.Update(*bytes);
+    digester_.Update(bytes);
   }
   buffers.clear();
   round->block.set_length(digester_.length());

@@ -33,7 +33,7 @@ class BlockAppender {
   // node fails, or lags far behind another; each earlier failure of the same bytes doubles the lag
   // that is tolerated, and `extra_lag` adds to it. One call at a time, and none after `is_last` or
   // a failure, unless FinishLaggingAppend has succeeded.
-  Task<absl::Status> Append(std::vector<SharedBytes> buffers, bool is_last, int failure_count,
+  Task<absl::Status> Append(std::vector<ByteBuffer> buffers, bool is_last, int failure_count,
                             Duration extra_lag = {});
 
   // Whether the last Append has failed only because a node was late.

@@ -56,7 +56,7 @@ Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
   while (!queue.empty() && self->status_->ok()) {
     const Semaphore::Permit lock = co_await self->append_lock_.Acquire();
     const size_t count = std::min(queue.size(), kMaxBatchSliceCount);
-    std::vector<SharedBytes> buffers;
+    std::vector<ByteBuffer> buffers;
     buffers.reserve(count);
     for (size_t index = 0; index < count; ++index) buffers.push_back(queue[index].bytes);
     self->status_->Update(co_await self->WriteBatch(std::move(buffers), queue[count - 1].is_last));
@@ -66,14 +66,14 @@ Task<void> BlockWriter::Drain(std::shared_ptr<BlockWriter> self) {
   self->drained_.NotifyAll();
 }
 
-Task<absl::Status> BlockWriter::WriteBatch(std::vector<SharedBytes> buffers, bool is_last) {
+Task<absl::Status> BlockWriter::WriteBatch(std::vector<ByteBuffer> buffers, bool is_last) {
   const absl::Status status = co_await AppendWithRetries(std::move(buffers), is_last);
   if (status.ok()) abandoned_.Clear();
   DropUnusedCopies();
   co_return status;
 }
 
-Task<absl::Status> BlockWriter::AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last) {
+Task<absl::Status> BlockWriter::AppendWithRetries(std::vector<ByteBuffer> buffers, bool is_last) {
   std::set<NodeId> failed_nodes;
   for (int attempt_count = 1;; ++attempt_count) {
     if (appender_ == nullptr) CO_RETURN_IF_ERROR(co_await OpenAppender(failed_nodes));
@@ -147,15 +147,14 @@ Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, boo
     SetBlockCopy(location->block, copy, proto::COPY_LIVE);
   }
   for (uint64_t offset = 0; offset < abandoned_.length(); offset += kSliceBytes) {
-    absl::StatusOr<std::string> bytes = co_await ReadSlice(
+    absl::StatusOr<ByteBuffer> bytes = co_await ReadSlice(
         backend_, location, offset, std::min(kSliceBytes, abandoned_.length() - offset));
     if (!bytes.ok()) {
       co_return absl::NotFoundError(absl::StrCat("cannot read any copy of the uncommitted block: ",
                                                  bytes.status().message()));
     }
     const bool is_last = is_whole_block && offset + kSliceBytes >= abandoned_.length();
-    CO_RETURN_IF_ERROR(co_await appender.Append({std::make_shared<std::string>(*std::move(bytes))},
-                                                is_last, failure_count_));
+    CO_RETURN_IF_ERROR(co_await appender.Append({*std::move(bytes)}, is_last, failure_count_));
   }
   co_return absl::OkStatus();
 }

@@ -21,7 +21,7 @@ namespace stripeline::gateway {
 class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
  public:
   struct Slice {
-    SharedBytes bytes;
+    ByteBuffer bytes;
     std::shared_ptr<const void> window_slot;  // Held until the slice is synced.
     bool is_last = false;
   };
@@ -49,8 +49,8 @@ class BlockWriter : public std::enable_shared_from_this<BlockWriter> {
 
  private:
   static Task<void> Drain(std::shared_ptr<BlockWriter> self);
-  Task<absl::Status> WriteBatch(std::vector<SharedBytes> buffers, bool is_last);
-  Task<absl::Status> AppendWithRetries(std::vector<SharedBytes> buffers, bool is_last);
+  Task<absl::Status> WriteBatch(std::vector<ByteBuffer> buffers, bool is_last);
+  Task<absl::Status> AppendWithRetries(std::vector<ByteBuffer> buffers, bool is_last);
   Task<absl::Status> OpenAppender(const std::set<NodeId>& failed_nodes);
   void AbandonAppender();
   void DropUnusedCopies();

@@ -46,7 +46,7 @@ class LaggingReplicaTest : public testing::Test {
     ObjectWriter writer(cluster_.StartBackend(), destination, bytes.size());
     while (!writer.is_finished()) {
       const auto slice = co_await writer.AllocateSlice();
-      bytes.copy(slice->data(), slice->size(), writer.written_bytes());
+      bytes.copy(slice.bytes.data(), slice.bytes.size(), writer.written_bytes());
       CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
     }
     co_return (co_await writer.Commit(std::string(16, 0), {})).status();

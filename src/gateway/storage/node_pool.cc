@@ -13,6 +13,9 @@ namespace {
 // A cluster with fewer nodes gets several read connections to each, up to one for each worker. One
 // thread then does not limit a node, and fewer reads change threads.
 constexpr size_t kMinReadConnectionCount = 128;
+// A read of this size goes to another worker if that has under half as many bytes pending, so that
+// one stream, and above all a decoded one, uses several cores.
+constexpr uint64_t kMinSpreadReadBytes = 512 * kKiB;
 // Covers a full transfer window on a slow link and the sync of a large block.
 constexpr Duration kAppendTimeout = 30s;
 // After this time without a call, a write connection closes and background connecting stops.
@@ -50,13 +53,14 @@ class NodePool::Shard {
     absl::StatusOr<PieceBytes> bytes = co_await ReadPieceRange(
         read_client_, std::move(address), range, {.timeout = timeout, .extends_timeout = true});
     --peer.pending_count;
+    pending_read_bytes -= range.length;
     if (bytes.ok()) pool_.RecordReceiveTime(node, Clock::now());
     co_return bytes;
   }
 
   Task<absl::StatusOr<proto::AppendPieceResponse>> Append(NodeId node,
                                                           proto::AppendPieceRequest request,
-                                                          SharedBytes bytes) {
+                                                          ByteBuffer bytes) {
     if (!GetCluster().IsNodeKnown(node)) co_return MakeUnknownNodeError(node);
     pool_.RecordUse();
     Peer& peer = write_peers_[node];
@@ -75,6 +79,8 @@ class NodePool::Shard {
     maintenance_end_time_ = Clock::now() + kIdleTimeout;
     if (!std::exchange(is_maintaining_, true)) Spawn(executor_, MaintainConnections());
   }
+
+  std::atomic<uint64_t> pending_read_bytes = 0;  // For any thread.
 
  private:
   // A node with recent calls. It stays in its map while a call is pending.
@@ -158,9 +164,16 @@ NodePool::~NodePool() = default;
 Task<absl::StatusOr<PieceBytes>> NodePool::Read(size_t worker_index, NodeId node, PieceRange range,
                                                 Duration timeout) {
   const ClusterState& cluster = cluster_.GetState(worker_index);
-  const size_t lane = GetLane(worker_index, node) % GetLaneCount(cluster);
-  const size_t shard_index = (node + lane) % shards_.size();
+  const size_t lane_count = GetLaneCount(cluster);
+  size_t shard_index = (node + (GetLane(worker_index, node) % lane_count)) % shards_.size();
+  if (range.length >= kMinSpreadReadBytes) {
+    const size_t other_index = (node + (next_lane_++ % lane_count)) % shards_.size();
+    if (shards_[shard_index]->pending_read_bytes > 2 * shards_[other_index]->pending_read_bytes) {
+      shard_index = other_index;
+    }
+  }
   Shard& shard = *shards_[shard_index];
+  shard.pending_read_bytes += range.length;
   auto read = shard.Read(node, cluster.GetAddress(node), range, timeout);
   if (shard_index == worker_index) return read;
   return RunOnExecutor(shard.executor(), std::move(read));
@@ -168,7 +181,7 @@ Task<absl::StatusOr<PieceBytes>> NodePool::Read(size_t worker_index, NodeId node
 
 Task<absl::StatusOr<proto::AppendPieceResponse>> NodePool::Append(NodeId node,
                                                                   proto::AppendPieceRequest request,
-                                                                  SharedBytes bytes) {
+                                                                  ByteBuffer bytes) {
   Shard& shard = *shards_[node % shards_.size()];
   return RunOnExecutor(shard.executor(), shard.Append(node, std::move(request), std::move(bytes)));
 }

@@ -29,7 +29,7 @@ class NodePool {
   ~NodePool();
 
   // As ReadPieceRange, called by the worker `worker_index`. The timeout is extended while the
-  // response is arriving.
+  // response is arriving. The task must be awaited.
   Task<absl::StatusOr<PieceBytes>> Read(size_t worker_index, NodeId node, PieceRange range,
                                         Duration timeout);
 
@@ -37,7 +37,7 @@ class NodePool {
   // sending heartbeats.
   Task<absl::StatusOr<proto::AppendPieceResponse>> Append(NodeId node,
                                                           proto::AppendPieceRequest request,
-                                                          SharedBytes bytes);
+                                                          ByteBuffer bytes);
 
   // Returns when bytes of a read last arrived from `node`, up to 100 ms too early.
   TimePoint GetReceiveTime(NodeId node) const;
@@ -54,6 +54,7 @@ class NodePool {
 
   const ClusterMonitor& cluster_;
   std::vector<std::unique_ptr<Shard>> shards_;  // By worker index.
+  std::atomic<size_t> next_lane_ = 0;
   std::atomic<TimePoint> next_extension_time_ = TimePoint::min();
   mutable std::mutex mutex_;  // Guards `receive_times_`.
   absl::flat_hash_map<NodeId, TimePoint> receive_times_;

@@ -10,10 +10,10 @@ namespace stripeline::gateway {
 namespace {
 
 // As ReadSlice, for an offset in the original block. Follows the bytes if compaction moves them.
-Task<absl::StatusOr<std::string>> ReadExtentSlice(Backend& backend,
-                                                  std::shared_ptr<const ExtentBlock> block,
-                                                  uint64_t offset, uint64_t length,
-                                                  InFlightLimiter::Permit permit) {
+Task<absl::StatusOr<ByteBuffer>> ReadExtentSlice(Backend& backend,
+                                                 std::shared_ptr<const ExtentBlock> block,
+                                                 uint64_t offset, uint64_t length,
+                                                 InFlightLimiter::Permit permit) {
   while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
     auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length,
                                     std::exchange(permit, nullptr));
@@ -51,7 +51,7 @@ ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& 
   SeekInPage(lookup);
 }
 
-Task<absl::StatusOr<std::string>> ObjectReader::ReadNextSlice() {
+Task<absl::StatusOr<ByteBuffer>> ObjectReader::ReadNextSlice() {
   while (unrequested_bytes_ > 0) {
     if (!HasCurrentExtent()) CO_RETURN_IF_ERROR(co_await LookUpExtents());
     TransferWindow::Slot slot = slices_.empty() ? co_await window_.Acquire(GetNextSliceLength())

@@ -41,12 +41,12 @@ class ObjectReader {
 
   // Returns the next slice, which is never empty, or the error of ReadSlice. That is also NotFound
   // if further extents are needed of an object that was replaced. Requires !is_finished().
-  Task<absl::StatusOr<std::string>> ReadNextSlice();
+  Task<absl::StatusOr<ByteBuffer>> ReadNextSlice();
 
  private:
   struct PendingSlice {
     TransferWindow::Slot slot;
-    absl::StatusOr<std::string> bytes;
+    absl::StatusOr<ByteBuffer> bytes;
     Event finished;
   };
 

@@ -54,46 +54,42 @@ uint64_t ObjectWriter::GetMaxSize() const {
   return ComputeMaxWriteSize(backend_.config().max_block_size, size_.has_value());
 }
 
-Task<std::shared_ptr<std::string>> ObjectWriter::AllocateSlice() {
-  struct Buffer {
-    TransferWindow::Slot slot;
-    std::optional<Semaphore::Permit> permit;
-    std::shared_ptr<std::string> bytes;
-  };
+Task<UploadSlice> ObjectWriter::AllocateSlice() {
   const bool starts_block = written_bytes_ == block_end_;
   if (starts_block && !size_) sizes_ = backend_.ChooseBlockSizes(written_bytes_);
   const uint64_t remaining_bytes = size_.value_or(UINT64_MAX) - written_bytes_;
   allocated_length_ =
       std::min({kSliceBytes, remaining_bytes,
                 starts_block ? sizes_.dedicated_bytes : block_end_ - written_bytes_});
-  const auto buffer = std::make_shared<Buffer>(co_await window_.Acquire(allocated_length_));
+  TransferWindow::Slot slot = co_await window_.Acquire(allocated_length_);
   // A remainder is packed whole. If there is no memory for that, it streams into a dedicated block.
   if (starts_block && remaining_bytes > allocated_length_ &&
       remaining_bytes < sizes_.packing_threshold_bytes) {
-    buffer->permit = backend_.transfer_budget().TryAcquire(remaining_bytes);
-    if (buffer->permit) allocated_length_ = remaining_bytes;
+    if (auto permit = backend_.transfer_budget().TryAcquire(remaining_bytes)) {
+      slot = std::make_shared<std::pair<TransferWindow::Slot, Semaphore::Permit>>(
+          std::move(slot), *std::move(permit));
+      allocated_length_ = remaining_bytes;
+    }
   }
-  buffer->bytes = std::make_shared<std::string>(allocated_length_, '\0');
-  allocated_bytes_ = buffer->bytes;
-  co_return std::shared_ptr<std::string>(buffer, buffer->bytes.get());
+  co_return UploadSlice{.bytes = ByteBuffer::Allocate(allocated_length_), .slot = std::move(slot)};
 }
 
-Task<absl::Status> ObjectWriter::AppendSlice(SharedBytes slice) {
+Task<absl::Status> ObjectWriter::AppendSlice(UploadSlice slice) {
   if (write_) CO_RETURN_IF_ERROR(write_->status());
-  SharedBytes bytes = std::move(allocated_bytes_);
-  if (!size_ && slice->size() < allocated_length_) size_ = written_bytes_ + slice->size();
-  if (slice->empty()) co_return absl::OkStatus();
+  const uint64_t length = slice.bytes.size();
+  if (!size_ && length < allocated_length_) size_ = written_bytes_ + length;
+  if (length == 0) co_return absl::OkStatus();
   if (written_bytes_ == block_end_) {
-    if (written_bytes_ + slice->size() == size_ && slice->size() < sizes_.packing_threshold_bytes) {
-      written_bytes_ += slice->size();
+    if (written_bytes_ + length == size_ && length < sizes_.packing_threshold_bytes) {
+      written_bytes_ += length;
       remainder_ = std::move(slice);
       co_return absl::OkStatus();
     }
     StartBlock();
   }
-  written_bytes_ += slice->size();
-  write_->AppendSlice({.bytes = std::move(bytes),
-                       .window_slot = std::move(slice),
+  written_bytes_ += length;
+  write_->AppendSlice({.bytes = std::move(slice.bytes),
+                       .window_slot = std::move(slice.slot),
                        .is_last = written_bytes_ == block_end_ || is_finished()});
   co_return absl::OkStatus();
 }
@@ -121,7 +117,8 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const
   if (write_) {
     CO_ASSIGN_OR_RETURN(rewrite_lock, co_await write_->FillCommit(commit_));
   }
-  co_return co_await (remainder_ != nullptr ? PackRemainder(md5) : backend_.meta().Call(commit_));
+  co_return co_await (!remainder_.bytes.empty() ? PackRemainder(md5)
+                                                : backend_.meta().Call(commit_));
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
@@ -154,7 +151,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.packer().Write(commit_, std::move(header), *remainder_);
+  return backend_.packer().Write(commit_, std::move(header), remainder_.bytes);
 }
 
 }  // namespace stripeline::gateway

@@ -18,8 +18,8 @@ uint64_t ComputeMaxWriteSize(uint64_t max_block_size, bool is_size_known);
 // Nothing is visible before Commit, and destroying the writer earlier aborts the write.
 //
 //   while (!writer.is_finished()) {
-//     std::shared_ptr<std::string> slice = co_await writer.AllocateSlice();
-//     ... fill *slice ...
+//     UploadSlice slice = co_await writer.AllocateSlice();
+//     ... fill slice.bytes ...
 //     CO_RETURN_IF_ERROR(co_await writer.AppendSlice(slice));
 //   }
 //   co_await writer.Commit(md5, attributes);
@@ -38,12 +38,12 @@ class ObjectWriter {
   uint64_t written_bytes() const { return written_bytes_; }
   bool is_finished() const { return written_bytes_ == size_; }
 
-  // Returns a buffer of the next slice's size, once the transfer window has room. The buffer
-  // occupies the window until it is destroyed, which must be on the event loop.
-  Task<std::shared_ptr<std::string>> AllocateSlice();
+  // Returns an uninitialized buffer of the next slice's size, once the transfer window has room.
+  // The buffer occupies the window until it is destroyed, which must be on the event loop.
+  Task<UploadSlice> AllocateSlice();
 
   // If the size is unknown, a slice that is shorter than its buffer was, or empty, is the last.
-  Task<absl::Status> AppendSlice(SharedBytes slice);
+  Task<absl::Status> AppendSlice(UploadSlice slice);
 
   // Waits until every byte is synced on three nodes and publishes the object, whose etag is `md5`
   // in hexadecimal. After Unavailable or DeadlineExceeded the outcome is unknown.
@@ -64,12 +64,9 @@ class ObjectWriter {
   std::shared_ptr<OpenWrite> write_;  // Null until the first dedicated block.
   TransferWindow window_;
   uint64_t written_bytes_ = 0;
-  // The latest buffer of AllocateSlice, without its slot. A node that is abandoned may hold it
-  // long.
-  SharedBytes allocated_bytes_;
   uint64_t allocated_length_ = 0;
   uint64_t block_end_ = 0;  // The object offset at which the last dedicated block is full.
-  SharedBytes remainder_;
+  UploadSlice remainder_;
 };
 
 }  // namespace stripeline::gateway

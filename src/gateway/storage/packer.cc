@@ -33,7 +33,7 @@ constexpr uint64_t kMaxDeferredWriteCount = 16;
 struct Packer::PendingWrite {
   proto::CommitWriteRequest commit;
   FrameHeader header;
-  std::string_view payload;
+  ByteBuffer payload;
   TimePoint start_time = Clock::now();
   int failure_count = 0;
   bool is_queued = false;
@@ -92,15 +92,15 @@ Packer::Packer(SharedResources& shared)
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(proto::CommitWriteRequest commit,
                                                                 FrameHeader header,
-                                                                std::string_view payload) {
+                                                                ByteBuffer payload) {
   return RunOnExecutor(backend_.executor(),
-                       RunWrite(std::move(commit), std::move(header), payload));
+                       RunWrite(std::move(commit), std::move(header), std::move(payload)));
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(proto::CommitWriteRequest commit,
                                                                    FrameHeader header,
-                                                                   std::string_view payload) {
-  PendingWrite write{.commit = std::move(commit), .header = std::move(header), .payload = payload};
+                                                                   ByteBuffer payload) {
+  PendingWrite write{.commit = std::move(commit), .header = std::move(header), .payload = std::move(payload)};
   co_await EnqueueAndWait(write);
   for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
     const TimePoint wait_start_time = Clock::now();
@@ -181,7 +181,7 @@ Task<absl::Status> Packer::AddFrames(Queue& queue, PendingWrite& write, Batch& b
   write.commit.clear_frames();
   batch.failure_count = std::max(batch.failure_count, write.failure_count);
   FrameHeader header = write.header;
-  std::string_view payload = write.payload;
+  ByteBuffer payload = write.payload;
   while (!payload.empty()) {
     if (batch.block == nullptr || batch.block->builder.is_full()) {
       CO_RETURN_IF_ERROR(co_await ProvideBlock(queue, batch));
@@ -239,12 +239,8 @@ Task<void> Packer::AppendBatch(Batch& batch) {
   });
   const auto run = [](Batch::Append& append, int failure_count) -> Task<void> {
     OpenPackedBlock& block = *append.block;
-    std::vector<SharedBytes> buffers;
-    for (std::string& bytes : block.builder.TakeBuffers()) {
-      buffers.push_back(std::make_shared<std::string>(std::move(bytes)));
-    }
     append.status =
-        co_await block.appender.Append(std::move(buffers), block.builder.is_full(), failure_count);
+        co_await block.appender.Append(block.builder.TakeBuffers(), block.builder.is_full(), failure_count);
   };
   if (batch.appends.size() == 1) co_return co_await run(batch.appends[0], batch.failure_count);
   std::vector<Task<void>> tasks;

@@ -6,7 +6,6 @@
 #include <memory>
 #include <set>
 #include <string>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -30,10 +29,10 @@ class Packer {
   explicit Packer(SharedResources& shared);
 
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
-  // or part as CommitWrite would. `payload` must outlive the call. For any event loop.
+  // or part as CommitWrite would. For any event loop.
   Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(proto::CommitWriteRequest commit,
                                                           FrameHeader header,
-                                                          std::string_view payload);
+                                                          ByteBuffer payload);
 
  private:
   struct PendingWrite;
@@ -56,7 +55,7 @@ class Packer {
 
   Task<absl::StatusOr<proto::ObjectChangeResponse>> RunWrite(proto::CommitWriteRequest commit,
                                                              FrameHeader header,
-                                                             std::string_view payload);
+                                                             ByteBuffer payload);
   Task<void> EnqueueAndWait(PendingWrite& write);
   Queue& GetQueue(const QueueKey& key);
   void Enqueue(PendingWrite& write);

@@ -33,8 +33,8 @@ std::optional<SliceCache::Entries::iterator> SliceCache::FindNextEntry(const std
   return position->second;
 }
 
-std::optional<std::string> SliceCache::Find(const std::string& block_id, uint64_t offset,
-                                            uint64_t length) {
+std::optional<ByteBuffer> SliceCache::Find(const std::string& block_id, uint64_t offset,
+                                           uint64_t length) {
   std::vector<Entry> parts;
   std::unique_lock lock(mutex_);
   for (uint64_t next = offset; next < offset + length; next = parts.back().key.second) {
@@ -44,10 +44,11 @@ std::optional<std::string> SliceCache::Find(const std::string& block_id, uint64_
     parts.push_back(**entry);
   }
   lock.unlock();
+  if (parts.size() == 1) return parts[0].bytes.Slice(offset - parts[0].offset(), length);
   std::string bytes;
   bytes.reserve(length);
   for (const Entry& part : parts) {
-    bytes.append(*part.bytes, offset + bytes.size() - part.offset(), length - bytes.size());
+    bytes.append(part.bytes.view(), offset + bytes.size() - part.offset(), length - bytes.size());
   }
   return bytes;
 }
@@ -61,15 +62,14 @@ void SliceCache::Insert(const std::string& block_id, uint64_t offset, std::strin
     const uint64_t gap_end = entry ? std::min(end, (*entry)->offset()) : end;
     if (gap_end > next) {
       const Key key(block_id, gap_end);
-      positions_[key] = entries_.emplace(
-          entries_.end(), key,
-          std::make_shared<const std::string>(bytes.substr(next - offset, gap_end - next)));
+      positions_[key] = entries_.emplace(entries_.end(), key,
+                                         std::string(bytes.substr(next - offset, gap_end - next)));
       used_bytes_ += gap_end - next + kEntryOverheadBytes;
     }
     next = entry ? (*entry)->key.second : end;
   }
   while (used_bytes_ > capacity_bytes_) {
-    used_bytes_ -= entries_.front().bytes->size() + kEntryOverheadBytes;
+    used_bytes_ -= entries_.front().bytes.size() + kEntryOverheadBytes;
     positions_.erase(entries_.front().key);
     entries_.pop_front();
   }

@@ -5,13 +5,13 @@
 
 #include <cstdint>
 #include <list>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/byte_buffer.h"
 #include "base/clock.h"
 
 namespace stripeline::gateway {
@@ -27,16 +27,16 @@ class SliceCache {
   bool CountRequest(std::string_view key, TimePoint now);
 
   // Returns the range if the cached ones cover it, however it was read.
-  std::optional<std::string> Find(const std::string& block_id, uint64_t offset, uint64_t length);
+  std::optional<ByteBuffer> Find(const std::string& block_id, uint64_t offset, uint64_t length);
   void Insert(const std::string& block_id, uint64_t offset, std::string_view bytes);
 
  private:
   using Key = std::pair<std::string, uint64_t>;  // Block ID and end offset.
   struct Entry {
     Key key;
-    std::shared_ptr<const std::string> bytes;
+    ByteBuffer bytes;
 
-    uint64_t offset() const { return key.second - bytes->size(); }
+    uint64_t offset() const { return key.second - bytes.size(); }
   };
   using Entries = std::list<Entry>;
 

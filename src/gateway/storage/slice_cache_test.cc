@@ -14,7 +14,7 @@ TEST(SliceCacheTest, EvictsTheLeastRecentlyUsedRange) {
   cache.Insert("c", 0, std::string(kLength, 'c'));
   EXPECT_FALSE(cache.Find("b", 0, kLength));
   EXPECT_FALSE(cache.Find("a", 1, kLength));
-  EXPECT_EQ(cache.Find("a", 0, kLength), std::string(kLength, 'a'));
+  EXPECT_EQ(cache.Find("a", 0, kLength).value().view(), std::string(kLength, 'a'));
 }
 
 TEST(SliceCacheTest, JoinsOverlappingRangesAndMissesOnAGap) {
@@ -23,8 +23,8 @@ TEST(SliceCacheTest, JoinsOverlappingRangesAndMissesOnAGap) {
   cache.Insert("a", 6, "gh");
   EXPECT_FALSE(cache.Find("a", 3, 4));
   cache.Insert("a", 1, "bcdefg");
-  EXPECT_EQ(cache.Find("a", 3, 4), "defg");
-  EXPECT_EQ(cache.Find("a", 1, 7), "bcdefgh");
+  EXPECT_EQ(cache.Find("a", 3, 4).value().view(), "defg");
+  EXPECT_EQ(cache.Find("a", 1, 7).value().view(), "bcdefgh");
   EXPECT_FALSE(cache.Find("a", 0, 2));
   EXPECT_FALSE(cache.Find("a", 7, 2));
 }

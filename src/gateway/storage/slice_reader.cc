@@ -55,6 +55,12 @@ std::optional<uint64_t> FindChunkSplit(uint64_t offset, uint64_t length) {
   return ((first_chunk + end_chunk) / 2 * kChunkBytes) - offset;
 }
 
+ByteBuffer JoinBuffers(const ByteBuffer& head, const ByteBuffer& tail) {
+  ByteBuffer joined = ByteBuffer::Allocate(head.size() + tail.size());
+  std::ranges::copy(tail.view(), std::ranges::copy(head.view(), joined.data()).out);
+  return joined;
+}
+
 // A request that could be sent to one copy of a piece.
 struct Source {
   const proto::BlockRecord* piece = nullptr;
@@ -82,7 +88,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         length_(length),
         read_ahead_permit_(std::move(read_ahead_permit)) {}
 
-  Task<absl::StatusOr<std::string>> Run() {
+  Task<absl::StatusOr<ByteBuffer>> Run() {
     while (true) {
       if (const auto own = received_.find(block().block_id()); own != received_.end()) {
         co_return std::move(own->second);
@@ -212,14 +218,14 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return std::max(GetLateTimeOf(block(), expiry), piece_times[kDataPieceCount - 1]);
   }
 
-  std::optional<absl::StatusOr<std::string>> Decode() {
+  std::optional<absl::StatusOr<ByteBuffer>> Decode() {
     std::vector<int> indexes;
     std::vector<std::string_view> sources;
     for (const proto::BlockRecord* piece : ListOtherPieces()) {
       if (indexes.size() == kDataPieceCount || !HasBytesOf(*piece)) continue;
       indexes.push_back(static_cast<int>(piece->piece_index()));
       sources.emplace_back(GetLengthIn(*piece) == 0 ? std::string_view()
-                                                    : received_.at(piece->block_id()));
+                                                    : received_.at(piece->block_id()).view());
     }
     if (indexes.size() < kDataPieceCount) return std::nullopt;
     backend_.metrics().decoded_reads.Increment();
@@ -504,8 +510,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
   TimePoint deadline_ = start_time_ + kReadTimeout;
   TimePoint winner_start_time_ = TimePoint::max();  // Of the request that last returned bytes.
 
-  absl::flat_hash_map<std::string, Request> requests_;      // By copy ID.
-  absl::flat_hash_map<std::string, std::string> received_;  // By block ID.
+  absl::flat_hash_map<std::string, Request> requests_;     // By copy ID.
+  absl::flat_hash_map<std::string, ByteBuffer> received_;  // By block ID.
   absl::flat_hash_set<std::string> declined_copy_ids_;
   absl::flat_hash_set<std::string> failed_copy_ids_;
   std::optional<Semaphore::Permit> decode_memory_;
@@ -546,30 +552,30 @@ bool ShouldSplit(Backend& backend, const proto::BlockRecord& block, uint64_t len
   });
 }
 
-Task<absl::StatusOr<std::string>> ReadWhole(Backend& backend,
-                                            std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length,
-                                            InFlightLimiter::Permit permit = nullptr) {
+Task<absl::StatusOr<ByteBuffer>> ReadWhole(Backend& backend,
+                                           std::shared_ptr<BlockLocation> location, uint64_t offset,
+                                           uint64_t length,
+                                           InFlightLimiter::Permit permit = nullptr) {
   backend.decode_limiter().RecordRead();
   const auto read =
       std::make_shared<SliceRead>(backend, location, offset, length, std::move(permit));
-  absl::StatusOr<std::string> bytes = co_await read->Run();
+  absl::StatusOr<ByteBuffer> bytes = co_await read->Run();
   read->Release();
   const std::optional<uint64_t> split = FindChunkSplit(offset, length);
   if (!absl::IsDataLoss(bytes.status()) || !split) co_return bytes;
-  CO_ASSIGN_OR_RETURN(std::string head, co_await ReadWhole(backend, location, offset, *split));
-  CO_ASSIGN_OR_RETURN(const std::string tail,
+  CO_ASSIGN_OR_RETURN(const ByteBuffer head, co_await ReadWhole(backend, location, offset, *split));
+  CO_ASSIGN_OR_RETURN(const ByteBuffer tail,
                       co_await ReadWhole(backend, location, offset + *split, length - *split));
-  co_return std::move(head) + tail;
+  co_return JoinBuffers(head, tail);
 }
 
 // The second half chooses its copy when the first is already pending, and so avoids that rack.
-Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
-                                             std::shared_ptr<BlockLocation> location,
-                                             uint64_t offset, uint64_t length,
-                                             InFlightLimiter::Permit permit) {
+Task<absl::StatusOr<ByteBuffer>> ReadHalves(Backend& backend,
+                                            std::shared_ptr<BlockLocation> location,
+                                            uint64_t offset, uint64_t length,
+                                            InFlightLimiter::Permit permit) {
   const uint64_t first_length = length / 2;
-  std::vector<Task<absl::StatusOr<std::string>>> reads;
+  std::vector<Task<absl::StatusOr<ByteBuffer>>> reads;
   reads.push_back(ReadWhole(backend, location, offset, first_length, permit));
   reads.push_back(ReadWhole(backend, location, offset + first_length, length - first_length,
                             std::move(permit)));
@@ -577,15 +583,15 @@ Task<absl::StatusOr<std::string>> ReadHalves(Backend& backend,
   CO_RETURN_IF_ERROR(halves[0].status());
   CO_RETURN_IF_ERROR(halves[1].status());
   backend.metrics().split_reads.Increment();
-  co_return *std::move(halves[0]) + *halves[1];
+  co_return JoinBuffers(*halves[0], *halves[1]);
 }
 
 }  // namespace
 
-Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
-                                            std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length,
-                                            InFlightLimiter::Permit read_ahead_permit) {
+Task<absl::StatusOr<ByteBuffer>> ReadSlice(Backend& backend,
+                                           std::shared_ptr<BlockLocation> location, uint64_t offset,
+                                           uint64_t length,
+                                           InFlightLimiter::Permit read_ahead_permit) {
   if (location->is_cached) {
     if (auto cached = backend.slice_cache().Find(location->block.block_id(), offset, length))
       co_return *std::move(cached);
@@ -593,7 +599,7 @@ Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
   const auto read = length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)
                         ? ReadHalves
                         : ReadWhole;
-  absl::StatusOr<std::string> bytes =
+  absl::StatusOr<ByteBuffer> bytes =
       co_await read(backend, location, offset, length, std::move(read_ahead_permit));
   if (bytes.ok() && location->is_cached)
     backend.slice_cache().Insert(location->block.block_id(), offset, *bytes);

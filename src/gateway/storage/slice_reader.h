@@ -29,9 +29,9 @@ struct BlockLocation {
 //
 // Holds `read_ahead_permit` until the read ends or its sources have failed or are silent.
 // Returns NotFound if the block has been deleted, and Unavailable after a timeout.
-Task<absl::StatusOr<std::string>> ReadSlice(Backend& backend,
-                                            std::shared_ptr<BlockLocation> location,
-                                            uint64_t offset, uint64_t length,
-                                            InFlightLimiter::Permit read_ahead_permit = nullptr);
+Task<absl::StatusOr<ByteBuffer>> ReadSlice(Backend& backend,
+                                           std::shared_ptr<BlockLocation> location, uint64_t offset,
+                                           uint64_t length,
+                                           InFlightLimiter::Permit read_ahead_permit = nullptr);
 
 }  // namespace stripeline::gateway

@@ -46,7 +46,8 @@ class SliceReaderTest : public testing::Test {
         view_.nodes(1).declaration().link_bytes_per_second() / slowdown);
     StartBackend();
     const auto location = std::make_shared<BlockLocation>(stripe_.pieces(0), stripe_);
-    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
+    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value().view(),
+              payloads_[0]);
     // The requests share one connection, so all have arrived once a later one is answered.
     const proto::BlockRecord& piece = stripe_.pieces(1);
     EXPECT_TRUE(loop_
@@ -66,7 +67,8 @@ class SliceReaderTest : public testing::Test {
     for (const int node : {1, 2}) *block.add_copies() = stripe_.pieces(node).copies(0);
     StartBackend();
     const auto location = std::make_shared<BlockLocation>(block);
-    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value(), payloads_[0]);
+    EXPECT_EQ(loop_.Run(ReadSlice(*backend_, location, 0, kChunkBytes)).value().view(),
+              payloads_[0]);
     return requested_indexes_;
   }
 
@@ -93,7 +95,7 @@ class SliceReaderTest : public testing::Test {
     ObjectReader reader(*backend_, first_page, 0, 2 * kChunkBytes, "bucket");
     std::string bytes;
     while (!reader.is_finished()) {
-      ASSIGN_OR_RETURN(const std::string slice, loop_.Run(reader.ReadNextSlice()));
+      ASSIGN_OR_RETURN(const ByteBuffer slice, loop_.Run(reader.ReadNextSlice()));
       bytes += slice;
     }
     EXPECT_EQ(bytes, payloads_[0] + payloads_[1]);

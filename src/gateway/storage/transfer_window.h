@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/byte_buffer.h"
 #include "base/units.h"
 #include "net/async.h"
 
@@ -36,6 +37,13 @@ class TransferWindow {
 
   Semaphore& budget_bytes_;
   std::shared_ptr<Usage> usage_ = std::make_shared<Usage>();
+};
+
+// Bytes of an upload, which occupy its window for as long as `slot` exists. A request to a node
+// holds only `bytes`, because it may long outlive the attempt.
+struct UploadSlice {
+  ByteBuffer bytes;
+  TransferWindow::Slot slot;
 };
 
 }  // namespace stripeline::gateway
