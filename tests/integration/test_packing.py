@@ -113,6 +113,8 @@ def test_writer_leaves_a_block_whose_replica_fails(create_cluster, fault) -> Non
     failed_node = old_block["copies"][0]["node"]
     fault(cluster, failed_node)
     objects |= upload_objects(s3, BUCKET, [1000] * 5, prefix="later-")
+    # The block of a paused node stays open until that node counts as dead.
+    wait_until(lambda: len(list_open_blocks(cluster)) == 1, "the old block is sealed")
     (new_block,) = list_open_blocks(cluster)
     assert failed_node not in [copy["node"] for copy in new_block["copies"]]
     assert old_block | {"open": False} in list_blocks(cluster)

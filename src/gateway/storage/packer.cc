@@ -16,7 +16,6 @@ constexpr size_t kMaxBatchBlockCount = 64;
 // taken this long, for example on a slow rack.
 constexpr uint64_t kMaxQueuedBytes = kMiB;
 constexpr Duration kMaxQueueTime = 100ms;
-constexpr size_t kMaxAppendingBatchCount = 8;
 // The bytes of an append that lagged are written again elsewhere, and so are a hole in their block.
 // It stays open while such holes are at most this fraction of its capacity.
 constexpr uint64_t kMaxHoleDivisor = 16;
@@ -83,6 +82,7 @@ struct Packer::Batch {
 
 Packer::Packer(SharedResources& shared)
     : backend_(shared, shared.worker_executors.size()),
+      max_batch_count_(shared.worker_executors.size()),
       committer_(backend_.executor(), backend_.meta()),
       deferred_write_limit_(kMaxDeferredWriteCount) {
   shared.packer = this;
@@ -100,7 +100,8 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(proto::CommitWri
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(proto::CommitWriteRequest commit,
                                                                    FrameHeader header,
                                                                    ByteBuffer payload) {
-  PendingWrite write{.commit = std::move(commit), .header = std::move(header), .payload = std::move(payload)};
+  PendingWrite write{
+      .commit = std::move(commit), .header = std::move(header), .payload = std::move(payload)};
   co_await EnqueueAndWait(write);
   for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
     const TimePoint wait_start_time = Clock::now();
@@ -145,8 +146,7 @@ Packer::PendingWrite& Packer::Dequeue(Queue& queue) {
 
 void Packer::StartBatchIfDue(Queue& queue) {
   const std::multiset<TimePoint>& start_times = queue.append_start_times;
-  if (queue.writes.empty() || queue.is_filling_batch ||
-      start_times.size() == kMaxAppendingBatchCount)
+  if (queue.writes.empty() || queue.is_filling_batch || start_times.size() == max_batch_count_)
     return;
   if (start_times.empty() || queue.queued_bytes >= kMaxQueuedBytes ||
       Clock::now() - *start_times.rbegin() >= kMaxQueueTime) {
@@ -239,8 +239,8 @@ Task<void> Packer::AppendBatch(Batch& batch) {
   });
   const auto run = [](Batch::Append& append, int failure_count) -> Task<void> {
     OpenPackedBlock& block = *append.block;
-    append.status =
-        co_await block.appender.Append(block.builder.TakeBuffers(), block.builder.is_full(), failure_count);
+    append.status = co_await block.appender.Append(block.builder.TakeBuffers(),
+                                                   block.builder.is_full(), failure_count);
   };
   if (batch.appends.size() == 1) co_return co_await run(batch.appends[0], batch.failure_count);
   std::vector<Task<void>> tasks;

@@ -31,8 +31,7 @@ class Packer {
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
   // or part as CommitWrite would. For any event loop.
   Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(proto::CommitWriteRequest commit,
-                                                          FrameHeader header,
-                                                          ByteBuffer payload);
+                                                          FrameHeader header, ByteBuffer payload);
 
  private:
   struct PendingWrite;
@@ -76,6 +75,7 @@ class Packer {
   Task<void> RemoveIdleQueues();
 
   Backend backend_;
+  const size_t max_batch_count_;  // That one queue appends at a time.
   GroupCommitter committer_;
   Semaphore deferred_write_limit_;
   std::map<QueueKey, Queue> queues_;
