@@ -122,3 +122,24 @@ The 18 s above the bound:
 
 These are estimates from the series by second. The admission limit, the suspect of the first run, does not bind: the plateau is the same without it.
 No lease lapsed, so these runs say nothing about the aborts.
+
+## Default settings, with the node table
+
+f3bd34f has the versioned node table, vector AES and flows that catch up after a pause, but the scheduler of ad20390. Other machines, with 12% stolen.
+
+| | |
+|---|---|
+| Time / uplink bound; rate from 10% to 90% / the bound's | 45.9 s / 29.8 s = **1.54**; 0.81 |
+| Crossings per stripe; aborted attempts | 2.41; 0 |
+| Reads, p50 / p99 in ms: before; during | 11 / 58; 12 / 81 |
+| Racks, 50% / 90% / last: first bytes; 99% of the bytes; last delete, s | 2.5 / 2.6 / 3.1; 44.6 / 44.8 / 45.0; 45.7 / 45.7 / 45.9 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 29% / 12% / 0% / 59% |
+| Their uplinks' use of the cap, least / median / most | 57% / 81% / 84% |
+| An attempt's time, by `archive report` | 79% sending at its grants, 14% syncing and verifying, 3% waiting for a grant |
+| Last racks | More work: their own bytes need 37 s at the cap |
+| Nodes' CPU | 11.5 s/GB, from 16.3 |
+| Writer's main thread, before / during | 32% / 48%. Idle, with 300 gateways of eight threads: **9.3%**, and no change of writer. |
+
+The largest item is now the crossings, 6.1 s, and they are all planned: 30% of the stripes have one chain, and 3.7% of the parity is padding, because 40,960
+objects became 42,482 blocks. The dip came again at 21 s, when the archiver's main thread went from 40% to 80% busy. The retransmissions were a false lead:
+they are tail loss probes (111,000, of which 93,000 were reported as duplicates), and the wire has only 0.01 more crossings than the plans.
