@@ -45,7 +45,13 @@ def test_exhausted_disk_does_not_withhold_the_reserve_of_another(
         settings="[maintenance]\nrebalance_threshold = 0",
     )
     upload_blocks(cluster, [MIB // 4] * 280)
-    assert all(shutil.disk_usage(disk).free < 3.5 * MIB for disk in disks)
+
+    def fill_with_uploads() -> bool:
+        # After one refusal the gateway avoids the node for a while, so room may be left.
+        upload_blocks(cluster, [MIB // 4], prefix=f"{time.monotonic_ns()}-")
+        return all(shutil.disk_usage(disk).free < 3.5 * MIB for disk in disks)
+
+    wait_until(fill_with_uploads, "uploads fill both disks")
     fill_disk(disks[0], 0)
     time.sleep(3)  # The node reports its space.
     cluster.run("drain", "r0n0", "--no-wait")
