@@ -38,7 +38,6 @@ constexpr Duration kMaxCounterAge = 4s;
 constexpr Duration kMaxCommitInterval = 30s;
 // Spaces out the writes of a record with a long stripe list.
 constexpr double kPersistBytesPerSecond = 100e3;
-constexpr size_t kMaxReservedAttempts = 2000;
 constexpr size_t kReportedBottleneckCount = 5;
 
 bool IsTransient(const SkipSummary& summary) { return IsTransientSkipReason(summary.reason); }
@@ -120,7 +119,7 @@ Task<void> ArchiveJob::Run() {
   recorder_->SetStage(proto::STAGE_RECLAIM, Clock::now());
   SetPhase(proto::JOB_STATE_RECLAIMING);
   services_.reclaimer.SetFlushing(true);
-  co_await services_.attempts.ResizePool(0);
+  co_await services_.attempts.ClearPool();
   co_await WaitForReclaim();
   services_.reclaimer.SetFlushing(false);
   services_.reclaimer.SetSpareDeleteObserver(nullptr);
@@ -276,9 +275,6 @@ Task<absl::Status> ArchiveJob::WaitUntilClusterFits() {
 }
 
 Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
-  const size_t stripe_count = run->segment().table.block_count() / kStripeBlockCount;
-  co_await services_.attempts.ResizePool(std::min(
-      {stripe_count, 2 * services_.directory.topology().node_count(), kMaxReservedAttempts}));
   StopIfWindowEnded();
   if (is_stopping_.is_set()) co_return;
   spdlog::info("Archiving: job_id={} block_count={}", id_.ToHex(),

@@ -32,24 +32,28 @@ AttemptStore::AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer
                &proto::CommitStripesRequest::add_stripes),
       aborts_(executor, meta, {}, &proto::AbortAttemptsRequest::add_attempt_ids) {}
 
-Task<void> AttemptStore::ResizePool(size_t size) {
+void AttemptStore::SetPoolSize(size_t size) {
   pool_size_ = size;
-  std::vector<Task<void>> changes;
-  for (; pool_.size() > size; pool_.pop_back()) {
-    changes.push_back(DiscardAttempt(pool_.back().stripe_id));
-  }
   for (; pool_.size() + reserving_count_ < size; ++reserving_count_) {
-    changes.push_back(ReserveAttempt());
+    Spawn(executor_, ReserveAttempt());
   }
-  co_await WhenAll(std::move(changes));
+}
+
+Task<void> AttemptStore::ClearPool() {
+  pool_size_ = 0;
+  if (reserving_count_ > 0) co_await reservations_ended_.Wait();
+  std::vector<Task<void>> aborts;
+  for (const AttemptIds& ids : std::exchange(pool_, {})) {
+    aborts.push_back(DiscardAttempt(ids.stripe_id));
+  }
+  co_await WhenAll(std::move(aborts));
 }
 
 std::optional<AttemptIds> AttemptStore::TakeReservation() {
   if (pool_.empty()) return std::nullopt;
   AttemptIds ids = pool_.back();
   pool_.pop_back();
-  ++reserving_count_;
-  Spawn(executor_, ReserveAttempt());
+  SetPoolSize(pool_size_);
   return ids;
 }
 
@@ -68,15 +72,13 @@ Task<AttemptStore::Result> AttemptStore::AbortAttempt(StripeId stripe_id) {
 Task<void> AttemptStore::ReserveAttempt() {
   const AttemptIds ids = AttemptIds::Generate();
   const Result result = co_await OpenAttempt(ids.MakeReservation());
-  --reserving_count_;
   if (!result.ok() || result->state() != proto::OPERATION_OPEN) {
     spdlog::error("ReserveAttempt failed: stripe_id={} cause={}", ids.stripe_id.ToHex(),
                   result.ok() ? result->cause() : result.status().ToString());
-  } else if (pool_.size() < pool_size_) {
-    pool_.push_back(ids);
   } else {
-    co_await DiscardAttempt(ids.stripe_id);
+    pool_.push_back(ids);
   }
+  if (--reserving_count_ == 0) reservations_ended_.NotifyAll();
 }
 
 Task<void> AttemptStore::DiscardAttempt(StripeId stripe_id) {

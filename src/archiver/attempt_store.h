@@ -24,9 +24,11 @@ class AttemptStore {
   AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer& reclaimer, uint64_t epoch,
                int max_pieces_per_rack);
 
-  // Keeps `size` attempts reserved from now on, and returns once the missing ones are. Aborts any
-  // surplus.
-  Task<void> ResizePool(size_t size);
+  // Starts to reserve attempts until there are `size`, and replaces those that are taken while
+  // there are fewer. Keeps any surplus.
+  void SetPoolSize(size_t size);
+  // Sets the size to zero and aborts the reserved attempts.
+  Task<void> ClearPool();
   // Returns nothing if the pool is empty.
   std::optional<AttemptIds> TakeReservation();
 
@@ -49,6 +51,7 @@ class AttemptStore {
   std::vector<AttemptIds> pool_;
   size_t pool_size_ = 0;
   size_t reserving_count_ = 0;
+  Condition reservations_ended_;
 };
 
 }  // namespace stripeline

@@ -42,6 +42,8 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
     LeaderServices& services, JobId job_id, const proto::ArchiveSelection& selection,
     Segment segment, std::optional<Duration> window) {
   auto run = std::make_unique<BatchRun>(services, job_id, std::move(segment));
+  // The reservations are written while the batch is grouped and priced.
+  run->ReserveAttempts(run->segment_.blocks.size() / kStripeBlockCount);
   EngineOptions options =
       MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
   options.window = window;
@@ -89,6 +91,7 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
                        services_.directory.is_policy_suspended() ||
                        now < services_.directory.links_idle_at());
     Decisions decisions = engine_->Poll(now);
+    ReserveAttempts(engine_->CountWaitingStripes());
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
       recorder.RecordRateChange(change, now);
@@ -137,6 +140,10 @@ Task<void> BatchRun::LogSkippedBlocks() const {
     }
     if ((index + 1) % kBlocksPerStep == 0) co_await Sleep(1ms);
   }
+}
+
+void BatchRun::ReserveAttempts(size_t waiting_stripe_count) {
+  services_.attempts.SetPoolSize(std::min(waiting_stripe_count, admission_limit_.initial_limit()));
 }
 
 Task<void> BatchRun::UpdateAdmissionLimit() {

@@ -57,6 +57,7 @@ class BatchRun {
     std::shared_ptr<PlanExecution> execution;
   };
 
+  void ReserveAttempts(size_t waiting_stripe_count);
   Task<void> UpdateAdmissionLimit();
   proto::JobStage GetStage(TimePoint now) const;
   void SynchronizeEngine();

@@ -51,6 +51,7 @@ class AdmissionLimit {
   }
 
   size_t limit() const { return limit_; }
+  size_t initial_limit() const { return initial_limit_; }
   // Rate changes are half of all messages, and gain nothing while the links wait for the leader.
   Duration GetMinRoundInterval() const { return min_round_interval_; }
 

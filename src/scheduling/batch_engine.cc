@@ -34,10 +34,12 @@ double GetMeanParityLength(std::span<const Block> blocks, std::span<const Stripe
   return total_bytes / static_cast<double>(std::max<size_t>(stripes.size(), 1));
 }
 
-double GetMeanLength(std::span<const Block> blocks) {
+// Rounds to a quarter of an octave. Similar batches then have equal control reserves, and one need
+// not wait for the larger reserve of its predecessor to expire.
+double GetRoundedMeanLength(std::span<const Block> blocks) {
   double total_bytes = 0;
   for (const Block& block : blocks) total_bytes += block.length;
-  return total_bytes / static_cast<double>(blocks.size());
+  return std::exp2(std::round(4 * std::log2(total_bytes / static_cast<double>(blocks.size()))) / 4);
 }
 
 }  // namespace
@@ -45,7 +47,7 @@ double GetMeanLength(std::span<const Block> blocks) {
 absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topology,
                                                                  std::vector<Block> blocks,
                                                                  EngineOptions options) {
-  if (!blocks.empty()) options.ledger.mean_block_bytes = GetMeanLength(blocks);
+  if (!blocks.empty()) options.ledger.mean_block_bytes = GetRoundedMeanLength(blocks);
   LinkLedger ledger(topology, options.ledger);
   SetCustomerLoads(options.customer_rates, topology, ledger);
   const std::vector<double> rates = GetPayloadRates(topology, ledger);
@@ -220,7 +222,7 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   transfers_.BeginRound(now);
   if (!is_paused_) {
     RegroupIfUnbalanced();
-    if (queue_.NeedsRegrouping(queue_.open_count() - attempts_.size())) {
+    if (queue_.NeedsRegrouping(CountWaitingStripes())) {
       queue_.RegroupBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
     }
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
@@ -254,7 +256,7 @@ std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
 // moves them to their other racks for free.
 void BatchEngine::RegroupIfUnbalanced() {
   if (futile_regrouping_failure_count_ == progress_.failed_attempts) return;
-  const size_t waiting_count = queue_.open_count() - attempts_.size();
+  const size_t waiting_count = CountWaitingStripes();
   const double reference_s = pricer_.reference_backlog_s();
   const double lag_s = pricer_.longest_backlog_s() - reference_s;
   if (waiting_count > regrouping_stripe_count_ || waiting_count <= attempts_.size() ||

@@ -97,6 +97,7 @@ class BatchEngine {
   void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
   void SetMinRoundInterval(Duration interval) { transfers_.SetMinRoundInterval(interval); }
 
+  size_t CountWaitingStripes() const { return queue_.open_count() - attempts_.size(); }
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
   // Returns up to `count` links by the time that the whole batch needs on them, longest first.
