@@ -32,6 +32,10 @@ NodeId FindFailedNode(const PlanFailure& failure, const proto::LookupBlocksRespo
   return is_disk_suspect ? failure.node : failure.GetFailedNode();
 }
 
+absl::Status MakeSupersededError() {
+  return absl::CancelledError("another attempt of the stripe was faster");
+}
+
 std::pair<DiskMask, DiskMask> GetAvoidedDisks(const NodeState& state) {
   return {state.unavailable_disks, state.slow_disks};
 }
@@ -105,6 +109,9 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
     NarrowLeaseLimits();
     for (const AttemptId attempt : decisions.starved_attempts) {
       executions_.at(attempt)->Cancel(absl::CancelledError("its flows do not fit a lowered cap"));
+    }
+    for (const AttemptId attempt : decisions.superseded_attempts) {
+      executions_.at(attempt)->Cancel(MakeSupersededError());
     }
     const bool is_idle = executions_.empty() && !is_refreshing_blocks_;
     if (is_idle && (is_stopping_ || engine_->is_finished())) break;
@@ -250,7 +257,8 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
   } else {
     co_await HandleFailure(attempt);
   }
-  for (const BlockIndex index : attempt.stripe.blocks) blocks_in_flight_.erase(index);
+  for (const BlockIndex index : attempt.stripe.blocks)
+    blocks_in_flight_.erase(blocks_in_flight_.find(index));
   executions_.erase(attempt.id);
   has_events_.Set();
 }
@@ -279,6 +287,9 @@ Task<void> BatchRun::OpenAndExecute(Attempt& attempt) {
 
 Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
+  if (protocol.step() == Step::kCommit && !engine_->ClaimCommit(attempt.id)) {
+    protocol.OnResolution(MakeSupersededError());
+  }
   if (protocol.step() == Step::kCommit) {
     ReachStopPoint("pieces-verified");
     protocol.OnResolution(co_await services_.attempts.CommitStripe(protocol.MakeCommit()));
@@ -307,6 +318,13 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   const PlanFailure failure = attempt.protocol.GetFailure();
   const std::string cause(failure.status.message());
   recorder_->RecordAbort(attempt.id, {.cause = cause, .failed_node = failure.node}, Clock::now());
+  // Its rival may have committed, and the copies that it found missing are then rightly gone.
+  const auto end_if_superseded = [&] {
+    if (!engine_->IsSuperseded(attempt.id)) return false;
+    engine_->FailAttempt(attempt.id, {}, Clock::now());
+    return true;
+  };
+  if (end_if_superseded()) co_return;
   if (!is_stopping_) {
     spdlog::warn("Attempt aborted: stripe_id={} cause={}", attempt.protocol.stripe_id().ToHex(),
                  cause);
@@ -319,6 +337,7 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
     if (!response.ok()) spdlog::error("ReportBadCopies failed: {}", response.status().ToString());
   }
   const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe.blocks);
+  if (end_if_superseded()) co_return;
   SynchronizeEngine();
   for (const BlockIndex index : attempt.stripe.blocks) RefreshBlock(index, records);
   engine_->FailAttempt(attempt.id,

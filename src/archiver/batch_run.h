@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
@@ -85,7 +84,7 @@ class BatchRun {
   std::unique_ptr<BatchEngine> engine_;
   JobRecorder* recorder_ = nullptr;  // Set by Run.
   absl::flat_hash_map<AttemptId, std::shared_ptr<PlanExecution>> executions_;
-  absl::flat_hash_set<BlockIndex> blocks_in_flight_;
+  absl::btree_multiset<BlockIndex> blocks_in_flight_;
   absl::btree_set<BlockIndex> changed_blocks_;
   bool is_refreshing_blocks_ = false;
   std::optional<Plan> latest_plan_;

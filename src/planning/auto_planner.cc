@@ -71,7 +71,10 @@ const EncoderCandidate* FindSecondCore(const StripeProblem& problem,
 
 Route BuildTwoCoreRoute(const StripeProblem& problem, const EncoderCandidate* sender,
                         const EncoderCandidate* second_core) {
-  if (sender->can_store_parity && second_core->encoder->exit_price < sender->encoder->exit_price) {
+  const auto get_send_price = [&](const EncoderCandidate* rack) {
+    return rack->slowdown * (rack->encoder->exit_price + problem.destinations().GetTypicalPrice());
+  };
+  if (sender->can_store_parity && get_send_price(second_core) < get_send_price(sender)) {
     std::swap(sender, second_core);
   }
   Route route;

@@ -20,7 +20,7 @@ namespace {
 // The solver plans each stripe of a small batch this often, and a sample of a large one.
 constexpr size_t kMaxPassCount = 16;
 constexpr size_t kMinSampleSize = 8192;
-constexpr size_t kSampleSizePerNode = 8;
+constexpr size_t kSampleSizePerNode = 3;
 // The first steps are planned at poor prices and are left out of the expected loads.
 constexpr size_t kWarmUpDivisor = 4;
 // One second of a stripe's peak costs as much as this many links with slack that are busy for that

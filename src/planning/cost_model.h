@@ -36,6 +36,11 @@ class CostModel {
     return price * static_cast<double>(load) / block_length_;
   }
 
+  double GetSlowdown(NodeId node) const {
+    return link_aware_ && node < context_->node_slowdowns.size() ? context_->node_slowdowns[node]
+                                                                 : 1;
+  }
+
   double GetSecondsPerByte(LinkId link) const {
     return link_aware_ ? 1 / topology().link_cap(link) : 0;
   }

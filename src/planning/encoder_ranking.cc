@@ -26,8 +26,10 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
   InputPrices prices = exit_prices;
   for (double& price : prices) price += costs.GetPrice(GetUplinkIn(rack.rack));
   absl::InlinedVector<const Holder*, kMaxHolderCount> encoders;
+  double slowdown = 1;
   for (const Holder& holder : problem.holders()) {
     if (holder.rack != rack.rack) continue;
+    slowdown = std::max(slowdown, costs.GetSlowdown(holder.node));
     encoders.push_back(&holder);
     for (uint32_t mask = holder.inputs; mask != 0; mask &= mask - 1) {
       double& price = prices[std::countr_zero(mask)];
@@ -37,6 +39,7 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
   const InputMask missing = kAllInputs & ~rack.inputs;
   EncoderCandidate candidate{.rack_inputs = rack.inputs,
                              .can_store_parity = problem.CanStoreParity(rack.rack),
+                             .slowdown = slowdown,
                              .import_cost = SumCosts(problem, missing, prices),
                              .total_cost = kUnlimitedRate};
   const auto length = static_cast<double>(problem.max_length());
@@ -45,8 +48,8 @@ EncoderCandidate EvaluateRack(const StripeProblem& problem, const HolderRack& ra
   const double uplink_peak_s =
       std::max(missing_bytes * costs.GetSecondsPerByte(GetUplinkIn(rack.rack)),
                out_bytes * costs.GetSecondsPerByte(GetUplinkOut(rack.rack)));
-  const double exit_price =
-      costs.GetPrice(GetUplinkOut(rack.rack)) + problem.destinations().GetTypicalPrice();
+  const double exit_price = slowdown * (costs.GetPrice(GetUplinkOut(rack.rack)) +
+                                        problem.destinations().GetTypicalPrice());
   for (const Holder* encoder : encoders) {
     const InputMask local_feeds = rack.inputs & ~encoder->inputs;
     const double in_bytes = missing_bytes + problem.SumLengths(local_feeds);

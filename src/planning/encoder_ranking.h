@@ -11,6 +11,7 @@ struct EncoderCandidate {
   const Holder* encoder = nullptr;
   InputMask rack_inputs = 0;
   bool can_store_parity = false;
+  double slowdown = 1;     // The largest among the rack's holders.
   double import_cost = 0;  // Of feeding the inputs that the rack lacks.
   double total_cost = 0;   // Of the whole plan with one encoder.
 };

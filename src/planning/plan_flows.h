@@ -30,6 +30,11 @@ struct Flow {
   uint64_t bytes = 0;
 };
 
+// Returns whether `flow` enters or leaves `rack`.
+inline bool CrossesUplink(const Topology& topology, const Flow& flow, RackId rack) {
+  return (topology.rack_of(flow.source) == rack) != (topology.rack_of(flow.destination) == rack);
+}
+
 // Returns the flows of a valid plan: for each step its partials, feeds and deliveries; then the
 // moves. Omits transfers of zero bytes and deliveries of a step to its own node.
 std::vector<Flow> ListFlows(const Plan& plan);

@@ -33,6 +33,9 @@ struct PlanningContext {
   // The duration of the whole batch: BatchSolution::makespan_s of its first solution. Keeps a plan
   // from holding a slow link for a large part of that time.
   double makespan_s = std::numeric_limits<double>::infinity();
+  // By NodeId, or empty: how many times as long as its rates imply a chain through the node takes.
+  // Such a node is kept out of the chain that holds uplinks.
+  std::span<const float> node_slowdowns;
 };
 
 // Returns InvalidArgument unless `context` has nodes, a price for each link and all of `nodes`.

@@ -8,6 +8,7 @@
 
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
+#include "scheduling/hedging.h"
 
 namespace stripeline {
 namespace {
@@ -17,6 +18,8 @@ constexpr double kMinRegroupingLagSeconds = 2;
 constexpr double kMinRegroupingLagFraction = 0.05;
 // The part of a link that grouping may use even if the attempts in flight need all of its time.
 constexpr double kMinGroupingRateFraction = 0.1;
+// An attempt without a useful hedge is examined again after this long.
+constexpr Duration kHedgeRetryInterval = 500ms;
 
 template <typename Ledger>
 Ledger& SetCustomerLoads(std::span<const double> rates, const Topology& topology, Ledger& ledger) {
@@ -65,6 +68,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
     : options_(options),
       topology_(std::move(topology)),
       nodes_(topology_),
+      slowdowns_(topology_),
       transfers_(topology_, options.ledger, options.concurrency_factor),
       queue_(topology_, std::move(blocks), batch, options.batch),
       pricer_(topology_, SetCustomerLoads(options.customer_rates, topology_, transfers_).ledger(),
@@ -86,6 +90,7 @@ BatchEngine::BatchEngine(Topology topology, std::vector<Block> blocks, Batch bat
 Decisions BatchEngine::Poll(TimePoint now) {
   std::vector<AttemptId> admitted_ids;
   Decisions decisions;
+  if (slowdowns_.Update(now)) ApplySlowdowns();
   if (now >= transfers_.next_round_time()) {
     RunRound(now, admitted_ids);
     decisions.starved_attempts = FindStarvedAttempts();
@@ -95,24 +100,53 @@ Decisions BatchEngine::Poll(TimePoint now) {
   }
   next_poll_time_ = is_pool_filling_ && !is_paused_ ? now : transfers_.next_round_time();
   queue_.SkipRemainder();
+  decisions.superseded_attempts = std::exchange(superseded_ids_, {});
+  std::erase_if(decisions.superseded_attempts,
+                [this](AttemptId id) { return !attempts_.contains(id); });
   decisions.rate_changes = transfers_.Poll(now);
   for (const AttemptId id : admitted_ids) decisions.admissions.push_back(MakeAdmission(id));
   return decisions;
 }
 
 void BatchEngine::ReleaseFlow(AttemptId attempt, size_t flow_index) {
+  const Transfer* transfer = transfers_.Find(attempt);
+  if (transfer == nullptr) return;
+  slowdowns_.RecordFlowEnd(*transfer, flow_index, transfers_.GetProgress(attempt));
   transfers_.ReleaseFlow(attempt, flow_index);
 }
 
-void BatchEngine::ReleaseFlows(AttemptId attempt) { transfers_.Remove(attempt); }
+void BatchEngine::ReleaseFlows(AttemptId attempt) {
+  const Transfer* transfer = transfers_.Find(attempt);
+  if (transfer == nullptr) return;
+  for (size_t index = 0; index < transfer->flows.size(); ++index) ReleaseFlow(attempt, index);
+  transfers_.Remove(attempt);
+}
 
 void BatchEngine::ConfirmRateDecrease(AttemptId attempt, size_t flow_index) {
   transfers_.ConfirmDecrease(attempt, flow_index);
 }
 
+bool BatchEngine::ClaimCommit(AttemptId id) {
+  const auto attempt = attempts_.find(id);
+  if (attempt == attempts_.end() || attempt->second.stripe == kNoStripe) return false;
+  if (const auto rival_id = std::exchange(attempt->second.rival, std::nullopt)) {
+    Attempt& rival = attempts_.at(*rival_id);
+    rival.stripe = kNoStripe;
+    rival.rival.reset();
+    superseded_ids_.push_back(*rival_id);
+  }
+  return true;
+}
+
+bool BatchEngine::IsSuperseded(AttemptId id) const {
+  const auto attempt = attempts_.find(id);
+  return attempt != attempts_.end() && attempt->second.stripe == kNoStripe;
+}
+
 void BatchEngine::CommitAttempt(AttemptId id) {
+  const bool has_won = ClaimCommit(id);
   const std::optional<Attempt> attempt = FinishAttempt(id);
-  if (!attempt) return;
+  if (!attempt || !has_won) return;
   queue_.Commit(attempt->stripe);
   broken_flows_.RemoveStripe(attempt->stripe);
   queue_.SkipRemainder();
@@ -123,7 +157,7 @@ void BatchEngine::CommitAttempt(AttemptId id) {
 
 void BatchEngine::FailAttempt(AttemptId id, const AttemptFailure& failure, TimePoint now) {
   const std::optional<Attempt> attempt = FinishAttempt(id);
-  if (!attempt) return;
+  if (!attempt || attempt->stripe == kNoStripe) return;
   ++progress_.failed_attempts;
   if (failure.reporting_node != kNoNode) {
     const NodeId suspect =
@@ -134,6 +168,7 @@ void BatchEngine::FailAttempt(AttemptId id, const AttemptFailure& failure, TimeP
     nodes_.ExcludeNode(failure.failed_node, now);
     if (failure.suspends_writes) nodes_.SuspendWrites(failure.failed_node, now);
   }
+  if (attempt->rival) return;
   queue_.RetryLater(attempt->stripe, failure.cause, failure.counts_toward_limit, now);
 }
 
@@ -168,7 +203,7 @@ void BatchEngine::SetCustomerLoad(LinkId link, double rate) {
 BatchProgress BatchEngine::GetProgress() const {
   BatchProgress progress = progress_;
   queue_.FillProgress(progress);
-  progress.stripes_in_flight = attempts_.size();
+  progress.stripes_in_flight = CountRunningStripes();
   progress.remaining_time = FromSeconds(is_finished() ? 0 : pricer_.longest_backlog_s());
   if (attempts_.empty() && !is_finished() && !is_paused_) {
     progress.stall_cause =
@@ -213,7 +248,8 @@ BatchContext BatchEngine::GetContext() {
           .queue = &queue_,
           .pricer = &pricer_,
           .nodes = &nodes_,
-          .broken_flows = &broken_flows_};
+          .broken_flows = &broken_flows_,
+          .slowdowns = &slowdowns_};
 }
 
 void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) {
@@ -234,10 +270,11 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
       if (const auto id = StartAttempt(*candidate, now)) admitted_ids.push_back(*id);
       return attempts_.size() < options_.max_attempts_in_flight;
     });
+    StartHedges(now, admitted_ids);
   }
   transfers_.EndRound();
   progress_.max_stripes_in_flight =
-      std::max<uint64_t>(progress_.max_stripes_in_flight, attempts_.size());
+      std::max<uint64_t>(progress_.max_stripes_in_flight, CountRunningStripes());
 }
 
 std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
@@ -250,6 +287,48 @@ std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
   }
   std::ranges::sort(ids);
   return ids;
+}
+
+void BatchEngine::ApplySlowdowns() {
+  for (const LinkId link : topology_.links()) {
+    const LinkKind kind = GetLinkKind(link);
+    if (kind == LinkKind::kDisk) continue;
+    const uint32_t owner = GetLinkOwner(link);
+    const double rack_slowdown =
+        slowdowns_.GetRackSlowdown(IsUplink(link) ? owner : topology_.rack_of(owner));
+    // The uplink stands for what a rack's nodes have in common.
+    const double slowdown = IsUplink(link)
+                                ? rack_slowdown
+                                : std::max(1.0, slowdowns_.GetNodeSlowdown(owner) / rack_slowdown);
+    transfers_.SetSlowdown(link, slowdown);
+    if (kind == LinkKind::kUplinkIn || kind == LinkKind::kNodeIn)
+      pricer_.SetReceiverSlowdown(link, slowdown);
+  }
+}
+
+void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_ids) {
+  if (!UsesPrices(options_.batch.strategy) || CountWaitingStripes() >= CountRunningStripes())
+    return;
+  std::vector<AttemptId> ids;
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.stripe != kNoStripe && !attempt.rival && now >= attempt.next_hedge_time)
+      ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  for (const AttemptId id : ids) {
+    Attempt& attempt = attempts_.at(id);
+    attempt.next_hedge_time = now + kHedgeRetryInterval;
+    if (attempts_.size() >= options_.max_attempts_in_flight ||
+        queue_.has_removed_block(attempt.stripe))
+      continue;
+    const auto hedge = PlanHedge(GetContext(), pool_, attempt.stripe, id, now);
+    if (hedge == nullptr) continue;
+    const AttemptId hedge_id = AddAttempt(*hedge);
+    attempts_.at(id).rival = hedge_id;
+    attempts_.at(hedge_id).rival = id;
+    ++extra_attempt_count_;
+    admitted_ids.push_back(hedge_id);
+  }
 }
 
 // Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again
@@ -266,7 +345,7 @@ void BatchEngine::RegroupIfUnbalanced() {
   regrouping_stripe_count_ = waiting_count / 2;
   std::vector<double> rates = GetPayloadRates(topology_, ledger());
   for (const LinkId link : topology_.links()) {
-    const double running_s = transfers_.remaining_bytes()[link] / ledger().GetBudget(link);
+    const double running_s = transfers_.remaining_bytes()[link] / ledger().GetDeliveredRate(link);
     rates[link] *= std::max(kMinGroupingRateFraction, 1 - (running_s / reference_s));
   }
   absl::flat_hash_set<StripeIndex> running_stripes;
@@ -289,6 +368,10 @@ std::optional<AttemptId> BatchEngine::StartAttempt(Candidate& candidate, TimePoi
     queue_.RetryLater(candidate.stripe, validity.ToString(), true, now);
     return std::nullopt;
   }
+  return AddAttempt(candidate);
+}
+
+AttemptId BatchEngine::AddAttempt(Candidate& candidate) {
   nodes_.ReserveSpace(candidate.plan);
   Attempt attempt{.stripe = candidate.stripe,
                   .plan = std::move(candidate.plan),
@@ -310,8 +393,11 @@ std::optional<BatchEngine::Attempt> BatchEngine::FinishAttempt(AttemptId id) {
   transfers_.Remove(id);
   auto entry = attempts_.extract(id);
   if (entry.empty()) return std::nullopt;
-  nodes_.ReleaseSpace(entry.mapped().plan);
-  return std::move(entry.mapped());
+  Attempt& attempt = entry.mapped();
+  nodes_.ReleaseSpace(attempt.plan);
+  if (attempt.rival) attempts_.at(*attempt.rival).rival.reset();
+  if (attempt.rival || attempt.stripe == kNoStripe) --extra_attempt_count_;
+  return std::move(attempt);
 }
 
 }  // namespace stripeline

@@ -17,6 +17,7 @@
 #include "scheduling/candidate_pool.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
+#include "scheduling/slowdown_estimator.h"
 #include "scheduling/stripe_queue.h"
 #include "scheduling/transfer_scheduler.h"
 
@@ -71,6 +72,12 @@ class BatchEngine {
   // The flow's sender has applied its rate of one RateChange with is_decrease. Call once for each.
   void ConfirmRateDecrease(AttemptId attempt, size_t flow_index);
 
+  // Near the end of the batch a slow attempt gets a *hedge*: a second attempt of its stripe. Call
+  // this once an attempt's pieces are verified. Unless it returns true, the attempt must not
+  // commit. Otherwise the stripe's other attempt is superseded.
+  bool ClaimCommit(AttemptId id);
+  bool IsSuperseded(AttemptId id) const;
+
   // End an attempt. Both imply ReleaseFlows(). A failed stripe is planned again after a backoff, a
   // bounded number of times; report changed blocks first.
   void CommitAttempt(AttemptId id);
@@ -97,7 +104,7 @@ class BatchEngine {
   void SetAttemptLimit(size_t limit) { options_.max_attempts_in_flight = limit; }
   void SetMinRoundInterval(Duration interval) { transfers_.SetMinRoundInterval(interval); }
 
-  size_t CountWaitingStripes() const { return queue_.open_count() - attempts_.size(); }
+  size_t CountWaitingStripes() const { return queue_.open_count() - CountRunningStripes(); }
   BatchProgress GetProgress() const;
   LinkUsage GetLinkUsage(LinkId link) const;
   // Returns up to `count` links by the time that the whole batch needs on them, longest first.
@@ -108,6 +115,7 @@ class BatchEngine {
   // Node states are as the planner sees them. See NodeTracker.
   const Topology& topology() const { return topology_; }
   std::span<const Block> blocks() const { return queue_.blocks(); }
+  const SlowdownEstimator& slowdowns() const { return slowdowns_; }
   // For its control reserves.
   const LinkLedger& ledger() const { return transfers_.ledger(); }
 
@@ -117,17 +125,23 @@ class BatchEngine {
 
   // An admitted stripe, until it commits or fails.
   struct Attempt {
-    StripeIndex stripe = kNoStripe;
+    StripeIndex stripe = kNoStripe;  // kNoStripe once it is superseded.
     Plan plan;
     std::vector<LinkDemand> demand;
+    std::optional<AttemptId> rival;  // The other attempt of the stripe.
+    TimePoint next_hedge_time;
   };
 
   BatchContext GetContext();
   void RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids);
+  size_t CountRunningStripes() const { return attempts_.size() - extra_attempt_count_; }
+  void ApplySlowdowns();
+  void StartHedges(TimePoint now, std::vector<AttemptId>& admitted_ids);
   void RegroupIfUnbalanced();
   // Returns none unless a budget has changed since the last call.
   std::vector<AttemptId> FindStarvedAttempts();
   std::optional<AttemptId> StartAttempt(Candidate& candidate, TimePoint now);
+  AttemptId AddAttempt(Candidate& candidate);
   Admission MakeAdmission(AttemptId id) const;
   std::optional<Attempt> FinishAttempt(AttemptId id);
 
@@ -135,11 +149,14 @@ class BatchEngine {
   Topology topology_;
   NodeTracker nodes_;
   BrokenFlowTracker broken_flows_;
+  SlowdownEstimator slowdowns_;
   TransferScheduler transfers_;
   StripeQueue queue_;
   LinkPricer pricer_;
   CandidatePool pool_;
   absl::flat_hash_map<AttemptId, Attempt> attempts_;
+  size_t extra_attempt_count_ = 0;         // The superseded ones, and one of each two rivals.
+  std::vector<AttemptId> superseded_ids_;  // Since the last Poll().
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.

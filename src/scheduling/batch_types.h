@@ -34,6 +34,8 @@ struct Decisions {
   std::vector<RateChange> rate_changes;
   // Attempts to abort, since they were planned for higher caps. See TransferScheduler::IsStarved().
   std::vector<AttemptId> starved_attempts;
+  // Attempts to abort, since another one of their stripe has won. See BatchEngine::ClaimCommit().
+  std::vector<AttemptId> superseded_attempts;
 };
 
 struct AttemptFailure {

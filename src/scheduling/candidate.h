@@ -7,6 +7,7 @@
 #include "scheduling/broken_flow_tracker.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
+#include "scheduling/slowdown_estimator.h"
 #include "scheduling/stripe_queue.h"
 #include "scheduling/transfer_scheduler.h"
 
@@ -34,6 +35,7 @@ struct BatchContext {
   LinkPricer* pricer = nullptr;
   NodeTracker* nodes = nullptr;
   const BrokenFlowTracker* broken_flows = nullptr;
+  const SlowdownEstimator* slowdowns = nullptr;
 };
 
 }  // namespace stripeline

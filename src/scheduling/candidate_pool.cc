@@ -80,7 +80,7 @@ void CandidatePool::Rebalance(TimePoint now) {
     if (list.empty()) continue;
     std::unique_ptr<Candidate> waiting = Extract(list, random_.DrawIndex(list.size()));
     auto candidate = PlanCandidate(waiting->stripe);
-    waiting->cost = context_.pricer->GetCost(waiting->transfer.demand);
+    waiting->cost = GetCost(waiting->transfer);
     const bool is_better = candidate.ok() && (*candidate)->cost < waiting->cost;
     Insert(is_better ? *std::move(candidate) : std::move(waiting));
   }
@@ -155,7 +155,8 @@ absl::StatusOr<Plan> CandidatePool::PlanWithoutNodes(StripeIndex stripe,
                                     .prices = context_.pricer->GetPrices(),
                                     .peak_weight = context_.pricer->peak_weight(),
                                     .max_pieces_per_rack = options.striping.max_pieces_per_rack,
-                                    .makespan_s = context_.pricer->makespan_s()};
+                                    .makespan_s = context_.pricer->makespan_s(),
+                                    .node_slowdowns = context_.slowdowns->node_slowdowns()};
   return context_.nodes->PlanWithoutNodes(nodes, [&] {
     return PlanStripe(options.strategy, GatherBlocks(queue.group(stripe), queue.blocks()), planning,
                       seed);
@@ -180,14 +181,31 @@ absl::StatusOr<Plan> CandidatePool::PlanAroundSuspects(StripeIndex stripe,
 
 absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidate(StripeIndex stripe) {
   const std::vector<NodeId> suspects = context_.broken_flows->ListSuspects(stripe);
+  ASSIGN_OR_RETURN(Plan plan, PlanAroundSuspects(stripe, suspects));
+  auto candidate = MakeCandidate(stripe, std::move(plan));
+  candidate->has_suspects = !suspects.empty();
+  return candidate;
+}
+
+absl::StatusOr<std::unique_ptr<Candidate>> CandidatePool::PlanCandidateWithoutNodes(
+    StripeIndex stripe, std::span<const NodeId> nodes) {
+  ASSIGN_OR_RETURN(Plan plan, PlanWithoutNodes(stripe, nodes));
+  return MakeCandidate(stripe, std::move(plan));
+}
+
+std::unique_ptr<Candidate> CandidatePool::MakeCandidate(StripeIndex stripe, Plan plan) const {
   auto candidate = std::make_unique<Candidate>();
   candidate->stripe = stripe;
-  candidate->has_suspects = !suspects.empty();
-  ASSIGN_OR_RETURN(candidate->plan, PlanAroundSuspects(stripe, suspects));
+  candidate->plan = std::move(plan);
   candidate->transfer = context_.transfers->CreateTransfer(candidate->plan);
   candidate->live_holder_count = context_.nodes->CountLiveHolders(candidate->plan);
-  candidate->cost = context_.pricer->GetCost(candidate->transfer.demand);
+  candidate->cost = GetCost(candidate->transfer);
   return candidate;
+}
+
+double CandidatePool::GetCost(const Transfer& transfer) const {
+  return context_.pricer->GetCost(transfer.demand,
+                                  context_.slowdowns->GetSenderSlowdown(transfer.flows));
 }
 
 CandidatePool::RackSample& CandidatePool::GetSample(const Candidate& candidate) {
@@ -222,7 +240,8 @@ void CandidatePool::Insert(std::unique_ptr<Candidate> candidate) {
   double highest_weight = 0;
   double duration_s = 0;
   for (const LinkDemand& entry : candidate->transfer.demand) {
-    const double link_s = entry.wire_bytes / context_.transfers->ledger().GetBudget(entry.link);
+    const double link_s =
+        entry.wire_bytes / context_.transfers->ledger().GetDeliveredRate(entry.link);
     duration_s = std::max(duration_s, link_s);
     const double weight = link_s * context_.pricer->GetBacklogSeconds(entry.link);
     if (weight <= highest_weight) continue;

@@ -44,6 +44,10 @@ class CandidatePool {
   // Returns whether the other nodes that are usable now suffice for `stripe`.
   bool CanPlanWithoutNode(StripeIndex stripe, NodeId node);
 
+  // Returns a plan that avoids `nodes`, for a stripe that is not in the pool.
+  absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidateWithoutNodes(
+      StripeIndex stripe, std::span<const NodeId> nodes);
+
   size_t size() const { return dominant_links_.size(); }
   // Names a link whose budget is too low for a candidate even when idle; empty if there is none.
   std::string DescribeInsufficientBudget() const;
@@ -60,6 +64,8 @@ class CandidatePool {
   // Avoids each of `suspects`, in order, unless `stripe` then has no plan.
   absl::StatusOr<Plan> PlanAroundSuspects(StripeIndex stripe, std::span<const NodeId> suspects);
   absl::StatusOr<std::unique_ptr<Candidate>> PlanCandidate(StripeIndex stripe);
+  std::unique_ptr<Candidate> MakeCandidate(StripeIndex stripe, Plan plan) const;
+  double GetCost(const Transfer& transfer) const;
   RackSample& GetSample(const Candidate& candidate);
   void UpdateWeights(size_t rack_limit);
   void Insert(std::unique_ptr<Candidate> candidate);

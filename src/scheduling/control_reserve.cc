@@ -20,6 +20,8 @@ constexpr double kReplicaMessageFraction = 0.4;
 // Whatever the batch, there is room to repair, scrub and delete.
 constexpr double kSlowCapFraction = 0.009;
 constexpr double kFastBaseRate = 40'000;
+// A larger rack runs more tasks at once, also behind a slow uplink. See journal/full-size-job.md.
+constexpr double kFastBaseRackFactor = 4;
 constexpr double kFastCapFraction = 0.001;
 
 constexpr double kMaxArchiverCapFraction = 0.5;
@@ -51,8 +53,10 @@ double GetControlReserve(const Topology& topology, LinkId link, double cap,
                          double mean_block_bytes) {
   if (GetLinkKind(link) == LinkKind::kDisk) return 0;
   const double rack_factor = GetRackFactor(topology, link);
-  const double min_rate = std::min(rack_factor * (kBaseRate + (kSlowCapFraction * cap)),
-                                   kFastBaseRate + (kFastCapFraction * cap));
+  const double min_rate =
+      std::min(rack_factor * (kBaseRate + (kSlowCapFraction * cap)),
+               (std::max(1.0, rack_factor / kFastBaseRackFactor) * kFastBaseRate) +
+                   (kFastCapFraction * cap));
   const double payload_rate =
       cap * std::max(1.0, kReplicaMessageFraction * GetUplinkSlowdown(topology, link));
   const double batch_rate = std::min(rack_factor, kMaxBatchRackFactor) *

@@ -9,9 +9,13 @@
 namespace stripeline {
 namespace {
 
-// Customers can slow archival to this fraction of its cap, but not stop it. That also leaves
-// room for the acknowledgements of flows in the other direction.
+// Customers and slowdowns can slow archival to this fraction of its cap, but not stop it. That also
+// leaves room for the acknowledgements of flows in the other direction.
 constexpr double kMinBudgetFraction = 0.2;
+
+// A slow link's budget is this much above what it delivered. A machine that pauses loses a part of
+// any rate, so a lower one would only slow it further.
+constexpr double kSlowLinkBudgetFactor = 1.25;
 
 // Covers the rounding of LinkDemand to float.
 constexpr double kRoundingMargin = 1e-5;
@@ -29,6 +33,7 @@ void LinkLedger::RefreshBudgets() {
   const size_t limit = topology_->link_id_limit();
   links_.resize(limit);
   customer_rates_.resize(limit);
+  slowdowns_.resize(limit, 1);
   links_with_old_peak_.Resize(limit);
   for (const LinkId link : topology_->links()) RefreshBudget(link);
 }
@@ -40,6 +45,11 @@ void LinkLedger::SetMeanBlockBytes(double bytes) {
 
 void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   customer_rates_[link] = rate;
+  RefreshBudget(link);
+}
+
+void LinkLedger::SetSlowdown(LinkId link, double slowdown) {
+  slowdowns_[link] = slowdown;
   RefreshBudget(link);
 }
 
@@ -191,8 +201,9 @@ void LinkLedger::RefreshBudget(LinkId link) {
   // A share above the headroom fraction is honored on a link without customers.
   const double headroom =
       std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
-  links_[link].budget =
-      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
+  links_[link].budget = std::max(std::min(headroom - customer_rates_[link], cap_budget) /
+                                     std::max(1.0, slowdowns_[link] / kSlowLinkBudgetFactor),
+                                 kMinBudgetFraction * cap_budget);
 }
 
 void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {

@@ -65,7 +65,7 @@ struct LedgerOptions {
 //
 //   granted rates with their pacing slack + acknowledgements of the reverse flows
 //     + the largest sum of per-flow allowances during the last second
-//     <= budget = min(cap - control rate, headroom - customer load)
+//     <= budget = min(cap - control rate, headroom - customer load), or less on a slow link
 //
 // except between a decrease of the budget and the decreases of rates that answer it. With the
 // guarantee in wire_cost.h, no 1 s window then exceeds the cap.
@@ -81,6 +81,8 @@ class LinkLedger {
   void SetMeanBlockBytes(double bytes);
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
+  // For a link whose flows take `slowdown` times as long as their rates imply. Lowers its budget.
+  void SetSlowdown(LinkId link, double slowdown);
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
   void AdvanceTime(TimePoint now);
 
@@ -116,6 +118,8 @@ class LinkLedger {
   size_t link_id_limit() const { return links_.size(); }
   double GetCap(LinkId link) const;
   double GetBudget(LinkId link) const { return links_[link].budget; }
+  // What `link` carries if all of its budget is granted.
+  double GetDeliveredRate(LinkId link) const { return GetBudget(link) / slowdowns_[link]; }
   double GetGrantedRate(LinkId link) const { return links_[link].rate; }
   double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }
   double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
@@ -173,6 +177,7 @@ class LinkLedger {
   NodeId archiver_node_ = kNoNode;
   std::vector<LinkState> links_;
   std::vector<double> customer_rates_;
+  std::vector<double> slowdowns_;
   std::vector<LinkDemand> demand_;  // Scratch space.
   LinkSet links_with_old_peak_;
   TimePoint period_start_;

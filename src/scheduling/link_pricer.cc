@@ -18,6 +18,10 @@ constexpr double kFixedPriceFraction = 0.2;
 // A link is priced as if it had this many more blocks, which keeps new work off a slow link near
 // the end of the batch.
 constexpr double kMarginBlockCount = 4;
+// Most plans send a single block over a node link.
+constexpr double kNodeLinkMarginBlockCount = 2;
+// A late delivery also holds its sender's uplink for two blocks, and another rack's for one.
+constexpr double kUplinkBlocksPerDelivery = 3;
 // The planner counts payload only, so a price includes that of acknowledgements and handshakes.
 constexpr double kReverseByteFraction = 0.08;
 constexpr double kWindowBusyFraction = 0.9;
@@ -35,7 +39,7 @@ constexpr double kSlowLinkLossRate = 60'000;
 std::vector<double> GetPayloadRates(const Topology& topology, const LinkLedger& ledger) {
   std::vector<double> rates(topology.link_id_limit());
   for (const LinkId link : topology.links()) {
-    const double budget = ledger.GetBudget(link);
+    const double budget = ledger.GetDeliveredRate(link);
     rates[link] = budget / kWireBytesPerPayloadByte / (1 + (kSlowLinkLossRate / budget));
   }
   return rates;
@@ -80,6 +84,7 @@ void LinkPricer::Refresh(std::span<const double> running_bytes, size_t open_stri
   solution_.prices.resize(limit);
   waiting_bytes_.resize(limit);
   prices_.resize(limit);
+  surcharges_.resize(limit);
   min_budget_fractions_.resize(limit, 1);
   stale_links_.Resize(limit);
   open_stripe_count_ = open_stripe_count;
@@ -93,7 +98,7 @@ void LinkPricer::Refresh(std::span<const double> running_bytes, size_t open_stri
     min_budget_fractions_[link] = std::min(min_budget_fractions_[link], GetBudgetFraction(link));
     const double weight = solution_.prices[link];
     weighted_bytes += weight * GetBacklogBytes(link);
-    weighted_budget += weight * ledger_->GetBudget(link);
+    weighted_budget += weight * ledger_->GetDeliveredRate(link);
     longest_backlog_s_ = std::max(longest_backlog_s_, GetBacklogSeconds(link));
   }
   reference_backlog_s_ = (weighted_bytes + 1e-6) / weighted_budget;
@@ -110,12 +115,19 @@ std::span<const double> LinkPricer::GetPrices() {
   return prices_;
 }
 
-double LinkPricer::GetCost(std::span<const LinkDemand> demand) const {
+void LinkPricer::SetReceiverSlowdown(LinkId link, double slowdown) {
+  surcharges_.resize(topology_->link_id_limit());
+  surcharges_[link] = kUplinkBlocksPerDelivery * (slowdown - 1) * mean_price_;
+}
+
+double LinkPricer::GetCost(std::span<const LinkDemand> demand, double sender_slowdown) const {
   double cost = 0;
   double duration_s = 0;
   for (const LinkDemand& entry : demand) {
-    cost += entry.wire_bytes * ComputePrice(entry.link, entry.wire_bytes);
-    duration_s = std::max(duration_s, entry.wire_bytes / ledger_->GetBudget(entry.link));
+    const double price = ComputePrice(entry.link, entry.wire_bytes);
+    cost += entry.wire_bytes *
+            ((IsUplink(entry.link) ? sender_slowdown * price : price) + surcharges_[entry.link]);
+    duration_s = std::max(duration_s, entry.wire_bytes / ledger_->GetDeliveredRate(entry.link));
   }
   return cost + (peak_weight_ * duration_s);
 }
@@ -133,10 +145,11 @@ double LinkPricer::GetBudgetFraction(LinkId link) const {
 double LinkPricer::ComputePrice(LinkId link, double added_bytes) const {
   if (open_stripe_count_ <= 1) return solution_.prices[link];
   // The price of the batch's only bottleneck: each of its seconds adds a second to the batch.
-  const double max_price = 1 / ledger_->GetBudget(link);
+  const double max_price = 1 / ledger_->GetDeliveredRate(link);
   // Customers may return, so the margin lasts as long as at the lowest budget that they have left.
-  const double margin_bytes =
-      kMarginBlockCount * block_bytes_ * GetBudgetFraction(link) / min_budget_fractions_[link];
+  const bool is_node_link = !IsUplink(link) && GetLinkKind(link) != LinkKind::kDisk;
+  const double margin_bytes = (is_node_link ? kNodeLinkMarginBlockCount : kMarginBlockCount) *
+                              block_bytes_ * GetBudgetFraction(link) / min_budget_fractions_[link];
   const double bytes = GetBacklogBytes(link) + std::max(added_bytes, margin_bytes);
   const double excess = (bytes * max_price / reference_backlog_s_) - 1;
   const double price = solution_.prices[link];
@@ -152,8 +165,9 @@ void LinkPricer::UpdatePrice(LinkId link) {
   const double price = prices_[link] = ComputePrice(link, 0);
   if (GetLinkKind(link) == LinkKind::kDisk) return;
   const double reverse_price = ComputePrice(GetReverseLink(link), 0);
-  prices_[link] += kReverseByteFraction * reverse_price;
-  prices_[GetReverseLink(link)] = reverse_price + (kReverseByteFraction * price);
+  prices_[link] += (kReverseByteFraction * reverse_price) + surcharges_[link];
+  prices_[GetReverseLink(link)] =
+      reverse_price + (kReverseByteFraction * price) + surcharges_[GetReverseLink(link)];
 }
 
 }  // namespace stripeline

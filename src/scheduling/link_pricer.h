@@ -25,12 +25,16 @@ class LinkPricer {
   void Refresh(std::span<const double> running_bytes, size_t open_stripe_count);
 
   std::span<const double> GetPrices();
-  // Returns the cost of a plan with `demand`, which must not be in the backlog.
-  double GetCost(std::span<const LinkDemand> demand) const;
+  // Returns the cost of a plan with `demand`, which must not be in the backlog. Its uplinks are
+  // held `sender_slowdown` times as long as their rates imply.
+  double GetCost(std::span<const LinkDemand> demand, double sender_slowdown) const;
+  // A chain that delivers through the incoming `link` takes this many times as long. Applies from
+  // the next Refresh().
+  void SetReceiverSlowdown(LinkId link, double slowdown);
 
   double GetBacklogBytes(LinkId link) const;
   double GetBacklogSeconds(LinkId link) const {
-    return GetBacklogBytes(link) / ledger_->GetBudget(link);
+    return GetBacklogBytes(link) / ledger_->GetDeliveredRate(link);
   }
   // As of the last Refresh().
   double longest_backlog_s() const { return longest_backlog_s_; }
@@ -55,6 +59,7 @@ class LinkPricer {
   std::vector<double> waiting_bytes_;
   std::vector<double> running_bytes_;
   std::vector<double> prices_;
+  std::vector<double> surcharges_;
   std::vector<double> min_budget_fractions_;  // Since the start of the batch.
   LinkSet stale_links_;
   size_t open_stripe_count_ = 0;

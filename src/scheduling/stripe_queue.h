@@ -64,6 +64,7 @@ class StripeQueue {
   const StripeGroup& group(StripeIndex stripe) const { return groups_[stripe]; }
   StripeIndex stripe_of(BlockIndex index) const { return block_stripes_[index]; }
   int failure_count(StripeIndex stripe) const { return stripes_[stripe].failure_count; }
+  bool has_removed_block(StripeIndex stripe) const { return stripes_[stripe].has_removed_block; }
   size_t queue_count() const { return queues_.size(); }
   size_t queued_count() const { return queued_count_; }
   size_t queued_count(RackId rack) const {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/clock.h"
 #include "planning/plan.h"
 #include "scheduling/link_ledger.h"
 
@@ -41,6 +42,17 @@ struct Transfer {
                                .frame_segments = grant.flows[index].cost.frame_segments});
     }
     return granted_flows;
+  }
+};
+
+// How far a transfer is if its flows reach their rates.
+struct TransferProgress {
+  double remaining_fraction = 1;  // At `time`. Negative once the transfer is late.
+  double plans_per_s = 0;
+  TimePoint time;
+
+  double GetRemainingFraction(TimePoint now) const {
+    return remaining_fraction - (plans_per_s * ToSeconds(now - time));
   }
 };
 

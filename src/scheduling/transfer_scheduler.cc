@@ -24,6 +24,11 @@ constexpr double kMaxAllowanceFraction = 0.04;
 constexpr double kStarvingAllowanceFraction = 0.75;
 // A shorter transfer would lose too large a part of its grant to its start and end.
 constexpr Duration kMinTargetDuration = 1300ms;
+constexpr double kMinTargetDurationInLatencies = 50;
+// The bounds and the step of the estimate of the control latency.
+constexpr Duration kMinControlLatency = 10ms;
+constexpr Duration kMaxControlLatency = 50ms;
+constexpr double kLatencyStepFactor = 1.005;
 constexpr double kMaxOversubscription = 0.15;
 constexpr double kMinUnreservedFraction = 0.04;
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
@@ -42,9 +47,9 @@ constexpr Duration kDispatchTime = 30ms;
 constexpr double kStartupAccessCount = 32;
 // A transfer that is late by this part of its time is no longer expected to end.
 constexpr double kOverdueFraction = 0.25;
-// A change costs messages, so it must move the transfer's end by this much for each flow that has
-// no surplus.
-constexpr Duration kMinSavedTimePerFlow = 20ms;
+// A change costs messages, so it must move the transfer's end by this many control latencies for
+// each flow that has no surplus.
+constexpr double kSavedLatenciesPerFlow = 2;
 // And by this part of its target duration: long transfers run on slow links, whose control reserve
 // holds few messages.
 constexpr double kMinSavedFraction = 0.015;
@@ -57,9 +62,15 @@ constexpr double kRankWeight = 16;
 
 }  // namespace
 
+TransferProgress TransferScheduler::Entry::GetProgress() const {
+  return {.remaining_fraction = remaining_fraction,
+          .plans_per_s = is_stalled ? 0 : plans_per_s(),
+          .time = progress_time};
+}
+
 void TransferScheduler::Entry::UpdateProgress(TimePoint now) {
-  const Duration elapsed = now - std::exchange(progress_time, now);
-  if (!is_stalled) remaining_fraction -= plans_per_s() * ToSeconds(elapsed);
+  remaining_fraction = GetProgress().GetRemainingFraction(now);
+  progress_time = now;
 }
 
 bool TransferScheduler::Entry::HasUnconfirmedDecrease() const {
@@ -68,17 +79,12 @@ bool TransferScheduler::Entry::HasUnconfirmedDecrease() const {
          });
 }
 
-double TransferScheduler::Entry::GetMinSpeedChange() const {
-  if (plans_per_s() == 0) return kMinStartFraction * solved_plans_per_s;
-  const double saved_s = std::max(ToSeconds(kMinSavedTimePerFlow) * limiting_flow_count,
-                                  kMinSavedFraction / target_plans_per_s);
-  return plans_per_s() *
-         std::min(kMaxIgnoredChange, saved_s * plans_per_s() / std::abs(remaining_fraction));
-}
-
 TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptions& options,
                                      int concurrency_factor)
-    : topology_(&topology), ledger_(topology, options), concurrency_factor_(concurrency_factor) {
+    : topology_(&topology),
+      ledger_(topology, options),
+      concurrency_factor_(concurrency_factor),
+      control_latency_s_(ToSeconds(kMinControlLatency)) {
   RefreshBudgets();
 }
 
@@ -93,6 +99,11 @@ void TransferScheduler::RefreshBudgets() {
 
 void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
   ledger_.SetCustomerLoad(link, rate);
+  ++budget_revision_;
+}
+
+void TransferScheduler::SetSlowdown(LinkId link, double slowdown) {
+  ledger_.SetSlowdown(link, slowdown);
   ++budget_revision_;
 }
 
@@ -118,7 +129,8 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
 }
 
 double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
-  double plans_per_s = 1 / ToSeconds(kMinTargetDuration);
+  double plans_per_s = 1 / std::max(ToSeconds(kMinTargetDuration),
+                                    kMinTargetDurationInLatencies * control_latency_s_);
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
     if (GetLinkKind(entry.link) == LinkKind::kDisk) {
@@ -248,7 +260,7 @@ void TransferScheduler::EndRound() {
   std::vector<Entry*> unchanged_entries;
   for (Entry* entry : entries) {
     const bool is_unchanged =
-        std::abs(entry->solved_plans_per_s - entry->plans_per_s()) < entry->GetMinSpeedChange() &&
+        std::abs(entry->solved_plans_per_s - entry->plans_per_s()) < GetMinSpeedChange(*entry) &&
         !entry->is_stalled && !HasOverloadedLink(*entry);
     if (is_unchanged) entry->solved_plans_per_s = entry->plans_per_s();
     (is_unchanged ? unchanged_entries : changed_entries).push_back(entry);
@@ -257,13 +269,14 @@ void TransferScheduler::EndRound() {
   LowerRates(entries);
   pending_increases_.clear();
   for (Entry* entry : entries) {
-    if (entry->NeedsIncrease()) pending_increases_.push_back({entry->id});
+    if (NeedsIncrease(*entry)) pending_increases_.push_back({entry->id});
     if (entry->announced_rates.empty()) RaiseFlowsOnIdleLinks(*entry);
   }
 }
 
 std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
   now_ = now;
+  UpdateControlLatency();
   std::erase_if(pending_increases_, [&](PendingIncrease& pending) {
     if (pending.link != kNoLink && ledger_.GetFreeRate(pending.link) < pending.rate) return false;
     Entry* entry = FindEntry(pending.id);
@@ -290,6 +303,7 @@ std::vector<RateChange> TransferScheduler::Poll(TimePoint now) {
       if (change.is_decrease) ++flows[index].unconfirmed_count;
     }
     if (is_new || change.rates.empty()) continue;
+    if (change.is_decrease) entry->decrease_time = now;
     changes.push_back(std::move(change));
   }
   return changes;
@@ -313,6 +327,7 @@ void TransferScheduler::ConfirmDecrease(TransferId id, size_t flow_index) {
   if (flow.is_released) return;
   if (--flow.unconfirmed_count == 0 && flow.rate == entry->announced_rates[flow_index]) {
     ledger_.ConfirmDecrease(flow);
+    confirmed_decrease_times_.push_back(entry->decrease_time);
   }
 }
 
@@ -324,6 +339,30 @@ const Transfer* TransferScheduler::Find(TransferId id) const {
 TransferScheduler::Entry* TransferScheduler::FindEntry(TransferId id) {
   const auto entry = entries_.find(id);
   return entry == entries_.end() ? nullptr : entry->second.get();
+}
+
+double TransferScheduler::GetMinSpeedChange(const Entry& entry) const {
+  const double plans_per_s = entry.plans_per_s();
+  if (plans_per_s == 0) return kMinStartFraction * entry.solved_plans_per_s;
+  const double saved_s =
+      std::max(kSavedLatenciesPerFlow * control_latency_s_ * entry.limiting_flow_count,
+               kMinSavedFraction / entry.target_plans_per_s);
+  return plans_per_s *
+         std::min(kMaxIgnoredChange, saved_s * plans_per_s / std::abs(entry.remaining_fraction));
+}
+
+bool TransferScheduler::NeedsIncrease(const Entry& entry) const {
+  return entry.solved_plans_per_s > entry.plans_per_s() + GetMinSpeedChange(entry);
+}
+
+void TransferScheduler::UpdateControlLatency() {
+  for (const TimePoint decrease_time : confirmed_decrease_times_) {
+    const bool is_longer = ToSeconds(now_ - decrease_time) > control_latency_s_;
+    control_latency_s_ *= is_longer ? kLatencyStepFactor : 1 / kLatencyStepFactor;
+    control_latency_s_ = std::clamp(control_latency_s_, ToSeconds(kMinControlLatency),
+                                    ToSeconds(kMaxControlLatency));
+  }
+  confirmed_decrease_times_.clear();
 }
 
 // Returns whether the demand has changed. The disks are busy until the last flow has ended.
@@ -408,7 +447,7 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
     });
   };
   for (const auto& [id, entry] : entries_) {
-    const bool is_raised = !entry->is_ending && entry->NeedsIncrease();
+    const bool is_raised = !entry->is_ending && NeedsIncrease(*entry);
     const double plans_per_s = is_raised ? entry->solved_plans_per_s : 0;
     for (const FlowGrant& flow : entry->transfer.grant.flows) {
       const double rate = std::max(flow.rate, plans_per_s * flow.paced_bytes);
@@ -445,9 +484,9 @@ void TransferScheduler::LowerRates(std::vector<Entry*> entries) {
 bool TransferScheduler::RaiseSpeed(Entry& entry, PendingIncrease& pending) {
   entry.UpdateProgress(now_);
   Grant& grant = entry.transfer.grant;
-  if (!entry.NeedsIncrease()) return true;
+  if (!NeedsIncrease(entry)) return true;
   const LinkLedger::Reach reach = ledger_.GetReachableSpeed(grant, entry.solved_plans_per_s);
-  if (reach.plans_per_s > entry.plans_per_s() + entry.GetMinSpeedChange()) {
+  if (reach.plans_per_s > entry.plans_per_s() + GetMinSpeedChange(entry)) {
     ledger_.RaiseSpeed(grant, reach.plans_per_s);
     MarkChanged(entry);
   }

@@ -35,7 +35,8 @@ class TransferScheduler {
   // Call after links were added or shares changed.
   void RefreshBudgets();
   void SetCustomerLoad(LinkId link, double rate);
-  // Above zero, and raised by both calls above.
+  void SetSlowdown(LinkId link, double slowdown);
+  // Above zero, and raised by the calls above.
   uint64_t budget_revision() const { return budget_revision_; }
 
   Transfer CreateTransfer(const Plan& plan);
@@ -82,6 +83,8 @@ class TransferScheduler {
 
   // Returns null if the transfer has ended.
   const Transfer* Find(TransferId id) const;
+  // The transfer must not have ended.
+  TransferProgress GetProgress(TransferId id) const { return entries_.at(id)->GetProgress(); }
   size_t size() const { return entries_.size(); }
   // The wire bytes that the transfers have yet to put on each link, as of BeginRound().
   std::span<const double> remaining_bytes() const { return remaining_bytes_; }
@@ -109,13 +112,12 @@ class TransferScheduler {
     int limiting_flow_count = 0;          // The flows whose announced rate has no surplus.
     bool is_changed = false;
     bool is_decreased = false;
+    TimePoint decrease_time;  // Of the last announcement.
 
     bool HasUnconfirmedDecrease() const;
     double plans_per_s() const { return transfer.grant.plans_per_s; }
+    TransferProgress GetProgress() const;
     void UpdateProgress(TimePoint now);
-    // Returns the smallest change of speed that is worth its messages.
-    double GetMinSpeedChange() const;
-    bool NeedsIncrease() const { return solved_plans_per_s > plans_per_s() + GetMinSpeedChange(); }
   };
 
   // A transfer below its solved speed. It waits until `link` has `rate` free.
@@ -126,6 +128,10 @@ class TransferScheduler {
   };
 
   Entry* FindEntry(TransferId id);
+  // Returns the smallest change of speed that is worth its messages.
+  double GetMinSpeedChange(const Entry& entry) const;
+  bool NeedsIncrease(const Entry& entry) const;
+  void UpdateControlLatency();
   bool RefreshDemand(Entry& entry);
   bool IsBlockedByStall(const Entry& entry) const;
   void Reserve(const Entry& entry);
@@ -145,6 +151,9 @@ class TransferScheduler {
   std::vector<PendingIncrease> pending_increases_;
   std::vector<TransferId> changed_ids_;
   std::vector<NodeId> stalled_nodes_;  // As of BeginRound().
+  // The median time from a decrease to its confirmation, for which the freed rate is unused.
+  double control_latency_s_;
+  std::vector<TimePoint> confirmed_decrease_times_;  // Since the last Poll().
   // By LinkId.
   std::vector<double> unreserved_rates_;
   std::vector<double> remaining_bytes_;

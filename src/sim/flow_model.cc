@@ -39,6 +39,13 @@ constexpr float kMinUnreportedEfficiency = 0.99;
 // A live cluster reports its read rates but not the sizes of its reads.
 constexpr double kDefaultReadBytes = 48 * 1024;
 
+// Returns whether none of `flows` enters or leaves the rack of `flow`.
+bool IsInLocalChain(const Topology& topology, std::span<const ModelFlow> flows, const Flow& flow) {
+  return std::ranges::none_of(flows, [&](const ModelFlow& other) {
+    return CrossesUplink(topology, other.flow, topology.rack_of(flow.source));
+  });
+}
+
 }  // namespace
 
 absl::Status CheckModelBlockCount(size_t block_count) {
@@ -96,6 +103,9 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
+    for (const AttemptId id : decisions.superseded_attempts) {
+      FailAfter(*attempts_.at(id), kDispatchLatency, {.cause = "superseded"});
+    }
     UpdateSlowedAttempts();
   }
   result_.elapsed = std::max(result_.elapsed, now_);
@@ -146,6 +156,12 @@ void FlowModel::SetLinkSlowdown(LinkId link, double factor) {
   } else {
     link_slowdowns_.erase(link);
   }
+  for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
+}
+
+void FlowModel::SetNodeSpeed(NodeId node, double factor) {
+  node_speeds_.resize(topology_.node_count(), 1);
+  node_speeds_[node] = factor;
   for (Attempt* attempt : ListAttempts()) UpdateSpeed(*attempt);
 }
 
@@ -266,6 +282,23 @@ double FlowModel::GetDeliveredFraction(AttemptId id, const Flow& flow) {
   return fraction;
 }
 
+double FlowModel::GetNodeSpeed(const Flow& flow) const {
+  return node_speeds_.empty() ? 1
+                              : std::min(node_speeds_[flow.source], node_speeds_[flow.destination]);
+}
+
+Duration FlowModel::GetLocalChainDelay(const Attempt& attempt) const {
+  Duration delay{};
+  for (const ModelFlow& flow : attempt.flows) {
+    const double speed = GetNodeSpeed(flow.flow);
+    if (speed == 1 || flow.rate == 0 || !IsInLocalChain(topology_, attempt.flows, flow.flow))
+      continue;
+    const Duration duration = FromSeconds(flow.cost.wire_bytes / (speed * flow.rate));
+    delay = std::max(delay, attempt.admission_time + duration - now_);
+  }
+  return delay;
+}
+
 void FlowModel::UpdateSlowedAttempts() {
   for (auto& [link, slowdown] : link_slowdowns_) {
     const double rate = meter_.GetRate(link);
@@ -285,9 +318,11 @@ void FlowModel::UpdateSpeed(Attempt& attempt) {
   for (const ModelFlow& flow : attempt.flows) {
     if (flow.is_stopped) continue;
     attempt.next_release = std::min(attempt.next_release, flow.release_progress);
-    attempt.plans_per_s =
-        std::min(attempt.plans_per_s, GetDeliveredFraction(attempt.admission.attempt, flow.flow) *
-                                          flow.rate * flow.end_progress / flow.cost.wire_bytes);
+    double speed = GetNodeSpeed(flow.flow);
+    if (speed < 1 && IsInLocalChain(topology_, attempt.flows, flow.flow)) speed = 1;
+    attempt.plans_per_s = std::min(
+        attempt.plans_per_s, speed * GetDeliveredFraction(attempt.admission.attempt, flow.flow) *
+                                 flow.rate * flow.end_progress / flow.cost.wire_bytes);
   }
   const double remaining = std::max(0.0, attempt.next_release - attempt.progress);
   SetPhase(attempt, Phase::kTransferring,
@@ -308,9 +343,16 @@ void FlowModel::EndPhase(Attempt& attempt) {
     case Phase::kTransferring:
       ReleaseFinishedFlows(attempt);
       return;
+    case Phase::kEndingLocalChain:
+      EndTransfer(attempt);
+      return;
     case Phase::kCommitting:
-      Commit(attempt);
-      break;
+      if (engine_->ClaimCommit(id)) {
+        Commit(attempt);
+        break;
+      }
+      attempt.failure = {.cause = "superseded"};
+      [[fallthrough]];
     case Phase::kFailing:
       recorder_.RecordAbort(id, attempt.failure, TimePoint(now_));
       engine_->FailAttempt(id, attempt.failure, TimePoint(now_));
@@ -323,15 +365,29 @@ void FlowModel::ReleaseFinishedFlows(Attempt& attempt) {
   UpdateProgress(attempt);
   attempt.progress = std::max(attempt.progress, attempt.next_release);
   const AttemptId id = attempt.admission.attempt;
+  const Duration local_delay = attempt.progress < 1 ? Duration() : GetLocalChainDelay(attempt);
   for (size_t index = 0; index < attempt.flows.size(); ++index) {
-    if (attempt.flows[index].release_progress > attempt.progress) continue;
+    const ModelFlow& flow = attempt.flows[index];
+    if (flow.release_progress > attempt.progress) continue;
+    if (local_delay > 0s && IsInLocalChain(topology_, attempt.flows, flow.flow)) continue;
     StopFlow(attempt.flows[index], attempt.progress);
     recorder_.RecordFlowEnd(id, index, TimePoint(now_));
-    if (attempt.progress < 1) engine_->ReleaseFlow(id, index);
+    engine_->ReleaseFlow(id, index);
   }
   if (attempt.progress < 1) {
     UpdateSpeed(attempt);
-    return;
+  } else if (local_delay > 0s) {
+    SetPhase(attempt, Phase::kEndingLocalChain, now_ + local_delay);
+  } else {
+    EndTransfer(attempt);
+  }
+}
+
+void FlowModel::EndTransfer(Attempt& attempt) {
+  const AttemptId id = attempt.admission.attempt;
+  for (size_t index = 0; index < attempt.flows.size(); ++index) {
+    if (!attempt.flows[index].is_stopped) recorder_.RecordFlowEnd(id, index, TimePoint(now_));
+    StopFlow(attempt.flows[index], 1);
   }
   recorder_.RecordRun(id, MakePlanResult(attempt), TimePoint(now_));
   engine_->ReleaseFlows(id);
@@ -383,7 +439,7 @@ void FlowModel::FailIfNodeUnusable(Attempt& attempt) {
 
 void FlowModel::FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure) {
   if (attempt.phase == Phase::kFailing) return;
-  if (attempt.phase == Phase::kTransferring) {
+  if (attempt.phase != Phase::kCommitting) {
     UpdateProgress(attempt);
     for (ModelFlow& flow : attempt.flows) StopFlow(flow, attempt.progress);
     recorder_.RecordRun(attempt.admission.attempt, {}, TimePoint(now_));

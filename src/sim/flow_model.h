@@ -69,6 +69,8 @@ class FlowModel {
   void SetDiskFull(NodeId node, bool is_full);
   // Multiplies the link's real rate. The engine is not told.
   void SetLinkSlowdown(LinkId link, double factor);
+  // The node's flows reach only this fraction of their rates. The engine is not told.
+  void SetNodeSpeed(NodeId node, double factor);
   // `read_bytes` is the mean size of a read, weighted by bytes.
   void SetCustomerRates(const std::vector<double>& rates, double read_bytes);
   // Aborts every attempt, and admits nothing until a standby has taken over and planned again.
@@ -88,7 +90,7 @@ class FlowModel {
   size_t block_count() const { return engine_->blocks().size(); }
 
  private:
-  enum class Phase : uint8_t { kTransferring, kCommitting, kFailing };
+  enum class Phase : uint8_t { kTransferring, kEndingLocalChain, kCommitting, kFailing };
 
   struct Attempt {
     Admission admission;
@@ -126,12 +128,16 @@ class FlowModel {
   void UpdateProgress(Attempt& attempt) const;
   // Also records `id` under the slowed links of `flow`.
   double GetDeliveredFraction(AttemptId id, const Flow& flow);
+  double GetNodeSpeed(const Flow& flow) const;
+  // Returns how much later than the other flows a chain within one rack ends for its slow nodes.
+  Duration GetLocalChainDelay(const Attempt& attempt) const;
   void UpdateSlowedAttempts();
   void UpdateSpeed(Attempt& attempt);
   void SetPhase(Attempt& attempt, Phase phase, Duration end);
   void EndPhase(Attempt& attempt);
   void ReleaseFinishedFlows(Attempt& attempt);
   PlanResult MakePlanResult(const Attempt& attempt) const;
+  void EndTransfer(Attempt& attempt);
   void StopFlow(ModelFlow& flow, double progress);
   void FailIfNodeUnusable(Attempt& attempt);
   void FailAfter(Attempt& attempt, Duration delay, AttemptFailure failure);
@@ -149,6 +155,7 @@ class FlowModel {
   std::vector<double> customer_rates_;
   std::vector<float> pacing_efficiencies_;
   std::map<LinkId, LinkSlowdown> link_slowdowns_;
+  std::vector<double> node_speeds_;  // By NodeId; empty until one is set.
   absl::flat_hash_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   // An entry is stale unless its time is the attempt's phase_end.
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;

@@ -21,9 +21,9 @@ constexpr uint64_t kMaxBlockBytes = kGiB;
 constexpr double kBytesPerMegabyte = 1e6;
 
 // In the order of FaultKind and FaultTargetType.
-constexpr std::array<std::string_view, 11> kFaultKindNames = {
-    "kill",      "pause",     "partition", "wipe",      "rollback", "corrupt",
-    "disk-full", "slow-link", "disk-fail", "disk-hang", "disk-slow"};
+constexpr std::array<std::string_view, 12> kFaultKindNames = {
+    "kill",      "pause",     "partition", "wipe",      "rollback",  "corrupt",
+    "disk-full", "slow-link", "throttle",  "disk-fail", "disk-hang", "disk-slow"};
 constexpr std::array<std::string_view, 5> kTargetTypeNames = {"node", "rack", "meta", "archiver",
                                                               "disk"};
 
@@ -184,7 +184,8 @@ ScenarioFault ReadFault(const TomlTable& table) {
   ReadFaultTarget(table.Get("target"), fault);
   if (auto value = table.Find("count")) fault.count = ReadCount(*value);
   if (auto value = table.Find("duration_s")) fault.duration = ReadSeconds(*value);
-  if (fault.kind == FaultKind::kSlowLink || fault.kind == FaultKind::kDiskSlow) {
+  if (fault.kind == FaultKind::kSlowLink || fault.kind == FaultKind::kDiskSlow ||
+      fault.kind == FaultKind::kThrottle) {
     fault.factor = table.Get("factor").AsNumber(kMinFactor, 1);
   }
   if (fault.kind == FaultKind::kPartition) {

@@ -86,6 +86,7 @@ enum class FaultKind : uint8_t {
   kCorrupt,
   kDiskFull,
   kSlowLink,
+  kThrottle,
   kDiskFail,
   kDiskHang,
   kDiskSlow,

@@ -44,6 +44,8 @@ void SetFaultActive(const ScenarioFault& fault, uint32_t target, bool is_active,
   for (const NodeId node : is_rack ? model.topology().nodes_in_rack(target) : std::vector{target}) {
     if (fault.kind == FaultKind::kDiskFull) {
       model.SetDiskFull(node, is_active);
+    } else if (fault.kind == FaultKind::kThrottle) {
+      model.SetNodeSpeed(node, is_active ? fault.factor : 1);
     } else {
       model.SetNodeReachable(node, !is_active);
     }

@@ -1,0 +1,70 @@
+#include "scheduling/hedging.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "planning/plan_validator.h"
+
+namespace stripeline {
+namespace {
+
+// The time that a hedge must be expected to save. See journal/slow-machines.md.
+constexpr Duration kMinSavedTime = 500ms;
+
+std::vector<NodeId> ListActiveNodes(const Transfer& transfer) {
+  std::vector<NodeId> nodes;
+  for (const FlowGrant& flow : transfer.grant.flows) {
+    if (!flow.is_released) nodes.insert(nodes.end(), {flow.source, flow.destination});
+  }
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
+double GetMaxSlowdown(const SlowdownEstimator& slowdowns, std::span<const NodeId> nodes) {
+  double slowdown = 1;
+  for (const NodeId node : nodes) slowdown = std::max(slowdown, slowdowns.GetNodeSlowdown(node));
+  return slowdown;
+}
+
+}  // namespace
+
+std::unique_ptr<Candidate> PlanHedge(const BatchContext& context, CandidatePool& pool,
+                                     StripeIndex stripe, TransferId id, TimePoint now) {
+  const TransferScheduler& transfers = *context.transfers;
+  const Transfer* transfer = transfers.Find(id);
+  if (transfer == nullptr) return nullptr;
+  const std::vector<NodeId> active_nodes = ListActiveNodes(*transfer);
+  const TransferProgress progress = transfers.GetProgress(id);
+  // The spare replicas of a stalled node cannot be deleted before it is back either.
+  if (active_nodes.empty() || progress.plans_per_s == 0) return nullptr;
+
+  // In multiples of its granted time. A late transfer is expected to need its delay once more.
+  const double used_time = 1 - progress.GetRemainingFraction(now);
+  const double total_time =
+      std::max(GetMaxSlowdown(*context.slowdowns, active_nodes), (2 * used_time) - 1);
+  const double max_duration_s =
+      ((total_time - used_time) / progress.plans_per_s) - ToSeconds(kMinSavedTime);
+  if (max_duration_s < context.pricer->reference_backlog_s()) return nullptr;
+
+  for (const auto avoided_nodes : {std::span<const NodeId>(), std::span(active_nodes)}) {
+    auto planned = pool.PlanCandidateWithoutNodes(stripe, avoided_nodes);
+    if (!planned.ok()) return nullptr;
+    const Candidate& hedge = **planned;
+    const std::vector<NodeId> nodes = ListActiveNodes(hedge.transfer);
+    double slowdown = GetMaxSlowdown(*context.slowdowns, nodes);
+    if (std::ranges::find_first_of(nodes, active_nodes) != nodes.end() && used_time > 1) {
+      slowdown = std::max(slowdown, total_time);
+    }
+    if (transfers.CanAdmit(hedge.transfer) &&
+        slowdown < max_duration_s * transfers.GetTargetSpeed(hedge.transfer) &&
+        !context.nodes->WaitsForStalledNode(hedge.plan) &&
+        ValidatePlan(hedge.plan, *context.topology, context.options->striping.max_pieces_per_rack)
+            .ok()) {
+      return *std::move(planned);
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace stripeline
