@@ -34,7 +34,7 @@ class AdmissionLimit {
     const size_t step = limit_ / 8;
     const size_t commit_count = std::exchange(commit_count_, 0);
     min_round_interval_ = std::max(min_round_interval_ - kUpdateInterval, Duration::zero());
-    if (leader_delay > kPacingSlack && attempt_count >= kLeaderLimit / 2) {
+    if (leader_delay > kPacingSlack && attempt_count >= kLeaderLimit - (kLeaderLimit / 8)) {
       min_round_interval_ = kOverloadRoundInterval;
     }
     if (node_delay > kPacingSlack) {

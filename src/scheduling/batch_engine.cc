@@ -290,19 +290,16 @@ std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
 }
 
 void BatchEngine::ApplySlowdowns() {
-  for (const LinkId link : topology_.links()) {
-    const LinkKind kind = GetLinkKind(link);
-    if (kind == LinkKind::kDisk) continue;
-    const uint32_t owner = GetLinkOwner(link);
-    const double rack_slowdown =
-        slowdowns_.GetRackSlowdown(IsUplink(link) ? owner : topology_.rack_of(owner));
-    // The uplink stands for what a rack's nodes have in common.
-    const double slowdown = IsUplink(link)
-                                ? rack_slowdown
-                                : std::max(1.0, slowdowns_.GetNodeSlowdown(owner) / rack_slowdown);
-    transfers_.SetSlowdown(link, slowdown);
-    if (kind == LinkKind::kUplinkIn || kind == LinkKind::kNodeIn)
-      pricer_.SetReceiverSlowdown(link, slowdown);
+  for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
+    const double slowdown = slowdowns_.GetRackSlowdown(rack);
+    transfers_.SetSlowdown(GetUplinkOut(rack), slowdown);
+    transfers_.SetSlowdown(GetUplinkIn(rack), slowdown);
+    pricer_.SetReceiverSlowdown(GetUplinkIn(rack), slowdown);
+    // The uplink stands for what the nodes have in common.
+    for (const NodeId node : topology_.nodes_in_rack(rack)) {
+      pricer_.SetReceiverSlowdown(GetNodeInLink(node),
+                                  std::max(1.0, slowdowns_.GetNodeSlowdown(node) / slowdown));
+    }
   }
 }
 

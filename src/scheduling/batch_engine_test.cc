@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -85,7 +86,10 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
-  double delivered_fraction = 1;  // Of the granted rates.
+  // Of an attempt's granted rates.
+  std::function<double(const Admission&)> get_delivered_fraction = [](const Admission&) {
+    return 1.0;
+  };
 
   // Returns the attempts that have a flow out of `rack`, held ones included.
   size_t CountAttemptsLeaving(RackId rack) const {
@@ -142,6 +146,10 @@ class EngineDriver {
     for (const RateChange& change : decisions.rate_changes) {
       change.is_decrease ? decreases_.push_back(change) : ApplyRateChange(change);
     }
+    for (const AttemptId attempt : decisions.superseded_attempts) {
+      running_.erase(attempt);
+      engine->FailAttempt(attempt, {}, now);
+    }
     for (const AttemptId attempt : decisions.starved_attempts) {
       EXPECT_TRUE(allows_starvation) << "attempt=" << attempt;
       running_.erase(attempt);
@@ -183,13 +191,17 @@ class EngineDriver {
   void AdvanceAttempts() {
     for (auto& [id, running] : running_) {
       auto& [admission, remaining_fraction] = running;
-      remaining_fraction -= delivered_fraction * GetSpeed(admission) * ToSeconds(kStep);
+      remaining_fraction -=
+          get_delivered_fraction(admission) * GetSpeed(admission) * ToSeconds(kStep);
       if (remaining_fraction > 0) continue;
       if (should_fail(admission)) {
         engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
-      } else {
+      } else if (engine->ClaimCommit(admission.attempt)) {
+        engine->ReleaseFlows(admission.attempt);
         engine->CommitAttempt(admission.attempt);
         archived_blocks.insert(admission.stripe.blocks.begin(), admission.stripe.blocks.end());
+      } else {
+        engine->FailAttempt(admission.attempt, {}, now);
       }
     }
     std::erase_if(running_, [](const auto& entry) { return entry.second.remaining_fraction <= 0; });
@@ -267,7 +279,7 @@ TEST(BatchEngineTest, SharesAnUplinkAmongFewAttempts) {
 
 TEST(BatchEngineTest, BoundsTheSuccessorsOfOverdueAttempts) {
   EngineDriver driver(6000);
-  driver.delivered_fraction = 0.05;
+  driver.get_delivered_fraction = [](const Admission&) { return 0.05; };
   EXPECT_LT(MeasureConcurrency(driver), 12);
 }
 
@@ -464,6 +476,68 @@ TEST(BatchEngineTest, WaitsForAStalledNodeAndThenPlansWithoutIt) {
       driver.admissions, [](const Admission& admission) { return UsesNode(admission, 3); }));
   EXPECT_EQ(driver.archived_blocks.size(), 3000);
   EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+// Returns the flows of `admission` that enter or leave `rack`.
+size_t CountCrossings(const Topology& topology, const Admission& admission, RackId rack) {
+  return std::ranges::count_if(admission.flows, [&](const GrantedFlow& granted) {
+    return CrossesUplink(topology, granted.flow, rack);
+  });
+}
+
+TEST(BatchEngineTest, MovesWorkOffASlowRackUntilItRecovers) {
+  EngineDriver driver(30'000);
+  const auto measure_crossing_ratio = [&] {
+    driver.RunFor(20s);
+    driver.admissions.clear();
+    driver.RunFor(20s);
+    std::array<double, 2> counts{};
+    for (const Admission& admission : driver.admissions) {
+      for (const RackId rack : {0, 1})
+        counts[rack] += static_cast<double>(CountCrossings(driver.topology, admission, rack));
+    }
+    return counts[0] / counts[1];
+  };
+  bool is_slow = true;
+  driver.get_delivered_fraction = [&](const Admission& admission) {
+    return is_slow && CountCrossings(driver.topology, admission, 0) > 0 ? 1.0 / 3 : 1.0;
+  };
+  EXPECT_LT(measure_crossing_ratio(), 0.3);
+  EXPECT_NEAR(driver.engine->slowdowns().GetRackSlowdown(0), 3, 0.5);
+  EXPECT_EQ(driver.engine->slowdowns().GetRackSlowdown(1), 1);
+  is_slow = false;
+  EXPECT_NEAR(measure_crossing_ratio(), 1, 0.2);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+// Runs a batch in which the first attempt hardly advances. `hedge_fails` makes its rivals fail.
+std::unique_ptr<EngineDriver> RunWithCrawlingAttempt(bool hedge_fails) {
+  auto driver = std::make_unique<EngineDriver>(300);
+  driver->get_delivered_fraction = [](const Admission& admission) {
+    return admission.attempt == 1 ? 0.002 : 1.0;
+  };
+  driver->should_fail = [&](const Admission& admission) {
+    return hedge_fails && admission.attempt != 1 &&
+           admission.stripe.blocks == driver->admissions.front().stripe.blocks;
+  };
+  driver->RunFor(1h);
+  EXPECT_EQ(driver->archived_blocks.size(), 300);
+  EXPECT_EQ(std::ranges::adjacent_find(driver->archived_blocks), driver->archived_blocks.end());
+  EXPECT_EQ(driver->engine->GetProgress().committed_stripes, 30);
+  EXPECT_EQ(driver->engine->GetProgress().stripes_in_flight, 0);
+  EXPECT_LE(driver->peak_cap_ratio, 1);
+  return driver;
+}
+
+TEST(BatchEngineTest, AHedgeEndsTheBatchBeforeACrawlingAttempt) {
+  const auto driver = RunWithCrawlingAttempt(/*hedge_fails=*/false);
+  EXPECT_LT(driver->now, TimePoint(30s));
+  EXPECT_EQ(driver->engine->GetProgress().failed_attempts, 0);
+}
+
+TEST(BatchEngineTest, TheFirstAttemptCommitsIfItsHedgesFail) {
+  const auto driver = RunWithCrawlingAttempt(/*hedge_fails=*/true);
+  EXPECT_GT(driver->engine->GetProgress().failed_attempts, 0);
 }
 
 TEST(BatchEngineTest, GroupsWaitingStripesAgainWhenARackLags) {

@@ -9,13 +9,9 @@
 namespace stripeline {
 namespace {
 
-// Customers and slowdowns can slow archival to this fraction of its cap, but not stop it. That also
+// Customers can slow archival to this fraction of its cap, but not stop it. That also
 // leaves room for the acknowledgements of flows in the other direction.
 constexpr double kMinBudgetFraction = 0.2;
-
-// A slow link's budget is this much above what it delivered. A machine that pauses loses a part of
-// any rate, so a lower one would only slow it further.
-constexpr double kSlowLinkBudgetFactor = 1.25;
 
 // Covers the rounding of LinkDemand to float.
 constexpr double kRoundingMargin = 1e-5;
@@ -45,11 +41,6 @@ void LinkLedger::SetMeanBlockBytes(double bytes) {
 
 void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   customer_rates_[link] = rate;
-  RefreshBudget(link);
-}
-
-void LinkLedger::SetSlowdown(LinkId link, double slowdown) {
-  slowdowns_[link] = slowdown;
   RefreshBudget(link);
 }
 
@@ -201,9 +192,8 @@ void LinkLedger::RefreshBudget(LinkId link) {
   // A share above the headroom fraction is honored on a link without customers.
   const double headroom =
       std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
-  links_[link].budget = std::max(std::min(headroom - customer_rates_[link], cap_budget) /
-                                     std::max(1.0, slowdowns_[link] / kSlowLinkBudgetFactor),
-                                 kMinBudgetFraction * cap_budget);
+  links_[link].budget =
+      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
 }
 
 void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {

@@ -65,7 +65,7 @@ struct LedgerOptions {
 //
 //   granted rates with their pacing slack + acknowledgements of the reverse flows
 //     + the largest sum of per-flow allowances during the last second
-//     <= budget = min(cap - control rate, headroom - customer load), or less on a slow link
+//     <= budget = min(cap - control rate, headroom - customer load)
 //
 // except between a decrease of the budget and the decreases of rates that answer it. With the
 // guarantee in wire_cost.h, no 1 s window then exceeds the cap.
@@ -81,8 +81,8 @@ class LinkLedger {
   void SetMeanBlockBytes(double bytes);
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
-  // For a link whose flows take `slowdown` times as long as their rates imply. Lowers its budget.
-  void SetSlowdown(LinkId link, double slowdown);
+  // For a link whose flows take `slowdown` times as long as their rates imply. No budget changes.
+  void SetSlowdown(LinkId link, double slowdown) { slowdowns_[link] = slowdown; }
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
   void AdvanceTime(TimePoint now);
 

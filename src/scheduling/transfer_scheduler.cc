@@ -102,11 +102,6 @@ void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
   ++budget_revision_;
 }
 
-void TransferScheduler::SetSlowdown(LinkId link, double slowdown) {
-  ledger_.SetSlowdown(link, slowdown);
-  ++budget_revision_;
-}
-
 Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
   Transfer transfer{.flows = ListFlows(plan)};
   transfer.grant = ledger_.CreateGrant(transfer.flows);

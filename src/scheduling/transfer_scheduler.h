@@ -35,9 +35,9 @@ class TransferScheduler {
   // Call after links were added or shares changed.
   void RefreshBudgets();
   void SetCustomerLoad(LinkId link, double rate);
-  void SetSlowdown(LinkId link, double slowdown);
-  // Above zero, and raised by the calls above.
+  // Above zero, and raised by both calls above.
   uint64_t budget_revision() const { return budget_revision_; }
+  void SetSlowdown(LinkId link, double slowdown) { ledger_.SetSlowdown(link, slowdown); }
 
   Transfer CreateTransfer(const Plan& plan);
   // Returns the speed at which `transfer` takes a fair part of its busiest link, or zero if a
