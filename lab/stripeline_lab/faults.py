@@ -118,6 +118,7 @@ class FaultInjector:
         self._seed = seed
         self._lock = threading.Lock()  # Held while a fault is applied or undone.
         self._job_ended = threading.Event()
+        self._job_faults = contextlib.ExitStack()  # Those that end with the job.
         self._executor = ThreadPoolExecutor(max(len(planned_faults), 1))
         self._results: list[Future[None]] = []
 
@@ -136,6 +137,7 @@ class FaultInjector:
         """Drops the faults that have not fired and waits until the others are undone."""
         self._job_ended.set()
         self._executor.shutdown()
+        self._job_faults.close()
         for result in self._results:
             result.result()
 
@@ -219,6 +221,11 @@ class FaultInjector:
             for target in targets:
                 network.set_rate_factor(target, fault.factor)
                 undo.callback(network.set_rate_factor, target, 1.0)
+        elif fault.kind == "throttle":
+            disks = _list_target_disks(targets, self._testbed.hosts)
+            names = sorted(set(map(get_disk_host, disks)))
+            owner = self._job_faults if fault.duration_s is None else undo
+            owner.enter_context(self._testbed.processes.throttle_hosts(names, fault.factor))
         else:
             for name in _list_target_disks(targets, self._testbed.hosts):
                 self._apply_disk_fault(fault, name, undo)

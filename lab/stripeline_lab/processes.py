@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -20,6 +21,7 @@ _READY_TIMEOUT_S = 180
 # More TLS handshakes at once than this time out on a few shared cores, and are all repeated.
 _HOSTS_PER_START = 128
 _SIGNAL_POLL_S = 0.002
+_THROTTLE_PERIOD_S = 0.1  # The default of a CPU quota on Linux.
 # The other roles have machines of their own in a real cluster. With an equal share of the cores,
 # a thousand nodes starve them until leases and elections time out.
 _MAX_HOSTS_AT_EQUAL_PRIORITY = 256
@@ -81,6 +83,30 @@ class ClusterProcesses:
             yield
         finally:
             self.resume_host(name)
+
+    @contextlib.contextmanager
+    def throttle_hosts(self, names: Sequence[str], factor: float) -> Iterator[None]:
+        """Lets the hosts run only for `factor` of each _THROTTLE_PERIOD_S."""
+        has_ended = threading.Event()
+
+        def send_signal(signal_number: int) -> None:
+            for name in names:
+                if process := self._running.get(name):
+                    process.send_signal(signal_number)
+
+        def alternate_signals() -> None:
+            while not has_ended.wait(factor * _THROTTLE_PERIOD_S):
+                send_signal(signal.SIGSTOP)
+                time.sleep((1 - factor) * _THROTTLE_PERIOD_S)
+                send_signal(signal.SIGCONT)
+
+        thread = threading.Thread(target=alternate_signals, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
 
     def list_stopped_hosts(self) -> set[str]:
         return self._hosts.keys() - self._running.keys()

@@ -23,6 +23,7 @@ FAULT_ROLES = {
     "corrupt": ("node", "rack", "disk"),
     "disk-full": ("node", "rack", "disk"),
     "slow-link": ("node", "rack"),
+    "throttle": ("node", "rack"),
     "disk-fail": ("node", "rack", "disk"),
     "disk-hang": ("node", "rack", "disk"),
     "disk-slow": ("node", "rack", "disk"),
@@ -292,6 +293,8 @@ def _parse_fault(table: TomlTable, racks: tuple[Rack, ...]) -> Fault:
         selector=selector,
         count=count,
         duration_s=table.get_optional_positive_number("duration_s"),
-        factor=table.get_positive_number("factor") if kind in ("slow-link", "disk-slow") else 1.0,
+        factor=table.get_positive_number("factor")
+        if kind in ("slow-link", "throttle", "disk-slow")
+        else 1.0,
         one_way=kind == "partition" and table.get_value("one_way", (bool,), False),
     )
