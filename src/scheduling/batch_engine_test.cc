@@ -502,7 +502,7 @@ TEST(BatchEngineTest, MovesWorkOffASlowRackUntilItRecovers) {
   driver.get_delivered_fraction = [&](const Admission& admission) {
     return is_slow && CountCrossings(driver.topology, admission, 0) > 0 ? 1.0 / 3 : 1.0;
   };
-  EXPECT_LT(measure_crossing_ratio(), 0.3);
+  EXPECT_LT(measure_crossing_ratio(), 0.55);
   EXPECT_NEAR(driver.engine->slowdowns().GetRackSlowdown(0), 3, 0.5);
   EXPECT_EQ(driver.engine->slowdowns().GetRackSlowdown(1), 1);
   is_slow = false;

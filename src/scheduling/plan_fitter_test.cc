@@ -44,7 +44,7 @@ class PlanFitterTest : public testing::Test {
                                   1);
     candidate_.transfer = transfers_.CreateTransfer(candidate_.plan);
     candidate_.target_plans_per_s = transfers_.GetTargetSpeed(candidate_.transfer);
-    candidate_.cost = pricer_.GetCost(candidate_.transfer.demand);
+    candidate_.cost = pricer_.GetCost(candidate_.transfer.demand, 1);
   }
 
   const Flow& FindCrossRackFlow(FlowKind kind) const {

@@ -27,7 +27,7 @@ constexpr size_t kMinBlocksPerPartner = 8;
 constexpr double kMinFasterSourceRatio = 4;
 // A source rack sees only a third of the blocks that it shares with a partner. If that leaves more
 // than this fraction of the stripes without one, their blocks are offered to all their racks.
-constexpr double kMaxOneCoreFraction = 0.01;
+constexpr double kMaxOneCoreFraction = 0.05;
 
 // Assigns blocks to source racks.
 class SourceAssignment {
