@@ -13,9 +13,10 @@
 namespace stripeline {
 namespace {
 
-// Regrouping blocks the caller for up to a second, so a link must lag behind the others by both.
+// Regrouping blocks the caller for up to a second, and prices make up for a small lag. So a link
+// must lag behind the others by both.
 constexpr double kMinRegroupingLagSeconds = 2;
-constexpr double kMinRegroupingLagFraction = 0.05;
+constexpr double kMinRegroupingLagFraction = 0.3;
 // The part of a link that grouping may use even if the attempts in flight need all of its time.
 constexpr double kMinGroupingRateFraction = 0.1;
 // An attempt without a useful hedge is examined again after this long.
