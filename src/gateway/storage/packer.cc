@@ -288,6 +288,7 @@ Task<void> Packer::ResumeLaggingBlock(QueueKey key, std::shared_ptr<OpenPackedBl
 void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch) {
   proto::CommitAppendsRequest request;
   for (const auto& block : batch->sealed_blocks) {
+    request.add_sealed_lengths(block->appender.synced().length());
     request.add_sealed_block_ids(block->id());
     if (block->is_abandoned || block->builder.length() != block->appender.synced().length()) {
       request.add_abandoned_block_ids(block->id());
