@@ -45,5 +45,6 @@ def test_forced_recovery_ignores_hung_voter(
     cause = f"the disk of {VOTERS[-1]} is stalled: no metadata recovery quorum: reachable_voters=4"
     wait_until(lambda: cause in cluster.run("metadata", "status", check=False).stderr, cause)
     cluster.run("metadata", "force-recover", "--accept-data-loss")
+    cluster.run("metadata", "confirm")
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
