@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/strings/str_join.h>
-
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,10 +36,10 @@ class TestPackedBlock {
       write.set_key(key);
       write.set_etag(EncodeHex(contents));
       FrameHeader header{.bucket = append.bucket(), .key = key};
-      std::string_view payload = contents;
+      ByteBuffer payload = std::string(contents);
       *write.add_frames() = builder_.AddFrame(header, payload).value();
     }
-    bytes_ += absl::StrJoin(builder_.TakeBuffers(), "");
+    for (const ByteBuffer& buffer : builder_.TakeBuffers()) bytes_ += buffer.view();
     PieceDigester digester;
     digester.Update(bytes_);
     written_.set_length(digester.length());
