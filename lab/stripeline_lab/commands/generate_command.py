@@ -106,7 +106,7 @@ def _generate_faults(generator: random.Random) -> list[dict[str, Any]]:
                 kind
                 for kind, roles in FAULT_ROLES.items()
                 if role in roles
-                and not kind.startswith(("disk-fail", "disk-hang", "disk-slow"))
+                and kind not in ("disk-fail", "disk-hang", "disk-slow", "throttle")
                 and (may_damage or kind not in _DAMAGING_KINDS)
             ]
         )
