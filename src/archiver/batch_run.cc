@@ -99,11 +99,11 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
       recorder.RecordRateChange(change, now);
-      executions_.at(change.transfer)->ChangeRates(change, [this, change] {
-        for (const FlowRate& flow : change.rates)
-          engine_->ConfirmRateDecrease(change.transfer, flow.flow_index);
-        has_events_.Set();
-      });
+      executions_.at(change.transfer)
+          ->ChangeRates(change, [this, id = change.transfer](size_t flow_index) {
+            engine_->ConfirmRateDecrease(id, flow_index);
+            has_events_.Set();
+          });
     }
     recorder.SetStage(GetStage(now), now);
     NarrowLeaseLimits();

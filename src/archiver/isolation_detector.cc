@@ -18,7 +18,7 @@ bool IsolationDetector::IsIsolated(const Topology& view_topology, const NodeLeas
   for (NodeId node = 0; node < view_topology.node_count(); ++node) {
     if (!view_topology.node_state(node).alive) continue;
     ++alive_count;
-    if (leases.FindSession(node, now)) ++leased_count;
+    if (leases.FindSession(node, now) && !leases.IsStalled(node, now)) ++leased_count;
   }
   // While `meta` is unavailable, the view is stale and no leader can issue leases.
   const bool has_failed = leases.GetLeadingSince(now) && 2 * leased_count < alive_count;

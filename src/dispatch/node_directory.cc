@@ -185,6 +185,8 @@ bool NodeDirectory::RefreshNodes(const proto::ClusterView& view, const Topology&
     if (slow_disks_[node].is_whole_node) state.free_bytes = 0;
     state.alive =
         session.session != 0 && record.reconciled() && record.incarnation() == session.incarnation;
+    state.is_stalled = state.alive && leases_->IsStalled(node, now);
+    has_changed |= state.is_stalled != topology_.node_state(node).is_stalled;
     silences_[node] = std::chrono::milliseconds(view.statuses(static_cast<int>(node)).silent_ms());
     is_any_node_awaited |= !state.alive && silences_[node] < kMaxSendingSilence;
     has_changed |= state.unavailable_disks != topology_.node_state(node).unavailable_disks;

@@ -87,6 +87,11 @@ class NodeLeases {
     return issuer_.FindSession(node, now);
   }
 
+  bool IsStalled(NodeId node, TimePoint now) const {
+    const std::scoped_lock lock(mutex_);
+    return issuer_.IsStalled(node, now);
+  }
+
   TimePoint AbandonSession(NodeId node, uint64_t session) {
     const std::scoped_lock lock(mutex_);
     return issuer_.AbandonSession(node, session);

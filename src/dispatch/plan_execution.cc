@@ -7,6 +7,7 @@
 
 #include "base/wire_cost.h"
 #include "dispatch/trace_points.h"
+#include "leases/lease_timing.h"
 
 namespace stripeline {
 namespace {
@@ -18,6 +19,7 @@ constexpr double kTimeoutFactor = 20;
 // The calls that last as long as a task end with the task, a cancellation or the node's session.
 constexpr Duration kTaskCallTimeout = 24h;
 constexpr size_t kReportBytes = 68;
+constexpr size_t kWaitsBytes = 12;
 
 // Returns whether the node has answered that it does not run the task.
 bool IsRefusal(const absl::Status& status) {
@@ -26,8 +28,10 @@ bool IsRefusal(const absl::Status& status) {
          absl::IsResourceExhausted(status);
 }
 
+absl::Status MakeCancelledError() { return absl::AbortedError("RunTask: another task has failed"); }
+
 size_t EstimateResponseBytes(const proto::NodeTask& task) {
-  return kReportBytes * (task.outputs_size() + task.verified_source_indexes_size());
+  return kWaitsBytes + kReportBytes * (task.outputs_size() + task.verified_source_indexes_size());
 }
 
 // Returns a task that only verifies the sources that `task` verifies.
@@ -127,47 +131,62 @@ Task<void> PlanExecution::RepeatOutdatedVerifications() {
   if (repeated.failure) result_.AddFailure(*repeated.failure);
 }
 
-void PlanExecution::ChangeRates(const RateChange& change, std::function<void()> confirm_decrease) {
+void PlanExecution::ChangeRates(const RateChange& change, const FlowCallback& confirm_decrease) {
   for (const auto& [flow_index, rate] : change.rates) flows_[flow_index].rate = rate;
   ResetDeadline();
-  const auto pending_count = std::make_shared<size_t>(1);
-  const auto count_answer = [self = shared_from_this(), pending_count,
-                             confirm = change.is_decrease ? std::move(confirm_decrease) : nullptr] {
-    if (--*pending_count == 0 && confirm && !self->result_.failure &&
-        !self->all_tasks_ended_.is_set()) {
-      confirm();
-    }
-  };
   for (TaskState& state : tasks_) {
-    // An unsent task takes the new rates with it.
-    if (state.phase != Phase::kSending) continue;
+    if (state.has_released_flows || state.phase == Phase::kEnded) continue;
     proto::SetRatesRequest::TaskGrants grants;
-    grants.set_task_id(task_id_);
+    Decrease decrease;
     for (const auto& [flow_index, rate] : change.rates) {
       if (flows_[flow_index].flow.source != state.node) continue;
       *grants.add_grants() = MakeGrant(flow_index);
+      if (change.is_decrease) decrease.flow_indexes.push_back(flow_index);
     }
-    if (grants.grants().empty()) continue;
-    ++*pending_count;
-    const uint64_t decrease_number = change.is_decrease ? ++state.decrease_count : 0;
-    if (change.is_decrease) state.unconfirmed_decreases.try_emplace(decrease_number);
-    channel_.SetRates(state.node, std::move(grants),
-                      [this, &state, count_answer, decrease_number](const absl::Status& status) {
-                        if (status.ok()) state.unconfirmed_decreases.erase(decrease_number);
-                        if (!status.ok() && state.phase == Phase::kSending) {
-                          RecordFailure(MakeLostNodeFailure(state.node, status));
-                          AbandonNode(state);
-                        }
-                        count_answer();
-                      });
+    if (state.phase == Phase::kUnsent) {
+      // The task takes the new rates with it.
+      for (const uint32_t flow_index : decrease.flow_indexes) confirm_decrease(flow_index);
+      continue;
+    }
+    if (!decrease.flow_indexes.empty()) {
+      decrease.confirm = confirm_decrease;
+      state.unconfirmed_decreases[++state.decrease_count] = std::move(decrease);
+    }
+    if (state.phase == Phase::kSending && !grants.grants().empty()) {
+      SendGrants(state, std::move(grants));
+    }
   }
-  count_answer();
+}
+
+void PlanExecution::SendGrants(TaskState& state, proto::SetRatesRequest::TaskGrants grants) {
+  const uint32_t repetition = state.request.repetition();
+  grants.set_task_id(task_id_);
+  grants.set_repetition(repetition);
+  auto on_result = [self = shared_from_this(), &state, repetition,
+                    decrease_count = state.decrease_count](const absl::Status& status) {
+    // After a broken connection the grants go out again, and only that answer counts.
+    if (repetition != state.request.repetition() || absl::IsUnavailable(status)) return;
+    if (!status.ok()) {
+      if (state.phase != Phase::kSending) return;
+      self->RecordFailure(MakeLostNodeFailure(state.node, status));
+      self->AbandonNode(state);
+      return;
+    }
+    state.disconnected_at.reset();
+    auto& decreases = state.unconfirmed_decreases;
+    while (state.phase == Phase::kSending && !decreases.empty() &&
+           decreases.begin()->first <= decrease_count) {
+      const Decrease decrease = std::move(decreases.extract(decreases.begin()).mapped());
+      for (const uint32_t flow_index : decrease.flow_indexes) decrease.confirm(flow_index);
+    }
+  };
+  channel_.SetRates(state.node, std::move(grants), std::move(on_result));
 }
 
 void PlanExecution::LimitUnconfirmedSenders(const LeaseLimit& limit) {
   for (TaskState& state : tasks_) {
-    for (auto& [number, limits] : state.unconfirmed_decreases) {
-      limits.push_back(channel_.directory().LimitLease(state.node, limit));
+    for (auto& [number, decrease] : state.unconfirmed_decreases) {
+      decrease.limits.push_back(channel_.directory().LimitLease(state.node, limit));
     }
   }
 }
@@ -203,7 +222,7 @@ void PlanExecution::StartTask(TaskState& state) {
 
 void PlanExecution::SendTask(TaskState& state) {
   if (result_.failure) {
-    EndTask(state, absl::AbortedError("RunTask: another task has failed"));
+    EndTask(state, MakeCancelledError());
     return;
   }
   if (channel_.directory().FindSession(state.node, Clock::now()) != state.session) {
@@ -214,13 +233,45 @@ void PlanExecution::SendTask(TaskState& state) {
   state.sent_at = Clock::now();
   UpdateGrants(state);
   channel_.Send(state.node, state.request, state.response, kTaskCallTimeout,
-                [this, &state](const absl::Status& status) {
-                  if (status.ok() && state.response.reports_pending()) {
-                    AwaitReports(state);
-                  } else {
-                    EndTask(state, status);
-                  }
-                });
+                std::bind_front(&PlanExecution::OnTaskResponse, this, std::ref(state)));
+}
+
+void PlanExecution::OnTaskResponse(TaskState& state, const absl::Status& status) {
+  if (absl::IsUnavailable(status) && MayReconnect(state)) {
+    state.phase = Phase::kReconnecting;
+    if (!state.disconnected_at) state.disconnected_at = Clock::now();
+    state.request.set_repetition(state.request.repetition() + 1);
+    channel_.Charge(state.node, state.request, kUrgentCall, [this, &state] { RepeatTask(state); });
+  } else if (status.ok() && state.response.reports_pending()) {
+    AwaitReports(state);
+  } else {
+    EndTask(state, status);
+  }
+}
+
+bool PlanExecution::MayReconnect(const TaskState& state) const {
+  const TimePoint now = Clock::now();
+  if (channel_.directory().FindSession(state.node, now) != state.session) return false;
+  return !state.disconnected_at || (now >= state.reconnected_at + kMaxRefusalTime &&
+                                    now < *state.disconnected_at + kMaxStallDuration / 2);
+}
+
+void PlanExecution::RepeatTask(TaskState& state) {
+  state.reconnected_at = Clock::now();
+  state.phase = Phase::kSending;
+  if (result_.failure) {
+    const auto response = std::make_shared<proto::CancelTasksResponse>();
+    channel_.Send(state.node, cancel_request_, *response, kUrgentCall.timeout,
+                  [this, &state, response](const absl::Status& status) {
+                    state.is_cancelled = status.ok();
+                    OnTaskResponse(state, status.ok() ? MakeCancelledError() : status);
+                  });
+    return;
+  }
+  UpdateGrants(state);
+  channel_.Send(state.node, state.request, state.response, kTaskCallTimeout,
+                std::bind_front(&PlanExecution::OnTaskResponse, this, std::ref(state)));
+  SendGrants(state, {});
 }
 
 void PlanExecution::AwaitReports(TaskState& state) {
@@ -230,7 +281,7 @@ void PlanExecution::AwaitReports(TaskState& state) {
                                    EstimateResponseBytes(state.request.task())};
   channel_.Charge(state.node, await_request_, options, [this, &state] {
     channel_.Send(state.node, await_request_, state.response, kTaskCallTimeout,
-                  [this, &state](const absl::Status& status) { EndTask(state, status); });
+                  std::bind_front(&PlanExecution::OnTaskResponse, this, std::ref(state)));
   });
 }
 
@@ -246,7 +297,8 @@ void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
   if (status.ok()) {
     auto failure = CollectTaskResponse(state.node, state.request.task(), state.response, result_);
     if (failure) RecordFailure(*std::move(failure));
-  } else if (IsRefusal(status)) {
+  } else if (IsRefusal(status) &&
+             (state.request.repetition() == 0 || state.is_cancelled || state.has_released_flows)) {
     RecordFailure(MakeRefusalFailure(state.node, status));
   } else {
     RecordFailure(MakeLostNodeFailure(state.node, status));
@@ -306,18 +358,25 @@ void PlanExecution::RecordFailure(PlanFailure failure) {
 
 void PlanExecution::CancelTask(TaskState& state) {
   channel_.Charge(state.node, cancel_request_, kUrgentCall, [self = shared_from_this(), &state] {
-    if (state.phase == Phase::kEnded) return;
+    // A reconnection carries the cancellation itself.
+    if (state.phase == Phase::kEnded || state.phase == Phase::kReconnecting) return;
     const auto response = std::make_shared<proto::CancelTasksResponse>();
     self->channel_.Send(state.node, self->cancel_request_, *response, kUrgentCall.timeout,
                         [self, &state, response](const absl::Status& status) {
-                          if (!status.ok()) self->AbandonNode(state);
+                          if (status.ok()) {
+                            state.is_cancelled = true;
+                          } else if (!absl::IsUnavailable(status)) {
+                            self->AbandonNode(state);
+                          }
                         });
   });
 }
 
 void PlanExecution::AbandonNode(const TaskState& state) {
-  // The task's pending call then fails, and EndTask abandons the session.
-  if (state.phase != Phase::kEnded) channel_.Disconnect(state.node);
+  if (state.phase == Phase::kEnded) return;
+  channel_.directory().AbandonSession(state.node, state.session.session);
+  // The task's pending call then fails.
+  channel_.Disconnect(state.node);
 }
 
 void PlanExecution::ResetDeadline() {

@@ -18,15 +18,16 @@
 namespace stripeline {
 
 // One run of a plan: sends each node its task under the node's lease, collects the reports, and
-// cancels the other tasks when one fails.
+// cancels the other tasks when one fails. A task outlasts a stall of its node: if the connection
+// breaks while the node's session lasts, the request is repeated.
 //
 // Create it with std::make_shared. Used from one event loop.
 class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
  public:
-  // Called once for each flow, as soon as its sender can no longer transmit.
   using FlowCallback = std::function<void(size_t flow_index)>;
 
-  // `tasks` come from CompilePlan(), and `flows` are in the order of ListFlows().
+  // `tasks` come from CompilePlan(), and `flows` are in the order of ListFlows(). `on_flow_end` is
+  // called once for each flow, as soon as its sender can no longer transmit.
   PlanExecution(ControlChannel& channel, std::map<NodeId, proto::NodeTask> tasks,
                 std::vector<GrantedFlow> flows, FlowCallback on_flow_end);
 
@@ -38,9 +39,9 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // change of rates from restarting it. Call it before Run.
   void UseCumulativeTimeout(double factor) { timeout_factor_ = factor; }
 
-  // For a decrease, calls `confirm_decrease` once every sender has applied it or has stopped,
-  // unless the run has failed or ended by then.
-  void ChangeRates(const RateChange& change, std::function<void()> confirm_decrease);
+  // For a decrease, calls `confirm_decrease` for each of its flows once the sender has applied it,
+  // unless the flow ends first.
+  void ChangeRates(const RateChange& change, const FlowCallback& confirm_decrease);
 
   // Applies `limit` to each sender until it has confirmed the decreases sent so far, or has
   // stopped.
@@ -53,7 +54,13 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   void Cancel(const absl::Status& cause);
 
  private:
-  enum class Phase : uint8_t { kUnsent, kSending, kReporting, kEnded };
+  enum class Phase : uint8_t { kUnsent, kSending, kReporting, kReconnecting, kEnded };
+
+  struct Decrease {
+    std::vector<uint32_t> flow_indexes;
+    FlowCallback confirm;
+    std::vector<LeaseLimitHandle> limits;
+  };
 
   struct TaskState {
     NodeId node = kNoNode;
@@ -63,9 +70,12 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
     Phase phase = Phase::kUnsent;
     TimePoint sent_at;
     bool has_released_flows = false;
+    bool is_cancelled = false;  // The node has confirmed that.
     uint64_t decrease_count = 0;
-    // The limits that each unconfirmed decrease holds, by its sequence number.
-    std::map<uint64_t, std::vector<LeaseLimitHandle>> unconfirmed_decreases;
+    std::map<uint64_t, Decrease> unconfirmed_decreases;  // By sequence number.
+    // Set from when the connection breaks until the node answers on a new one.
+    std::optional<TimePoint> disconnected_at;
+    TimePoint reconnected_at;  // When the latest attempt began.
   };
 
   Task<void> RunTasks();
@@ -75,7 +85,11 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // The steps of a task, in order. Each runs as the callback of the one before.
   void StartTask(TaskState& state);
   void SendTask(TaskState& state);
+  void OnTaskResponse(TaskState& state, const absl::Status& status);
   void AwaitReports(TaskState& state);
+  // Returns whether the node of a broken connection may only have stalled.
+  bool MayReconnect(const TaskState& state) const;
+  void RepeatTask(TaskState& state);
   // Unless `status` is OK or a refusal, the task may still run on its node.
   void EndTask(TaskState& state, const absl::Status& status);
   void ReleaseTask(TaskState& state);
@@ -84,6 +98,8 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   void UpdateGrants(TaskState& state) const;
   // Omits `frame_segments`, which only the first grant carries.
   proto::FlowGrant MakeGrant(uint32_t flow_index) const;
+  // Its answer confirms all earlier decreases.
+  void SendGrants(TaskState& state, proto::SetRatesRequest::TaskGrants grants);
   void ReleaseFlows(TaskState& state);
   void RecordFailure(PlanFailure failure);
   void CancelTask(TaskState& state);

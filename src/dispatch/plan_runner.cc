@@ -48,16 +48,15 @@ Task<void> PlanRunner::RunScheduler() {
       scheduler_.EndRound();
     }
     for (RateChange& change : scheduler_.Poll(now)) {
-      const auto confirm_decrease = [this, change] {
-        for (const FlowRate& flow : change.rates)
-          scheduler_.ConfirmDecrease(change.transfer, flow.flow_index);
+      const auto confirm_decrease = [this, id = change.transfer](size_t flow_index) {
+        scheduler_.ConfirmDecrease(id, flow_index);
         has_events_.Set();
       };
       if (const auto execution = executions_.find(change.transfer);
           execution != executions_.end()) {
         execution->second->ChangeRates(change, confirm_decrease);
       } else if (change.is_decrease) {
-        confirm_decrease();
+        for (const FlowRate& flow : change.rates) confirm_decrease(flow.flow_index);
       }
     }
     co_await has_events_.WaitUntil(scheduler_.next_round_time());

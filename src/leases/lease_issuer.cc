@@ -26,7 +26,7 @@ absl::StatusOr<proto::RenewLeaseResponse> LeaseIssuer::RenewLease(
                 FindEarliestEnd(node_limits_[request.node_id()], presented.session)});
   const int64_t remaining_ms = ToMilliseconds(session_end - now);
   if (request.epoch() == epoch_ && presented.session != 0 && presented == lease.current &&
-      !lease.is_abandoned && now < lease.expiry && remaining_ms > 0) {
+      !lease.is_abandoned && now < lease.expiry + kMaxLeaseLapse && remaining_ms > 0) {
     lease.is_echoed = true;
     duration_ms = std::min(duration_ms, remaining_ms);
   } else {
@@ -34,6 +34,7 @@ absl::StatusOr<proto::RenewLeaseResponse> LeaseIssuer::RenewLease(
              .earlier_sessions_expiry = std::max(lease.expiry, lease.earlier_sessions_expiry)};
   }
   lease.expiry = std::max(lease.expiry, now + std::chrono::milliseconds(duration_ms));
+  lease.renewed_at = now;
   lease.task_loop_delay = std::chrono::milliseconds(request.task_loop_delay_ms());
 
   proto::RenewLeaseResponse response;
@@ -47,8 +48,15 @@ std::optional<NodeSession> LeaseIssuer::FindSession(NodeId node, TimePoint now) 
   const auto found = leases_.find(node);
   if (found == leases_.end()) return std::nullopt;
   const NodeLease& lease = found->second;
-  if (!lease.is_echoed || lease.is_abandoned || now >= lease.expiry) return std::nullopt;
+  if (!lease.is_echoed || lease.is_abandoned || now >= lease.expiry + kMaxLeaseLapse)
+    return std::nullopt;
   return lease.current;
+}
+
+bool LeaseIssuer::IsStalled(NodeId node, TimePoint now) const {
+  const auto found = leases_.find(node);
+  return found == leases_.end() ||
+         now >= std::min(found->second.expiry, found->second.renewed_at + kStallDetectionTime);
 }
 
 Duration LeaseIssuer::GetMedianTaskLoopDelay(TimePoint now) const {

@@ -14,7 +14,8 @@
 
 namespace stripeline {
 
-// One uninterrupted lease of one node. Every task, and so every grant, belongs to a session.
+// The leases of one node, until one lapses for kMaxLeaseLapse. Every task, and so every grant,
+// belongs to a session. During a lapse the node sends nothing, and its grants stay charged.
 struct NodeSession {
   uint64_t session = 0;
   uint64_t incarnation = 0;
@@ -44,8 +45,10 @@ class LeaseIssuer {
                                                        TimePoint now, TimePoint leadership_end);
 
   // Returns the session under which `node` can be given tasks: one that it has echoed and that is
-  // neither expired nor abandoned.
+  // neither ended nor abandoned.
   std::optional<NodeSession> FindSession(NodeId node, TimePoint now) const;
+  // Returns whether the node's renewal is overdue or its lease has lapsed.
+  bool IsStalled(NodeId node, TimePoint now) const;
 
   // Never renews `session` again. Returns the time from which none of its traffic is on any link.
   TimePoint AbandonSession(NodeId node, uint64_t session);
@@ -68,6 +71,7 @@ class LeaseIssuer {
     Duration task_loop_delay{};
     bool is_echoed = false;
     bool is_abandoned = false;
+    TimePoint renewed_at;
     TimePoint expiry;
     TimePoint earlier_sessions_expiry;
   };

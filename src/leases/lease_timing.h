@@ -14,6 +14,18 @@ inline constexpr Duration kLeadershipRenewalInterval = 250ms;
 
 // A node may send until this long after it sent its last acknowledged heartbeat.
 inline constexpr Duration kNodeLeaseDuration = 2s;
+inline constexpr Duration kNodeLeaseRenewalInterval = 500ms;
+
+// A node counts as stalled this long after its last renewal, so that other transfers get its links.
+inline constexpr Duration kStallDetectionTime = kNodeLeaseRenewalInterval + 300ms;
+
+// A session, and with it every task and grant, outlasts a silence of this long. So does a flow or a
+// call whose connection breaks. See journal/stalls.md.
+inline constexpr Duration kMaxStallDuration = 8s;
+inline constexpr Duration kMaxLeaseLapse = kMaxStallDuration - kNodeLeaseDuration;
+
+// If a new connection fails within this time, the peer has refused it and is not merely stalled.
+inline constexpr Duration kMaxRefusalTime = 1s;
 
 // A node renews its lease only this long after its last answered heartbeat to the metadata service.
 // A new leader therefore need not wait for a node that the service has not heard from for longer.

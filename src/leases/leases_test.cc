@@ -96,12 +96,23 @@ class LeaseIssuerTest : public testing::Test {
   proto::RenewLeaseRequest request_;
 };
 
-TEST_F(LeaseIssuerTest, SessionIsUsableFromItsEchoUntilItsExpiry) {
+TEST_F(LeaseIssuerTest, SessionIsUsableFromItsEchoUntilALongLapse) {
   const uint64_t session = EstablishSession(kStart);
   EXPECT_EQ(issuer_.FindSession(kNode, kStart),
             (NodeSession{.session = session, .incarnation = 1}));
-  EXPECT_EQ(issuer_.FindSession(kNode, kStart + kNodeLeaseDuration), std::nullopt);
-  EXPECT_NE(Renew(kStart + kNodeLeaseDuration)->session(), session);
+  EXPECT_EQ(issuer_.FindSession(kNode, kStart + kMaxStallDuration), std::nullopt);
+  EXPECT_NE(Renew(kStart + kMaxStallDuration)->session(), session);
+}
+
+TEST_F(LeaseIssuerTest, AStalledNodeKeepsItsSessionUnlessItIsAbandoned) {
+  const uint64_t session = EstablishSession(kStart);
+  EXPECT_FALSE(issuer_.IsStalled(kNode, kStart + kNodeLeaseRenewalInterval));
+  EXPECT_TRUE(issuer_.IsStalled(kNode, kStart + kStallDetectionTime));
+  EXPECT_TRUE(issuer_.FindSession(kNode, kStart + 5s).has_value());
+  EXPECT_EQ(Renew(kStart + 5s)->session(), session);
+  EXPECT_FALSE(issuer_.IsStalled(kNode, kStart + 5s));
+  EXPECT_GE(issuer_.AbandonSession(kNode, session), kStart + 7s + kMaxRetransmissionTime);
+  EXPECT_NE(Renew(kStart + 10s)->session(), session);
 }
 
 TEST_F(LeaseIssuerTest, LeaseNeverOutlivesTheLeadership) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_buffer.h"
 #include "base/units.h"
 #include "base/wire_cost.h"
 
@@ -12,7 +13,21 @@ namespace {
 // OpenSSL's buffers and state.
 constexpr uint64_t kTlsMemoryBytes = 144 * kKiB;
 
+// A connection may be attached before its predecessor. If the bytes between them are still missing
+// after this long, the predecessor was corrupted.
+constexpr Duration kGapTimeout = 5s;
+
 absl::Status MakeAbortedError() { return absl::AbortedError("the flow was aborted"); }
+
+Task<absl::Status> ReadExactly(TlsSocket& socket, void* data, size_t size) {
+  std::span<char> unread(static_cast<char*>(data), size);
+  while (!unread.empty()) {
+    CO_ASSIGN_OR_RETURN(const size_t count, socket.ReadSome(unread));
+    unread = unread.subspan(count);
+    if (count == 0) co_await socket.WaitForInput();
+  }
+  co_return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -27,15 +42,30 @@ Task<absl::Status> AcceptFlowHandshake(TlsSocket& connection) {
   co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection) {
-  FlowHeader header{};
-  std::span<char> unread(reinterpret_cast<char*>(&header), sizeof(header));
-  while (!unread.empty()) {
-    CO_ASSIGN_OR_RETURN(const size_t count, connection.ReadSome(unread));
-    unread = unread.subspan(count);
-    if (count == 0) co_await connection.WaitForInput();
+Task<absl::Status> ReadFlowHeader(IncomingFlow& flow) {
+  CO_RETURN_IF_ERROR(co_await ReadExactly(*flow.socket, &flow.header, sizeof(flow.header)));
+  FlowResumption resumption{};
+  if (const uint32_t index = flow.header.flow_index.value(); (index & kResumedFlowBit) != 0) {
+    flow.header.flow_index = index & ~kResumedFlowBit;
+    CO_RETURN_IF_ERROR(co_await ReadExactly(*flow.socket, &resumption, sizeof(resumption)));
   }
-  co_return header;
+  flow.connection_index = resumption.connection_index.value();
+  flow.payload_offset = resumption.payload_offset.value();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FinishFlow(IncomingFlow& flow) {
+  TlsSocket& socket = *flow.socket;
+  socket.ResetWakeup();
+  while (flow.payload_offset < flow.header.payload_bytes.value()) {
+    const ByteBuffer record = ByteBuffer::Allocate(
+        std::min(flow.header.payload_bytes.value() - flow.payload_offset, kMaxTlsRecordBytes));
+    CO_RETURN_IF_ERROR(co_await ReadExactly(socket, record.data(), record.size()));
+    flow.payload_offset += record.size();
+  }
+  // The marker also acknowledges the last segment at once.
+  CO_RETURN_IF_ERROR(socket.Encrypt({&kFlowMarker, 1}));
+  co_return socket.SendCiphertext(socket.ciphertext().size()).status();
 }
 
 FlowReceiver::FlowReceiver(std::string sender_name, uint64_t payload_bytes, uint64_t queue_bytes,
@@ -43,7 +73,7 @@ FlowReceiver::FlowReceiver(std::string sender_name, uint64_t payload_bytes, uint
     : sender_name_(std::move(sender_name)),
       payload_bytes_(payload_bytes),
       queue_bytes_(queue_bytes),
-      received_bytes_(received_bytes) {
+      received_bytes_counter_(received_bytes) {
   // With twice the limit, the queue moves each byte at most once to make room.
   plaintext_.reserve(std::min(payload_bytes, 2 * queue_bytes + kMaxTlsRecordBytes));
 }
@@ -52,56 +82,89 @@ uint64_t FlowReceiver::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queu
   return kTlsMemoryBytes + std::min(payload_bytes, 2 * queue_bytes);
 }
 
-absl::Status FlowReceiver::Attach(const FlowHeader& header,
-                                  std::unique_ptr<TlsSocket>& connection) {
+absl::Status FlowReceiver::Attach(IncomingFlow& flow) {
   if (is_aborted_) return MakeAbortedError();
-  RETURN_IF_ERROR(connection->CheckPeerName({.name = sender_name_}));
-  if (was_attached_ || header.payload_bytes.value() != payload_bytes_) {
+  RETURN_IF_ERROR(flow.socket->CheckPeerName({.name = sender_name_}));
+  const uint32_t index = flow.connection_index;
+  if (index < min_connection_index_ || connections_.contains(index) ||
+      flow.header.payload_bytes.value() != payload_bytes_) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "unexpected connection: is_duplicate=%d payload_bytes=%d expected_payload_bytes=%d",
-        was_attached_, header.payload_bytes.value(), payload_bytes_));
+        "unexpected connection: connection_index=%d payload_bytes=%d expected_payload_bytes=%d",
+        index, flow.header.payload_bytes.value(), payload_bytes_));
   }
-  was_attached_ = true;
-  has_long_frames_ = header.has_long_frames.value() != 0;
-  connection_ = std::move(connection);
+  // Ends a wait for input on a connection that the sender has given up.
+  boost::system::error_code ignored;
+  for (auto& [earlier_index, earlier] : connections_) {
+    std::ignore = earlier.socket->socket().cancel(ignored);
+  }
+  connections_[index] = std::move(flow);
   readable_.NotifyAll();
   return absl::OkStatus();
 }
 
-Task<absl::StatusOr<std::unique_ptr<TlsSocket>>> FlowReceiver::Run() {
+Task<absl::StatusOr<IncomingFlow>> FlowReceiver::Run() {
   const uint64_t record_bytes = ChooseRecordBytes(payload_bytes_);
-  uint64_t unread_bytes = payload_bytes_;
-  while (unread_bytes > 0) {
+  while (!is_complete()) {
     if (is_aborted_) co_return MakeAbortedError();
-    if (!connection_ || plaintext_.size() >= queue_bytes_) {
+    if (connections_.empty() || plaintext_.size() >= queue_bytes_) {
       co_await readable_.Wait();
       continue;
     }
-    const auto buffer = plaintext_.prepare(std::min(unread_bytes, kMaxTlsRecordBytes));
-    CO_ASSIGN_OR_RETURN(const size_t count,
-                        connection_->ReadSome({static_cast<char*>(buffer.data()), buffer.size()}));
-    if (count == 0) {
-      if (has_long_frames_) connection_->DeferWakeup(std::min(unread_bytes, record_bytes));
-      co_await connection_->WaitForInput();
-      continue;
+    IncomingFlow* flow = SelectConnection();
+    if (flow == nullptr) {
+      if (co_await readable_.WaitFor(kGapTimeout) || SelectConnection() != nullptr) continue;
+      co_return absl::UnavailableError(absl::StrCat(
+          "a broken connection has lost acknowledged bytes: payload_offset=", received_bytes_));
     }
-    plaintext_.commit(count);
-    unread_bytes -= count;
-    received_bytes_.Increment(static_cast<double>(count));
-    bytes_queued_.NotifyAll();
+    const absl::StatusOr<size_t> count = ReadRecord(*flow);
+    if (!count.ok()) {
+      RemoveFirstConnection();
+    } else if (*count == 0) {
+      if (flow->header.has_long_frames.value() != 0) {
+        flow->socket->DeferWakeup(std::min(payload_bytes_ - flow->payload_offset, record_bytes));
+      }
+      co_await flow->socket->WaitForInput();
+    }
   }
-  connection_->ResetWakeup();
-  // The marker also acknowledges the last segment at once. If the sender has closed the connection
-  // by now, the read of the next header fails.
-  if (connection_->Encrypt({&kFlowMarker, 1}).ok()) {
-    connection_->SendCiphertext(connection_->ciphertext().size()).IgnoreError();
+  while (connections_.size() > 1) RemoveFirstConnection();
+  co_return std::move(connections_.extract(connections_.begin()).mapped());
+}
+
+IncomingFlow* FlowReceiver::SelectConnection() {
+  const auto continues_payload = [this](const auto& entry) {
+    return entry.second.payload_offset <= received_bytes_;
+  };
+  while (std::any_of(std::next(connections_.begin()), connections_.end(), continues_payload)) {
+    RemoveFirstConnection();
   }
-  co_return std::move(connection_);
+  return continues_payload(*connections_.begin()) ? &connections_.begin()->second : nullptr;
+}
+
+void FlowReceiver::RemoveFirstConnection() {
+  const auto entry = connections_.extract(connections_.begin());
+  min_connection_index_ = entry.key() + 1;
+  ResetSocket(entry.mapped().socket->socket());
+}
+
+absl::StatusOr<size_t> FlowReceiver::ReadRecord(IncomingFlow& flow) {
+  const bool is_duplicate = flow.payload_offset < received_bytes_;
+  const uint64_t end_offset = is_duplicate ? received_bytes_ : payload_bytes_;
+  const auto buffer =
+      plaintext_.prepare(std::min(end_offset - flow.payload_offset, kMaxTlsRecordBytes));
+  ASSIGN_OR_RETURN(const size_t count,
+                   flow.socket->ReadSome({static_cast<char*>(buffer.data()), buffer.size()}));
+  flow.payload_offset += count;
+  received_bytes_counter_.Increment(static_cast<double>(count));
+  if (count == 0 || is_duplicate) return count;
+  plaintext_.commit(count);
+  received_bytes_ += count;
+  bytes_queued_.NotifyAll();
+  return count;
 }
 
 void FlowReceiver::Abort() {
   is_aborted_ = true;
-  if (connection_) ResetSocket(connection_->socket());
+  for (auto& [index, flow] : connections_) ResetSocket(flow.socket->socket());
   readable_.NotifyAll();
   bytes_queued_.NotifyAll();
 }

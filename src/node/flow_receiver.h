@@ -3,6 +3,7 @@
 #include <prometheus/counter.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,13 +15,26 @@
 
 namespace stripeline {
 
+// The receiving end of one connection of a flow.
+struct IncomingFlow {
+  std::unique_ptr<TlsSocket> socket;
+  FlowHeader header{};  // Without kResumedFlowBit.
+  uint32_t connection_index = 0;
+  uint64_t payload_offset = 0;  // Of the next byte from `socket`.
+};
+
 // Runs the server's side of the handshake. The marker has been read.
-Task<absl::Status> AcceptFlowHandshake(TlsSocket& connection);
+Task<absl::Status> AcceptFlowHandshake(TlsSocket& socket);
 
-Task<absl::StatusOr<FlowHeader>> ReadFlowHeader(TlsSocket& connection);
+// Sets the other members of `flow` from its socket.
+Task<absl::Status> ReadFlowHeader(IncomingFlow& flow);
 
-// The receiving end of a flow: a bounded queue that Run fills from the connection. It reads even
-// while the consumer waits for another input, because only a read acknowledges a short frame.
+// Discards the rest of the payload, which an earlier connection has delivered, and tells the sender
+// that the connection is ready for another flow.
+Task<absl::Status> FinishFlow(IncomingFlow& flow);
+
+// The receiving end of a flow: a bounded queue that Run fills from the flow's connections. It reads
+// even while the consumer waits for another input, because only a read acknowledges a short frame.
 // Used from one event loop.
 class FlowReceiver {
  public:
@@ -31,16 +45,18 @@ class FlowReceiver {
   // Returns an upper bound of the memory of a receiver.
   static uint64_t EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes);
 
-  // Takes `connection`, unless its peer is not the sender, the flow had one before, or `header`
-  // announces another length.
-  absl::Status Attach(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);
+  // Takes `flow`, unless its peer is not the sender or its header does not fit. Requires
+  // !is_complete().
+  absl::Status Attach(IncomingFlow& flow);
 
-  // Waits for the connection, and returns it, ready for the next flow's header, once the whole
-  // payload is queued or consumed.
-  Task<absl::StatusOr<std::unique_ptr<TlsSocket>>> Run();
+  // Returns the latest connection, for FinishFlow, once the whole payload is queued or consumed.
+  // After a connection breaks it waits for the next: only the sender gives up.
+  Task<absl::StatusOr<IncomingFlow>> Run();
 
-  // Resets the connection and fails all waits.
+  // Resets the connections and fails all waits.
   void Abort();
+
+  bool is_complete() const { return received_bytes_ == payload_bytes_; }
 
   // Waits until `size` bytes, at most `queue_bytes`, are queued.
   Task<absl::Status> WaitForBytes(size_t size);
@@ -50,19 +66,26 @@ class FlowReceiver {
   Duration GetWaitTime() const;
 
  private:
+  // Returns the latest connection that continues the payload without a gap, or null. Resets the
+  // connections before it.
+  IncomingFlow* SelectConnection();
+  void RemoveFirstConnection();
+  // Returns the number of bytes that it has read, whether or not they were new.
+  absl::StatusOr<size_t> ReadRecord(IncomingFlow& flow);
+
   const std::string sender_name_;
   const uint64_t payload_bytes_;
   const uint64_t queue_bytes_;
-  prometheus::Counter& received_bytes_;
-  bool was_attached_ = false;
-  bool has_long_frames_ = false;
+  prometheus::Counter& received_bytes_counter_;
+  uint64_t received_bytes_ = 0;
   bool is_aborted_ = false;
   Duration wait_time_{};
   std::optional<TimePoint> wait_start_time_;
 
   ByteQueue plaintext_;
-  std::unique_ptr<TlsSocket> connection_;
-  Condition readable_;  // The connection was attached, or the queue has room.
+  std::map<uint32_t, IncomingFlow> connections_;  // By connection index.
+  uint32_t min_connection_index_ = 0;             // The earlier ones have ended.
+  Condition readable_;  // A connection was attached, or the queue has room.
   Condition bytes_queued_;
 };
 

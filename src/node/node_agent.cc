@@ -23,8 +23,6 @@ constexpr Duration kMinHeartbeatInterval = 100ms;
 // Disks that open within this time share one reconcile.
 constexpr Duration kDiskOpenTimeout = 5s;
 constexpr Duration kHeartbeatTimeout = 3s;
-constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kRenewalTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 
 // A crashed archiver leader may have left files that it had not yet bound to a node in `meta`.
@@ -198,7 +196,7 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
     const bool is_retry = context_.grants.expiry() == expiry && started_at < expiry;
     if (!must_echo && epoch == archiver_epoch_) {
       co_await renewal_possible_.WaitUntil(started_at +
-                                           (is_retry ? kRenewalInterval / 2 : kRenewalInterval));
+                                           kNodeLeaseRenewalInterval / (is_retry ? 2 : 1));
     }
   }
 }
@@ -213,11 +211,11 @@ Task<bool> NodeAgent::RenewLease(Address archiver) {
   request.set_session(held.session);
   request.set_task_loop_delay_ms(ToMilliseconds(tasks_.GetLoopDelay()));
   const auto response = co_await archiver_client_.Call<proto::RenewLeaseResponse>(
-      std::move(archiver), request, {.timeout = kRenewalTimeout});
+      std::move(archiver), request, {.timeout = kNodeLeaseDuration});
   if (!response.ok()) {
     spdlog::debug("lease renewal failed: {}", ToStd(response.status().message()));
     // A heartbeat's answer names the leader's successor.
-    if (held != GrantLease{}) is_heartbeat_due_.Set();
+    if (context_.grants.Holds(held, requested_at)) is_heartbeat_due_.Set();
     co_return false;
   }
   if (const double share = response->disk_share(); share > 0) {

@@ -1,6 +1,8 @@
 #include "node/node_cluster_test_support.h"
 
 #include <absl/random/random.h>
+#include <netinet/ip.h>
+#include <sys/socket.h>
 
 #include "client/node_client.h"
 #include "node/task_failure.h"
@@ -118,6 +120,29 @@ absl::StatusOr<std::string> NodeCluster::ReadCopy(NodeId node, CopyId copy_id, B
                                       {.copy_id = copy_id, .block_id = block_id, .length = length},
                                       {.timeout = 60s})));
   return std::string(read.bytes.value());
+}
+
+void NodeCluster::BreakFlowConnections() {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int traffic_class = 0;
+    socklen_t size = sizeof(traffic_class);
+    if (getsockopt(descriptor, IPPROTO_IP, IP_TOS, &traffic_class, &size) != 0) continue;
+    sockaddr_in local{};
+    size = sizeof(local);
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size) != 0) continue;
+    // A server has an address of ChooseLoopbackHost.
+    if (traffic_class != IPTOS_CLASS_CS1 || ntohl(local.sin_addr.s_addr) != INADDR_LOOPBACK)
+      continue;
+    const sockaddr unspecified{.sa_family = AF_UNSPEC};
+    STRIPELINE_CHECK(connect(descriptor, &unspecified, sizeof(unspecified)) == 0);
+  }
+}
+
+double NodeCluster::SumOverNodes(const std::function<double(const NodeMetrics&)>& get_value) const {
+  double sum = 0;
+  for (const auto& node : nodes_) sum += get_value(node->context.metrics);
+  return sum;
 }
 
 Task<bool> NodeCluster::WaitUntil(std::function<bool()> is_met) {

@@ -57,6 +57,10 @@ class NodeCluster {
   absl::StatusOr<std::string> ReadCopy(NodeId node, CopyId copy_id, BlockId block_id,
                                        uint64_t length);
 
+  // Resets the sending end of every flow connection, as a timeout of its kernel does.
+  static void BreakFlowConnections();
+  double SumOverNodes(const std::function<double(const NodeMetrics&)>& get_value) const;
+
   // Polls `is_met` for up to a minute.
   static Task<bool> WaitUntil(std::function<bool()> is_met);
 

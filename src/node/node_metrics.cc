@@ -25,6 +25,8 @@ NodeMetrics NodeMetrics::Register(prometheus::Registry& registry) {
       .repair = add_traffic("repair"),
       .succeeded_tasks = tasks.Add({{"result", "succeeded"}}),
       .failed_tasks = tasks.Add({{"result", "failed"}}),
+      .flow_reconnections = factory.AddCounter(
+          "flow_reconnections_total", "Connections that flows opened again after a failure."),
       .bad_copies = factory.AddCounter("bad_copies_total", "Copies found corrupt."),
       .deleted_copies = factory.AddCounter("deleted_copies_total", "Tombstones applied."),
       .running_tasks = factory.AddGauge("running_tasks", "Archival and repair tasks in progress."),

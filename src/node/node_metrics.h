@@ -29,6 +29,7 @@ struct NodeMetrics {
   Traffic repair;
   prometheus::Counter& succeeded_tasks;
   prometheus::Counter& failed_tasks;
+  prometheus::Counter& flow_reconnections;
   prometheus::Counter& bad_copies;
   prometheus::Counter& deleted_copies;
   prometheus::Gauge& running_tasks;

@@ -7,6 +7,7 @@
 #include "node/node_cluster_test_support.h"
 #include "placement/random.h"
 #include "planning/chain.h"
+#include "planning/plan_flows.h"
 #include "planning/plan_validator.h"
 #include "planning/recombination.h"
 #include "tests/support/random_plan.h"
@@ -120,6 +121,17 @@ class PlanExecutionTest : public testing::Test {
     }
   }
 
+  // Breaks all connections once the nodes have received `byte_count` more bytes.
+  Task<void> BreakFlowsAfter(double byte_count) {
+    const auto get_received_bytes = [this] {
+      return cluster_.SumOverNodes(
+          [](const NodeMetrics& metrics) { return metrics.archival.received_bytes.Value(); });
+    };
+    const double end_bytes = get_received_bytes() + byte_count;
+    while (get_received_bytes() < end_bytes) co_await Sleep(0s);
+    NodeCluster::BreakFlowConnections();
+  }
+
   // Applies `plant_fault` to one random fold of a local replica, in each of several stripes.
   void ExpectFaultBlocksCommit(const std::function<void(proto::TaskStep&, int)>& plant_fault) {
     for (uint64_t seed = 0; seed < 5; ++seed) {
@@ -148,6 +160,21 @@ class PlanExecutionTest : public testing::Test {
   PlanBindings bindings_;
   TaskRequests requests_;
 };
+
+TEST_F(PlanExecutionTest, ParitiesAreExactIfAllConnectionsBreakAtAnyTime) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SeededRandom random(seed);
+    PrepareStripe([&] { return 1 + random.DrawIndex(seed % 2 == 0 ? 30'000 : 700'000); }, seed);
+    double flow_bytes = 0;
+    for (const Flow& flow : ListFlows(plan_)) flow_bytes += static_cast<double>(flow.bytes);
+    Spawn(cluster_.context(0).executors.task, BreakFlowsAfter(random.DrawFraction() * flow_bytes));
+    ASSERT_EQ(RunAndVerify(), absl::OkStatus()) << "seed=" << seed;
+    ExpectOutputsEqualPieces();
+  }
+  EXPECT_GT(cluster_.SumOverNodes(
+                [](const NodeMetrics& metrics) { return metrics.flow_reconnections.Value(); }),
+            0);
+}
 
 TEST_F(PlanExecutionTest, BlocksOfOneShortLengthGiveThePlainEncoding) {
   for (const uint64_t length : {0, 1, 63, 64, 65, 4096}) {

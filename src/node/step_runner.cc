@@ -74,7 +74,9 @@ Task<absl::Status> StepRunner::Run() {
     CO_RETURN_IF_ERROR(co_await FoldSources(position));
     CO_RETURN_IF_ERROR(co_await ExchangeColumns(position, size));
     for (FileOutput& output : file_outputs_) {
+      const TimePoint start_time = Clock::now();
       CO_RETURN_IF_ERROR(co_await output.stream.WriteSegment({GetRow(output.row, position), size}));
+      disk_wait_time_ += Clock::now() - start_time;
     }
   }
   co_return absl::OkStatus();
@@ -82,7 +84,9 @@ Task<absl::Status> StepRunner::Run() {
 
 Task<absl::Status> StepRunner::FoldSources(uint64_t position) {
   for (Input& input : source_inputs_) {
+    const TimePoint start_time = Clock::now();
     CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await input.source->ReadSegment());
+    disk_wait_time_ += Clock::now() - start_time;
     if (!bytes.empty()) AddToRows(input, bytes, 1, position);
   }
   co_return absl::OkStatus();

@@ -47,6 +47,8 @@ class StepRunner {
   // Returns OK when all rows are queued for sending or written, not yet synced.
   Task<absl::Status> Run();
 
+  Duration disk_wait_time() const { return disk_wait_time_; }
+
  private:
   // Adds an input to the rows: multiplied by its coefficients, or unchanged if it has none.
   struct Input {
@@ -76,6 +78,7 @@ class StepRunner {
   std::vector<FileOutput> file_outputs_;
   std::vector<const proto::StepOutput*> flow_outputs_;
   ByteBuffer rows_;  // One segment of each row.
+  Duration disk_wait_time_{};
 };
 
 }  // namespace stripeline

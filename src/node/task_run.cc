@@ -25,7 +25,8 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
     : context_(context),
       request_(std::move(request)),
       incarnation_(context.incarnation),
-      priority_(GetIoClass(task_class), Clock::now()),
+      earlier_lapse_time_(context.grants.GetLapseTime(start_time_)),
+      priority_(GetIoClass(task_class), start_time_),
       sizes_(sizes),
       connections_(std::move(connections)) {
   for (const proto::TaskStep& step : request_.task().steps()) {
@@ -43,7 +44,7 @@ TaskRun::TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass 
   if (task_class == TaskClass::kRepair) {
     for (auto& [index, sender] : ports_.senders) sender.EnableMinRate();
   }
-  for (const proto::FlowGrant& grant : request_.grants()) ApplyGrant(grant);
+  ApplyGrants(request_.grants(), request_.repetition());
 }
 
 void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
@@ -57,7 +58,8 @@ void TaskRun::AddSender(const proto::TaskFlow& flow, TaskClass task_class) {
       .holds_lease = [this](TimePoint now) { return context_.grants.Holds(lease(), now); },
       .get_read_drain_time =
           [this, peer](TimePoint now) { return context_.read_backlog.GetDrainTime(peer, now); },
-      .sent_bytes = &context_.metrics.GetTraffic(task_class).sent_bytes};
+      .sent_bytes = &context_.metrics.GetTraffic(task_class).sent_bytes,
+      .reconnections = &context_.metrics.flow_reconnections};
   options.header.task_id = request_.task_id();
   options.header.flow_index = flow.index();
   options.header.payload_bytes = GetPayloadBytes(flow);
@@ -115,6 +117,7 @@ Task<void> TaskRun::RunParts() {
   for (const proto::TaskFlow* flow : outgoing_flows_) parts.push_back(FailOnError(Send(*flow)));
   for (const proto::TaskFlow* flow : incoming_flows_) parts.push_back(FailOnError(Receive(*flow)));
   co_await WhenAll(std::move(parts));
+  if (!has_result()) RecordWaits();
   is_finished_ = true;
   progressed_.NotifyAll();
 }
@@ -122,7 +125,10 @@ Task<void> TaskRun::RunParts() {
 // A job that hangs in the kernel never reports that its disk was taken out of service.
 Task<absl::Status> TaskRun::WatchDisks() {
   while (!has_result()) {
-    if (co_await progressed_.WaitFor(kDiskCheckInterval)) continue;
+    const TimePoint check_time = Clock::now() + kDiskCheckInterval;
+    const bool has_progressed = co_await progressed_.WaitUntil(check_time);
+    timer_delay_ += std::max(Duration::zero(), Clock::now() - check_time);
+    if (has_progressed) continue;
     for (const ScannedCopy& source : ports_.sources) {
       CO_RETURN_IF_ERROR(source.disk.disk->queue().CheckAvailable());
     }
@@ -136,15 +142,26 @@ Task<absl::Status> TaskRun::WatchDisks() {
 void TaskRun::Fail(const absl::Status& status) {
   if (has_result()) return;
   ports_.status = status;
+  RecordWaits();
   for (auto& [index, sender] : ports_.senders) {
-    (*flow_times_.mutable_transmit_ms())[index] = sender.transmit_time() / 1ms;
+    (*times_.mutable_transmit_ms())[index] = sender.transmit_time() / 1ms;
     sender.Abort();
   }
   for (auto& [index, receiver] : ports_.receivers) {
-    (*flow_times_.mutable_wait_ms())[index] = receiver.GetWaitTime() / 1ms;
+    (*times_.mutable_wait_ms())[index] = receiver.GetWaitTime() / 1ms;
     receiver.Abort();
   }
   progressed_.NotifyAll();
+}
+
+TimePoint TaskRun::ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                               uint32_t repetition) {
+  if (repetition < repetition_) return confirmation_time_;
+  repetition_ = repetition;
+  for (const proto::FlowGrant& grant : grants) {
+    confirmation_time_ = std::max(confirmation_time_, ApplyGrant(grant));
+  }
+  return confirmation_time_;
 }
 
 TimePoint TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
@@ -158,11 +175,18 @@ TimePoint TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
   return sender->second.SetGrant(kUnpacedBytesPerSecond, kMaxFrameSegments);
 }
 
-absl::Status TaskRun::AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection) {
-  const auto receiver = ports_.receivers.find(header.flow_index.value());
-  if (receiver != ports_.receivers.end()) return receiver->second.Attach(header, connection);
-  return absl::NotFoundError(
-      absl::StrCat("the task receives no such flow: flow_index=", header.flow_index.value()));
+absl::Status TaskRun::AttachFlow(IncomingFlow& flow) {
+  RETURN_IF_ERROR(ports_.status);
+  const uint32_t index = flow.header.flow_index.value();
+  if (std::ranges::count(incoming_flows_, index, &proto::TaskFlow::index) == 0) {
+    return absl::NotFoundError(absl::StrCat("the task receives no such flow: flow_index=", index));
+  }
+  if (!is_finished_ && !ports_.receivers.at(index).is_complete()) {
+    return ports_.receivers.at(index).Attach(flow);
+  }
+  // The sender has missed the last acknowledgements.
+  connections_.finish_flow(std::move(flow));
+  return absl::OkStatus();
 }
 
 Task<proto::RunTaskResponse> TaskRun::WaitUntilSent() {
@@ -177,9 +201,28 @@ Task<proto::RunTaskResponse> TaskRun::WaitForResult() {
   co_return MakeResponse();
 }
 
+void TaskRun::RecordWaits() {
+  FlowSender::WaitTimes longest{.cpu = timer_delay_};
+  for (const auto& [index, sender] : ports_.senders) {
+    longest.cpu = std::max(longest.cpu, sender.wait_times().cpu);
+    longest.network = std::max(longest.network, sender.wait_times().network);
+    longest.reads = std::max(longest.reads, sender.wait_times().reads);
+  }
+  proto::TaskWaits& waits = *times_.mutable_waits();
+  waits.set_lease_ms(
+      ToMilliseconds(context_.grants.GetLapseTime(Clock::now()) - earlier_lapse_time_));
+  waits.set_disk_ms(ToMilliseconds(step_disk_time_ + report_time_));
+  waits.set_cpu_ms(ToMilliseconds(longest.cpu));
+  waits.set_network_ms(ToMilliseconds(longest.network));
+  waits.set_reads_ms(ToMilliseconds(longest.reads));
+}
+
 proto::RunTaskResponse TaskRun::MakeResponse() const {
-  proto::RunTaskResponse response = flow_times_;
+  proto::RunTaskResponse response = times_;
   response.set_incarnation(incarnation_);
+  if (has_result()) {
+    response.mutable_waits()->set_elapsed_ms(ToMilliseconds(Clock::now() - start_time_));
+  }
   if (!ports_.status.ok()) {
     *response.mutable_failure() = ToTaskFailure(ports_.status);
   } else if (!is_finished_) {
@@ -210,7 +253,7 @@ Task<absl::Status> TaskRun::Send(const proto::TaskFlow& flow) {
 Task<absl::Status> TaskRun::Receive(const proto::TaskFlow& flow) {
   auto connection = co_await ports_.receivers.at(flow.index()).Run();
   CO_RETURN_IF_ERROR(AttributeToPeer(connection.status(), flow));
-  connections_.await_next_flow(*std::move(connection));
+  connections_.finish_flow(*std::move(connection));
   co_return absl::OkStatus();
 }
 
@@ -241,13 +284,17 @@ Task<void> TaskRun::RunSteps() {
 
 Task<absl::Status> TaskRun::RunStep(const proto::TaskStep& step) {
   StepRunner runner(context_.executors.task, step, ports_, sizes_.segment_bytes);
-  co_return co_await runner.Run();
+  const absl::Status status = co_await runner.Run();
+  step_disk_time_ = std::max(step_disk_time_, runner.disk_wait_time());
+  co_return status;
 }
 
 Task<absl::Status> TaskRun::CommitOutput(size_t index) {
   co_await steps_ended_.Wait();
   CO_RETURN_IF_ERROR(ports_.status);
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(output_reports_[index], co_await ports_.outputs[index].Commit());
+  report_time_ = std::max(report_time_, Clock::now() - start_time);
   co_return absl::OkStatus();
 }
 
@@ -265,8 +312,10 @@ Task<absl::Status> TaskRun::VerifyKeptSource(size_t index) {
   if (IsFoldedFromStart(source_index)) co_await steps_ended_.Wait();
   CO_RETURN_IF_ERROR(ports_.status);
   const uint32_t crc32c = request_.task().sources(static_cast<int>(source_index)).crc32c();
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(source_reports_[index],
                       co_await VerifySource(ports_.sources[source_index], crc32c));
+  report_time_ = std::max(report_time_, Clock::now() - start_time);
   co_return absl::OkStatus();
 }
 

@@ -24,7 +24,7 @@ struct TaskBufferSizes {
 // Where a task's connections come from, and where they go when their flows have ended.
 struct ConnectionOwners {
   FlowConnectionCache* outgoing = nullptr;
-  std::function<void(std::unique_ptr<TlsSocket>)> await_next_flow;
+  std::function<void(IncomingFlow)> finish_flow;
 };
 
 // One valid task on this node, from its start to its reports. Used from the task loop.
@@ -43,11 +43,13 @@ class TaskRun {
   // Resets every socket before it returns, and makes Run end. The first error is kept.
   void Fail(const absl::Status& status);
 
-  // Ignores a flow that this node does not send. Returns the time from which it may be confirmed.
-  TimePoint ApplyGrant(const proto::FlowGrant& grant);
+  // Ignores grants of an earlier `repetition` than the latest, and flows that this node does not
+  // send. Returns the time from which the grants may be confirmed.
+  TimePoint ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                        uint32_t repetition);
 
-  // Takes `connection` if the task expects the flow that `header` names.
-  absl::Status AttachFlow(const FlowHeader& header, std::unique_ptr<TlsSocket>& connection);
+  // Takes `flow` if the task expects it.
+  absl::Status AttachFlow(IncomingFlow& flow);
 
   // Waits for the result, or only until the task has sent all of at least one flow.
   Task<proto::RunTaskResponse> WaitUntilSent();
@@ -58,6 +60,7 @@ class TaskRun {
 
  private:
   void AddSender(const proto::TaskFlow& flow, TaskClass task_class);
+  TimePoint ApplyGrant(const proto::FlowGrant& grant);
   absl::Status FindFiles();
   bool IsFoldedFromStart(uint32_t source_index) const;
 
@@ -73,11 +76,15 @@ class TaskRun {
   Task<absl::Status> VerifyKeptSource(size_t index);
 
   bool has_result() const { return is_finished_ || !ports_.status.ok(); }
+  // Call once, when the task has its result.
+  void RecordWaits();
   proto::RunTaskResponse MakeResponse() const;
 
   NodeContext& context_;
   const proto::RunTaskRequest request_;
   const uint64_t incarnation_;
+  const TimePoint start_time_ = Clock::now();
+  const Duration earlier_lapse_time_;
   const JobPriority priority_;
   const TaskBufferSizes sizes_;
   const ConnectionOwners connections_;
@@ -85,10 +92,15 @@ class TaskRun {
   std::vector<const proto::TaskFlow*> outgoing_flows_;
   TaskPorts ports_;
 
+  uint32_t repetition_ = 0;
+  TimePoint confirmation_time_;
   size_t sent_flow_count_ = 0;
   bool is_finished_ = false;
   Event steps_ended_;
-  proto::RunTaskResponse flow_times_;  // As of the failure.
+  Duration timer_delay_{};
+  Duration step_disk_time_{};
+  Duration report_time_{};        // The longest sync or verification of a copy.
+  proto::RunTaskResponse times_;  // As of the result.
   std::vector<proto::CopyReport> output_reports_;
   std::vector<proto::CopyReport> source_reports_;
   Condition progressed_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "archival/task_validator.h"
+#include "leases/lease_timing.h"
 #include "node/task_failure.h"
 
 namespace stripeline {
@@ -23,7 +24,7 @@ constexpr size_t kRememberedTaskCount = 16'384;
 // How long a connection may take to name its flow, and then to wait for its task.
 constexpr Duration kFlowSetupTimeout = 60s;
 
-// How long a result is kept for AwaitTask.
+// How long a result is kept for AwaitTask, and for a request whose first response was lost.
 constexpr Duration kResultRetention = 60s;
 
 }  // namespace
@@ -60,30 +61,38 @@ void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
 
 Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::RunTask(proto::RunTaskRequest request,
                                                                   TaskClass task_class) {
-  CO_RETURN_IF_ERROR(CheckAdmissible(request));
+  const uint64_t task_id = request.task_id();
+  if (request.repetition() > 0 && tasks_.contains(task_id)) {
+    tasks_.at(task_id)->ApplyGrants(request.grants(), request.repetition());
+  } else {
+    CO_RETURN_IF_ERROR(StartTask(std::move(request), task_class));
+  }
+  const std::shared_ptr<TaskRun> run = tasks_.at(task_id);
+  co_return co_await run->WaitUntilSent();
+}
+
+absl::Status TaskService::StartTask(proto::RunTaskRequest request, TaskClass task_class) {
+  RETURN_IF_ERROR(CheckAdmissible(request));
   const uint64_t task_id = request.task_id();
   const TaskBufferSizes sizes = ChooseBufferSizes();
   const uint64_t memory_bytes = TaskRun::EstimateMemoryBytes(request.task(), sizes);
   // Waiting for memory could deadlock two nodes that each hold a part of the other's chain.
   if (reserved_memory_bytes_ + memory_bytes > context_.options.task_memory_bytes) {
     RemoveTask(task_id, absl::CancelledError());
-    co_return absl::ResourceExhaustedError(absl::StrFormat(
+    return absl::ResourceExhaustedError(absl::StrFormat(
         "RunTask: out of task memory: needed_bytes=%d reserved_bytes=%d task_memory=%d",
         memory_bytes, reserved_memory_bytes_, context_.options.task_memory_bytes));
   }
   reserved_memory_bytes_ += memory_bytes;
-  const auto await_next_flow = [this](std::unique_ptr<TlsSocket> connection) {
-    Spawn(context_.executors.task, ServeNextFlow(std::move(connection), /*is_new=*/false));
+  const auto finish_flow = [this](IncomingFlow flow) {
+    SpawnNow(context_.executors.task, ServeNextFlow(std::move(flow), /*is_new=*/false));
   };
   const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes,
-                                             ConnectionOwners{&idle_connections_, await_next_flow});
+                                             ConnectionOwners{&idle_connections_, finish_flow});
   tasks_[task_id] = run;
   tasks_changed_.NotifyAll();
   Spawn(context_.executors.task, Supervise(task_id, run, memory_bytes));
-
-  proto::RunTaskResponse response = co_await run->WaitUntilSent();
-  if (!response.reports_pending()) RemoveTask(task_id, absl::CancelledError());
-  co_return response;
+  return absl::OkStatus();
 }
 
 Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::AwaitTask(uint64_t task_id) {
@@ -92,9 +101,7 @@ Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::AwaitTask(uint64_t tas
     co_return absl::NotFoundError(absl::StrFormat("AwaitTask: no such task: task_id=%x", task_id));
   }
   const std::shared_ptr<TaskRun> run = entry->second;
-  proto::RunTaskResponse response = co_await run->WaitForResult();
-  RemoveTask(task_id, absl::CancelledError());
-  co_return response;
+  co_return co_await run->WaitForResult();
 }
 
 TimePoint TaskService::SetRates(const proto::SetRatesRequest& request) {
@@ -102,16 +109,15 @@ TimePoint TaskService::SetRates(const proto::SetRatesRequest& request) {
   for (const auto& task : request.tasks()) {
     const auto entry = tasks_.find(task.task_id());
     if (entry == tasks_.end()) continue;
-    for (const proto::FlowGrant& grant : task.grants()) {
-      confirmation_time = std::max(confirmation_time, entry->second->ApplyGrant(grant));
-    }
+    confirmation_time =
+        std::max(confirmation_time, entry->second->ApplyGrants(task.grants(), task.repetition()));
   }
   return confirmation_time;
 }
 
 absl::Status TaskService::CheckAdmissible(const proto::RunTaskRequest& request) const {
   const TimePoint now = Clock::now();
-  if (!context_.grants.Holds({.epoch = request.epoch(), .session = request.session()}, now)) {
+  if (!context_.grants.HasSession({.epoch = request.epoch(), .session = request.session()}, now)) {
     const GrantLease held = context_.grants.GetLease(now);
     return absl::FailedPreconditionError(absl::StrFormat(
         "RunTask: not the node's lease: epoch=%d session=%d held_epoch=%d held_session=%d",
@@ -151,43 +157,42 @@ Task<void> TaskService::Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run
 }
 
 Task<void> TaskService::AcceptFlow(Socket socket) {
-  return ServeNextFlow(
-      std::make_unique<TlsSocket>(std::move(socket), context_.tls, TlsSocket::Side::kServer),
-      /*is_new=*/true);
+  return ServeNextFlow({.socket = std::make_unique<TlsSocket>(std::move(socket), context_.tls,
+                                                              TlsSocket::Side::kServer)},
+                       /*is_new=*/true);
 }
 
-Task<void> TaskService::ServeNextFlow(std::unique_ptr<TlsSocket> connection, bool is_new) {
-  if (const absl::Status status = co_await AttachFlow(connection, is_new); !status.ok()) {
+Task<void> TaskService::ServeNextFlow(IncomingFlow flow, bool is_new) {
+  if (const absl::Status status = co_await AttachFlow(flow, is_new); !status.ok()) {
     spdlog::debug("flow connection ended: {}", ToStd(status.message()));
-    ResetSocket(connection->socket());
+    ResetSocket(flow.socket->socket());
   }
 }
 
-Task<absl::Status> TaskService::AttachFlow(std::unique_ptr<TlsSocket>& connection, bool is_new) {
+Task<absl::Status> TaskService::AttachFlow(IncomingFlow& flow, bool is_new) {
   const TimePoint deadline = Clock::now() + kFlowSetupTimeout;
   const TimeoutGuard guard(context_.executors.task, kFlowSetupTimeout,
-                           [&connection] { ResetSocket(connection->socket()); });
-  if (is_new) CO_RETURN_IF_ERROR(co_await AcceptFlowHandshake(*connection));
-  CO_ASSIGN_OR_RETURN(const FlowHeader header, co_await ReadFlowHeader(*connection));
-  const uint64_t task_id = header.task_id.value();
+                           [&flow] { ResetSocket(flow.socket->socket()); });
+  CO_RETURN_IF_ERROR(co_await (is_new ? AcceptFlowHandshake(*flow.socket) : FinishFlow(flow)));
+  CO_RETURN_IF_ERROR(co_await ReadFlowHeader(flow));
+  const uint64_t task_id = flow.header.task_id.value();
   // The sender's task may have arrived before this node's.
   while (!tasks_.contains(task_id)) {
     if (removed_task_ids_.Contains(task_id) || !co_await tasks_changed_.WaitUntil(deadline)) {
       co_return absl::NotFoundError(absl::StrFormat("no such task: task_id=%x", task_id));
     }
   }
-  co_return tasks_.at(task_id)->AttachFlow(header, connection);
+  co_return tasks_.at(task_id)->AttachFlow(flow);
 }
 
 void TaskService::ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
-  context_.grants.ApplyRenewal(lease, requested_at, duration);
   const TimePoint now = Clock::now();
+  context_.grants.ApplyRenewal(lease, requested_at, duration, now);
   TimePoint none_queued = TimePoint::max();
   renewal_queued_at_.compare_exchange_strong(none_queued, now);
   asio::post(context_.executors.task, [this, now] {
     renewal_delay_ = Clock::now() - now;
     renewal_queued_at_ = TimePoint::max();
-    RemoveTasksWithoutLease();
     lease_changed_.NotifyAll();
   });
 }
@@ -200,10 +205,11 @@ Duration TaskService::GetLoopDelay() const {
 Task<void> TaskService::WatchLease() {
   while (true) {
     const TimePoint expiry = context_.grants.expiry();
-    const bool is_held = Clock::now() < expiry;
-    context_.metrics.lease_held.Set(is_held ? 1 : 0);
-    if (!is_held) RemoveTasksWithoutLease();
-    co_await lease_changed_.WaitUntil(is_held ? expiry : TimePoint::max());
+    const TimePoint now = Clock::now();
+    context_.metrics.lease_held.Set(now < expiry ? 1 : 0);
+    RemoveTasksWithoutSession();
+    const TimePoint deadline = now < expiry ? expiry : expiry + kMaxLeaseLapse;
+    co_await lease_changed_.WaitUntil(now < deadline ? deadline : TimePoint::max());
   }
 }
 
@@ -213,11 +219,11 @@ void TaskService::RemoveTask(uint64_t task_id, const absl::Status& cause) {
   tasks_changed_.NotifyAll();
 }
 
-void TaskService::RemoveTasksWithoutLease() {
-  const TimePoint now = Clock::now();
+void TaskService::RemoveTasksWithoutSession() {
+  const GrantLease lease = context_.grants.GetLease(Clock::now());
   std::vector<uint64_t> task_ids;
   for (const auto& [task_id, run] : tasks_) {
-    if (!context_.grants.Holds(run->lease(), now)) task_ids.push_back(task_id);
+    if (run->lease() != lease) task_ids.push_back(task_id);
   }
   for (const uint64_t task_id : task_ids) {
     RemoveTask(task_id, absl::FailedPreconditionError("the lease has ended"));

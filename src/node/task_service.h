@@ -16,7 +16,7 @@
 namespace stripeline {
 
 // Serves the task requests of proto/node.proto, matches incoming flows with their tasks, and aborts
-// tasks whose lease has ended. Used from the task loop.
+// tasks whose session has ended. Used from the task loop.
 class TaskService {
  public:
   explicit TaskService(NodeContext& context);
@@ -46,17 +46,19 @@ class TaskService {
   absl::Status CheckAdmissible(const proto::RunTaskRequest& request) const;
   TaskBufferSizes ChooseBufferSizes() const;
   Task<void> Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run, uint64_t memory_bytes);
-  Task<void> ServeNextFlow(std::unique_ptr<TlsSocket> connection, bool is_new);
-  Task<absl::Status> AttachFlow(std::unique_ptr<TlsSocket>& connection, bool is_new);
+  absl::Status StartTask(proto::RunTaskRequest request, TaskClass task_class);
+  // `flow` has a new connection, or else one whose flow has ended.
+  Task<void> ServeNextFlow(IncomingFlow flow, bool is_new);
+  Task<absl::Status> AttachFlow(IncomingFlow& flow, bool is_new);
 
   // Fails the task if it still runs, drops its result and refuses its ID from now on.
   void RemoveTask(uint64_t task_id, const absl::Status& cause);
-  void RemoveTasksWithoutLease();
+  void RemoveTasksWithoutSession();
 
   NodeContext& context_;
   std::atomic<TimePoint> renewal_queued_at_ = TimePoint::max();
   std::atomic<Duration> renewal_delay_{};
-  // Tasks that run, or whose result has not been fetched.
+  // Tasks that run, or whose result the archiver may ask for again.
   absl::flat_hash_map<uint64_t, std::shared_ptr<TaskRun>> tasks_;
   RecentSet<uint64_t> removed_task_ids_;
   FlowConnectionCache idle_connections_;

@@ -70,9 +70,14 @@ class TaskServiceTest : public testing::Test {
     return static_cast<absl::StatusCode>(WaitForFailure(node).code());
   }
 
-  void SetRate(uint64_t rate) {
+  void CancelReceiver() {
+    cluster_.Run(cluster_.Cancel(kReceiver, requests_[kReceiver].task_id()));
+  }
+
+  void SetRate(uint64_t rate, uint32_t repetition = 0) {
     proto::SetRatesRequest request;
     request.add_tasks()->set_task_id(requests_[kSender].task_id());
+    request.mutable_tasks(0)->set_repetition(repetition);
     proto::FlowGrant& grant = *request.mutable_tasks(0)->add_grants();
     grant.set_wire_bytes_per_s(rate);
     grant.set_frame_segments(kMaxFrameSegments);
@@ -81,7 +86,7 @@ class TaskServiceTest : public testing::Test {
 
   void ExpectCopied() {
     EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kOk) << responses_[kSender].DebugString();
-    ASSERT_EQ(WaitForCode(kReceiver), absl::StatusCode::kOk);
+    ASSERT_EQ(WaitForCode(kReceiver), absl::StatusCode::kOk) << responses_[kReceiver].DebugString();
     EXPECT_EQ(responses_[kReceiver].reports(0).fingerprint(), ComputeFingerprint(contents_));
   }
 
@@ -147,6 +152,21 @@ TEST_F(TaskServiceTest, AFlowSurvivesAClosedWindowLongerThanItsUserTimeout) {
   ExpectCopied();
 }
 
+TEST_F(TaskServiceTest, AFlowResumesAfterBytesThatOnlyTheReceiversKernelHas) {
+  StartTask(kSender);
+  double earlier_bytes = 0;
+  for (const Duration delay : {Duration(100ms), kMaxRefusalTime}) {
+    WaitUntil([&] { return GetSentBytes() > earlier_bytes + 2 * kMaxTlsRecordBytes; });
+    cluster_.Run(Sleep(delay));
+    earlier_bytes = GetSentBytes();
+    NodeCluster::BreakFlowConnections();
+  }
+  WaitUntil([&] { return GetSentBytes() > earlier_bytes + 2 * kMaxTlsRecordBytes; });
+  StartTask(kReceiver);
+  ExpectCopied();
+  EXPECT_LT(GetSentBytes(), 1.1 * static_cast<double>(contents_.size()));
+}
+
 TEST_F(TaskServiceTest, ASecondFlowReusesTheConnection) {
   std::vector<double> sent_bytes;
   for (int round = 0; round < 2; ++round) {
@@ -190,7 +210,7 @@ TEST_F(TaskServiceTest, AFlowNeverQueuesBehindOneThatIsStillUnread) {
 TEST_F(TaskServiceTest, CancelResetsTheFlowAndTheFailureNamesThePeer) {
   SetInitialRate(kSlowRate);
   StartAndWaitForPayload();
-  cluster_.Run(cluster_.Cancel(kReceiver, requests_[kReceiver].task_id()));
+  CancelReceiver();
   EXPECT_EQ(WaitForCode(kReceiver), absl::StatusCode::kCancelled);
   EXPECT_EQ(WaitForFailure(kSender).peer_node_id(), kReceiver);
   ExpectNothingLeft();
@@ -202,12 +222,45 @@ TEST_F(TaskServiceTest, ATaskThatArrivesAfterItsCancelIsRefused) {
   EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kAborted);
 }
 
-TEST_F(TaskServiceTest, LeaseExpiryEndsTasksAndRefusesNewOnes) {
+TEST_F(TaskServiceTest, AFlowSendsNothingDuringALapseAndContinuesAfterIt) {
   SetInitialRate(kSlowRate);
   StartAndWaitForPayload();
-  cluster_.tasks(kSender).ApplyRenewal(NodeCluster::kLease, Clock::now(), 10ms);
+  cluster_.tasks(kSender).ApplyRenewal(NodeCluster::kLease, Clock::now(), 0s);
+  const double sent_bytes = GetSentBytes();
+  SetRate(kFastRate);
+  cluster_.Run(Sleep(300ms));
+  EXPECT_EQ(GetSentBytes(), sent_bytes);
+  cluster_.tasks(kSender).ApplyRenewal(NodeCluster::kLease, Clock::now(), 1h);
+  ExpectCopied();
+  EXPECT_GE(responses_[kSender].waits().lease_ms(), 300);
+}
+
+TEST_F(TaskServiceTest, ARepeatedRequestJoinsTheTaskAndOutdatesEarlierGrants) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  proto::RunTaskRequest& request = requests_[kSender];
+  request.set_repetition(1);
+  request.mutable_grants(0)->set_wire_bytes_per_s(0);
+  StartTask(kSender);
+  cluster_.Run(Sleep(0s));
+  SetRate(kFastRate);
+  const double sent_bytes = GetSentBytes();
+  cluster_.Run(Sleep(300ms));
+  EXPECT_EQ(GetSentBytes(), sent_bytes);
+  SetRate(kFastRate, /*repetition=*/1);
+  ExpectCopied();
+
+  requests_[kReceiver].set_repetition(1);
+  responses_[kReceiver] = cluster_.Run(cluster_.RunTask(kReceiver, requests_[kReceiver]));
+  ExpectCopied();
+}
+
+TEST_F(TaskServiceTest, ALongLapseEndsTasksAndRefusesNewOnes) {
+  SetInitialRate(kSlowRate);
+  StartAndWaitForPayload();
+  cluster_.tasks(kSender).ApplyRenewal(NodeCluster::kLease, Clock::now(), 10ms - kMaxLeaseLapse);
   EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kFailedPrecondition);
-  EXPECT_TRUE(WaitForFailure(kReceiver).has_peer_node_id());
+  CancelReceiver();
   ExpectNothingLeft();
 
   SetInitialRate(kFastRate);
@@ -221,6 +274,7 @@ TEST_F(TaskServiceTest, ANewSessionEndsTheTasksOfTheOldOne) {
   StartAndWaitForPayload();
   cluster_.tasks(kSender).ApplyRenewal({.epoch = 1, .session = 2}, Clock::now(), 1h);
   EXPECT_EQ(WaitForCode(kSender), absl::StatusCode::kFailedPrecondition);
+  CancelReceiver();
   ExpectNothingLeft();
 }
 

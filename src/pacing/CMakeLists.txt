@@ -1,1 +1,1 @@
-stripeline_library(pacing DEPS scheduling proto)
+stripeline_library(pacing DEPS leases scheduling proto)

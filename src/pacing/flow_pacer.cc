@@ -74,13 +74,23 @@ uint64_t FlowPacer::GetBatchBytes(uint64_t record_bytes) const {
 TimePoint FlowPacer::GetConnectTime(TimePoint now) {
   Refill(now);
   if (rate_ == 0) return TimePoint::max();
-  if (forward_balance_ >= kConnectBytes) return now;
-  return now + FromSeconds((kConnectBytes - forward_balance_) / rate_) + kTimerMargin;
+  // The peer's part of the handshake takes the whole reverse allowance.
+  const double wait_s = std::max((kConnectBytes - forward_balance_) / rate_,
+                                 -reverse_balance_ / (rate_ * cost_.reverse_ratio));
+  return wait_s > 0 ? now + FromSeconds(wait_s) + kTimerMargin : now;
 }
 
 void FlowPacer::ExcludeEarlierTraffic(const TransportSample& sample) {
   forward_charged_ = GetSentWireBytes(sample);
   reverse_charged_ = GetReceivedWireBytes(sample);
+}
+
+void FlowPacer::EndConnection(const TransportSample& sample, TimePoint now) {
+  Refill(now);
+  if (sample.sent_packet_count > 0) ChargeKernelTraffic(sample);
+  ExcludeEarlierTraffic({});
+  in_flight_ = 0;
+  is_window_limited_ = false;
 }
 
 FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pending_bytes,
@@ -103,7 +113,8 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
     // The frame cannot be paid for until an acknowledgement is seen. Look for it before the balance
     // stops growing.
     const Duration time_to_limit = FromSeconds((GetMaxBalance() - forward_balance_) / rate_);
-    return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval())};
+    return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval()),
+            .awaits_acknowledgement = true};
   }
   const double wait_s =
       std::max((price - forward_balance_ - GetMaxCatchUpBytes()) / earned_rate(),
@@ -111,7 +122,8 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
   return {.write_bytes = bytes,
           .retry_at = now + GetPollInterval(),
-          .exceeds_base_window = excess_bytes > 0};
+          .exceeds_base_window = excess_bytes > 0,
+          .awaits_acknowledgement = is_window_limited_};
 }
 
 void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {

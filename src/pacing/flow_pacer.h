@@ -46,6 +46,7 @@ class FlowPacer {
     TimePoint retry_at;  // If `write_bytes` is 0: when to ask again.
     // The write must then wait for read responses, even beyond GetYieldDeadline.
     bool exceeds_base_window = false;
+    bool awaits_acknowledgement = false;
   };
 
   // Starts with a rate of zero.
@@ -78,6 +79,9 @@ class FlowPacer {
 
   // For a reused connection: what `sample` counts was paid for by earlier flows.
   void ExcludeEarlierTraffic(const TransportSample& sample);
+
+  // Charges the last `sample` of a broken connection. Later samples are of a new one.
+  void EndConnection(const TransportSample& sample, TimePoint now);
 
   // Returns how many of the `pending_bytes` (at least one) may be written now.
   // Call RecordWrite with what the socket took.

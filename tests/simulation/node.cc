@@ -54,7 +54,7 @@ void Node::OnCrash() {
   incarnation_ = 0;
   leader_address_.reset();
   open_copy_ids_.clear();
-  grants_.ApplyRenewal({}, now(), {});
+  grants_.ApplyRenewal({}, now(), {}, now());
   tasks_.clear();
   running_task_ids_.clear();
   deleted_copy_ids_.clear();
@@ -124,13 +124,17 @@ Task<void> Node::RenewLeases() {
     const Duration duration = std::chrono::milliseconds(response->duration_ms());
     world_.lease_invariants->CheckNodeLease(id_, response->epoch(),
                                             requested_at + duration - now());
-    // Tasks end with their lease, even if a late reply renews the same session.
-    for (const uint64_t task_id : std::set(running_task_ids_)) CanContinue(GetTask(task_id));
+    const bool has_lapsed = now() >= grants_.expiry();
     grants_.ApplyRenewal({.epoch = response->epoch(), .session = response->session()}, requested_at,
-                         duration + (world_.bug == PlantedBug::kSendAfterLease ? 1s : 0s));
-    for (const uint64_t task_id : running_task_ids_) {
-      if (TaskState& task = GetTask(task_id); HoldsLease(task))
-        task.lease_expiry = grants_.expiry();
+                         duration + (world_.bug == PlantedBug::kSendAfterLease ? 1s : 0s), now());
+    for (const uint64_t task_id : std::set(running_task_ids_)) {
+      TaskState& task = GetTask(task_id);
+      if (!CanContinue(task) || !HoldsLease(task)) continue;
+      task.lease_expiry = grants_.expiry();
+      if (!has_lapsed || task.active_flows.empty()) continue;
+      world_.Count("flow_resumed");
+      world_.lease_invariants->CheckEarlierEpochs(task.request.epoch());
+      world_.lease_invariants->CheckLinkCaps();
     }
   }
 }

@@ -86,7 +86,10 @@ class Node final : public Process {
   std::optional<std::string> ReadCopy(const std::string& copy_id, uint64_t length) const;
   TaskState& GetTask(uint64_t task_id);
   bool HoldsLease(const TaskState& task) const;
-  // Fails the task if it has been cancelled or has lost its lease.
+  void ApplyGrants(TaskState& task,
+                   const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                   uint32_t repetition);
+  // Fails the task if it has been cancelled or has lost its session.
   bool CanContinue(TaskState& task);
   void FailTask(TaskState& task, const proto::TaskFailure& failure);
   Task<void> ExecuteTask(TaskState& task);

@@ -44,13 +44,11 @@ proto::TaskFailure MakeBadCopyFailure(const std::string& copy_id) {
 
 std::vector<Node::ActiveFlow> Node::ListActiveFlows() const {
   std::vector<ActiveFlow> flows;
-  // The kernel of a paused process retransmits until the user timeout.
-  const bool is_paused = timeline().now() < paused_until();
   const double rate_factor = world_.bug == PlantedBug::kExceedGrantedRate ? 2 : 1;
   for (const uint64_t task_id : running_task_ids_) {
     const TaskState& task = tasks_.at(task_id);
-    const bool may_retransmit = is_paused && IsWithinLeaseBound(task_id);
-    if (!HoldsLease(task) && !may_retransmit) continue;
+    // After the last write the kernel retransmits until the user timeout.
+    if (!HoldsLease(task) && !IsWithinLeaseBound(task_id)) continue;
     for (const auto& [index, destination] : task.active_flows) {
       flows.push_back({task.traffic_class, destination,
                        task.rates.contains(index) ? rate_factor * task.rates.at(index) : 0,
@@ -75,8 +73,9 @@ bool Node::HoldsLease(const TaskState& task) const {
 }
 
 bool Node::CanContinue(TaskState& task) {
-  if (task.is_cancelled || !HoldsLease(task)) {
-    FailTask(task, MakeFailure(absl::StatusCode::kCancelled, "cancelled, or the lease ended"));
+  const GrantLease lease{.epoch = task.request.epoch(), .session = task.request.session()};
+  if (task.is_cancelled || !grants_.HasSession(lease, now())) {
+    FailTask(task, MakeFailure(absl::StatusCode::kCancelled, "cancelled, or the session ended"));
   }
   return !task.response;
 }
@@ -98,13 +97,23 @@ Task<absl::StatusOr<proto::CancelTasksResponse>> Node::CancelTasks(
   co_return proto::CancelTasksResponse();
 }
 
+void Node::ApplyGrants(TaskState& task,
+                       const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                       uint32_t repetition) {
+  if (repetition < task.request.repetition()) {
+    world_.Count("outdated_grants_ignored");
+    return;
+  }
+  task.request.set_repetition(repetition);
+  for (const proto::FlowGrant& grant : grants) {
+    task.rates[grant.flow_index()] = static_cast<double>(grant.wire_bytes_per_s());
+  }
+}
+
 Task<absl::StatusOr<proto::SetRatesResponse>> Node::SetRates(proto::SetRatesRequest request) {
   for (const proto::SetRatesRequest::TaskGrants& change : request.tasks()) {
     if (!running_task_ids_.contains(change.task_id())) continue;
-    for (const proto::FlowGrant& grant : change.grants()) {
-      GetTask(change.task_id()).rates[grant.flow_index()] =
-          static_cast<double>(grant.wire_bytes_per_s());
-    }
+    ApplyGrants(GetTask(change.task_id()), change.grants(), change.repetition());
   }
   world_.lease_invariants->CheckLinkCaps();
   co_return proto::SetRatesResponse();
@@ -117,6 +126,10 @@ Task<absl::StatusOr<proto::RunTaskResponse>> Node::RunTask(TrafficClass traffic_
     task.request = std::move(request);
     task.traffic_class = traffic_class;
     if (CanContinue(task)) SpawnNow(executor(), ExecuteTask(task));
+  } else if (request.repetition() > task.request.repetition()) {
+    world_.Count("task_repeated");
+    ApplyGrants(task, request.grants(), request.repetition());
+    world_.lease_invariants->CheckLinkCaps();
   }
   while (CanContinue(task)) co_await task.changed.WaitFor(kLeaseCheckInterval);
   co_return task.response.value_or(proto::RunTaskResponse());
@@ -165,6 +178,7 @@ Task<void> Node::RunStep(TaskState& task, const proto::TaskStep& step) {
     world_.Count("bit_flip");
   }
   co_await SleepUntil(end_time);
+  while (CanContinue(task) && !HoldsLease(task)) co_await Sleep(kLeaseCheckInterval);
   if (!CanContinue(task)) co_return;
   DeliverRows(task, step, rows);
   if (--task.running_step_count == 0) task.changed.NotifyAll();

@@ -110,7 +110,7 @@ void SendRequest(const std::shared_ptr<Connection>& connection,
   connection->Send(connection->client, connection->server, deliver);
   if (connection->is_broken || !timeline.DrawChance(GetNetwork().faults.duplication)) return;
   World::GetInstance().Count("request_duplicated");
-  // Rates have no sequence number: they rely on the order of one connection and are never retried.
+  // The rates of one repetition of a task rely on the order of one connection.
   const bool is_ordered = request.GetDescriptor() == proto::SetRatesRequest::descriptor();
   const Duration max_delay = timeline.DrawChance(0.5) ? kMaxLongDelay : kMaxDelay;
   timeline.ScheduleAt(connection->server.last_arrival_time +

@@ -27,6 +27,8 @@ EXPECTED_EVENTS = [
     "commit_unanswered",
     "session_abandoned",
     "abandoned_capacity_released",
+    "flow_resumed",
+    "task_repeated",
     "early_takeover",
     "request_duplicated",
     "replica_copied",
