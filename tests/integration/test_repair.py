@@ -235,8 +235,9 @@ def test_a_copy_is_cancelled_when_its_block_is_deleted(create_cluster) -> None:
 
 def test_repairs_do_not_queue_for_a_slow_rack(create_cluster) -> None:
     # One copy into r4 outlasts the test's timeout.
+    settings = FAST_REPAIR + "[archive]\nlink_share = 0.5"  # A lower cap would be refused.
     cluster = create_cluster(
-        rack_count=5, nodes_per_rack=1, uplink_overrides={"r4": "100kbit/s"}, settings=FAST_REPAIR
+        rack_count=5, nodes_per_rack=1, uplink_overrides={"r4": "100kbit/s"}, settings=settings
     )
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
