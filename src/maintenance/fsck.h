@@ -25,9 +25,13 @@ inline constexpr const char* kUnconfirmedFile = "unconfirmed_file";
 struct FsckOptions {
   bool verify_contents = true;           // Otherwise only the presence of files is checked.
   bool report_to_meta = true;            // Bad copies are then repaired, and orphans deleted.
+  bool force_unfreeze = false;           // Ends a freeze despite problems, unless that is unsafe.
+  bool accept_data_loss = false;         // With `force_unfreeze`.
   double bytes_per_second = 200 * kMiB;  // Read from each node's disk.
   int max_pieces_per_rack = 0;
   PlacementOptions placement;
+  // Gets the number of blocks that repair must replicate before `force_unfreeze` takes effect.
+  std::function<void(size_t)> on_repair_wait = [](size_t) {};
 };
 
 struct FsckReport {
@@ -39,6 +43,7 @@ struct FsckReport {
 
   void AddProblem(std::string kind, std::string detail);
 
+  bool are_deletes_frozen = false;  // After the check.
   uint64_t node_count = 0;
   uint64_t copy_count = 0;
   uint64_t adopted_copy_count = 0;
@@ -61,7 +66,7 @@ struct ProposedFile {
 // metadata before it is reported.
 struct FsckContext {
   MetaClient& meta;
-  ClusterViewWatcher& cluster;  // Loaded.
+  ClusterViewWatcher& cluster;
   RpcClient& rpc;
   FsckOptions options;
   FsckReport report;
@@ -80,6 +85,10 @@ inline bool IsDiskChecked(const FsckContext& context, NodeId node, DiskIndex dis
   const auto disks = context.checked_disks.find(node);
   return disks != context.checked_disks.end() && disks->second[disk_index];
 }
+
+// Runs all the checks below, and ends a freeze of deletes if their result allows it. The findings
+// are in context.report.
+Task<absl::Status> RunFsck(FsckContext& context, const ClusterConfig& config);
 
 // Compares every node's files with the copy index and with the recorded checksums, and has the
 // nodes adopt the unindexed files that blocks need.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/deletion_rule.h"
 #include "node/disk_calls.h"
 #include "store/file.h"
 #include "store/piece_format.h"
@@ -10,9 +11,11 @@ namespace stripeline {
 
 Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_class, CopyId copy_id,
                                              proto::DeleteCondition condition) {
-  if (context.heartbeats.IsContinuousSince(condition.since_unix_ms(), Clock::now())) {
-    co_return DeleteDecision::kDelete;
-  }
+  const auto is_certain = [&, start_unix_ms = context.heartbeats.GetContactStartUnixMs(
+                                  Clock::now())](uint64_t file_length) {
+    return metadata::IsTombstoneCertain(condition, start_unix_ms, file_length);
+  };
+  if (is_certain(UINT64_MAX)) co_return DeleteDecision::kDelete;
   std::set<DiskIndex> unsearched_indexes = context.disks.ListIndexes();
   for (const IndexedDisk& disk : context.disks.ListDisks()) {
     if (!IsWorking(*disk.disk)) continue;
@@ -23,8 +26,8 @@ Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_cl
     };
     const absl::StatusOr<uint64_t> size = co_await RunOnStore(disk.disk, io_class, get_size);
     if (size.ok()) {
-      co_return GetStoredLength(*size) > condition.max_length() ? DeleteDecision::kKeep
-                                                                : DeleteDecision::kDelete;
+      co_return is_certain(GetStoredLength(*size)) ? DeleteDecision::kDelete
+                                                   : DeleteDecision::kKeep;
     }
     // After any other error the file may be intact, and a deferred delete would remove it.
     if (absl::IsNotFound(size.status()) || IsCorruptEntry(size.status()))

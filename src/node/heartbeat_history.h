@@ -15,6 +15,7 @@ class HeartbeatHistory {
  public:
   // Shorter than it takes to return voters to snapshots of their memory.
   static constexpr Duration kMaxGap = 5s;
+  static constexpr int64_t kNoContact = std::numeric_limits<int64_t>::max();
 
   // `unix_ms` is the cluster time at `now`.
   void RecordAnswer(TimePoint now, int64_t unix_ms) {
@@ -23,14 +24,15 @@ class HeartbeatHistory {
     deadline_ = now + kMaxGap;
   }
 
-  bool IsContinuousSince(int64_t unix_ms, TimePoint now) const {
+  // Returns the cluster time of the first answer after the last gap, or kNoContact during a gap.
+  int64_t GetContactStartUnixMs(TimePoint now) const {
     const std::scoped_lock lock(mutex_);
-    return now <= deadline_ && start_unix_ms_ < unix_ms;
+    return now <= deadline_ ? start_unix_ms_ : kNoContact;
   }
 
  private:
   mutable std::mutex mutex_;
-  int64_t start_unix_ms_ = std::numeric_limits<int64_t>::max();
+  int64_t start_unix_ms_ = kNoContact;
   TimePoint deadline_ = TimePoint::min();  // For the next answer.
 };
 

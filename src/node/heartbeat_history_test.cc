@@ -9,15 +9,13 @@ constexpr TimePoint kStart = TimePoint() + 1h;
 
 TEST(HeartbeatHistoryTest, AGapRestartsThePeriod) {
   HeartbeatHistory history;
-  EXPECT_FALSE(history.IsContinuousSince(2000, kStart));
+  EXPECT_EQ(history.GetContactStartUnixMs(kStart), HeartbeatHistory::kNoContact);
   history.RecordAnswer(kStart, 1000);
   history.RecordAnswer(kStart + 4s, 5000);
-  EXPECT_TRUE(history.IsContinuousSince(2000, kStart + 8s));
-  EXPECT_FALSE(history.IsContinuousSince(0, kStart + 8s));
-  EXPECT_FALSE(history.IsContinuousSince(2000, kStart + 10s));
+  EXPECT_EQ(history.GetContactStartUnixMs(kStart + 8s), 1000);
+  EXPECT_EQ(history.GetContactStartUnixMs(kStart + 10s), HeartbeatHistory::kNoContact);
   history.RecordAnswer(kStart + 10s, 11'000);
-  EXPECT_FALSE(history.IsContinuousSince(2000, kStart + 10s));
-  EXPECT_TRUE(history.IsContinuousSince(12'000, kStart + 12s));
+  EXPECT_EQ(history.GetContactStartUnixMs(kStart + 12s), 11'000);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 
 #include "coding/piece_limits.h"
 #include "coding/range_checksum.h"
+#include "metadata/deletion_rule.h"
 #include "node/copy_report.h"
 #include "node/copy_shortener.h"
 #include "node/delete_condition.h"
@@ -221,11 +222,7 @@ Task<absl::StatusOr<proto::DeleteCopiesResponse>> PieceService::DeleteCopies(
     IoClass io_class, proto::DeleteCopiesRequest request) {
   CO_RETURN_IF_ERROR(
       CheckLimit("DeleteCopies: copy_count", request.copy_ids_size(), kMaxDeleteCount));
-  if (const uint64_t epoch = context_.latest_epoch;
-      request.epoch() != 0 && request.epoch() != epoch) {
-    co_return absl::FailedPreconditionError(
-        absl::StrCat("DeleteCopies: epoch=", request.epoch(), " is not the latest, ", epoch));
-  }
+  CO_RETURN_IF_ERROR(metadata::CheckTombstoneEpoch(request.epoch(), context_.latest_epoch));
   std::map<DiskIndex, std::vector<CopyId>> ids_by_disk;
   std::vector<CopyId> searched_ids;
   proto::DeleteCopiesResponse response;

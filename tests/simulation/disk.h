@@ -11,7 +11,9 @@ namespace stripeline::simulation {
 class Disk {
  public:
   struct File {
+    std::string block_id;
     std::string payload;
+    std::string trailer;      // Of a parity.
     bool is_corrupt = false;  // Fails its chunk checksums.
   };
   using Files = std::map<std::string, File>;
@@ -19,9 +21,7 @@ class Disk {
   const Files& files() const { return files_; }
   const Files& synced_files() const { return synced_files_; }
 
-  void Write(const std::string& copy_id, std::string payload) {
-    files_[copy_id] = {.payload = std::move(payload)};
-  }
+  void Write(const std::string& copy_id, File file) { files_[copy_id] = std::move(file); }
   void Append(const std::string& copy_id, const std::string& bytes) {
     files_[copy_id].payload += bytes;
   }

@@ -90,7 +90,10 @@ void RollBackDisk(World& world, NodeId node_id, Disk::Files snapshot) {
   for (const auto& [copy_id, file] : world.nodes[node_id]->disk().files()) {
     const auto copy = world.meta->state().FindCopy(node_id, copy_id);
     if (!copy || copy->state() != proto::COPY_PENDING || world.timeline.DrawChance(0.5)) continue;
-    snapshot.try_emplace(copy_id, file.payload.substr(0, file.payload.size() / 2), file.is_corrupt);
+    snapshot.try_emplace(copy_id,
+                         Disk::File{.block_id = file.block_id,
+                                    .payload = file.payload.substr(0, file.payload.size() / 2),
+                                    .is_corrupt = file.is_corrupt});
   }
   ReplaceDisk(world, node_id, snapshot);
 }

@@ -65,20 +65,45 @@ Task<void> Gateway::PutObject(std::string key) {
   proto::CommitWriteRequest destination;
   destination.set_bucket(kBucket);
   destination.set_key(key);
+  const std::string md5 = RawId::Generate().ToBytes();
+  const bool is_multipart = world_.has_rollbacks && timeline().DrawChance(0.2);
+  if (is_multipart) {
+    proto::CreateUploadRequest upload;
+    upload.set_bucket(kBucket);
+    upload.set_key(key);
+    upload.set_upload_id(md5);
+    if (!(co_await backend_->meta().Call(upload)).ok()) co_return;
+    destination.set_upload_id(md5);
+    destination.set_part_number(1);
+  }
   gateway::ObjectWriter writer(*backend_, destination, bytes.size());
   while (!writer.is_finished()) {
     const gateway::UploadSlice slice = co_await writer.AllocateSlice();
     bytes.copy(slice.bytes.data(), slice.bytes.size(), writer.written_bytes());
     if (!(co_await writer.AppendSlice(slice)).ok()) co_return;
   }
-  const std::string md5 = RawId::Generate().ToBytes();
   const std::string etag = EncodeHex(md5);
   contents_[etag] = std::move(bytes);
   world_.invariants->BeginChange(key, etag);
-  if ((co_await writer.Commit(md5, {})).ok()) {
+  if ((co_await writer.Commit(md5, {})).ok() &&
+      (!is_multipart || (co_await CompleteUpload(destination, etag)).ok())) {
     world_.invariants->AcknowledgeChange(key, etag);
     world_.Count("put");
   }
+}
+
+Task<absl::Status> Gateway::CompleteUpload(proto::CommitWriteRequest part, std::string etag) {
+  co_await SleepBetween({}, 1s);
+  proto::CompleteUploadRequest request;
+  request.set_bucket(kBucket);
+  request.set_key(part.key());
+  request.set_upload_id(part.upload_id());
+  request.add_parts()->set_part_number(part.part_number());
+  request.mutable_parts(0)->set_etag(etag);
+  request.set_etag(etag);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await backend_->meta().Call(request));
+  co_return response.outcome() == proto::OBJECT_OK ? absl::OkStatus()
+                                                   : absl::NotFoundError("the upload has ended");
 }
 
 Task<void> Gateway::DeleteObject(std::string key) {

@@ -26,6 +26,7 @@ class Gateway final : public Process {
   Task<void> RunCustomer(int customer);
   std::string MakeKey(int customer, size_t number) const;
   Task<void> PutObject(std::string key);
+  Task<absl::Status> CompleteUpload(proto::CommitWriteRequest part, std::string etag);
   Task<void> DeleteObject(std::string key);
   Task<absl::Status> ReadObject(std::string key);
   Task<void> ReadAllObjects();

@@ -8,6 +8,7 @@
 #include "proto/archiver.pb.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/lease_invariants.h"
+#include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 #include "tests/support/reference_encoder.h"
@@ -85,8 +86,9 @@ void Invariants::BeginChange(const std::string& key, const std::string& etag) {
 }
 
 void Invariants::AcknowledgeChange(const std::string& key, const std::string& etag) {
+  if (!etag.empty()) world_.loss_invariant->RecordAcknowledgement(etag);
   std::multiset<std::string>& pending = pending_changes_[key];
-  if (!pending.contains(etag)) return;
+  if (world_.first_rollback_time || !pending.contains(etag)) return;
   pending.erase(pending.find(etag));
   // Only a delete of an absent key may have written nothing.
   if (!etag.empty() || !was_absent_[key]) {
@@ -95,6 +97,7 @@ void Invariants::AcknowledgeChange(const std::string& key, const std::string& et
 }
 
 void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable) {
+  world_.loss_invariant->RecordDiskFault(world_.nodes[node]->disk().files().at(copy_id).block_id);
   const uint64_t incarnation =
       is_detectable ? world_.meta->state().GetNode(node)->incarnation() : UINT64_MAX;
   // A rollback may bring back a corrupt file that a wipe has removed.
@@ -103,7 +106,8 @@ void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bo
 
 void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
   const Reader state(after);
-  if (after.writes().contains(std::string(metadata::kLeaseKey))) {
+  const bool is_recovery = after.writes().contains(std::string(kDeletesFrozenKey));
+  if (after.writes().contains(std::string(metadata::kLeaseKey)) && !is_recovery) {
     world_.lease_invariants->CheckLeaseChange(
         before.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey),
         state.Get<proto::LeaseRecord>(metadata::kLeaseKey));
@@ -136,10 +140,11 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
   }
 }
 
-// Each change takes effect at most once, and never after its acknowledgement.
+// Each change takes effect at most once, and never after its acknowledgement. A rollback ends that:
+// it forgets the results that make a retry idempotent.
 void Invariants::CheckObject(const Reader& before, const Reader& after, const std::string& key) {
   const std::string etag = GetEtag(after, key);
-  if (etag == GetEtag(before, key)) return;
+  if (world_.first_rollback_time || etag == GetEtag(before, key)) return;
   std::multiset<std::string>& pending = pending_changes_[key];
   const auto change = pending.find(etag);
   if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
@@ -213,9 +218,14 @@ void Invariants::CheckBlock(const Reader& after, const std::optional<proto::Bloc
       CheckNewCopy(after, block, copy);
     }
   }
-  // Every missing live copy must be one that was reported as damaged.
-  if (std::ssize(live_nodes) + CountBlockCopies(block, proto::COPY_DAMAGED) <
-      (IsStriped(block) ? 1 : 3)) {
+  // Every missing live copy must be one that was reported as damaged. After a rollback, fsck can
+  // create a block from one file.
+  const bool is_adopted =
+      world_.first_rollback_time &&
+      (old_block ? old_block->copies_size() < 3 && block.copies_size() >= old_block->copies_size()
+                 : block.has_origin());
+  if (!is_adopted && std::ssize(live_nodes) + CountBlockCopies(block, proto::COPY_DAMAGED) <
+                         (IsStriped(block) ? 1 : 3)) {
     world_.Fail("block has too few copies: block_id=" + EncodeHex(block.block_id()));
   }
 }
@@ -245,9 +255,11 @@ void Invariants::CheckStripe(const Reader& after, const std::string& stripe_id, 
 
 void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
   const auto copy = world_.meta->state().FindCopy(node, copy_id);
-  if (copy && copy->state() != proto::COPY_TOMBSTONED && copy->state() != proto::COPY_PENDING) {
+  if (copy && copy->state() != proto::COPY_TOMBSTONED && copy->state() != proto::COPY_PENDING &&
+      !world_.loss_invariant->HasLostTombstone(copy_id)) {
     world_.Fail("deleted a copy in use: block_id=" + EncodeHex(copy->block_id()));
   }
+  world_.loss_invariant->CheckDeletion(node, copy_id);
 }
 
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {

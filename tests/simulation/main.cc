@@ -25,19 +25,24 @@ int main(int argc, char** argv) {
       {"lead-after-deposition", PlantedBug::kLeadAfterDeposition},
       {"never-purge-copies", PlantedBug::kNeverPurgeCopies},
       {"take-over-unexpired-lease", PlantedBug::kTakeOverUnexpiredLease},
+      {"skip-quarantine", PlantedBug::kSkipQuarantine},
+      {"ignore-delete-conditions", PlantedBug::kIgnoreDeleteConditions},
+      {"ignore-heartbeat-gaps", PlantedBug::kIgnoreHeartbeatGaps},
+      {"expire-as-client-abort", PlantedBug::kExpireAsClientAbort},
   };
   uint64_t seed = 0;
-  PlantedBug bug = PlantedBug::kNone;
+  stripeline::simulation::ScheduleOptions options;
   bool is_verbose = false;
   CLI::App app("Simulates a cluster under faults");
   app.add_option("seed", seed)->required();
-  app.add_option("--bug", bug, "Plant a bug")->transform(CLI::CheckedTransformer(bugs));
+  app.add_option("--bug", options.bug, "Plant a bug")->transform(CLI::CheckedTransformer(bugs));
+  app.add_flag("--rollbacks", options.has_rollbacks, "Also restore or roll back the metadata");
   app.add_flag("--verbose", is_verbose, "Print the logs of the roles");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));
   spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
 
-  const auto outcome = RunSchedule(seed, bug);
+  const auto outcome = RunSchedule(seed, options);
   std::cout << nlohmann::json{{"violation", outcome.violation},
                               {"trace_hash", outcome.trace_hash},
                               {"event_counts", outcome.event_counts}}

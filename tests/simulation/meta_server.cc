@@ -1,25 +1,100 @@
 #include "tests/simulation/meta_server.h"
 
+#include <spdlog/spdlog.h>
+
+#include "metadata/history.h"
+#include "metadata/recovery.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/planted_bugs.h"
 
 namespace stripeline::simulation {
 namespace {
 
-// Short, so that abandoned writes and unknown files are deleted within a schedule.
+// Short, so that abandoned writes are deleted within a schedule.
 constexpr Duration kWriteTimeout = 8s;
-constexpr Duration kQuarantineDuration = 2s;
 // Message faults alone leave few commits unanswered.
 constexpr double kLateCommitProbability = 0.1;
 
+void LogChanges(uint64_t index, const BufferedTransaction& transaction) {
+  for (const auto& [key, value] : transaction.writes()) {
+    if (key.front() == static_cast<char>(metadata::Table::kForward) && value) {
+      spdlog::debug("index={} block_id={} replaces block_id={}", index,
+                    EncodeHex(metadata::ParseRecord<proto::ForwardRecord>(*value).block_id()),
+                    EncodeHex(key.substr(1)));
+    }
+    if (key.front() != static_cast<char>(metadata::Table::kCopy) || !value) continue;
+    auto copy = metadata::ParseRecord<proto::CopyRecord>(*value);
+    for (std::string* id : {copy.mutable_copy_id(), copy.mutable_block_id(),
+                            copy.mutable_operation_id(), copy.mutable_job_id()})
+      *id = EncodeHex(*id);
+    spdlog::debug("index={} time_s={:.3f} {}", index,
+                  ToSeconds(Timeline::GetInstance().now().time_since_epoch()),
+                  copy.ShortDebugString());
+  }
+}
+
 }  // namespace
+
+Duration MetaServer::GetQuarantineDuration() const {
+  return world_.bug == PlantedBug::kSkipQuarantine ? 0s : world_.quarantine_duration;
+}
+
+void MetaServer::RollBack(const Snapshot& snapshot, RollbackKind kind, Duration downtime) {
+  spdlog::warn("rollback: kind={} index={} of {}", static_cast<int>(kind), snapshot.index, index_);
+  Crash();
+  store_ = std::make_shared<MemoryKeyValueStore>(*snapshot.store);
+  index_ = snapshot.index;
+  if (kind != RollbackKind::kMemorySnapshot) {
+    StartBranch(*store_, index_++, RawId::Generate().ToBytes());
+  }
+  if (kind == RollbackKind::kRestore) BeginRecovery(*store_, RawId::Generate().ToBytes());
+  downtime_end_ = timeline().now() + downtime;
+  timeline().Schedule(downtime, [this] { Restart(); });
+}
+
+Task<absl::Status> MetaServer::RunAfterDowntime() {
+  if (timeline().now() < downtime_end_) {
+    // The restart of an earlier fault has come first.
+    co_await Sleep(downtime_end_ - timeline().now());
+  } else if (timeline().now() > downtime_end_ && timeline().DrawChance(0.5)) {
+    CO_RETURN_IF_ERROR(ApplyTransaction([this](KeyValueTransaction& transaction) {
+      StartBranch(transaction, index_, RawId::Generate().ToBytes());
+      return absl::OkStatus();
+    }));
+  }
+  co_return co_await Run();
+}
+
+proto::HistoryMark MetaServer::GetHistoryMark() {
+  proto::HistoryMark mark;
+  mark.set_branch_id(GetBranchId(*store_));
+  mark.set_index(index_);
+  mark.set_unix_ms(GetMarkUnixMs(*store_, GetUnixMilliseconds()));
+  return mark;
+}
+
+Task<absl::StatusOr<bool>> MetaServer::FreezeIfLost(const proto::HistoryMark& mark) {
+  const MarkState mark_state = GetMarkState(*store_, index_, mark);
+  if (mark_state != MarkState::kLost) co_return mark_state == MarkState::kLossRecorded;
+  world_.Count("loss_detected");
+  const auto record_loss = [&](KeyValueTransaction& transaction) {
+    RecordLoss(transaction, index_, mark, RawId::Generate().ToBytes());
+    return absl::OkStatus();
+  };
+  CO_RETURN_IF_ERROR(co_await Execute(record_loss, nullptr));
+  co_return true;
+}
 
 Task<absl::Status> MetaServer::Run() {
   // This member is always the writer.
-  MetaService service(*this, /*query_writer=*/nullptr, kQuarantineDuration, kWriteTimeout);
+  MetaService service(*this, /*query_writer=*/nullptr, GetQuarantineDuration(), kWriteTimeout);
   RpcServer server(executor(), nullptr);
-  server.Register<proto::MetaRequest>(
-      [&](proto::MetaRequest request) { return HandleRequest(service, std::move(request)); });
+  server.Register<proto::MetaRequest>([&](proto::MetaRequest request, const ServerCall& call) {
+    // Only nodes have a certificate name.
+    return call.peer->name.empty() ? HandleRequest(service, std::move(request))
+                                   : service.HandleFromNode(call.peer->name, std::move(request));
+  });
   for (const ProcessConfig& voter : world_.config.metas)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
@@ -56,12 +131,15 @@ absl::Status MetaServer::ApplyTransaction(const TransactionFunction& function) {
   BufferedTransaction transaction(*store_);
   RETURN_IF_ERROR(function(transaction));
   if (transaction.writes().empty()) return absl::OkStatus();
+  if (spdlog::should_log(spdlog::level::debug)) LogChanges(index_ + 1, transaction);
   world_.invariants->CheckTransaction(state(), transaction);
+  world_.loss_invariant->RecordTransaction(state(), transaction);
   const bool has_readers = store_.use_count() > 1;
   const auto next = has_readers ? std::make_shared<MemoryKeyValueStore>(*store_)
                                 : std::make_shared<MemoryKeyValueStore>(std::move(*store_));
   transaction.CommitTo(*next);
   store_ = next;
+  ++index_;
   return absl::OkStatus();
 }
 
@@ -73,8 +151,10 @@ absl::StatusOr<std::string> MetaServer::RunMessage(const google::protobuf::Messa
   envelope.set_issued_at_unix_ms(GetUnixMilliseconds());
   absl::StatusOr<std::string> response;
   RETURN_IF_ERROR(ApplyTransaction([&](KeyValueTransaction& transaction) {
-    response =
-        metadata::RunTransaction(transaction, {.now_unix_ms = GetUnixMilliseconds()}, envelope);
+    response = metadata::RunTransaction(
+        transaction,
+        {.now_unix_ms = GetUnixMilliseconds(), .quarantine_duration = GetQuarantineDuration()},
+        envelope);
     return response.status();
   }));
   return response;

@@ -8,12 +8,28 @@
 
 namespace stripeline::simulation {
 
+enum class RollbackKind : uint8_t {
+  kRestore,         // From a backup, with a forced recovery.
+  kDiskSnapshot,    // The voters restart, and so start a branch.
+  kMemorySnapshot,  // They continue the snapshot's branch.
+};
+
 // The product's metadata service on one linearizable store, at the address of every voter. A crash
 // stands for a failover: it keeps the committed transactions, loses the failure detector, and
-// leaves the callers of running transactions without an answer.
+// leaves the callers of running transactions without an answer. Half of the crashes start a branch,
+// as the restart of a voter does.
 class MetaServer final : public Process, private ReplicatedStore {
  public:
   explicit MetaServer(World& world) : Process(world.timeline), world_(world) {}
+
+  struct Snapshot {
+    std::shared_ptr<const MemoryKeyValueStore> store;
+    uint64_t index = 0;
+  };
+
+  Snapshot GetSnapshot() const { return {.store = store_, .index = index_}; }
+  // Crashes, and continues from `snapshot` after `downtime`.
+  void RollBack(const Snapshot& snapshot, RollbackKind kind, Duration downtime);
 
   const MemoryKeyValueStore& store() const { return *store_; }
   metadata::Reader state() const { return metadata::Reader(*store_); }
@@ -26,7 +42,9 @@ class MetaServer final : public Process, private ReplicatedStore {
   }
 
  private:
-  void OnStart() override { Spawn(World::FailOnReturn(Run())); }
+  void OnStart() override { Spawn(World::FailOnReturn(RunAfterDowntime())); }
+  Task<absl::Status> RunAfterDowntime();
+  Duration GetQuarantineDuration() const;
   absl::StatusOr<std::string> RunMessage(const google::protobuf::Message& request);
   Task<absl::StatusOr<proto::MetaResponse>> HandleRequest(MetaService& service,
                                                           proto::MetaRequest request);
@@ -38,10 +56,8 @@ class MetaServer final : public Process, private ReplicatedStore {
   Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) override;
   Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override { co_return store_; }
   ReadSnapshot GetLocalSnapshot() override { return store_; }
-  proto::HistoryMark GetHistoryMark() override { return {}; }
-  Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& /*mark*/) override {
-    co_return false;
-  }
+  proto::HistoryMark GetHistoryMark() override;
+  Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& mark) override;
   void NoteWitnessedMark(const proto::HistoryMark& /*mark*/) override {}
   std::optional<WriterInfo> GetWriter() const override {
     return WriterInfo{
@@ -52,6 +68,8 @@ class MetaServer final : public Process, private ReplicatedStore {
   World& world_;
   // Each transaction that writes makes a new one.
   std::shared_ptr<MemoryKeyValueStore> store_ = std::make_shared<MemoryKeyValueStore>();
+  uint64_t index_ = 0;  // Of the last transaction that wrote.
+  TimePoint downtime_end_;
 };
 
 }  // namespace stripeline::simulation

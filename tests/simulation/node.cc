@@ -1,4 +1,4 @@
-// A node's life cycle and its calls other than tasks.
+// A node's life cycle and its calls other than tasks and deletes.
 
 #include "tests/simulation/node.h"
 
@@ -52,6 +52,7 @@ void Node::OnCrash() {
     disk_.Sync();  // A starting node syncs what it finds.
   }
   incarnation_ = 0;
+  latest_epoch_ = 0;
   leader_address_.reset();
   open_copy_ids_.clear();
   grants_.ApplyRenewal({}, now(), {}, now());
@@ -63,6 +64,8 @@ void Node::OnCrash() {
 Task<absl::Status> Node::Run() {
   MetaClient meta(executor(), nullptr, world_.config);
   meta_ = &meta;
+  meta.ResumeFromMark(stored_mark_, [] {});
+  heartbeats_.emplace();
   while (incarnation_ == 0) {
     const auto response = co_await meta.Call(MakeRegistration());
     if (response.ok()) incarnation_ = response->node().incarnation();
@@ -85,6 +88,9 @@ void Node::RegisterHandlers(RpcServer& server, TrafficClass traffic_class) {
   server.Register<proto::AppendPieceRequest>(std::bind_front(&Node::AppendPiece, this));
   server.Register<proto::ReadPieceRequest>(std::bind_front(&Node::ReadPiece, this));
   server.Register<proto::DeleteCopiesRequest>(std::bind_front(&Node::DeleteCopies, this));
+  server.Register<proto::WritePieceRequest>(std::bind_front(&Node::WritePiece, this));
+  server.Register<proto::ListPiecesRequest>(std::bind_front(&Node::ListPieces, this));
+  server.Register<proto::AdoptFilesRequest>(std::bind_front(&Node::AdoptFiles, this));
   server.Register<proto::VerifyCopiesRequest>(std::bind_front(&Node::VerifyCopies, this));
   server.Register<proto::RunTaskRequest>(std::bind_front(&Node::RunTask, this, traffic_class));
   server.Register<proto::ShortenCopyRequest>(std::bind_front(&Node::ShortenCopy, this));
@@ -100,7 +106,12 @@ Task<void> Node::SendHeartbeats() {
   while (true) {
     const TimePoint sent_at = now();
     const auto response = co_await meta_->Call(request, 1s);
-    if (response.ok()) last_heartbeat_time_ = sent_at;
+    if (response.ok()) {
+      last_heartbeat_time_ = sent_at;
+      heartbeats_->RecordAnswer(now(), GetUnixMilliseconds());
+      latest_epoch_ = response->archiver().epoch();
+      stored_mark_ = meta_->known_mark();
+    }
     if (response.ok() && response->archiver().epoch() != 0) {
       leader_address_ = {.port = static_cast<uint16_t>(response->archiver().port())};
     }
@@ -174,13 +185,24 @@ Task<absl::Status> Node::Reconcile(bool checks_lengths) {
       request.add_missing_copy_ids(copy.copy_id());
     }
   }
-  request.mutable_unknown_copy_ids()->Add(unknown_ids.begin(), unknown_ids.end());
+  CO_RETURN_IF_ERROR((co_await meta_->Call(request)).status());
+  if (unknown_ids.empty()) co_return absl::OkStatus();
+  proto::AdoptFilesRequest adoption;
+  adoption.mutable_copy_ids()->Add(unknown_ids.begin(), unknown_ids.end());
+  CO_RETURN_IF_ERROR((co_await AdoptFiles(adoption)).status());
+  request.Clear();
+  request.set_node_id(id_);
+  request.set_incarnation(incarnation_);
+  *request.mutable_unknown_copy_ids() = adoption.copy_ids();
   co_return (co_await meta_->Call(request)).status();
 }
 
-Task<absl::Status> Node::StoreCopy(std::string copy_id, std::string payload) {
+Task<absl::Status> Node::StoreCopy(proto::OutputCopy output, std::string payload) {
+  const std::string& copy_id = output.copy_id();
   if (deleted_copy_ids_.contains(copy_id)) co_return absl::FailedPreconditionError("deleted");
-  disk_.Write(copy_id, std::move(payload));
+  disk_.Write(
+      copy_id,
+      {.block_id = output.block_id(), .payload = std::move(payload), .trailer = output.trailer()});
   co_await SyncCopy(copy_id);
   co_return absl::OkStatus();
 }
@@ -204,7 +226,7 @@ Task<absl::StatusOr<proto::AppendPieceResponse>> Node::AppendPiece(
   const std::string& copy_id = request.copy_id();
   if (request.offset() == 0 && !disk_.files().contains(copy_id) &&
       !deleted_copy_ids_.contains(copy_id)) {
-    disk_.Write(copy_id, "");
+    disk_.Write(copy_id, {.block_id = request.block_id()});
     open_copy_ids_.insert(copy_id);
   }
   if (!open_copy_ids_.contains(copy_id) ||
@@ -241,19 +263,6 @@ Task<absl::StatusOr<proto::ReadPieceResponse>> Node::ReadPiece(proto::ReadPieceR
   call.response_payload = std::string(TrimChunks(block_id, request.offset(), request.length(),
                                                  bytes, *response.mutable_chunk_checksums()));
   co_return response;
-}
-
-Task<absl::StatusOr<proto::DeleteCopiesResponse>> Node::DeleteCopies(
-    proto::DeleteCopiesRequest request) {
-  for (const std::string& copy_id : request.copy_ids()) {
-    world_.invariants->CheckDeletion(id_, copy_id);
-    deleted_copy_ids_.insert(copy_id);
-    open_copy_ids_.erase(copy_id);
-    disk_.Remove(copy_id);
-  }
-  co_await SleepBetween(1ms, 40ms);
-  for (const std::string& copy_id : request.copy_ids()) disk_.SyncFile(copy_id);
-  co_return proto::DeleteCopiesResponse();
 }
 
 }  // namespace stripeline::simulation

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/meta_client.h"
+#include "node/heartbeat_history.h"
 #include "pacing/grant_holder.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
@@ -31,6 +32,8 @@ class Node final : public Process {
   Node(World& world, NodeId id) : Process(world.timeline), world_(world), id_(id) {}
 
   Disk& disk() { return disk_; }
+  // Makes a node that is down forget the last log entry that it has seen.
+  void EraseHistoryMark() { stored_mark_.Clear(); }
   proto::RegisterNodeRequest MakeRegistration() const;
   // The flows that may be on the wire right now.
   std::vector<ActiveFlow> ListActiveFlows() const;
@@ -72,6 +75,10 @@ class Node final : public Process {
                                                            ServerCall& call);
   Task<absl::StatusOr<proto::DeleteCopiesResponse>> DeleteCopies(
       proto::DeleteCopiesRequest request);
+  Task<absl::StatusOr<proto::WritePieceResponse>> WritePiece(proto::WritePieceRequest request,
+                                                             ServerCall& call);
+  Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
+  Task<absl::StatusOr<proto::AdoptFilesResponse>> AdoptFiles(proto::AdoptFilesRequest request);
   Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(
       proto::VerifyCopiesRequest request);
   Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(TrafficClass traffic_class,
@@ -81,7 +88,8 @@ class Node final : public Process {
   Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(proto::ShortenCopyRequest request);
 
   Task<void> SyncCopy(std::string copy_id);
-  Task<absl::Status> StoreCopy(std::string copy_id, std::string payload);
+  Task<absl::Status> StoreCopy(proto::OutputCopy output, std::string payload);
+  bool KeepsFile(const std::string& copy_id, const proto::DeleteCondition& condition);
   // Returns the first `length` bytes, unless the copy is absent, corrupt or shorter.
   std::optional<std::string> ReadCopy(const std::string& copy_id, uint64_t length) const;
   TaskState& GetTask(uint64_t task_id);
@@ -104,8 +112,11 @@ class Node final : public Process {
   const NodeId id_;
   Disk disk_;
   const RawId disk_id_ = RawId::Generate();
+  proto::HistoryMark stored_mark_;
   // Lost in a crash.
   uint64_t incarnation_ = 0;
+  uint64_t latest_epoch_ = 0;
+  std::optional<HeartbeatHistory> heartbeats_;
   TimePoint last_heartbeat_time_;
   MetaClient* meta_ = nullptr;
   std::optional<Address> leader_address_;

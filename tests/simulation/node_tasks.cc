@@ -160,7 +160,7 @@ Task<void> Node::ExecuteTask(TaskState& task) {
   while (task.running_step_count > 0 && !task.response) co_await task.changed.WaitFor(1h);
 
   for (int index = 0; index < work.outputs_size() && CanContinue(task); ++index) {
-    if (!(co_await StoreCopy(work.outputs(index).copy_id(), task.outputs[index])).ok()) {
+    if (!(co_await StoreCopy(work.outputs(index), task.outputs[index])).ok()) {
       FailTask(task, MakeFailure(absl::StatusCode::kAborted, "the output was deleted"));
     }
   }
@@ -290,7 +290,7 @@ Task<absl::StatusOr<proto::ShortenCopyResponse>> Node::ShortenCopy(
   for (const ByteRange& range : ranges) payload.append(*source, range.begin, range.length());
   payload += request.trailer();
   world_.invariants->RecordPayload(request.output().block_id(), payload);
-  CO_RETURN_IF_ERROR(co_await StoreCopy(request.output().copy_id(), payload));
+  CO_RETURN_IF_ERROR(co_await StoreCopy(request.output(), payload));
   *response.mutable_report() = MakeReport(request.output().copy_id(), payload);
   co_return response;
 }

@@ -1,30 +1,29 @@
 #pragma once
 
-#include "client/archiver_client.h"
-#include "proto/archiver.pb.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {
 
-// Starts a job for all blocks whenever none is running.
+// Starts a job for all blocks whenever none is running. In a schedule with rollbacks, it also
+// expires uploads and follows docs/recovery.md.
 class Operator final : public Process {
  public:
   explicit Operator(World& world) : Process(world.timeline), world_(world) {}
 
- private:
-  void OnStart() override { Spawn(StartJobsForever()); }
+  // Returns whether the steps of a recovery have yet to succeed.
+  bool has_recovery_work() const;
 
-  Task<void> StartJobsForever() {
-    ArchiverClient client(executor(), nullptr, world_.config);
-    while (true) {
-      co_await SleepBetween(200ms, 2s);
-      proto::StartJobRequest request;
-      request.set_job_id(RawId::Generate().ToBytes());
-      (co_await client.Call<proto::StartJobResponse>(request)).IgnoreError();
-    }
-  }
+ private:
+  void OnStart() override;
+  Task<void> StartJobsForever();
+  Task<void> ExpireUploadsForever();
+  Task<void> RecoverForever();
+  void DeleteRevivedObjects();
+  // Returns whether the check found no unreadable object and left deletes unfrozen.
+  Task<bool> RunFsck();
 
   World& world_;
+  bool has_checked_after_faults_ = false;
 };
 
 }  // namespace stripeline::simulation

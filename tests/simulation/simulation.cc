@@ -6,14 +6,17 @@
 
 #include "base/units.h"
 #include "net/rpc_status.h"
+#include "proto/archiver.pb.h"
 #include "tests/simulation/archiver.h"
 #include "tests/simulation/faults.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/lease_invariants.h"
+#include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 #include "tests/simulation/operator.h"
+#include "tests/simulation/rollbacks.h"
 #include "tests/support/metadata_checker.h"
 
 namespace stripeline::simulation {
@@ -23,6 +26,12 @@ constexpr int kArchiverCount = 2;
 constexpr int kGatewayCount = 2;
 constexpr Duration kMinFaultPhase = 6s;
 constexpr Duration kMaxFaultPhase = 20s;
+// Added to the fault phase of a schedule with rollbacks.
+constexpr Duration kRollbackPhase = 22s;
+// Short, so that unknown files are deleted within a schedule.
+constexpr Duration kShortQuarantine = 2s;
+// Outlasts the faults and the operator's fsck after them.
+constexpr Duration kRollbackQuarantine = 70s;
 // No message is delayed for longer.
 constexpr Duration kMaxMessageDelay = 4s;
 constexpr Duration kConvergenceTimeout = 180s;
@@ -76,7 +85,7 @@ ClusterConfig DrawConfig(const Topology& topology, SeededRandom& random) {
 }
 
 std::vector<Process*> ListProcesses(const World& world) {
-  std::vector<Process*> processes = {world.meta.get(), world.job_starter.get()};
+  std::vector<Process*> processes = {world.meta.get(), world.cluster_operator.get()};
   for (const auto& node : world.nodes) processes.push_back(node.get());
   for (const auto& archiver : world.archivers) processes.push_back(archiver.get());
   for (const auto& gateway : world.gateways) processes.push_back(gateway.get());
@@ -111,12 +120,16 @@ void StartCluster(World& world) {
 }
 
 void RunUntilConverged(World& world) {
-  const TimePoint deadline = world.fault_end_time + kConvergenceTimeout;
+  const TimePoint deadline = world.fault_end_time + kConvergenceTimeout +
+                             (world.has_rollbacks ? 2 * world.quarantine_duration : 0s);
   while (world.outcome.violation.empty()) {
     world.timeline.RunUntil(world.timeline.now() + 1s);
     if (world.timeline.now() < world.fault_end_time + kMaxMessageDelay) continue;
     const std::string unfinished_work =
-        world.invariants->FindUnfinishedWork(/*is_last_check=*/world.timeline.now() >= deadline);
+        world.cluster_operator->has_recovery_work()
+            ? "fsck does not pass"
+            : world.invariants->FindUnfinishedWork(/*is_last_check=*/world.timeline.now() >=
+                                                   deadline);
     if (unfinished_work.empty()) return;
     if (world.timeline.now() < deadline) continue;
     world.Fail("no convergence: " + unfinished_work);
@@ -133,16 +146,20 @@ void ReadAllObjects(World& world) {
 
 }  // namespace
 
-World::World(uint64_t seed, PlantedBug planted_bug)
-    : bug(planted_bug),
+World::World(uint64_t seed, const ScheduleOptions& options)
+    : bug(options.bug),
+      has_rollbacks(options.has_rollbacks),
+      quarantine_duration(has_rollbacks ? kRollbackQuarantine : kShortQuarantine),
       timeline(seed),
       topology(DrawTopology(timeline.random())),
       config(DrawConfig(topology, timeline.random())),
-      fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase)),
+      fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase) +
+                     (has_rollbacks ? kRollbackPhase : 0s)),
       invariants(std::make_unique<Invariants>(*this)),
       lease_invariants(std::make_unique<LeaseInvariants>(*this)),
+      loss_invariant(std::make_unique<LossInvariant>(*this)),
       meta(std::make_unique<MetaServer>(*this)),
-      job_starter(std::make_unique<Operator>(*this)) {
+      cluster_operator(std::make_unique<Operator>(*this)) {
   instance = this;
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     nodes.push_back(std::make_unique<Node>(*this, node));
@@ -172,11 +189,12 @@ void World::Fail(const std::string& violation) {
       absl::StrFormat("%s (at %.3f s)", violation, ToSeconds(timeline.now().time_since_epoch()));
 }
 
-Outcome RunSchedule(uint64_t seed, PlantedBug bug) {
+Outcome RunSchedule(uint64_t seed, const ScheduleOptions& options) {
   // Never destroyed, like the roles in it.
-  World& world = *new World(seed, bug);
+  World& world = *new World(seed, options);
   StartCluster(world);
   ScheduleFaults(world);
+  if (world.has_rollbacks) ScheduleRollbacks(world);
   RunUntilConverged(world);
   ReadAllObjects(world);
   const std::string inconsistency =

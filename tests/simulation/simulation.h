@@ -2,10 +2,10 @@
 
 // Deterministic simulation of a cluster under faults.
 //
-// The product's archiver role, its metadata service and the storage side of its gateway run
+// The product's archiver role, its metadata service, fsck and the storage side of its gateway run
 // unchanged, on this directory's clocks, timers and RPC transport. Nodes and their disks are
-// simulated. The replicated log is one linearizable store that can be unreachable and leave
-// outcomes unknown; models/ checks its inside.
+// simulated. The replicated log is one linearizable store that can be unreachable, leave
+// outcomes unknown and go back in time; models/ checks its inside.
 
 #include <cstdint>
 #include <map>
@@ -28,6 +28,16 @@ enum class PlantedBug : uint8_t {
   kExceedGrantedRate,
   kLeadAfterDeposition,     // A leader takes a refused renewal for an accepted one.
   kTakeOverUnexpiredLease,  // A standby waits only a fraction of the leadership duration.
+  // These need rollbacks.
+  kSkipQuarantine,
+  kIgnoreDeleteConditions,
+  kIgnoreHeartbeatGaps,  // A node claims that it would have noticed any rollback.
+  kExpireAsClientAbort,  // Takes the expiry of an upload to be as certain as its client's abort.
+};
+
+struct ScheduleOptions {
+  bool has_rollbacks = false;  // The metadata is restored from a backup, or rolled back.
+  PlantedBug bug = PlantedBug::kNone;
 };
 
 struct Outcome {
@@ -37,6 +47,6 @@ struct Outcome {
 };
 
 // Runs the schedule of `seed`. Call it once in a program.
-Outcome RunSchedule(uint64_t seed, PlantedBug bug = PlantedBug::kNone);
+Outcome RunSchedule(uint64_t seed, const ScheduleOptions& options);
 
 }  // namespace stripeline::simulation

@@ -16,6 +16,7 @@ import pytest
 from support.cluster import BINARY_DIRECTORY
 
 DEFAULT_SEED_COUNT = 200
+ROLLBACK_SEED_DIVISOR = 2  # These schedules are longer.
 MAX_BUG_SEED = 3000
 THREAD_COUNT = min(os.cpu_count() or 1, 16)
 EXPECTED_EVENTS = [
@@ -40,6 +41,20 @@ EXPECTED_EVENTS = [
     "bit_flip",
     "fault_rollback",
 ]
+EXPECTED_ROLLBACK_EVENTS = [
+    "restore",
+    "restore_of_later_backup",
+    "rollback_with_marks",
+    "rollback_without_marks",
+    "loss_detected",
+    "unfreeze",
+    "file_kept",
+    "file_adopted",
+    "block_rebuilt_by_fsck",
+    "upload_expired",
+    "fsck_stale_check",
+    "fsck_unfreeze_refused",
+]
 
 
 def run_schedule(seed: int, *options: str) -> dict[str, Any]:
@@ -55,23 +70,30 @@ def run_schedules(seeds: range, *options: str) -> dict[int, dict[str, Any]]:
         return dict(zip(seeds, pool.map(lambda seed: run_schedule(seed, *options), seeds)))
 
 
-def test_fault_schedules_keep_every_invariant_and_converge() -> None:
+@pytest.mark.parametrize("has_rollbacks", [False, True], ids=["faults", "rollbacks"])
+def test_fault_schedules_keep_every_invariant_and_converge(has_rollbacks: bool) -> None:
     first_seed = int(os.environ.get("STRIPELINE_SIMULATION_FIRST_SEED", 1))
     seed_count = int(os.environ.get("STRIPELINE_SIMULATION_SEED_COUNT", DEFAULT_SEED_COUNT))
-    outcomes = run_schedules(range(first_seed, first_seed + seed_count))
+    if has_rollbacks:
+        seeds = range(first_seed, first_seed + seed_count // ROLLBACK_SEED_DIVISOR)
+        outcomes = run_schedules(seeds, "--rollbacks")
+    else:
+        outcomes = run_schedules(range(first_seed, first_seed + seed_count))
     event_counts: Counter[str] = Counter()
     for outcome in outcomes.values():
         event_counts.update(outcome["event_counts"])
     print(dict(event_counts))
     assert {seed: item["violation"] for seed, item in outcomes.items() if item["violation"]} == {}
     if seed_count >= DEFAULT_SEED_COUNT:
-        assert [event for event in EXPECTED_EVENTS if event_counts[event] == 0] == []
+        expected_events = EXPECTED_ROLLBACK_EVENTS if has_rollbacks else EXPECTED_EVENTS
+        assert [event for event in expected_events if event_counts[event] == 0] == []
 
 
 def test_a_seed_reproduces_its_schedule() -> None:
     outcomes = run_schedules(range(1, 11))
     assert run_schedules(range(1, 11)) == outcomes
     assert len({outcome["trace_hash"] for outcome in outcomes.values()}) == len(outcomes)
+    assert run_schedules(range(1, 4), "--rollbacks") == run_schedules(range(1, 4), "--rollbacks")
 
 
 @pytest.mark.parametrize(
@@ -92,8 +114,25 @@ def test_a_seed_reproduces_its_schedule() -> None:
     ],
 )
 def test_planted_bug_is_caught(bug: str, expected_violation: str) -> None:
+    verify_first_violation(expected_violation, "--bug", bug)
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "skip-quarantine",
+        "ignore-delete-conditions",
+        "ignore-heartbeat-gaps",
+        "expire-as-client-abort",
+    ],
+)
+def test_planted_deletion_bug_is_caught(bug: str) -> None:
+    verify_first_violation("destroyed an acknowledged write", "--rollbacks", "--bug", bug)
+
+
+def verify_first_violation(expected_violation: str, *options: str) -> None:
     for first_seed in range(1, MAX_BUG_SEED, THREAD_COUNT):
-        outcomes = run_schedules(range(first_seed, first_seed + THREAD_COUNT), "--bug", bug)
+        outcomes = run_schedules(range(first_seed, first_seed + THREAD_COUNT), *options)
         for seed, outcome in outcomes.items():
             if outcome["violation"]:
                 assert re.search(expected_violation, outcome["violation"]), f"seed={seed}"

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,13 +18,14 @@ class Archiver;
 class Gateway;
 class Invariants;
 class LeaseInvariants;
+class LossInvariant;
 class MetaServer;
 class Node;
 class Operator;
 
 // The processes of one schedule, and what they share.
 struct World {
-  World(uint64_t seed, PlantedBug planted_bug);
+  World(uint64_t seed, const ScheduleOptions& options);
   ~World();
   // A program has one world.
   static World& GetInstance();
@@ -36,6 +38,8 @@ struct World {
   static Task<void> FailOnReturn(Task<absl::Status> task);
 
   const PlantedBug bug;
+  const bool has_rollbacks;
+  const Duration quarantine_duration;
   Timeline timeline;
   Outcome outcome;
 
@@ -44,16 +48,18 @@ struct World {
   ClusterConfig config;
   // Until this time the customers write and faults happen.
   TimePoint fault_end_time;
+  std::optional<TimePoint> first_rollback_time;
   // The probability that a node computes a wrong row.
   double bit_flip_probability = 0;
 
   std::unique_ptr<Invariants> invariants;
   std::unique_ptr<LeaseInvariants> lease_invariants;
+  std::unique_ptr<LossInvariant> loss_invariant;
   std::unique_ptr<MetaServer> meta;
   std::vector<std::unique_ptr<Node>> nodes;  // By NodeId.
   std::vector<std::unique_ptr<Archiver>> archivers;
   std::vector<std::unique_ptr<Gateway>> gateways;
-  std::unique_ptr<Operator> job_starter;
+  std::unique_ptr<Operator> cluster_operator;
 };
 
 }  // namespace stripeline::simulation

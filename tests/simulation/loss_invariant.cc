@@ -1,0 +1,170 @@
+#include "tests/simulation/loss_invariant.h"
+
+#include <algorithm>
+
+#include "metadata/object_codec.h"
+#include "packing/block_origin.h"
+#include "tests/simulation/gateway.h"
+#include "tests/simulation/node.h"
+
+namespace stripeline::simulation {
+namespace {
+
+using metadata::ParseRecord;
+using metadata::Table;
+
+constexpr int kDataPieces = 10;
+
+uint64_t GetLength(const std::map<std::string, uint64_t>& lengths, const std::string& block_id) {
+  const auto entry = lengths.find(block_id);
+  return entry == lengths.end() ? 0 : entry->second;
+}
+
+}  // namespace
+
+void LossInvariant::RecordTransaction(const metadata::Reader& before,
+                                      const BufferedTransaction& after) {
+  for (const auto& [key, value] : after.writes()) {
+    const auto table = static_cast<Table>(key.front());
+    if (value && key == kDeletesFrozenKey) {
+      is_rollback_detected_ = true;
+    } else if (table == Table::kObject) {
+      const auto object = value ? metadata::DecodeObject(key, *value) : proto::ObjectRecord();
+      const std::optional<std::string> old_value = before.store().Get(key);
+      const std::string old_etag = old_value ? metadata::DecodeObject(key, *old_value).etag() : "";
+      if (old_value && old_etag != object.etag()) objects_[old_etag].is_deleted = true;
+      if (!value) continue;
+      Object& entry = objects_[object.etag()];
+      entry.key = object.key();
+      entry.extents.assign(object.extents().begin(), object.extents().end());
+      entry.is_listed = true;
+      entry.may_be_aborted = false;
+    } else if (value && table == Table::kForward) {
+      const auto forward = ParseRecord<proto::ForwardRecord>(*value);
+      kept_ranges_[key.substr(1)][forward.block_id()] = DecodeRanges(forward.kept_runs()).value();
+    } else if (value && table == Table::kStripe && !before.Contains(key)) {
+      const auto stripe = ParseRecord<proto::StripeRecord>(*value);
+      for (const std::string& block_id : stripe.block_ids()) {
+        stripe_pieces_[stripe.stripe_id()][block_id] =
+            metadata::Reader(after).GetBlock(block_id).length();
+      }
+    } else if (value && table == Table::kCopy) {
+      const auto copy = ParseRecord<proto::CopyRecord>(*value);
+      const auto old_copy = before.GetOrDefault<proto::CopyRecord>(key);
+      if (!copy.block_id().empty()) published_copies_.insert(copy.copy_id());
+      if (copy.state() == proto::COPY_TOMBSTONED) {
+        tombstones_.insert(copy.copy_id());
+      } else if (old_copy.block_id().empty()) {
+        tombstones_.erase(copy.copy_id());
+        lost_tombstones_.erase(copy.copy_id());
+      }
+    }
+  }
+}
+
+void LossInvariant::RecordRollback(const metadata::Reader& state, bool is_detected) {
+  is_rollback_detected_ = is_detected;
+  lost_tombstones_.merge(tombstones_);
+  for (auto& [etag, object] : objects_) {
+    const std::string key = metadata::MakeObjectKey(kBucket, object.key);
+    const std::optional<std::string> value = state.store().Get(key);
+    const auto listed = value ? metadata::DecodeObject(key, *value) : proto::ObjectRecord();
+    object.is_listed = listed.etag() == etag;
+    object.was_exposed |= IsExposed(object);
+    if (object.is_listed) {
+      // A gateway may have repeated the write with other extents, and released these.
+      object.may_be_aborted |= listed.extents(0).block_id() != object.extents.at(0).block_id();
+    } else {
+      object.may_be_aborted |= !object.is_acknowledged;
+    }
+  }
+}
+
+bool LossInvariant::MayBeUnreadable(const std::string& etag) const {
+  const Object& object = objects_.at(etag);
+  if (object.is_deleted || object.may_be_aborted) return true;
+  const Lengths lengths = AddDecodableBlocks(ListStoredLengths(""));
+  return object.was_exposed &&
+         std::ranges::any_of(object.extents, [&](const proto::Extent& extent) {
+           return HasDiskFault(extent) && !ContainsExtent(extent, lengths);
+         });
+}
+
+bool LossInvariant::IsNeeded(const Object& object) const {
+  if (object.is_deleted || object.may_be_aborted) return false;
+  return object.is_listed ||
+         world_.timeline.now() < *world_.first_rollback_time + world_.quarantine_duration;
+}
+
+LossInvariant::Lengths LossInvariant::ListStoredLengths(const std::string& excluded_copy_id) const {
+  Lengths stored;
+  for (const auto& node : world_.nodes) {
+    for (const auto& [copy_id, file] : node->disk().files()) {
+      if (file.is_corrupt || copy_id == excluded_copy_id || !published_copies_.contains(copy_id))
+        continue;
+      stored[file.block_id] = std::max<uint64_t>(stored[file.block_id], file.payload.size());
+    }
+  }
+  return stored;
+}
+
+LossInvariant::Lengths LossInvariant::AddDecodableBlocks(const Lengths& stored) const {
+  Lengths lengths = stored;
+  for (const auto& [stripe_id, pieces] : stripe_pieces_) {
+    const auto is_stored = [&](const auto& piece) {
+      return GetLength(stored, piece.first) >= piece.second;
+    };
+    if (std::ranges::count_if(pieces, is_stored) < kDataPieces) continue;
+    for (const auto& [block_id, length] : pieces) {
+      lengths[block_id] = std::max(lengths[block_id], length);
+    }
+  }
+  return lengths;
+}
+
+bool LossInvariant::HasDiskFault(const proto::Extent& extent) const {
+  const auto shortened_blocks = kept_ranges_.find(extent.block_id());
+  return faulted_block_ids_.contains(extent.block_id()) ||
+         (shortened_blocks != kept_ranges_.end() &&
+          std::ranges::any_of(shortened_blocks->second, [&](const auto& block) {
+            return faulted_block_ids_.contains(block.first);
+          }));
+}
+
+bool LossInvariant::ContainsExtent(const proto::Extent& extent, const Lengths& lengths) const {
+  if (GetLength(lengths, extent.block_id()) >= extent.offset() + extent.length()) return true;
+  const auto shortened_blocks = kept_ranges_.find(extent.block_id());
+  return shortened_blocks != kept_ranges_.end() &&
+         std::ranges::any_of(shortened_blocks->second, [&](const auto& block) {
+           const auto offset = FindStoredOffset(block.second, extent.offset(), extent.length());
+           return offset && GetLength(lengths, block.first) >= *offset + extent.length();
+         });
+}
+
+// Before a rollback, Invariants::CheckDeletion is stricter.
+void LossInvariant::CheckDeletion(NodeId node, const std::string& copy_id) {
+  if (!world_.first_rollback_time || !world_.nodes[node]->disk().files().contains(copy_id)) return;
+  const Lengths before = ListStoredLengths("");
+  const Lengths after = ListStoredLengths(copy_id);
+  if (before == after) return;
+  const Lengths decodable_before = AddDecodableBlocks(before);
+  const Lengths decodable_after = AddDecodableBlocks(after);
+  for (const auto& [etag, object] : objects_) {
+    if (!IsNeeded(object)) continue;
+    for (const proto::Extent& extent : object.extents) {
+      const bool loses_file = ContainsExtent(extent, before) && !ContainsExtent(extent, after);
+      const bool loses_stripe =
+          ContainsExtent(extent, decodable_before) && !ContainsExtent(extent, decodable_after);
+      const bool is_violation =
+          HasDiskFault(extent)
+              ? loses_stripe && (loses_file || !(IsExposed(object) || HasLostTombstone(copy_id)))
+              : loses_file;
+      if (!is_violation) continue;
+      world_.Fail(absl::StrCat("destroyed an acknowledged write: key=", object.key, " is_listed=",
+                               object.is_listed, " block_id=", EncodeHex(extent.block_id()),
+                               " copy_id=", EncodeHex(copy_id), " node_id=", node));
+    }
+  }
+}
+
+}  // namespace stripeline::simulation

@@ -1,0 +1,120 @@
+#include "tests/simulation/operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/archiver_client.h"
+#include "client/placement_options.h"
+#include "maintenance/fsck.h"
+#include "metadata/object_codec.h"
+#include "metadata/policy.h"
+#include "proto/archiver.pb.h"
+#include "tests/simulation/gateway.h"
+#include "tests/simulation/loss_invariant.h"
+#include "tests/simulation/meta_server.h"
+
+namespace stripeline::simulation {
+namespace {
+
+using metadata::MakeKey;
+using metadata::Table;
+
+constexpr Duration kUploadExpiry = 5s;
+// By then every process runs again, and the last restore has ended.
+constexpr Duration kLastCheckDelay = 10s;
+
+}  // namespace
+
+bool Operator::has_recovery_work() const {
+  return world_.has_rollbacks &&
+         (!has_checked_after_faults_ || world_.meta->state().AreDeletesFrozen());
+}
+
+void Operator::OnStart() {
+  Spawn(StartJobsForever());
+  if (!world_.has_rollbacks) return;
+  Spawn(ExpireUploadsForever());
+  Spawn(RecoverForever());
+}
+
+Task<void> Operator::StartJobsForever() {
+  ArchiverClient client(executor(), nullptr, world_.config);
+  while (true) {
+    co_await SleepBetween(200ms, 2s);
+    proto::StartJobRequest request;
+    request.set_job_id(RawId::Generate().ToBytes());
+    (co_await client.Call<proto::StartJobResponse>(request)).IgnoreError();
+  }
+}
+
+// The product's gateways do this.
+Task<void> Operator::ExpireUploadsForever() {
+  for (;; co_await Sleep(1s)) {
+    if (!world_.meta->is_up()) continue;
+    const int64_t cutoff_unix_ms = GetUnixMilliseconds() - ToMilliseconds(kUploadExpiry);
+    for (const auto& upload :
+         world_.meta->state().List<proto::UploadRecord>(MakeKey(Table::kUpload))) {
+      if (upload.created_at_unix_ms() >= cutoff_unix_ms) continue;
+      proto::AbortUploadRequest request;
+      request.set_bucket(kBucket);
+      request.set_key(upload.key());
+      request.set_upload_id(upload.upload_id());
+      if (world_.bug != PlantedBug::kExpireAsClientAbort) {
+        request.set_if_idle_since_unix_ms(cutoff_unix_ms);
+      }
+      if (world_.meta->RunRequest(request)->outcome() != proto::OBJECT_OK) continue;
+      world_.Count("upload_expired");
+      world_.loss_invariant->RecordExpiry(EncodeHex(upload.upload_id()));
+    }
+  }
+}
+
+Task<void> Operator::RecoverForever() {
+  while (true) {
+    co_await SleepBetween(200ms, 3s);
+    if (!world_.meta->is_up()) continue;
+    if (metadata::IsPolicySuspended(world_.meta->state())) {
+      STRIPELINE_CHECK(world_.meta->RunRequest(proto::ConfirmPolicyRequest()).ok());
+    }
+    // A routine check must precede the end of the quarantine, in case a rollback went unnoticed.
+    const bool is_after_faults = timeline().now() >= world_.fault_end_time + kLastCheckDelay;
+    if (!world_.meta->state().AreDeletesFrozen() && (!is_after_faults || has_checked_after_faults_))
+      continue;
+    if (is_after_faults) DeleteRevivedObjects();
+    if (co_await RunFsck() && is_after_faults) has_checked_after_faults_ = true;
+  }
+}
+
+void Operator::DeleteRevivedObjects() {
+  proto::DeleteObjectsRequest request;
+  request.set_bucket(kBucket);
+  world_.meta->store().ScanPrefix(
+      MakeKey(Table::kObject), [&](std::string_view key, std::string_view value) {
+        const proto::ObjectRecord object = metadata::DecodeObject(key, value);
+        if (world_.loss_invariant->MayBeUnreadable(object.etag())) request.add_keys(object.key());
+        return true;
+      });
+  if (!request.keys().empty()) STRIPELINE_CHECK(world_.meta->RunRequest(request).ok());
+}
+
+Task<bool> Operator::RunFsck() {
+  // A late message may refer to these after the check.
+  MetaClient& meta = *new MetaClient(executor(), nullptr, world_.config);
+  ClusterViewWatcher& cluster = *new ClusterViewWatcher(executor(), meta);
+  RpcClient& rpc = *new RpcClient(executor(), nullptr);
+  FsckContext context{.meta = meta,
+                      .cluster = cluster,
+                      .rpc = rpc,
+                      .options = {.force_unfreeze = true,
+                                  .max_pieces_per_rack = world_.config.max_pieces_per_rack,
+                                  .placement = *GetPlacementOptions(world_.config)}};
+  const bool was_frozen = world_.meta->state().AreDeletesFrozen();
+  const absl::Status status = co_await stripeline::RunFsck(context, world_.config);
+  spdlog::info("fsck: {} is_frozen={}", status.ToString(), context.report.are_deletes_frozen);
+  for (const auto& [kind, detail] : context.report.problems) spdlog::info("{}: {}", kind, detail);
+  for (const auto& [kind, count] : context.report.problem_counts) world_.Count("fsck_" + kind);
+  if (!status.ok() || context.report.are_deletes_frozen) co_return false;
+  if (was_frozen) world_.Count("unfreeze");
+  co_return !context.report.problem_counts.contains(kUnreadableObject);
+}
+
+}  // namespace stripeline::simulation
