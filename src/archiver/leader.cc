@@ -232,7 +232,6 @@ StatusSnapshot Leader::GetSnapshot() const {
 
 void Leader::RefreshDirectory() {
   directory_.Refresh(watcher_.view(), watcher_.topology(), Clock::now());
-  reclaimer_.SetFrozen(watcher_.view().cluster().deletes_frozen());
 }
 
 Task<void> Leader::RunDirectoryRefresh() {

@@ -66,9 +66,7 @@ Task<void> Reclaimer::WaitUntilIdle(TimePoint deadline) {
 }
 
 Task<void> Reclaimer::DispatchBatches() {
-  const auto is_deletable = [this](NodeId node) {
-    return !is_frozen_ && directory_.HasSession(node);
-  };
+  const auto is_deletable = [this](NodeId node) { return directory_.HasSession(node); };
   while (true) {
     has_work_.Reset();
     for (DeleteBatch& batch : queue_.TakeBatches(Clock::now(), is_flushing_, is_deletable)) {

@@ -40,8 +40,6 @@ class Reclaimer {
 
   // While set, deletes are sent without being collected into batches first: for the end of a job.
   void SetFlushing(bool is_flushing);
-  // While set, nothing is deleted.
-  void SetFrozen(bool is_frozen) { is_frozen_ = is_frozen; }
 
   // Returns once nothing is queued or in flight, or at `deadline`.
   Task<void> WaitUntilIdle(TimePoint deadline);
@@ -66,7 +64,6 @@ class Reclaimer {
   std::function<void(const proto::CopyRecord&)> observer_;
   std::function<void(NodeId)> spare_delete_observer_;
   bool is_flushing_ = false;
-  bool is_frozen_ = false;
   Event has_work_;
   std::deque<DeleteBatch> deleted_batches_;  // Acknowledged by their nodes and not yet purged.
   Event has_deleted_batches_;

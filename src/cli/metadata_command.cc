@@ -137,7 +137,9 @@ absl::Status RestoreBackup(const ClusterConfig& config, const std::string& direc
   }
   ASSIGN_OR_RETURN(const pb::BackupRecord backup,
                    metalog::RestoreBackup(directory, config, *process));
-  PrintBackup(backup, "Restored; start the voters and run `stripeline metadata force-recover`",
+  PrintBackup(backup,
+              "Restored; start the voters and run `stripeline metadata force-recover`, then "
+              "`stripeline metadata confirm`",
               is_json);
   return absl::OkStatus();
 }

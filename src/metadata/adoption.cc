@@ -6,9 +6,11 @@
 #include "metadata/blocks.h"
 #include "metadata/compaction.h"
 #include "metadata/copy_holder.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
+#include "metadata/protection.h"
 #include "metadata/replacement_proposals.h"
 
 namespace stripeline::metadata {
@@ -61,8 +63,7 @@ absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
     ASSIGN_OR_RETURN(proto::OperationRecord operation, LoadOperation(state, entry->operation_id()));
     AbortOrphanedOperation(state, operation);
   }
-  // Only while deletes are frozen, so no node is acting on the tombstone.
-  state.EraseTombstone(file.node_id(), file.copy_id());
+  RevokeTombstone(state, file.node_id(), file.copy_id());
   EraseProposal(state, file.node_id(), file.copy_id());
   proto::BlockRecord adopter = block;
   SetBlockCopy(adopter, file, ChooseCopyState(block, file.node_id()));

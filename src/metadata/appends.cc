@@ -9,6 +9,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/copy_holder.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
@@ -72,12 +73,12 @@ enum class SealCause : uint8_t {
   kFirstAppendRefused,  // As kAbandoned, and no append was acknowledged.
 };
 
-// The gateway does not know whether a rollback has lost commits that it has acknowledged.
-absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCause cause) {
+// The gateway has acknowledged at most `acknowledged_length` bytes. A rollback may have lost some.
+absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCause cause,
+                         uint64_t acknowledged_length) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadOperation(state, block_id));
   const std::optional<proto::BlockRecord> block = SealBlock(state, block_id);
-  // The gateway's request carries its mark, so it would have ended a branch that was rolled back.
-  if (block && !MayHaveLostEntries(state, write)) ClearUnconfirmedTail(state, *block);
+  if (block) ConfirmBlock(state, write, *block, acknowledged_length);
   if (!block) {
     if (write.archiver_epoch() != 0) return absl::OkStatus();
     if (cause == SealCause::kFirstAppendRefused) {
@@ -92,20 +93,6 @@ absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCa
     state.Put(MakeKey(Table::kOperation, block_id), write);
   }
   return absl::OkStatus();
-}
-
-// A gateway appends to a block that deletes have erased until it is refused. That `append` proves
-// that the files hold nothing acknowledged beyond its previous_length.
-void ClearDeleteConditions(Transaction& state, const proto::BlockAppend& append) {
-  for (const proto::SyncedCopy& synced : append.block().copies()) {
-    const std::optional<proto::CopyRecord> copy =
-        state.FindCopy(synced.node_id(), synced.copy_id());
-    if (!copy || !copy->has_delete_condition() || copy->block_id() != append.block().block_id() ||
-        copy->delete_condition().max_length() < append.previous_length()) {
-      continue;
-    }
-    state.ClearDeleteCondition(*copy);
-  }
 }
 
 bool IsAppended(const AppendedRanges& ranges, const std::string& bucket,
@@ -188,10 +175,11 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       ranges[block_id].append = &append;
     } else {
       response.add_refused_block_ids(block_id);
-      ClearDeleteConditions(state, append);
+      ConfirmErasedBlockLength(state, append);
       RETURN_IF_ERROR(SealOrAbort(
           state, block_id,
-          append.previous_length() == 0 ? SealCause::kFirstAppendRefused : SealCause::kAbandoned));
+          append.previous_length() == 0 ? SealCause::kFirstAppendRefused : SealCause::kAbandoned,
+          append.previous_length()));
     }
   }
   Extents released;
@@ -207,10 +195,13 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   }
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);
-  for (const std::string& block_id : request.sealed_block_ids()) {
+  for (int index = 0; index < request.sealed_block_ids_size(); ++index) {
+    const std::string& block_id = request.sealed_block_ids(index);
+    const uint64_t length =
+        index < request.sealed_lengths_size() ? request.sealed_lengths(index) : 0;
     const bool is_abandoned = std::ranges::count(request.abandoned_block_ids(), block_id) > 0;
-    RETURN_IF_ERROR(
-        SealOrAbort(state, block_id, is_abandoned ? SealCause::kAbandoned : SealCause::kClosed));
+    RETURN_IF_ERROR(SealOrAbort(state, block_id,
+                                is_abandoned ? SealCause::kAbandoned : SealCause::kClosed, length));
   }
   return response;
 }

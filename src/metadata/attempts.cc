@@ -7,10 +7,10 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/copy_holder.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
 #include "metadata/pins.h"
-#include "metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -57,7 +57,7 @@ absl::Status OpenAttempt(Transaction& state, proto::OperationRecord& attempt,
 void SetResult(Transaction& state, const proto::OperationRecord& attempt,
                proto::AttemptResult& result) {
   result.set_state(attempt.state());
-  state.TakeTombstones(*result.mutable_tombstones());
+  TakeTombstones(state, *result.mutable_tombstones());
 }
 
 }  // namespace
@@ -76,7 +76,7 @@ absl::StatusOr<proto::AttemptResults> OpenAttempts(Transaction& state,
     } else if (attempt.state() == proto::OPERATION_ABORTED) {
       for (const proto::CopyLocation& copy : entry.copies()) {
         RETURN_IF_ERROR(CheckId("copy_id", copy.copy_id()));
-        AbandonCopy(state, MakeUnownedCopy(copy.node_id(), copy.copy_id()));
+        DiscardOperationCopy(state, attempt, std::nullopt, copy.copy_id(), /*is_orphaned=*/false);
         RETURN_IF_ERROR(ResolveUnknownFile(state, copy.node_id(), copy.copy_id()));
       }
     }
@@ -175,12 +175,6 @@ absl::Status CheckStripeSpread(Transaction& state, std::span<const proto::BlockR
     }
   }
   return absl::OkStatus();
-}
-
-bool IsFullyProtected(Transaction& state, const proto::BlockRecord& block) {
-  return std::ranges::count_if(block.copies(), [&](const proto::BlockCopy& copy) {
-           return copy.state() == proto::COPY_LIVE && state.IsCopyAvailable(copy);
-         }) >= GetRequiredCopyCount(block);
 }
 
 }  // namespace stripeline::metadata

@@ -36,9 +36,6 @@ absl::Status CheckRackLimit(uint32_t max_pieces_per_rack);
 absl::Status CheckStripeSpread(Transaction& state, std::span<const proto::BlockRecord> pieces,
                                uint32_t max_pieces_per_rack);
 
-// True if `block` has all the live copies that it needs on available nodes.
-bool IsFullyProtected(Transaction& state, const proto::BlockRecord& block);
-
 // Tombstones the spares among a stripe's 14 `pieces` if every piece is fully protected and deletes
 // are not frozen. Returns true if no spare is left.
 bool TombstoneSpares(Transaction& state, std::span<const proto::BlockRecord> pieces);

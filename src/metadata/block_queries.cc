@@ -98,7 +98,7 @@ absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
   const auto copy = state.FindCopy(request.node_id(), request.copy_id());
   response.set_was_committed(copy && !copy->block_id().empty());
   response.set_known(copy || state.Contains(MakeKey(Table::kReservation, request.copy_id())) ||
-                     IsQuarantined(state, request.node_id(), request.copy_id()));
+                     FindQuarantineEntry(state, request.node_id(), request.copy_id()));
   return response;
 }
 

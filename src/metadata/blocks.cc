@@ -6,9 +6,8 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/colocated_blocks.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/holes.h"
-#include "metadata/operations.h"
-#include "metadata/quarantine.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -50,53 +49,13 @@ proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::B
   return record;
 }
 
-bool IsInEffect(const Transaction& state, const proto::BlockRecord::UnconfirmedTail& tail) {
-  return tail.has_condition() && tail.start_unix_ms() > GetQuarantineCutoffUnixMs(state);
-}
-
-// Returns a tail that keeps every file that `tail` or the tail of `block` keeps.
-proto::BlockRecord::UnconfirmedTail MergeUnconfirmedTail(const Transaction& state,
-                                                         const proto::BlockRecord& block,
-                                                         proto::BlockRecord::UnconfirmedTail tail) {
-  if (!IsInEffect(state, block.unconfirmed_tail())) return tail;
-  const proto::DeleteCondition& stored = block.unconfirmed_tail().condition();
-  proto::DeleteCondition& merged = *tail.mutable_condition();
-  merged.set_max_length(std::min(merged.max_length(), stored.max_length()));
-  merged.set_since_unix_ms(std::min(merged.since_unix_ms(), stored.since_unix_ms()));
-  return tail;
-}
-
-// Only its gateway knows whether an open block has all the appends that were acknowledged.
-proto::BlockRecord::UnconfirmedTail MakeUnconfirmedTail(const Transaction& state,
-                                                        const proto::BlockRecord& open_block) {
-  const auto write =
-      state.GetOrDefault<proto::OperationRecord>(MakeKey(Table::kOperation, open_block.block_id()));
-  proto::BlockRecord::UnconfirmedTail tail;
-  tail.set_start_unix_ms(state.now_unix_ms());
-  tail.mutable_condition()->set_max_length(open_block.length());
-  tail.mutable_condition()->set_since_unix_ms(
-      MayHaveLostEntries(state, write) ? 0 : open_block.written_at_unix_ms());
-  return MergeUnconfirmedTail(state, open_block, std::move(tail));
-}
-
-// Every removal of a block's copy ends here, so the unconfirmed tail is kept whatever the cause.
-void TombstoneCopy(Transaction& state, const proto::BlockRecord& block,
-                   const proto::BlockCopy& copy, proto::TombstoneCause cause) {
-  proto::CopyRecord record = MakeCopyRecord(block, copy);
-  const auto tail = block.is_open() ? MakeUnconfirmedTail(state, block) : block.unconfirmed_tail();
-  if (IsInEffect(state, tail)) {
-    *record.mutable_delete_condition() = tail.condition();
-  }
-  state.PutTombstone(std::move(record), cause);
-}
-
 // In the functions below, an empty record stands for a block that does not exist.
 
 void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
                      proto::BlockRecord& after, proto::TombstoneCause cause) {
   for (const proto::BlockCopy& copy : before.copies()) {
     if (FindBlockCopy(after, copy.node_id(), copy.copy_id()) == nullptr) {
-      TombstoneCopy(state, before, copy, cause);
+      DiscardBlockCopy(state, before, MakeCopyRecord(before, copy), cause);
     }
   }
   // Appends leave the index alone, so the seal brings its lengths up to date.
@@ -186,9 +145,7 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
 void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                 proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
   UpdateIndexes(state, before, after, cause);
-  if (before.is_open() && !after.is_open()) {
-    *after.mutable_unconfirmed_tail() = MakeUnconfirmedTail(state, before);
-  }
+  if (before.is_open() && !after.is_open()) MarkUnconfirmedAppends(state, before, after);
   if (after.has_origin()) after.mutable_origin()->clear_kept_runs();
   state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
@@ -236,20 +193,10 @@ std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view
   return block;
 }
 
-void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block) {
-  // The gateway cannot confirm a condition on the whole file.
-  if (block.unconfirmed_tail().condition().max_length() == 0) return;
+void ConfirmBlock(Transaction& state, const proto::OperationRecord& write,
+                  const proto::BlockRecord& block, uint64_t acknowledged_length) {
   proto::BlockRecord after = block;
-  after.clear_unconfirmed_tail();
-  StoreBlock(state, block, after);
-}
-
-void MarkUnconfirmedRelease(const Transaction& state, int64_t since_unix_ms,
-                            proto::BlockRecord& block) {
-  proto::BlockRecord::UnconfirmedTail tail;
-  tail.set_start_unix_ms(state.now_unix_ms());
-  tail.mutable_condition()->set_since_unix_ms(since_unix_ms);
-  *block.mutable_unconfirmed_tail() = MergeUnconfirmedTail(state, block, std::move(tail));
+  if (ConfirmBlockLength(state, write, acknowledged_length, after)) StoreBlock(state, block, after);
 }
 
 void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write) {
@@ -288,15 +235,9 @@ void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
 std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
                                                    const proto::StripeRecord& stripe) {
   std::vector<proto::BlockRecord> pieces;
-  std::optional<int64_t> since_unix_ms;
-  for (const std::string& block_id : stripe.block_ids()) {
-    const auto& tail = pieces.emplace_back(state.GetBlock(block_id)).unconfirmed_tail();
-    if (IsInEffect(state, tail) && tail.condition().max_length() == 0) {
-      since_unix_ms = std::min(since_unix_ms.value_or(INT64_MAX), tail.condition().since_unix_ms());
-    }
-  }
-  if (!since_unix_ms) return pieces;
-  for (proto::BlockRecord& piece : pieces) MarkUnconfirmedRelease(state, *since_unix_ms, piece);
+  pieces.reserve(stripe.block_ids_size());
+  for (const std::string& block_id : stripe.block_ids()) pieces.push_back(state.GetBlock(block_id));
+  MarkUnconfirmedPieces(state, pieces);
   return pieces;
 }
 

@@ -26,16 +26,10 @@ void GrowBlock(Transaction& state, const proto::BlockRecord& before, proto::Bloc
 // Ends the growth of a block, and returns its record if there is one.
 std::optional<proto::BlockRecord> SealBlock(Transaction& state, std::string_view block_id);
 
-// Records that a sealed block has every append that its gateway has acknowledged. Until then, or
-// until a quarantine has passed since the seal, the tombstones of its copies have a
-// DeleteCondition.
-void ClearUnconfirmedTail(Transaction& state, const proto::BlockRecord& block);
-
-// Prepares `block` for ReleaseBlock or ReleaseRange of bytes that an entry lost after
-// `since_unix_ms` may have published. For a quarantine, the tombstones of its copies then have a
-// DeleteCondition that covers the whole file.
-void MarkUnconfirmedRelease(const Transaction& state, int64_t since_unix_ms,
-                            proto::BlockRecord& block);
+// Records that the gateway of `write` has acknowledged at most `acknowledged_length` bytes of the
+// sealed `block`.
+void ConfirmBlock(Transaction& state, const proto::OperationRecord& write,
+                  const proto::BlockRecord& block, uint64_t acknowledged_length);
 
 // Records that the files of the packed block of `write` may end with an append that was not
 // committed. Its objects were repeated elsewhere and may be deleted at any time, so for
@@ -52,8 +46,7 @@ void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::Tomb
 // Stores a stripe, and queues it for compaction if it has deleted blocks.
 void PutStripe(Transaction& state, const proto::StripeRecord& stripe);
 
-// Returns the pieces of a stripe that is about to be erased. If one has an unconfirmed release, all
-// get it, because the others are its redundancy.
+// Returns the pieces of a stripe that is about to be erased, after MarkUnconfirmedPieces.
 std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
                                                    const proto::StripeRecord& stripe);
 

@@ -4,8 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "metadata/quarantine.h"
-#include "metadata/recovery.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -62,16 +61,6 @@ std::optional<QueueEntry> PopQueueEntry(Transaction& state, Table queue) {
 }
 
 }  // namespace
-
-std::optional<int64_t> GetUnconfirmedSince(const Transaction& state, const proto::PartRecord& part,
-                                           bool is_expired) {
-  // After a restore, a cleanup script or a gateway of 0.2.0 may abort the upload as abandoned.
-  if (part.recovery_number() != ReadRecoveryNumber(state) &&
-      GetQuarantineCutoffUnixMs(state) == 0) {
-    return 0;
-  }
-  return is_expired ? std::optional(part.modified_at_unix_ms()) : std::nullopt;
-}
 
 void CloseUpload(Transaction& state, std::string_view bucket, std::string_view key,
                  std::string_view upload_id, bool is_expired) {

@@ -2,16 +2,11 @@
 
 // The removal of uploads and their parts, of which one transaction does a bounded amount.
 
-#include <optional>
 #include <string_view>
 
 #include "metadata/transaction.h"
 
 namespace stripeline::metadata {
-
-// Returns the since_unix_ms of a DeleteCondition if a lost completion may have published `part`.
-std::optional<int64_t> GetUnconfirmedSince(const Transaction& state, const proto::PartRecord& part,
-                                           bool is_expired);
 
 // Removes an upload, and releases or queues the parts that it still has. An expired upload may
 // have a completion that a rollback has lost, so the deletes of its files are conditional.

@@ -8,10 +8,12 @@
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/holes.h"
 #include "metadata/limits.h"
 #include "metadata/operations.h"
+#include "metadata/protection.h"
 #include "metadata/stripe_commit.h"
 #include "packing/block_origin.h"
 #include "packing/trailer.h"
@@ -98,7 +100,7 @@ absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequ
 }
 
 absl::Status PublishCompaction(Transaction& state, const proto::CommitCompactionRequest& request) {
-  if (state.AreDeletesFrozen()) return absl::FailedPreconditionError("deletes are frozen");
+  RETURN_IF_ERROR(CheckCopyListsAreCurrent(state));
   Blocks blocks;
   std::set<std::string> ids;
   for (const proto::ShortenedBlock& entry : request.blocks()) {
@@ -150,19 +152,16 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
   block.set_bucket(source.bucket());
   block.set_key(source.key());
   block.set_is_packed(source.is_packed());
-  // After a restore, an adopted file may hold appends that `source` lacks.
-  if (!source.has_origin() && kept.back().end > source.length()) {
-    block.mutable_unconfirmed_tail()->set_start_unix_ms(state.now_unix_ms());
-    block.mutable_unconfirmed_tail()->mutable_condition()->set_since_unix_ms(0);
-  }
   return block;
 }
 
-void ReplaceBlock(Transaction& state, const proto::BlockRecord& source,
-                  proto::BlockRecord& shortened) {
+void ReplaceBlock(Transaction& state, proto::BlockRecord source, proto::BlockRecord& shortened) {
   if (!shortened.deleted()) {
-    AddHoles(state, shortened.block_id(),
-             InvertRanges(MapLiveRanges(state, source, shortened), GetDataLength(shortened)));
+    const ByteRanges live_ranges = MapLiveRanges(state, source, shortened);
+    MarkUnconfirmedReplacement(
+        state, source, shortened,
+        SumLengths(live_ranges) < GetDataLength(source) - GetDeletedBytes(source));
+    AddHoles(state, shortened.block_id(), InvertRanges(live_ranges, GetDataLength(shortened)));
     if (auto reads = state.store().Get(MakeKey(Table::kBlockReads, source.block_id()))) {
       state.PutBytes(MakeKey(Table::kBlockReads, shortened.block_id()), *std::move(reads));
     }

@@ -13,7 +13,6 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
                                                       const proto::VerifiedCopy& report);
 
 // Releases `source`, stores `shortened` and forwards the extents of their original block to it.
-void ReplaceBlock(Transaction& state, const proto::BlockRecord& source,
-                  proto::BlockRecord& shortened);
+void ReplaceBlock(Transaction& state, proto::BlockRecord source, proto::BlockRecord& shortened);
 
 }  // namespace stripeline::metadata

@@ -4,9 +4,9 @@
 #include "metadata/blocks.h"
 #include "metadata/closed_uploads.h"
 #include "metadata/completed_uploads.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/operations.h"
-#include "metadata/quarantine.h"
 #include "metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -92,7 +92,7 @@ absl::StatusOr<proto::CollectGarbageResponse> CollectGarbage(
   response.set_finished(!AbortAttemptsOfOlderEpochs(state) && !ExpireOperations(state) &&
                         !ForgetResults(state) && !ExpireCompletions(state) &&
                         !CollectClosedUploads(state) && !ReleaseQueuedExtents(state) &&
-                        !EndQuarantines(state) && !ReleaseAttemptOutputs(state));
+                        !EndQuarantines(state));
   return response;
 }
 

@@ -3,6 +3,8 @@
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
+#include "metadata/copy_messages.h"
+#include "metadata/deletion_rule.h"
 #include "tests/support/metadata_checker.h"
 
 namespace stripeline::metadata {
@@ -58,6 +60,23 @@ void MetadataTest::PurgeAllTombstones() {
     proto::CopyLocation& location = *request.add_copies();
     location.set_node_id(copy.node_id());
     location.set_copy_id(copy.copy_id());
+  }
+  Call(request);
+}
+
+bool MetadataTest::MayBeCarriedOut(const proto::CopyRecord& tombstone) {
+  return !tombstone.has_delete_condition() ||
+         IsTombstoneCertain(tombstone.delete_condition(), /*contact_start_unix_ms=*/0,
+                            /*file_length=*/1);
+}
+
+void MetadataTest::ReportKeptFiles() {
+  proto::PurgeCopiesRequest request;
+  const proto::ListCopiesResponse tombstones = Call(proto::ListTombstonesRequest());
+  for (const proto::CopyRecord& tombstone : tombstones.copies()) {
+    if (MayBeCarriedOut(tombstone)) continue;
+    *request.add_copies() = MakeCopyLocation(tombstone.node_id(), tombstone.copy_id());
+    request.add_kept_copy_ids(tombstone.copy_id());
   }
   Call(request);
 }

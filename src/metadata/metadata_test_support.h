@@ -56,6 +56,11 @@ class MetadataTest : public testing::Test {
   void AdvanceTime(Duration duration) { environment_.now_unix_ms += ToMilliseconds(duration); }
   void CollectAllGarbage();
   void PurgeAllTombstones();
+  // Returns whether a node that never had a gap deletes a file of one byte for `tombstone`. No node
+  // deletes more.
+  static bool MayBeCarriedOut(const proto::CopyRecord& tombstone);
+  // Reports the files of all other tombstones as kept.
+  void ReportKeptFiles();
 
   static proto::RegisterNodeRequest MakeRegistration(NodeId node);
   // Starts a new incarnation, which has not reconciled.

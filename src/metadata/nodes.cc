@@ -7,6 +7,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/copy_holder.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/disk_state.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
@@ -202,6 +203,7 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
   }
   ASSIGN_OR_RETURN(proto::NodeRecord node,
                    GetCurrentNode(state, request.node_id(), request.incarnation()));
+  RETURN_IF_ERROR(CheckFileOwner(state, request.owner_group_id()));
   const std::string previous_record = node.SerializeAsString();
   for (const std::string& copy_id : request.unknown_copy_ids()) {
     RETURN_IF_ERROR(ResolveUnknownFile(state, node.node_id(), copy_id));

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/deletion_rule.h"
 #include "metadata/history.h"
 #include "metadata/pins.h"
 #include "metadata/quarantine.h"
@@ -33,41 +34,21 @@ void SetExpiry(Transaction& state, proto::OperationRecord& operation, Duration d
   state.PutBytes(MakeKey(Table::kExpiry, operation.expires_at_unix_ms(), operation.operation_id()));
 }
 
-// `is_orphaned`: the owner has not ended the operation, so a rollback may have lost its commit.
 void ReleaseListedCopy(Transaction& state, const proto::OperationRecord& operation,
                        const std::string& key, const proto::ListedCopyRecord& listed,
                        bool is_orphaned) {
   const std::string copy_id = GetTrailingId(key);
-  const bool may_have_committed = is_orphaned && MayHaveLostEntries(state, operation);
-  proto::CopyRecord copy = MakeUnownedCopy(listed.node_id(), copy_id);
-  if (is_orphaned) {
-    // Voters that return to snapshots of their memory keep their branch.
-    proto::DeleteCondition& condition = *copy.mutable_delete_condition();
-    condition.set_since_unix_ms(operation.stored_at_unix_ms());
-    condition.set_is_attempt_output(operation.archiver_epoch() != 0);
-  }
   state.Delete(key);
-  if (!listed.is_bound()) {
-    state.Delete(MakeKey(Table::kReservation, copy_id));
-    if (may_have_committed) {
-      QuarantineAttemptOutput(state, std::nullopt, copy_id);
-    } else if (operation.state() != proto::OPERATION_COMMITTED) {
-      AbandonCopy(state, copy);
-    }
-    return;
-  }
-  state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
-  std::string copy_key = MakeKey(Table::kCopy, listed.node_id(), copy_id);
-  if (state.Get<proto::CopyRecord>(copy_key).state() != proto::COPY_PENDING) return;
-  if (!may_have_committed) {
-    state.PutTombstone(std::move(copy), proto::TOMBSTONE_NEVER_COMMITTED);
-    return;
-  }
-  state.Delete(std::move(copy_key));
-  if (operation.archiver_epoch() == 0) {
-    QuarantineFile(state, MakeUnownedCopy(listed.node_id(), copy_id));
+  if (listed.is_bound()) {
+    state.AddSpace(proto::SpaceCounters::kPendingCopyCountFieldNumber, -1);
+    const auto copy =
+        state.Get<proto::CopyRecord>(MakeKey(Table::kCopy, listed.node_id(), copy_id));
+    if (copy.state() != proto::COPY_PENDING) return;
+    DiscardOperationCopy(state, operation, listed.node_id(), copy_id, is_orphaned);
   } else {
-    QuarantineAttemptOutput(state, listed.node_id(), copy_id);
+    state.Delete(MakeKey(Table::kReservation, copy_id));
+    if (operation.state() == proto::OPERATION_COMMITTED) return;
+    DiscardOperationCopy(state, operation, std::nullopt, copy_id, is_orphaned);
   }
 }
 
@@ -188,10 +169,6 @@ void FinishOperation(Transaction& state, proto::OperationRecord& operation,
   CloseOperation(state, operation, final_state, /*is_orphaned=*/false);
 }
 
-bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& operation) {
-  return operation.branch_id() != GetBranchId(state.store());
-}
-
 void AbortOrphanedOperation(Transaction& state, proto::OperationRecord& operation) {
   CloseOperation(state, operation, proto::OPERATION_ABORTED, /*is_orphaned=*/true);
 }
@@ -205,9 +182,7 @@ absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::s
     ASSIGN_OR_RETURN(proto::OperationRecord operation, LoadOperation(state, *operation_id));
     return ListCopy(state, operation, node_id, copy_id);
   }
-  if (!state.AreDeletesFrozen()) {
-    QuarantineFile(state, MakeUnownedCopy(node_id, copy_id));
-  }
+  DiscardUnknownFile(state, node_id, copy_id);
   return absl::OkStatus();
 }
 

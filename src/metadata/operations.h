@@ -45,17 +45,11 @@ absl::Status CheckCopyIsListed(const Reader& state, std::string_view operation_i
 void FinishOperation(Transaction& state, proto::OperationRecord& operation,
                      proto::OperationState final_state);
 
-// Returns whether the voters have restarted since the owner of `operation` last stored it. They may
-// have been rolled back then, which nothing need have revealed.
-bool MayHaveLostEntries(const Reader& state, const proto::OperationRecord& operation);
-
-// As FinishOperation, for an abort that the owner has not requested. If MayHaveLostEntries, the
-// operation may have been committed, so its files are quarantined instead of tombstoned.
-// Otherwise their tombstones have a DeleteCondition.
+// As FinishOperation, for an abort that the operation's writer has not requested.
 void AbortOrphanedOperation(Transaction& state, proto::OperationRecord& operation);
 
 // Handles a file that the copy index may not know. A reserved copy is bound to `node_id`. Any
-// other unknown file is quarantined, unless deletes are frozen.
+// other goes to DiscardUnknownFile.
 absl::Status ResolveUnknownFile(Transaction& state, NodeId node_id, const std::string& copy_id);
 
 }  // namespace stripeline::metadata

@@ -16,10 +16,15 @@ class QuarantineTest : public MetadataTest {
     Call(request);
   }
 
+  // Returns the number of files that nodes would delete.
   int64_t CountTombstonesAfter(Duration duration) {
+    ReportKeptFiles();
     AdvanceTime(duration);
     CollectAllGarbage();
-    return GetSpace().tombstoned_copy_count();
+    ReportKeptFiles();
+    CollectAllGarbage();
+    return std::ranges::count_if(state().List<proto::CopyRecord>(MakeKey(Table::kTombstone)),
+                                 MayBeCarriedOut);
   }
 
   void RestartVoters() { StartBranch(store_, 1, MakeId()); }
@@ -80,7 +85,7 @@ TEST_F(QuarantineTest, AFileThatHasEnteredTheIndexIsKept) {
   proto::CopyRecord file;
   file.set_copy_id(PutObject("key").copies(0).copy_id());
   Transaction transaction(store_, environment_, MakeId());
-  QuarantineFile(transaction, file);
+  AddQuarantineEntry(transaction, file);
   EXPECT_EQ(CountEntries(), 2);
   EXPECT_EQ(CountTombstonesAfter(73h), 0);
   EXPECT_EQ(CountEntries(), 0);
@@ -150,6 +155,28 @@ TEST_F(QuarantineTest, TheOutputsOfAnAttemptStayWhileABlockLacksCopies) {
   EXPECT_EQ(CountTombstonesAfter(71h), 0);
   EXPECT_EQ(CountTombstonesAfter(2h), 1);
   EXPECT_TRUE(state().List<proto::MetaAck>(MakeKey(Table::kAttemptOutput)).empty());
+}
+
+TEST_F(QuarantineTest, AReservedOutputThatVersion021QuarantinedStaysWhileABlockLacksCopies) {
+  ReportBadCopy(0, PutObject("key").copies(0).copy_id());
+  const proto::CopyRecord reserved = MakeUnownedCopy(UINT32_MAX, MakeId());
+  Transaction transaction(store_, environment_, MakeId());
+  AddQuarantineEntry(transaction, reserved);
+  SetAttemptOutput(transaction, reserved, true);
+  ReportUnknownFile(reserved.copy_id());
+  EXPECT_EQ(CountTombstonesAfter(71h), 0);
+  EXPECT_EQ(CountTombstonesAfter(2h), 1);
+}
+
+TEST_F(QuarantineTest, OnlyItsOwnerCallsAFileUnknown) {
+  environment_.group_id = 1;
+  proto::ReconcileNodeRequest request = MakeReconcile(0);
+  request.add_unknown_copy_ids(MakeId());
+  EXPECT_TRUE(absl::IsInvalidArgument(Try(request).status()));
+  EXPECT_EQ(CountTombstonesAfter(73h), 0);
+  request.set_owner_group_id(1);
+  Call(request);
+  EXPECT_EQ(CountTombstonesAfter(73h), 1);
 }
 
 TEST_F(QuarantineTest, TheFileOfAnUnconfirmedDeleteNeedsNoQuarantine) {

@@ -6,9 +6,10 @@
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
-#include "metadata/quarantine.h"
+#include "metadata/protection.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -16,8 +17,6 @@ namespace {
 constexpr size_t kMaxStripesPerReclaim = 1000;
 // Bounds the size of a transaction. Further stripes are deferred.
 constexpr int kMaxTombstonesPerReclaim = 4000;
-// A disk or node may never return, so its unconfirmed deletes are forgotten after this time.
-constexpr Duration kUnconfirmedDeleteRetention = 30 * 24h;
 
 bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
   std::optional<proto::StripeRecord> stripe = state.FindStripe(stripe_id);
@@ -27,15 +26,9 @@ bool ReclaimStripe(Transaction& state, const std::string& stripe_id) {
   return TombstoneSpares(state, std::vector(detail.pieces().begin(), detail.pieces().end()));
 }
 
-enum class DeleteOutcome : uint8_t { kDeleted, kUnconfirmed, kKept };
-
 void PurgeCopy(Transaction& state, const proto::CopyLocation& location, DeleteOutcome outcome) {
-  const auto copy = state.EraseTombstone(location.node_id(), location.copy_id());
-  if (!copy) return;
-  if (outcome == DeleteOutcome::kUnconfirmed)
-    AbandonCopy(state, *copy, kUnconfirmedDeleteRetention);
-  if (outcome == DeleteOutcome::kKept) QuarantineKeptFile(state, *copy);
-  if (copy->job_id().empty()) return;
+  const auto copy = FinishDelete(state, location.node_id(), location.copy_id(), outcome);
+  if (!copy || copy->job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(copy->job_id());
   job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
   if (outcome != DeleteOutcome::kKept)
@@ -52,9 +45,8 @@ bool TombstoneSpares(Transaction& state, std::span<const proto::BlockRecord> pie
     return IsFullyProtected(state, piece);
   };
   if (std::ranges::any_of(pieces, has_spares) &&
-      (state.AreDeletesFrozen() || !std::ranges::all_of(pieces, is_protected))) {
+      (!CheckCopyListsAreCurrent(state).ok() || !std::ranges::all_of(pieces, is_protected)))
     return false;
-  }
   for (const proto::BlockRecord& piece : pieces) {
     if (!has_spares(piece)) continue;
     proto::BlockRecord trimmed = piece;
@@ -87,7 +79,7 @@ absl::StatusOr<proto::ReclaimSparesResponse> ReclaimSpares(
         !ReclaimStripe(state, stripe_id)) {
       response.add_deferred_stripe_ids(stripe_id);
     }
-    state.TakeTombstones(*response.mutable_tombstones());
+    TakeTombstones(state, *response.mutable_tombstones());
   }
   return response;
 }
@@ -95,7 +87,7 @@ absl::StatusOr<proto::ReclaimSparesResponse> ReclaimSpares(
 absl::StatusOr<proto::ListCopiesResponse> ListTombstones(
     const Reader& state, const proto::ListTombstonesRequest& request) {
   proto::ListCopiesResponse response;
-  if (state.AreDeletesFrozen()) return response;
+  if (!MayHandOutTombstones(state)) return response;
   const std::set<NodeId> skipped_node_ids(request.skipped_node_ids().begin(),
                                           request.skipped_node_ids().end());
   const uint32_t limit = ClampPageLimit(request.limit());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/blocks.h"
+#include "metadata/deletion_rule.h"
 
 namespace stripeline::metadata {
 namespace {

@@ -8,9 +8,11 @@
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/colocated_blocks.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/maintenance.h"
 #include "metadata/operations.h"
+#include "metadata/protection.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -93,9 +95,8 @@ absl::Status RemoveCopies(Transaction& state, const proto::BlockRepair& repair,
     const proto::BlockCopy* copy = FindBlockCopy(change.after, added.node_id(), added.copy_id());
     return copy != nullptr && copy->state() == proto::COPY_LIVE;
   });
-  // While deletes are frozen, the copies that the record lists may not exist.
   if (removed_count <= new_live_count ||
-      (!state.AreDeletesFrozen() && IsProtected(state, change.after))) {
+      (CheckCopyListsAreCurrent(state).ok() && IsProtected(state, change.after))) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(absl::StrCat("would drop ", removed_count, " copies for ",
@@ -201,7 +202,7 @@ absl::StatusOr<proto::MetaAck> RetireStripe(Transaction& state,
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
   const std::optional<proto::StripeRecord> stripe = state.FindStripe(request.stripe_id());
   if (!stripe) return proto::MetaAck();
-  if (state.AreDeletesFrozen()) return absl::FailedPreconditionError("deletes are frozen");
+  RETURN_IF_ERROR(CheckCopyListsAreCurrent(state));
   for (const proto::BlockRecord& piece : ListRetiringPieces(state, *stripe)) {
     if (piece.deleted() || piece.piece_index() >= kDataPieceCount) {
       EraseBlock(state, piece, proto::TOMBSTONE_STRIPE_RETIRED);

@@ -39,43 +39,6 @@ bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
          environment_.is_disk_serving(node_id, copy.disk_index());
 }
 
-void Transaction::PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause) {
-  copy.set_state(proto::COPY_TOMBSTONED);
-  copy.set_tombstone_cause(cause);
-  Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), copy);
-  Put(MakeKey(Table::kTombstone, copy.node_id(), copy.copy_id()), copy);
-  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, 1);
-  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
-           static_cast<int64_t>(copy.length()));
-  tombstones_.push_back(std::move(copy));
-}
-
-void Transaction::ClearDeleteCondition(proto::CopyRecord tombstone) {
-  tombstone.clear_delete_condition();
-  Put(MakeKey(Table::kCopy, tombstone.node_id(), tombstone.copy_id()), tombstone);
-  Put(MakeKey(Table::kTombstone, tombstone.node_id(), tombstone.copy_id()), tombstone);
-}
-
-std::optional<proto::CopyRecord> Transaction::EraseTombstone(NodeId node_id,
-                                                             std::string_view copy_id) {
-  std::string key = MakeKey(Table::kTombstone, node_id, copy_id);
-  std::optional<proto::CopyRecord> copy = Find<proto::CopyRecord>(key);
-  if (!copy) return std::nullopt;
-  Delete(std::move(key));
-  Delete(MakeKey(Table::kCopy, node_id, copy_id));
-  AddSpace(proto::SpaceCounters::kTombstonedCopyCountFieldNumber, -1);
-  AddSpace(proto::SpaceCounters::kTombstonedCopyBytesFieldNumber,
-           -static_cast<int64_t>(copy->length()));
-  return copy;
-}
-
-void Transaction::TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output) {
-  if (!tombstones_.empty() && !AreDeletesFrozen()) {
-    for (proto::CopyRecord& copy : tombstones_) output.Add(std::move(copy));
-  }
-  tombstones_.clear();
-}
-
 void Transaction::Finish() {
   if (cursors_ && cursors_->SerializeAsString() != store_.Get(kCursorKey).value_or("")) {
     Put(kCursorKey, *cursors_);

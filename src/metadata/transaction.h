@@ -25,6 +25,7 @@ inline constexpr Duration kResultRetention = kDefaultWriteTimeout;
 // Everything outside the store on which a transaction may depend.
 struct Environment {
   int64_t now_unix_ms = 0;
+  uint32_t group_id = 0;  // Of the metadata group that the store belongs to.
   // An open write that is not touched for this long is aborted.
   Duration write_timeout = kDefaultWriteTimeout;
   // How long an unknown file stays on its disk. `meta` takes it from the configuration.
@@ -93,17 +94,8 @@ class Transaction : public Reader {
   // True if the copy's node and disk count toward durability right now.
   bool IsCopyAvailable(const proto::BlockCopy& copy);
 
-  // Queues `copy` for deletion.
-  void PutTombstone(proto::CopyRecord copy, proto::TombstoneCause cause);
-
-  // Makes the deletion of `tombstone` unconditional.
-  void ClearDeleteCondition(proto::CopyRecord tombstone);
-
-  // Removes a tombstoned copy from the queue and the copy index, and returns it, if there is one.
-  std::optional<proto::CopyRecord> EraseTombstone(NodeId node_id, std::string_view copy_id);
-
-  // Moves the tombstones made since the last call to `output`, unless deletes are frozen.
-  void TakeTombstones(google::protobuf::RepeatedPtrField<proto::CopyRecord>& output);
+  // The tombstones that it has made and not handed out. See metadata/deletion_rule.h.
+  std::vector<proto::CopyRecord>& new_tombstones() { return new_tombstones_; }
 
   void Finish();
 
@@ -120,7 +112,7 @@ class Transaction : public Reader {
   std::map<std::string, proto::JobCounters> job_counters_;
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   bool is_node_cache_valid_ = false;
-  std::vector<proto::CopyRecord> tombstones_;
+  std::vector<proto::CopyRecord> new_tombstones_;
 };
 
 }  // namespace stripeline::metadata

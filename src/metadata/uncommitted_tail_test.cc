@@ -95,6 +95,7 @@ TEST_F(UncommittedTailTest, ABlockWhoseCreationARollbackMayHaveLostGetsTheQuaran
   SealBlock(abandoned_id, /*is_abandoned=*/true);
   SealBlock(closed_id, /*is_abandoned=*/false);
   EXPECT_EQ(GetSpace().pending_copy_count(), 0);
+  ReportKeptFiles();
   AdvanceTime(71h);
   CollectAllGarbage();
   EXPECT_EQ(GetSpace().tombstoned_copy_count(), 0);

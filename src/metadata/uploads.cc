@@ -5,10 +5,10 @@
 
 #include "metadata/closed_uploads.h"
 #include "metadata/completed_uploads.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
-#include "metadata/quarantine.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -116,7 +116,7 @@ absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,
   const bool is_expiry = request.if_idle_since_unix_ms() != 0;
   // A recovery may have lost the completion, so expiry waits as long as a quarantine would.
   if (outcome == proto::OBJECT_OK && is_expiry &&
-      (GetQuarantineCutoffUnixMs(state) == 0 ||
+      (IsRecoveryRecent(state) ||
        HasPartSince(state, request.upload_id(), request.if_idle_since_unix_ms()))) {
     return MakeChangeResponse(state, proto::OBJECT_PRECONDITION_FAILED);
   }

@@ -7,8 +7,8 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
-#include "metadata/closed_uploads.h"
 #include "metadata/copy_holder.h"
+#include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/maintenance.h"

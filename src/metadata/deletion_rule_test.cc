@@ -1,6 +1,11 @@
+#include "metadata/deletion_rule.h"
+
+#include "metadata/compaction.h"
 #include "metadata/history.h"
 #include "metadata/packed_block_test_support.h"
 #include "metadata/recovery.h"
+#include "packing/byte_ranges.h"
+#include "packing/trailer.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -24,6 +29,7 @@ class DeleteConditionTest : public MetadataTest {
   void CloseBlock(const TestPackedBlock& block) {
     proto::CommitAppendsRequest request;
     request.add_sealed_block_ids(block.id());
+    request.add_sealed_lengths(block.bytes().size());
     Call(request);
   }
 
@@ -56,6 +62,27 @@ class DeleteConditionTest : public MetadataTest {
     request.add_copies()->set_node_id(tombstone.node_id());
     request.mutable_copies(0)->set_copy_id(tombstone.copy_id());
     return request;
+  }
+
+  // Replaces `block` by a file with its first `kept_bytes`, as fsck does, and returns the new
+  // block.
+  proto::BlockRecord AdoptShortenedFile(const TestPackedBlock& block, uint64_t kept_bytes) {
+    proto::BlockOrigin origin;
+    origin.set_block_id(block.id());
+    *origin.mutable_kept_runs() = EncodeRanges({{.begin = 0, .end = kept_bytes}});
+    proto::VerifiedCopy file;
+    file.set_block_id(MakeId());
+    file.set_length(kept_bytes + origin.ByteSizeLong() + kTrailerFooterBytes);
+    const proto::BlockRecord source = state().GetBlock(block.id());
+    Transaction transaction(store_, environment_, MakeId());
+    proto::BlockRecord shortened = MakeShortenedBlock(transaction, source, origin, file).value();
+    ReplaceBlock(transaction, source, shortened);
+    transaction.Finish();
+    return shortened;
+  }
+
+  std::vector<proto::CopyRecord> ListStoredTombstones() const {
+    return state().List<proto::CopyRecord>(MakeKey(Table::kTombstone));
   }
 
   void ReportUnknownFile(NodeId node_id, const std::string& copy_id) {
@@ -105,6 +132,48 @@ TEST_F(DeleteConditionTest, ACloseOnAnotherBranchConfirmsNothing) {
   CollectAfter(71h);
   DeleteObject("key");
   ExpectConditionTime(0);
+}
+
+// Voters that return to snapshots of their memory keep their branch, and can pass a lost mark's
+// index.
+TEST_F(DeleteConditionTest, ACloseAfterALostAppendConfirmsNothing) {
+  TestPackedBlock block = CreateBlock();
+  block.Append({{"lost", "contents"}});
+  CloseBlock(block);
+  DeleteObject("key");
+  ExpectConditionTime(environment_.now_unix_ms);
+}
+
+TEST_F(DeleteConditionTest, ABlockThatIsReplacedByAFileWithoutSomeLiveBytesIsKept) {
+  TestPackedBlock block = CreateBlock();
+  const uint64_t first_length = block.bytes().size();
+  Call(block.Append({{"later", "contents"}}));
+  CloseBlock(block);
+  AdoptShortenedFile(block, first_length);
+  ASSERT_EQ(ListStoredTombstones().size(), 3);
+  for (const proto::CopyRecord& tombstone : ListStoredTombstones()) {
+    ASSERT_TRUE(tombstone.has_delete_condition());
+    EXPECT_FALSE(IsTombstoneCertain(tombstone.delete_condition(), 0, block.bytes().size()));
+  }
+}
+
+TEST_F(DeleteConditionTest, ABlockThatIsReplacedByAFileWithAllLiveBytesIsDeleted) {
+  const TestPackedBlock block = CreateBlock();
+  CloseBlock(block);
+  EXPECT_FALSE(AdoptShortenedFile(block, block.bytes().size()).has_unconfirmed_tail());
+  ASSERT_EQ(ListStoredTombstones().size(), 3);
+  EXPECT_FALSE(ListStoredTombstones().front().has_delete_condition());
+}
+
+TEST(DeletionRuleTest, AConditionKeepsOnlyLongerFilesOfNodesWithALaterGap) {
+  proto::DeleteCondition condition;
+  condition.set_max_length(10);
+  condition.set_since_unix_ms(2000);
+  EXPECT_TRUE(IsTombstoneCertain(condition, INT64_MAX, 10));
+  EXPECT_TRUE(IsTombstoneCertain(condition, 1999, 11));
+  EXPECT_FALSE(IsTombstoneCertain(condition, 2000, 11));
+  condition.set_since_unix_ms(0);
+  EXPECT_FALSE(IsTombstoneCertain(condition, 0, 11));
 }
 
 TEST_F(DeleteConditionTest, TheConditionEndsOneQuarantineAfterTheSeal) {
@@ -246,8 +315,6 @@ TEST_F(ExpiredUploadTest, AnAbortAfterARecoveryKeepsOnlyTheRestoredParts) {
   proto::UnfreezeDeletesRequest unfreeze;
   unfreeze.set_freeze_id(MakeId());
   BeginRecovery(store_, unfreeze.freeze_id());
-  CollectAfter(3s);
-  CollectAfter(3s);
   Call(unfreeze);
   AddPart(2, 1);
   Call(MakeRequest<proto::AbortUploadRequest>());
@@ -271,6 +338,16 @@ TEST_F(ExpiredUploadTest, TheConditionOfAPackedBlockEndsAfterAQuarantine) {
   CollectAfter(73h);
   DeleteObject("key");
   ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(ExpiredUploadTest, AShortenedFileWithTheExpiredPartInheritsTheCondition) {
+  const TestPackedBlock block = AddPackedPart();
+  CloseBlock(block);
+  ExpireUpload();
+  const proto::BlockRecord shortened = AdoptShortenedFile(block, block.bytes().size());
+  ASSERT_TRUE(shortened.has_unconfirmed_tail());
+  EXPECT_EQ(shortened.unconfirmed_tail().condition().since_unix_ms(), part_unix_ms_);
+  EXPECT_EQ(shortened.unconfirmed_tail().condition().max_length(), 0);
 }
 
 TEST_F(ExpiredUploadTest, ExpiryDoesNotWeakenAnEarlierCondition) {
