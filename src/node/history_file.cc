@@ -22,8 +22,7 @@ constexpr size_t kChecksumDigitCount = 8;
 constexpr Duration kSaveInterval = 250ms;
 
 // The CRC32C of the serialized mark, its length in one byte, the mark, and zeros.
-std::string EncodeMark(const proto::HistoryMark& mark) {
-  const std::string bytes = mark.SerializeAsString();
+std::string EncodeMark(const std::string& bytes) {
   std::string contents =
       absl::StrFormat("%08x%c%s", ComputeCrc32c(bytes), static_cast<char>(bytes.size()), bytes);
   contents.resize(kFileBytes);
@@ -45,10 +44,8 @@ proto::HistoryMark LoadHistoryMark(const std::filesystem::path& directory) {
   proto::HistoryMark mark;
   if (contents.ok() && contents->size() == kFileBytes) {
     const auto length = static_cast<unsigned char>((*contents)[kChecksumDigitCount]);
-    if (mark.ParseFromString(contents->substr(kChecksumDigitCount + 1, length)) &&
-        EncodeMark(mark) == *contents) {
-      return mark;
-    }
+    const std::string bytes = contents->substr(kChecksumDigitCount + 1, length);
+    if (EncodeMark(bytes) == *contents && mark.ParseFromString(bytes)) return mark;
   }
   spdlog::warn("ignoring the damaged file {}", (directory / kFileName).string());
   return {};
@@ -58,7 +55,7 @@ Task<void> SaveHistoryMarkRepeatedly(const MetaClient& meta, const DiskSet& disk
   std::string written;
   absl::Status last_status;
   for (size_t write_count = 0;; co_await Sleep(kSaveInterval)) {
-    const std::string contents = EncodeMark(meta.known_mark());
+    const std::string contents = EncodeMark(meta.known_mark().SerializeAsString());
     if (contents == written) continue;
     std::vector<IndexedDisk> disks = disk_set.ListDisks();
     std::erase_if(disks, [](const IndexedDisk& disk) { return !IsWorking(*disk.disk); });
