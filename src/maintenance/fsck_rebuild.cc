@@ -60,7 +60,9 @@ class StripeRebuild {
       records_[index] = *block;
       for (const proto::BlockCopy& copy : block->copies()) {
         if (!IsReadable(copy, topology()) && !IsOnCheckedDisk(copy)) continue;
-        files_[index].push_back(
+        // First, because an unlisted file may be the wrong output of an attempt that was refused.
+        files_[index].insert(
+            files_[index].begin(),
             {copy.node_id(), static_cast<DiskIndex>(copy.disk_index()), copy.copy_id()});
       }
     }
