@@ -77,6 +77,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 
 ## Restores and deletion
 
+- [One rule for deleting a file](deletion-rule.md)
+- [Revoked keys and lowered shares after a recovery](policy-suspension.md)
 - [Noticing that the metadata has gone back in time](metadata-history.md)
 - [Which cluster a metadata directory belongs to](metadata-identity.md)
 - [Stripes that were committed after a backup](restore-of-later-stripes.md)

@@ -1,7 +1,7 @@
 # Revoked keys and lowered shares after a recovery
 
 **Problem.** A restore returns to a state in which a revoked key is valid and a lowered share is high. Version 0.2.1 had the nodes store
-each such change, and S3 waited until half of them had returned their records. That protocol had eleven bug notes and five expected failures: with
+each such change, and S3 waited until half of them had returned their records. That protocol had over a dozen bug notes and four expected failures: with
 only drained or replaced nodes running, a revoked key worked again, and a restart between `drain` and `drain --cancel` kept S3 down.
 
 The cause is general. A quorum needs a known set of members, and the set is stored in the metadata that has just been lost. Each fix guessed

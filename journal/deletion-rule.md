@@ -1,0 +1,60 @@
+# One rule for deleting a file
+
+**Problem.** Each loss after a restore or a rollback had been fixed where it was found. Six files of `src/metadata` made tombstones or their conditions, and 13 asked
+whether deletes were frozen. Only multi-process tests guarded them, one for each known case, and metadata groups would multiply the cases.
+
+## The simulation first
+
+`fault_simulation --rollbacks` (82f286b) restores a backup, or returns the voters to a snapshot of their disks or their memory, with all, one or none of the marks surviving. In 40% of the schedules
+a second restore follows, mostly of the later state. An operator follows the runbook with the product's `fsck`. A schedule costs about 1.1 CPU-seconds.
+
+The invariant is about bytes, not copies: a delete must not remove the last published file with the bytes of an acknowledged object that no history has deleted. Two earlier versions were wrong:
+
+| Invariant | Violations in 400 schedules | Why |
+|---|---|---|
+| The bytes stay readable or decodable | 14 | Most needed a lost disk as well, and a stripe that the metadata had forgotten. Two came from the simulated nodes bypassing the filter of node requests. |
+| Also, the last file stays | 21 | It counted the outputs of refused attempts as files, and forbade replacing a corrupt one |
+| Only published files count; after a disk fault, decodable is enough | 3 | Two losses, below, and one delete that was in flight from the lost history |
+
+The first row is a limit that stays, and the runbook states it: forgotten objects keep a file, not their redundancy. Closing it would mean no deletes while any orphan parity exists.
+
+Planted bugs, with the first invariant, were caught in this many of 24 schedules: no quarantine 23, no conditions 12, no gap rule 7, an expiry taken for a client's abort 5.
+
+## What it found in 0.2.1
+
+1. **A seal confirmed a block that lacked acknowledged appends.** The code argued that the gateway's mark would have revealed a rollback. But voters that return to snapshots of their memory keep their branch,
+   and can pass the mark's index before it arrives. The seal now states the gateway's length. A hash of the entry in each mark would fix the detection itself; it needs a lookup in the path of every heartbeat, and was not built.
+2. **A shortened file did not inherit the condition of an expired part,** so compaction deleted an object whose completion was lost.
+3. **A replacement by a file of another history deleted live bytes.** "A sealed block only loses bytes" is false across two restores: the file may stem from a shorter version of the block. The simulation showed it
+   through its missing filter; in the product it needs the original's node to be down during `fsck`. The original's files are now quarantined. The object still counts as broken until that backup is restored again.
+4. **`fsck` decoded from a miscomputed orphan** in preference to the listed copy, on every run (1 of 700 schedules). It now tries listed copies first.
+
+## The rule
+
+`metadata/deletion_rule.h` (314d582) states four cases of a certain tombstone, and is the only code that makes a tombstone or a condition. These special cases went:
+
+- Operations of an earlier branch had three paths of their own into the quarantine, because nodes of 0.2.0 ignored conditions. They now get a condition that no node can rule out.
+- Writes, attempts and open blocks each built their condition; one function does now. Uploads and replacements share the other.
+- A quarantine of zero had a shortcut, and proposals were checked in two places.
+- The archiver had its own copy of the freeze. A recovery restarts it and changes the epoch, so the copy did nothing.
+- Nodes accepted deletes without an epoch, and `fsck` compared freeze IDs beside recovery numbers.
+
+Reclaiming a spare reads and writes the same keys as before. It was not timed.
+
+## Rejected, by reasoning
+
+| Option | Why not |
+|---|---|
+| No conditions: quarantine whatever is in doubt | Deleting the last object of an open block during an append, which is ordinary, would keep its bytes for three days |
+| Never let a gateway confirm a block | After every crash of a node, that node would keep the deleted blocks that were open |
+| One quarantine table | `Y` and `X` are indexes of `Q`, by time and of outputs. Putting `X` at the head of `Y` would make a writer of 0.2.1 delete those files at once. `O` belongs to adoption. |
+| Remove the freeze from planning too | Repair, compaction, drain and `fsck` read it to choose work that can commit, or to report. They decide no delete. |
+
+## With several groups
+
+The rule reads one store: that group's branch, freeze, recovery number and quarantine. What remains to do:
+
+- A node reports each group's directory to that group, with `owner_group_id`. Any other group refuses the report, and its absence means group 0.
+- A node keeps one `HeartbeatHistory` and one latest epoch for each group. A group that does not check the node's mark itself gets no contact, so its conditional files are quarantined.
+- A release from another group is repeated if the sender is restored, which is why `ReleaseRange` is idempotent (447b906), and lost if the receiver is, which only leaks.
+- "All blocks are intact" holds for one group, which is enough while stripes do not span groups.
