@@ -65,7 +65,7 @@ def test_initial_key_is_rotated_and_deletes_name_their_key(
     cluster.start()
     assert is_refused(s3)
     new_client.delete_object(Bucket=bucket, Key="a\nb")
-    (line,) = [line for line in cluster.read_log("gateway0").splitlines() if "deleted:" in line]
+    (line,) = [line for line in cluster.read_log("gateway0").splitlines() if "/a%0Ab" in line]
     assert f"access_key={key['access_key']}" in line and line.endswith(f"/{bucket}/a%0Ab")
     listing = cluster.run_json("key", "list")["keys"]
     assert {entry["access_key"]: entry["revoked"] for entry in listing} == {

@@ -62,10 +62,12 @@ Task<absl::Status> HeadBucket(Call& call) {
 }
 
 Task<absl::Status> DeleteBucket(Call& call) {
-  call.LogDeletion("deleting", "");
-  CO_RETURN_IF_ERROR(
-      (co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>())).status());
-  call.LogDeletion("deleted", "");
+  call.LogDeletion("");
+  const auto response = co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>());
+  if (!response.ok()) {
+    call.LogFailedDeletions(/*count=*/1, response.status());
+    co_return response.status();
+  }
   co_return co_await call.Send({.status_code = 204});
 }
 

@@ -65,9 +65,14 @@ absl::Status Call::CheckClientIsConnected() const {
   return exchange.IsAbandoned() ? absl::CancelledError("the client has left") : absl::OkStatus();
 }
 
-void Call::LogDeletion(const char* event, absl::string_view object_key) const {
-  spdlog::info("{}: access_key={} request_id={} path={}", event, key->access_key(), request_id,
+void Call::LogDeletion(absl::string_view object_key) const {
+  spdlog::info("deleting: access_key={} request_id={} path={}", key->access_key(), request_id,
                EncodeUriPath(absl::StrCat("/", target.bucket, "/", object_key)));
+}
+
+void Call::LogFailedDeletions(int count, const absl::Status& cause) const {
+  spdlog::info("deletion failed: request_id={} count={} error={}", request_id, count,
+               std::string(ToS3Error(cause).code));
 }
 
 Task<absl::Status> Call::CheckBucketExists() {

@@ -59,10 +59,11 @@ struct Call {
   // Returns Cancelled if the client has closed or half-closed its connection.
   absl::Status CheckClientIsConnected() const;
 
-  // Logs the `event`, "deleting" or "deleted", of `object_key` or, if that is empty, of the
-  // target's bucket. The first precedes the request, since the gateway may not survive until the
-  // response.
-  void LogDeletion(const char* event, absl::string_view object_key) const;
+  // Logs the deletion of `object_key` or, if that is empty, of the target's bucket. It precedes the
+  // request, since the gateway may not survive until the response.
+  void LogDeletion(absl::string_view object_key) const;
+  // Logs that the last `count` logged deletions were refused or, after a timeout, are in doubt.
+  void LogFailedDeletions(int count, const absl::Status& cause) const;
 
   // Returns NoSuchBucket unless the target's bucket exists.
   Task<absl::Status> CheckBucketExists();

@@ -20,16 +20,14 @@ absl::Status ValidateObject(const ObjectToDelete& object) {
 
 Task<absl::Status> DeleteKeys(Call& call, proto::DeleteObjectsRequest request) {
   request.set_allows_partial(true);
-  for (const std::string& key : request.keys()) call.LogDeletion("deleting", key);
+  for (const std::string& key : request.keys()) call.LogDeletion(key);
   do {
     const auto response = co_await call.CallMeta(request);
-    // A delete that timed out may still have taken effect.
-    if (!response.ok() && !absl::IsDeadlineExceeded(response.status())) co_return response.status();
-    const int key_count =
-        request.keys_size() - static_cast<int>(response.ok() ? response->remaining_key_count() : 0);
-    for (int index = 0; index < key_count; ++index)
-      call.LogDeletion("deleted", request.keys(index));
-    CO_RETURN_IF_ERROR(response.status());
+    if (!response.ok()) {
+      call.LogFailedDeletions(request.keys_size(), response.status());
+      co_return response.status();
+    }
+    const int key_count = request.keys_size() - static_cast<int>(response->remaining_key_count());
     request.mutable_keys()->DeleteSubrange(0, key_count);
   } while (!request.keys().empty());
   co_return absl::OkStatus();

@@ -14,3 +14,4 @@ def test_delete_is_logged_before_its_outcome(start_cluster: Callable[..., Cluste
     assert client.send_request("DELETE", f"/not-{BUCKET}/photo").status_code == 404
     (line,) = [line for line in cluster.read_log("gateway0").splitlines() if "/photo" in line]
     assert f"deleting: access_key={cluster.get_summary()['access_key']}" in line
+    assert "count=1 error=NoSuchBucket" in cluster.read_log("gateway0")
