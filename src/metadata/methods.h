@@ -19,9 +19,10 @@ constexpr bool IsReadOnly(MetaMethodKind kind) {
   return kind == MetaMethodKind::kQuery || kind == MetaMethodKind::kScan;
 }
 
+inline constexpr size_t kMaxShortQueryBytes = 2048;
+
 // A query with a large body names many records, so it counts as a scan.
 constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
-  constexpr size_t kMaxShortQueryBytes = 2048;
   return kind == MetaMethodKind::kScan || (IsReadOnly(kind) && body_bytes > kMaxShortQueryBytes);
 }
 
@@ -40,6 +41,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(UpdateObject,      ObjectChangeResponse,     kRecorded)    \
   X(DeleteObjects,     ObjectChangeResponse,     kRecorded)    \
   X(LookupObject,      LookupObjectResponse,     kQuery)       \
+  X(LookupObjects,     LookupObjectsResponse,    kQuery)       \
   X(LookupBlocks,      LookupBlocksResponse,     kQuery)       \
   X(LookupStripes,     LookupStripesResponse,    kQuery)       \
   X(ListObjects,       ListObjectsResponse,      kScan)        \

@@ -230,6 +230,22 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   return response;
 }
 
+absl::StatusOr<proto::LookupObjectsResponse> LookupObjects(
+    const Reader& state, const proto::LookupObjectsRequest& request) {
+  constexpr size_t kMaxResponseBytes = 32 * kKiB;
+  RETURN_IF_ERROR(CheckCount("lookups", request.lookups_size(), kMaxBatchedLookupCount));
+  proto::LookupObjectsResponse response;
+  size_t response_bytes = 0;
+  for (const proto::LookupObjectRequest& lookup : request.lookups()) {
+    absl::StatusOr<proto::LookupObjectResponse> result = LookupObject(state, lookup);
+    if (!result.ok()) break;
+    response_bytes += result->ByteSizeLong();
+    *response.add_results() = *std::move(result);
+    if (response_bytes >= kMaxResponseBytes) break;
+  }
+  return response;
+}
+
 absl::StatusOr<proto::ListObjectsResponse> ListObjects(const Reader& state,
                                                        const proto::ListObjectsRequest& request) {
   if (!state.HasBucket(request.bucket())) {

@@ -47,6 +47,22 @@ TEST_F(ObjectQueriesTest, EachKeyOrPrefixAppearsOnceWhateverThePageSize) {
   EXPECT_THAT(ListAll("a", "", 5, "z"), ElementsAre());
 }
 
+TEST_F(ObjectQueriesTest, ABatchOfLookupsIsAnsweredInOrderUntilTheResponseIsLarge) {
+  const std::string long_key(1024, 'k');
+  PutObject(long_key);
+  proto::LookupObjectsRequest request;
+  for (int index = 0; index < 32; ++index) {
+    proto::LookupObjectRequest& lookup = *request.add_lookups();
+    lookup.set_bucket(kBucket);
+    lookup.set_key(index == 1 ? "absent" : long_key);
+    lookup.set_max_block_count(1);
+  }
+  const proto::LookupObjectsResponse response = Call(request);
+  ASSERT_THAT(response.results_size(), testing::AllOf(testing::Gt(2), testing::Lt(32)));
+  EXPECT_EQ(response.results(1).outcome(), proto::OBJECT_NO_SUCH_KEY);
+  EXPECT_EQ(response.results(2).blocks(0).block_id(), LookUp(long_key).blocks(0).block_id());
+}
+
 TEST_F(ObjectQueriesTest, UploadsPageByKeyAndUploadId) {
   proto::CreateUploadRequest create;
   create.set_bucket(kBucket);

@@ -122,7 +122,7 @@ Task<absl::Status> Gateway::ReadObject(std::string key) {
   request.set_bucket(kBucket);
   request.set_key(key);
   request.set_max_block_count(gateway::kBlockLookupCount);
-  CO_ASSIGN_OR_RETURN(const auto lookup, co_await backend_->meta().Call(request));
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await backend_->LookUpObject(request));
   if (lookup.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
   gateway::ObjectReader reader(*backend_, lookup, 0, lookup.object().size());
   std::string bytes;

@@ -127,7 +127,8 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   request.set_part_number(call.GetPartNumber().value_or(0));  // SelectBytes reports the error.
   LimitLookupToRange(range_spec, request);
   const TimePoint start_time = Clock::now();
-  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.CallMeta(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.LookUpObject(std::move(request)));
+  CO_RETURN_IF_ERROR(call.CheckOutcome(lookup.outcome()));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();
   switch (EvaluateConditions(call.headers, "", GetValidators(object),

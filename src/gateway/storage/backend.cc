@@ -3,6 +3,8 @@
 namespace stripeline::gateway {
 namespace {
 
+constexpr uint32_t kBatchedLookupVersion = 3;
+
 // Decoding gets half of a worker's buffer memory, and read-ahead and write-behind the other half.
 uint64_t GetBudgetBytes(const SharedResources& shared) {
   return shared.options.buffer_memory_bytes / shared.worker_executors.size() / 2;
@@ -25,6 +27,12 @@ Backend::Backend(SharedResources& shared, size_t worker_index)
 void Backend::Start() {
   reporter_.Start(executor());
   write_pool_.Start();
+}
+
+Task<absl::StatusOr<proto::LookupObjectResponse>> Backend::LookUpObject(
+    proto::LookupObjectRequest request) {
+  if (cluster().GetClusterVersion() < kBatchedLookupVersion) return meta_.Call(std::move(request));
+  return shared_.lookup_batcher.LookUp(meta_, std::move(request));
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {

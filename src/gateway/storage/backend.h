@@ -47,6 +47,10 @@ class Backend {
   InFlightLimiter& read_ahead_limiter() { return shared_.read_ahead_limiter; }
   InFlightLimiter& hedge_limiter() { return shared_.hedge_limiter; }
 
+  // As meta().Call(request), but it may share an RPC with other lookups of the process.
+  Task<absl::StatusOr<proto::LookupObjectResponse>> LookUpObject(
+      proto::LookupObjectRequest request);
+
   // As Topology::CanStore, but false if a write to `node` has recently failed.
   bool CanStore(NodeId node, uint64_t length) const;
 

@@ -16,6 +16,7 @@ class ClusterState {
       : snapshot_(std::move(snapshot)), topology_(snapshot_->topology()) {}
 
   const Topology& topology() const { return topology_; }
+  uint32_t GetClusterVersion() const { return snapshot_->cluster().format_version(); }
   uint64_t GetStoredBytes() const;
 
   // False for a node that registered after this version.

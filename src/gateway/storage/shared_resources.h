@@ -10,6 +10,7 @@
 #include "gateway/storage/cluster_monitor.h"
 #include "gateway/storage/decode_limiter.h"
 #include "gateway/storage/in_flight_limiter.h"
+#include "gateway/storage/lookup_batcher.h"
 #include "gateway/storage/node_pool.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/replica_chooser.h"
@@ -37,6 +38,7 @@ struct SharedResources {
   ClusterMonitor cluster{main_executor, meta, worker_executors};
   NodePool nodes{cluster, worker_executors, cluster_tls};
   ReplicaChooser replica_chooser{cluster, placement};
+  LookupBatcher lookup_batcher;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;
   InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};

@@ -1,0 +1,114 @@
+#include "gateway/storage/lookup_batcher.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/this_coro.hpp>
+#include <optional>
+#include <utility>
+
+#include "metadata/limits.h"
+#include "net/async.h"
+
+namespace stripeline::gateway {
+namespace {
+
+// A lookup waits no longer for the batch in flight, whose member may be distant or stalled.
+constexpr Duration kMaxQueueTime = 1ms;
+// The tag and the length of an entry.
+constexpr size_t kEntryOverheadBytes = 3;
+
+}  // namespace
+
+struct LookupBatcher::PendingLookup {
+  proto::LookupObjectRequest request;
+  Executor executor;
+  // Absent if the batch's response has ended before this lookup.
+  std::optional<absl::StatusOr<proto::LookupObjectResponse>> result;
+  Event is_finished;
+};
+
+Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
+    MetaClient& meta, proto::LookupObjectRequest request) {
+  const size_t request_bytes = request.ByteSizeLong() + kEntryOverheadBytes;
+  PendingLookup lookup{.request = std::move(request),
+                       .executor = co_await asio::this_coro::executor};
+  Batch batch;
+  bool is_first_in_queue = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (queue_.size() == kMaxBatchedLookupCount ||
+        queued_bytes_ + request_bytes > kMaxShortQueryBytes) {
+      batch = TakeBatch();
+    }
+    queue_.push_back(&lookup);
+    queued_bytes_ += request_bytes;
+    if (in_flight_count_ == 0) batch = TakeBatch();
+    is_first_in_queue = queue_.size() == 1;
+  }
+  if (!batch.empty()) SpawnNow(lookup.executor, SendBatches(meta, std::exchange(batch, {})));
+  if (is_first_in_queue && !co_await lookup.is_finished.WaitFor(kMaxQueueTime)) {
+    const std::scoped_lock lock(mutex_);
+    if (!queue_.empty() && queue_.front() == &lookup) batch = TakeBatch();
+  }
+  if (!batch.empty()) SpawnNow(lookup.executor, SendBatches(meta, std::move(batch)));
+  co_await lookup.is_finished.Wait();
+  if (!lookup.result) co_return co_await meta.Call(std::move(lookup.request));
+  co_return *std::move(lookup.result);
+}
+
+LookupBatcher::Batch LookupBatcher::TakeBatch() {
+  if (!queue_.empty()) ++in_flight_count_;
+  queued_bytes_ = 0;
+  return std::exchange(queue_, {});
+}
+
+Task<void> LookupBatcher::SendBatches(MetaClient& meta, Batch batch) {
+  const Executor executor = co_await asio::this_coro::executor;
+  while (!batch.empty()) {
+    co_await SendBatch(meta, batch);
+    WakeCallers(executor, std::move(batch));
+    const std::scoped_lock lock(mutex_);
+    --in_flight_count_;
+    batch = TakeBatch();
+  }
+}
+
+Task<void> LookupBatcher::SendBatch(MetaClient& meta, const Batch& batch) {
+  if (batch.size() == 1) {
+    batch[0]->result = co_await meta.Call(std::move(batch[0]->request));
+    co_return;
+  }
+  proto::LookupObjectsRequest request;
+  for (const PendingLookup* lookup : batch) *request.add_lookups() = lookup->request;
+  auto response = co_await meta.Call(std::move(request));
+  for (int index = 0; index < std::ssize(batch); ++index) {
+    if (!response.ok()) {
+      batch[index]->result = response.status();
+    } else if (index < response->results_size()) {
+      batch[index]->result = std::move(*response->mutable_results(index));
+    }
+  }
+}
+
+// Posts once to each other loop. A lookup may be gone as soon as its loop has the message.
+void LookupBatcher::WakeCallers(const Executor& executor, Batch batch) {
+  while (!batch.empty()) {
+    const Executor target = batch.front()->executor;
+    Batch lookups;
+    std::erase_if(batch, [&](PendingLookup* lookup) {
+      if (lookup->executor != target) return false;
+      lookups.push_back(lookup);
+      return true;
+    });
+    auto wake = [lookups = std::move(lookups)] {
+      for (PendingLookup* lookup : lookups) lookup->is_finished.Set();
+    };
+    if (target == executor) {
+      wake();
+    } else {
+      asio::post(target, std::move(wake));
+    }
+  }
+}
+
+}  // namespace stripeline::gateway

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <mutex>
+#include <vector>
+
+#include "client/meta_client.h"
+
+namespace stripeline::gateway {
+
+// Sends the object lookups of a gateway process in batches. Those that arrive while one batch is in
+// flight share the next, which starts after their arrival, so each stays linearizable. An idle
+// gateway sends a lookup at once, from the caller's thread. See journal/batched-lookups.md.
+//
+// Thread-safe. It must outlive the callers' event loops.
+class LookupBatcher {
+ public:
+  // As meta.Call(request). `meta` belongs to the caller's loop, and may carry other loops' lookups.
+  Task<absl::StatusOr<proto::LookupObjectResponse>> LookUp(MetaClient& meta,
+                                                           proto::LookupObjectRequest request);
+
+ private:
+  struct PendingLookup;
+  using Batch = std::vector<PendingLookup*>;
+
+  // Requires `mutex_`. A result that is not empty must be passed to SendBatches.
+  Batch TakeBatch();
+  // Also sends the batches that form meanwhile.
+  Task<void> SendBatches(MetaClient& meta, Batch batch);
+  static Task<void> SendBatch(MetaClient& meta, const Batch& batch);
+  static void WakeCallers(const Executor& executor, Batch batch);
+
+  std::mutex mutex_;
+  Batch queue_;
+  size_t queued_bytes_ = 0;
+  int in_flight_count_ = 0;
+};
+
+}  // namespace stripeline::gateway
