@@ -24,6 +24,8 @@ constexpr double kMaxSplitCostFraction = 0.75;
 // A decode also asks the block's own copy unless that costs this many times more. Its answer keeps
 // the estimate of a slow link current, which otherwise decays until a read waits for that link.
 constexpr int kMaxProbeCostFactor = 4;
+// A decode around a late holder asks all other pieces, if it needs at most this much of each.
+constexpr uint64_t kMaxSparePieceBytes = 64 * kKiB;
 // A damaged copy may still be intact in this range, so it is the last choice.
 constexpr Duration kDamagedCopyCost = 3s;
 // What asking another replica costs after a disk has declined.
@@ -257,6 +259,11 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return best;
   }
 
+  // Where one holder is late, one of ten others often is too.
+  bool NeedsSparePieces() const {
+    return length_ <= kMaxSparePieceBytes && GetLateTimeOf(block()) != TimePoint();
+  }
+
   std::optional<Alternative> PlanDecode(TimePoint now) const {
     std::vector<Source> sources;
     size_t covered_count = 0;
@@ -269,9 +276,14 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     }
     if (covered_count + sources.size() < kDataPieceCount) return std::nullopt;
     std::ranges::sort(sources, {}, [](const Source& source) { return source.estimate.cost; });
-    sources.resize(kDataPieceCount - covered_count);
-    Alternative decode{.sources = std::move(sources), .is_decode = true};
-    for (const Source& source : decode.sources) decode.cost += source.estimate.cost;
+    const size_t needed_count = kDataPieceCount - covered_count;
+    Alternative decode{.is_decode = true};
+    for (const Source& source : sources) {
+      const bool is_spare = decode.sources.size() >= needed_count;
+      if (is_spare && (!NeedsSparePieces() || source.estimate.cost > kSlowReadCost)) break;
+      decode.sources.push_back(source);
+      if (!is_spare) decode.cost += source.estimate.cost;
+    }
     return decode;
   }
 
@@ -359,8 +371,10 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         !backend_.decode_limiter().CanDecode()) {
       return now + kDecodeLimitRetryDelay;
     }
-    if (!alternative) return StartRefresh(now, /*with_block=*/true);
     const bool lacks_stripe = !block().stripe_id().empty() && !location_->stripe;
+    // A late holder casts no doubt on the block's record, so the first lookup skips that.
+    const bool is_first_hedge = is_hedge && lacks_stripe && refresh_interval_ == Duration::zero();
+    if (!alternative) return StartRefresh(now, /*with_block=*/!is_first_hedge);
     if (lacks_stripe && alternative->cost > kSlowReadCost) {
       StartRefresh(now, /*with_block=*/false);
       if (now < refresh_late_time_) return refresh_late_time_;
