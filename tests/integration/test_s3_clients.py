@@ -1,7 +1,9 @@
 """Each S3 client syncs a tree with special characters in its names up and down, around archival."""
 
 import functools
+import http.client
 import random
+import ssl
 import subprocess
 import urllib.parse
 from pathlib import Path
@@ -144,3 +146,29 @@ def test_tree_syncs_over_https(
     (source / "x+y").write_bytes(files["x+y"])
     upload()
     verify_download("changed")
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_bodies_of_any_size_share_a_tls_connection(
+    cluster: Cluster, version: ssl.TLSVersion, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("AWS_CA_BUNDLE", get_ca_path(cluster))
+    s3 = cluster.create_s3_client()
+    target = {"Bucket": create_bucket(s3), "Key": "key"}
+    context = ssl.create_default_context(cafile=get_ca_path(cluster))
+    context.maximum_version = version
+    address = urllib.parse.urlsplit(cluster.get_summary()["endpoint"]).netloc
+    connection = http.client.HTTPSConnection(address, timeout=DEFAULT_TIMEOUT_S, context=context)
+
+    def send_request(method: str, body: bytes | None = None) -> bytes:
+        url = s3.generate_presigned_url(f"{method.lower()}_object", target)
+        connection.request(method, url.removeprefix(f"https://{address}"), body)
+        response = connection.getresponse()
+        assert response.status == 200 and not response.will_close
+        return response.read()
+
+    for size in (1, 16 * KIB, 16 * KIB + 1, 128 * KIB, 3 * MIB + 1):
+        body = random.Random(size).randbytes(size)
+        send_request("PUT", body)
+        assert send_request("GET") == body
+    connection.close()

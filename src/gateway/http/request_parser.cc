@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <limits>
 #include <string>
 
@@ -48,7 +49,8 @@ void RequestParser::on_header_impl(ErrorCode& error) {
 }
 
 size_t RequestParser::on_body_impl(View bytes, ErrorCode& error) {
-  const size_t byte_count = bytes.copy(unfilled_buffer_.data(), unfilled_buffer_.size());
+  const size_t byte_count = std::min(bytes.size(), unfilled_buffer_.size());
+  if (bytes.data() != unfilled_buffer_.data()) bytes.copy(unfilled_buffer_.data(), byte_count);
   unfilled_buffer_ = unfilled_buffer_.subspan(byte_count);
   if (byte_count < bytes.size()) error = http::error::need_buffer;
   return byte_count;

@@ -19,7 +19,8 @@ class RequestParser final : public boost::beast::http::basic_parser</*isRequest=
   // Names are lower-case. Complete once is_done().
   const FieldMap& trailer() const { return trailer_; }
 
-  // Body bytes go to `buffer`. When it is full, parsing stops with error::need_buffer.
+  // Body bytes go to `buffer`, where they may already be. When it is full, parsing stops with
+  // error::need_buffer.
   void SetBodyBuffer(std::span<char> buffer) { unfilled_buffer_ = buffer; }
   size_t unfilled_bytes() const { return unfilled_buffer_.size(); }
 

@@ -4,16 +4,12 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/use_awaitable.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/ssl/ssl_stream.hpp>
+#include <boost/beast/http/status.hpp>
 #include <utility>
 
+#include "gateway/http/client_stream.h"
 #include "gateway/http/connection_backlog.h"
 #include "gateway/http/date.h"
 #include "gateway/http/request_parser.h"
@@ -27,17 +23,14 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using ErrorCode = boost::system::error_code;
 
-// Beast reads at most this much at a time, and only if the buffer already has the capacity.
-constexpr size_t kReadBufferBytes = 64 * kKiB;
-// The client's progress is checked after each write of this size.
-constexpr size_t kMaxWriteBytes = 256 * kKiB;
+// The size of a read into the input buffer, for a header and for a body in chunks.
+constexpr size_t kHeaderReadBytes = 2 * kKiB;
+constexpr size_t kChunkReadBytes = 64 * kKiB;
 // TCP_NOTSENT_LOWAT. Without it, megabytes in the gateway's own send buffer count as transferred.
 constexpr int kMaxUnsentBytes = 256 * kKiB;
 // Closing a socket with unread input resets it, which can discard the response at the client. So
 // input is discarded for this long first.
 constexpr Duration kLingerTimeout = 2s;
-
-auto CaptureError(ErrorCode& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
 std::string FormatHeader(const HttpResponse& response, bool keep_alive, bool accepts_chunks) {
   const auto status = static_cast<http::status>(response.status_code);
@@ -72,11 +65,10 @@ HttpResponse MakeErrorResponse(int status_code, const char* code, const std::str
 // A client that has only closed its sending side looks the same, and gets no response either.
 bool HasClientLeft(Socket& socket) { return gateway::HasClientLeft(socket.native_handle()); }
 
-// One client connection. `Stream` is a plain or a TLS stream.
-template <typename Stream>
+// One client connection.
 class Connection final : public HttpExchange {
  public:
-  Connection(Stream& stream, ConnectionTable::Entry& entry, const HttpLimits& limits,
+  Connection(ClientStream& stream, ConnectionTable::Entry& entry, const HttpLimits& limits,
              AdmissionQueue& admission)
       : stream_(stream), entry_(entry), limits_(limits), admission_(admission) {}
 
@@ -87,29 +79,27 @@ class Connection final : public HttpExchange {
       entry_.MarkIdle();
       if (!has_sent_response_ || !keep_alive_ || unsent_bytes_ > 0 || has_open_chunks_) break;
     }
-    if (has_sent_response_ && !parser_->is_done()) co_await DiscardInput();
+    if (has_sent_response_ && !parser_->is_done())
+      co_await stream_.DiscardInput(Clock::now() + kLingerTimeout);
   }
 
   const HttpRequest& request() const override { return parser_->request(); }
   const FieldMap& trailer() const override { return parser_->trailer(); }
-  bool IsAbandoned() override { return HasClientLeft(GetTcpStream().socket()); }
+  bool IsAbandoned() override { return HasClientLeft(stream_.socket()); }
   bool has_sent_response() const override { return has_sent_response_; }
 
   Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) override {
     CO_RETURN_IF_ERROR(co_await SendContinue());
-    if (!parser_->is_done()) input_.reserve(kReadBufferBytes);
     parser_->SetBodyBuffer(buffer);
     while (parser_->unfilled_bytes() > 0 && !parser_->is_done()) {
       const size_t previous_size = parser_->unfilled_bytes();
       const TimePoint start = StartTransfer();
-      ErrorCode error;
-      ParseBufferedInput(error);
-      if (!error && !parser_->is_done() && parser_->unfilled_bytes() == previous_size) {
-        co_await http::async_read_some(stream_, input_, *parser_, CaptureError(error));
+      absl::Status status = ParseBufferedBody();
+      if (status.ok() && !parser_->is_done() && parser_->unfilled_bytes() == previous_size) {
+        status = co_await ReceiveBody(buffer.last(previous_size), start + allowance_.remaining());
       }
-      if (error == http::error::need_buffer) error = {};
       allowance_.RecordReceived(previous_size - parser_->unfilled_bytes(), Clock::now() - start);
-      CO_RETURN_IF_ERROR(FinishTransfer(error));
+      CO_RETURN_IF_ERROR(FinishTransfer(status));
     }
     co_return buffer.size() - parser_->unfilled_bytes();
   }
@@ -139,8 +129,6 @@ class Connection final : public HttpExchange {
   }
 
  private:
-  beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
-
   Task<bool> Admit(std::string access_key) override {
     entry_.MarkBusy(std::move(access_key));
     if (!entry_.IsAdmitted()) co_return false;
@@ -156,14 +144,43 @@ class Connection final : public HttpExchange {
     co_return false;
   }
 
-  // The parser is eager only here. In a read it would wait for further chunks, under the deadline
-  // of the first.
-  void ParseBufferedInput(ErrorCode& error) {
-    if (input_.size() == 0) return;
+  ErrorCode ParseBufferedInput() {
+    ErrorCode error;
+    if (input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+    return error == http::error::need_more || error == http::error::need_buffer ? ErrorCode()
+                                                                                : error;
+  }
+
+  absl::Status ParseBufferedBody() {
     parser_->eager(true);
-    input_.consume(parser_->put(input_.data(), error));
-    parser_->eager(false);
-    if (error == http::error::need_more) error = {};
+    const ErrorCode error = ParseBufferedInput();
+    return error ? absl::InvalidArgumentError(error.message()) : absl::OkStatus();
+  }
+
+  Task<absl::Status> FillInput(size_t max_bytes, TimePoint deadline) {
+    const asio::mutable_buffer space =
+        input_.prepare(std::min(max_bytes, input_.max_size() - input_.size()));
+    if (space.size() == 0) co_return absl::InvalidArgumentError("a chunk header is too long");
+    CO_ASSIGN_OR_RETURN(
+        const size_t byte_count,
+        co_await stream_.ReadSome({static_cast<char*>(space.data()), space.size()}, deadline));
+    input_.commit(byte_count);
+    co_return absl::OkStatus();
+  }
+
+  // A body of known length goes straight to `unfilled`, and the parser only counts it.
+  Task<absl::Status> ReceiveBody(std::span<char> unfilled, TimePoint deadline) {
+    if (parser_->chunked()) {
+      CO_RETURN_IF_ERROR(co_await FillInput(kChunkReadBytes, deadline));
+      co_return ParseBufferedBody();
+    }
+    const uint64_t max_bytes =
+        std::min<uint64_t>(unfilled.size(), parser_->content_length_remaining().value());
+    CO_ASSIGN_OR_RETURN(const size_t byte_count,
+                        co_await stream_.ReadSome(unfilled.first(max_bytes), deadline));
+    ErrorCode error;
+    STRIPELINE_CHECK(parser_->put(asio::buffer(unfilled.data(), byte_count), error) == byte_count);
+    co_return absl::OkStatus();
   }
 
   // Returns false if the connection has no further valid request.
@@ -171,9 +188,17 @@ class Connection final : public HttpExchange {
     parser_.emplace();
     has_sent_response_ = keep_alive_ = expects_continue_ = false;
     allowance_ = TransferAllowance(limits_);
-    GetTcpStream().expires_after(limits_.idle_timeout);
-    ErrorCode error;
-    co_await http::async_read_header(stream_, input_, *parser_, CaptureError(error));
+    const TimePoint deadline = Clock::now() + limits_.idle_timeout;
+    ErrorCode error = ParseBufferedInput();
+    while (!error && !parser_->is_header_done()) {
+      if ((co_await FillInput(kHeaderReadBytes, deadline)).ok()) {
+        error = ParseBufferedInput();
+      } else if (parser_->got_some() && stream_.socket().is_open()) {
+        error = http::error::partial_message;
+      } else {
+        co_return false;
+      }
+    }
     if (error) {
       co_await RejectHeader(error);
       co_return false;
@@ -183,10 +208,7 @@ class Connection final : public HttpExchange {
     co_return true;
   }
 
-  // Answers a malformed header. A client that has gone or timed out gets no response.
   Task<void> RejectHeader(ErrorCode error) {
-    const ErrorCode end_of_stream = http::error::end_of_stream;
-    if (error.category() != end_of_stream.category() || error == end_of_stream) co_return;
     const bool is_too_large = error == http::error::header_limit;
     HttpResponse response =
         MakeErrorResponse(400, is_too_large ? "RequestHeaderSectionTooLarge" : "BadRequest",
@@ -211,53 +233,37 @@ class Connection final : public HttpExchange {
   }
 
   Task<absl::Status> Write(absl::string_view header, absl::string_view body) {
-    while (!header.empty() || !body.empty()) {
-      std::array buffers = {asio::buffer(header.data(), header.size()),
-                            asio::buffer(body.data(), std::min(body.size(), kMaxWriteBytes))};
-      // Beast's TLS stream writes nothing if the first buffer is empty and the second is large.
-      if (header.empty()) std::swap(buffers[0], buffers[1]);
+    std::string_view unsent_header = ToStd(header);
+    std::string_view unsent_body = ToStd(body);
+    while (!unsent_header.empty() || !unsent_body.empty() || stream_.HasUnsentBytes()) {
       const TimePoint start = StartTransfer();
-      ErrorCode error;
-      const size_t byte_count = co_await stream_.async_write_some(buffers, CaptureError(error));
-      allowance_.RecordSent(byte_count, Clock::now() - start);
-      CO_RETURN_IF_ERROR(FinishTransfer(error));
-      const size_t header_byte_count = std::min(byte_count, header.size());
-      header.remove_prefix(header_byte_count);
-      body.remove_prefix(byte_count - header_byte_count);
+      const absl::StatusOr<size_t> byte_count =
+          co_await stream_.WriteSome(unsent_header, unsent_body, start + allowance_.remaining());
+      allowance_.RecordSent(byte_count.value_or(0), Clock::now() - start);
+      CO_RETURN_IF_ERROR(FinishTransfer(byte_count.status()));
     }
     co_return absl::OkStatus();
   }
 
   TimePoint StartTransfer() {
     const TimePoint now = Clock::now();
-    GetTcpStream().expires_at(now + allowance_.remaining());
     entry_.SetStallTime(now + allowance_.time_until_stalled());
     return now;
   }
 
-  absl::Status FinishTransfer(const ErrorCode& error) {
+  absl::Status FinishTransfer(const absl::Status& status) {
     entry_.SetStallTime(TimePoint::max());
-    if (!error) return absl::OkStatus();
+    if (status.ok()) return status;
     keep_alive_ = false;
-    return absl::CancelledError(absl::StrCat("client connection failed: ", error.message()));
+    return absl::CancelledError(absl::StrCat("client connection failed: ", status.message()));
   }
 
-  Task<void> DiscardInput() {
-    ErrorCode error;
-    GetTcpStream().socket().shutdown(Socket::shutdown_send, error);
-    GetTcpStream().expires_after(kLingerTimeout);
-    input_.clear();
-    while (!error) {
-      co_await GetTcpStream().async_read_some(input_.prepare(kMaxHeaderBytes), CaptureError(error));
-    }
-  }
-
-  Stream& stream_;
+  ClientStream& stream_;
   ConnectionTable::Entry& entry_;
   const HttpLimits& limits_;
   AdmissionQueue& admission_;
   std::optional<AdmissionQueue::Slot> slot_;  // From the admission until the response starts.
-  beast::flat_buffer input_{2 * kReadBufferBytes};
+  beast::flat_buffer input_{2 * kChunkReadBytes};
   std::optional<RequestParser> parser_;
   TransferAllowance allowance_{limits_};
   uint64_t unsent_bytes_ = 0;
@@ -284,26 +290,19 @@ Task<void> HttpServer::Serve(Socket socket) {
     co_return;
   }
   const int descriptor = socket.native_handle();
-  const auto shared_stream = std::make_shared<beast::tcp_stream>(std::move(socket));
-  beast::tcp_stream& stream = *shared_stream;
-  const auto close = [executor = stream.get_executor(), weak = std::weak_ptr(shared_stream)] {
+  const auto stream = std::make_shared<ClientStream>(std::move(socket), tls_);
+  const auto close = [executor = stream->socket().get_executor(), weak = std::weak_ptr(stream)] {
     asio::post(executor, [weak] {
-      if (const auto evicted = weak.lock()) evicted->close();
+      if (const auto evicted = weak.lock()) evicted->Close();
     });
   };
   ConnectionTable::Entry entry(
       connections_, close, [descriptor] { return IsSending(descriptor); },
       [descriptor] { return IsPeerSilent(descriptor); });
   if (!entry.IsAdmitted()) co_return;
-  if (tls_ == nullptr) {
-    co_await Connection(stream, entry, limits_, admission_).Run(handler_);
-    co_return;
+  if ((co_await stream->RunHandshake(Clock::now() + limits_.idle_timeout)).ok()) {
+    co_await Connection(*stream, entry, limits_, admission_).Run(handler_);
   }
-  beast::ssl_stream<beast::tcp_stream&> tls_stream(stream, *tls_);
-  stream.expires_after(limits_.idle_timeout);
-  ErrorCode error;
-  co_await tls_stream.async_handshake(asio::ssl::stream_base::server, CaptureError(error));
-  if (!error) co_await Connection(tls_stream, entry, limits_, admission_).Run(handler_);
 }
 
 }  // namespace stripeline::gateway
