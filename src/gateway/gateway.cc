@@ -16,7 +16,6 @@
 #include "gateway/http/server.h"
 #include "gateway/options.h"
 #include "gateway/storage/packer.h"
-#include "gateway/storage/run_on_executor.h"
 #include "gateway/storage/upload_expiry.h"
 #include "net/certificate_validity.h"
 #include "net/time_slice.h"
@@ -54,21 +53,13 @@ class Worker {
                 std::bind_front(&S3Service::Handle, &service_)),
         backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this),
                  std::bind_front(&HttpServer::IsOverloaded, &server_)),
-        thread_([this] { loop_.Run(Run()); }) {}
+        thread_([this] { loop_.Run(Event().Wait()); }) {}
 
   // These may be called from any thread.
   size_t connection_count() const { return connection_count_ + backlog_.GetConnectionCount(); }
-  Task<void> CloseReadReporter() {
-    return RunOnExecutor(backend_.executor(), backend_.reporter().Close());
-  }
   void Adopt(Socket socket) { backlog_.Add(socket.release()); }
 
  private:
-  Task<void> Run() {
-    backend_.Start();
-    co_await Event().Wait();
-  }
-
   void StartServing(int descriptor) { SpawnNow(loop_.executor(), Serve(descriptor)); }
 
   Task<void> Serve(int descriptor) {
@@ -176,12 +167,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     return absl::UnavailableError("has had no answer from the metadata for " +
                                   FormatDuration(silence));
   };
-  context.flush_reports = [&] {
-    std::vector<Task<void>> closes;
-    closes.reserve(workers.size());
-    for (Worker& worker : workers) closes.push_back(worker.CloseReadReporter());
-    return WhenAll(std::move(closes));
-  };
+  context.flush_reports = [&] { return shared.reporter.Close(); };
   context.update_metrics = [&] {
     shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));
   };

@@ -25,7 +25,6 @@ Task<void> Gateway::Run() {
   co_await shared.cluster.Start(world_.config.nodes.size());
   gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);
-  backend.Start();
   backend_ = &backend;
   for (int customer = 0; customer < kCustomerCount; ++customer) Spawn(RunCustomer(customer));
   co_await Event().Wait();

@@ -22,10 +22,6 @@ Backend::Backend(SharedResources& shared, size_t worker_index)
       transfer_budget_(GetBudgetBytes(shared)),
       decode_budget_(GetBudgetBytes(shared)) {
   meta_.ShareKnownMark(shared.meta);
-}
-
-void Backend::Start() {
-  reporter_.Start(executor());
   write_pool_.Start();
 }
 

@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "gateway/storage/copy_reader.h"
-#include "gateway/storage/read_reporter.h"
 #include "gateway/storage/shared_resources.h"
 #include "gateway/storage/write_pool.h"
 #include "packing/block_sizes.h"
@@ -18,14 +17,10 @@ class Backend {
   // The index after the last worker's stands for the main loop, which cannot read copies.
   Backend(SharedResources& shared, size_t worker_index);
 
-  // Starts the background tasks. Call it from any thread, before the worker serves.
-  void Start();
-
   const Executor& executor() const { return executor_; }
   // Valid until the caller suspends.
   const ClusterState& cluster() const { return shared_.cluster.GetState(worker_index_); }
   MetaClient& meta() { return meta_; }
-  ReadReporter& reporter() { return reporter_; }
   CopyReader& copy_reader() { return copy_reader_; }
   WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
@@ -37,6 +32,7 @@ class Backend {
   const ReadOptions& read_options() const { return shared_.options.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   ClusterMonitor& cluster_monitor() { return shared_.cluster; }
+  ReadReporter& reporter() { return shared_.reporter; }
   Packer& packer() { return *shared_.packer; }
   std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }
   NodePool& nodes() { return shared_.nodes; }
@@ -62,8 +58,7 @@ class Backend {
   const size_t worker_index_;
   const Executor executor_;
   MetaClient meta_;
-  ReadReporter reporter_{meta_};
-  CopyReader copy_reader_{shared_, worker_index_, reporter_};
+  CopyReader copy_reader_{shared_, worker_index_};
   WritePool write_pool_{*this};
   Semaphore transfer_budget_;
   Semaphore decode_budget_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metadata/copy_messages.h"
+
 namespace stripeline::gateway {
 namespace {
 
@@ -51,10 +53,8 @@ Task<absl::StatusOr<PieceBytes>> CopyReader::FinishRead(ReadCostModel::Ticket ti
     shared_.hedge_limiter.RecordArrival(ticket.byte_count, now);
   }
   if (is_bad_copy) {
-    proto::BlockCopy copy;
-    copy.set_node_id(ticket.target.node);
-    copy.set_copy_id(copy_id.ToBytes());
-    reporter_.RecordBadCopy(copy, bytes.status());
+    shared_.reporter.RecordBadCopy(MakeCopyLocation(ticket.target.node, copy_id.ToBytes()),
+                                   bytes.status());
   }
   // An absent copy has usually just been reclaimed.
   if (absl::IsDataLoss(bytes.status())) shared_.metrics.bad_copies.Increment();

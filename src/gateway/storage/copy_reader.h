@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <string>
 
-#include "gateway/storage/read_reporter.h"
 #include "gateway/storage/shared_resources.h"
 
 namespace stripeline::gateway {
@@ -13,8 +12,8 @@ namespace stripeline::gateway {
 // Each copy must be on a node that the worker's state knows.
 class CopyReader {
  public:
-  CopyReader(SharedResources& shared, size_t worker_index, ReadReporter& reporter)
-      : shared_(shared), worker_index_(worker_index), reporter_(reporter) {}
+  CopyReader(SharedResources& shared, size_t worker_index)
+      : shared_(shared), worker_index_(worker_index) {}
 
   ReadEstimate EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count, TimePoint now);
 
@@ -32,7 +31,6 @@ class CopyReader {
 
   SharedResources& shared_;
   const size_t worker_index_;
-  ReadReporter& reporter_;
 };
 
 }  // namespace stripeline::gateway

@@ -57,7 +57,6 @@ Backend& FakeCluster::StartBackend() {
   if (backend_ == nullptr) {
     loop_.Run(shared_->cluster.Start(/*expected_node_count=*/0));
     backend_ = std::make_unique<Backend>(*shared_, /*worker_index=*/0);
-    backend_->Start();
   }
   return *backend_;
 }

@@ -86,7 +86,6 @@ Packer::Packer(SharedResources& shared)
       committer_(backend_.executor(), backend_.meta()),
       deferred_write_limit_(kMaxDeferredWriteCount) {
   shared.packer = this;
-  backend_.write_pool().Start();
   Spawn(backend_.executor(), RemoveIdleQueues());
 }
 

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "client/read_report_timing.h"
-#include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -20,24 +20,30 @@ void LogFailure(const absl::Status& status) {
 
 }  // namespace
 
-void ReadReporter::Start(const Executor& executor) {
-  Spawn(executor, SendReads());
-  Spawn(executor, SendBadCopies());
+ReadReporter::ReadReporter(Executor executor, MetaClient& meta)
+    : executor_(std::move(executor)), meta_(meta) {
+  Spawn(executor_, SendReads());
+  Spawn(executor_, SendBadCopies());
 }
 
 absl::Status ReadReporter::RecordRead(const proto::BlockRecord& block, uint64_t byte_count) {
+  const std::scoped_lock lock(close_mutex_);
   if (is_closed_) return absl::UnavailableError("the gateway is stopping");
   reads_.AddRead(block, byte_count, GetUnixMilliseconds());
   return absl::OkStatus();
 }
 
-void ReadReporter::RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause) {
+void ReadReporter::RecordBadCopy(proto::CopyLocation copy, const absl::Status& cause) {
+  asio::post(executor_, [this, copy = std::move(copy), cause] { AddBadCopy(copy, cause); });
+}
+
+void ReadReporter::AddBadCopy(proto::CopyLocation copy, const absl::Status& cause) {
   const auto& copies = bad_copies_.copies();
   if (copies.size() >= kMaxReportedCopyCount ||
       std::ranges::find(copies, copy.copy_id(), &proto::CopyLocation::copy_id) != copies.end()) {
     return;
   }
-  *bad_copies_.add_copies() = MakeCopyLocation(copy.node_id(), copy.copy_id());
+  *bad_copies_.add_copies() = std::move(copy);
   bad_copies_.set_cause(absl::StrCat("a customer read failed: ", cause.message()));
   has_bad_copies_.Set();
 }
@@ -50,8 +56,9 @@ Task<void> ReadReporter::SendReads() {
 }
 
 Task<void> ReadReporter::Close() {
+  const std::scoped_lock lock(close_mutex_);
   is_closed_ = true;
-  co_await FlushReads();
+  return FlushReads();
 }
 
 Task<void> ReadReporter::FlushReads() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 
 #include "client/meta_client.h"
 #include "client/pending_reads.h"
@@ -13,14 +14,12 @@ namespace stripeline::gateway {
 // reads are repeated until `meta` answers.
 class ReadReporter {
  public:
-  explicit ReadReporter(MetaClient& meta) : meta_(meta) {}
+  // It runs on the event loop of `executor` and `meta`, which it must outlive.
+  ReadReporter(Executor executor, MetaClient& meta);
 
-  // The reporter must outlive the event loop.
-  void Start(const Executor& executor);
-
-  // Returns Unavailable after Close. The read must then not be answered.
+  // Returns Unavailable after Close. The read must then not be answered. Both are thread-safe.
   absl::Status RecordRead(const proto::BlockRecord& block, uint64_t byte_count);
-  void RecordBadCopy(const proto::BlockCopy& copy, const absl::Status& cause);
+  void RecordBadCopy(proto::CopyLocation copy, const absl::Status& cause);
 
   // Refuses further reads, and returns once the recorded ones are reported.
   Task<void> Close();
@@ -29,10 +28,13 @@ class ReadReporter {
   // Returns once the reads that were recorded before the call are reported.
   Task<void> FlushReads();
   Task<void> SendReads();
+  void AddBadCopy(proto::CopyLocation copy, const absl::Status& cause);
   Task<void> SendBadCopies();
 
+  const Executor executor_;
   MetaClient& meta_;
   PendingReads reads_;
+  std::mutex close_mutex_;  // A read that finds `is_closed_` false is in the last flush.
   bool is_closed_ = false;
   proto::ReportBadCopiesRequest bad_copies_;
   Event has_bad_copies_;

@@ -13,6 +13,7 @@
 #include "gateway/storage/lookup_batcher.h"
 #include "gateway/storage/node_pool.h"
 #include "gateway/storage/read_cost_model.h"
+#include "gateway/storage/read_reporter.h"
 #include "gateway/storage/replica_chooser.h"
 #include "gateway/storage/slice_cache.h"
 
@@ -38,6 +39,7 @@ struct SharedResources {
   ClusterMonitor cluster{main_executor, meta, worker_executors};
   NodePool nodes{cluster, worker_executors, cluster_tls};
   ReplicaChooser replica_chooser{cluster, placement};
+  ReadReporter reporter{main_executor, meta};
   LookupBatcher lookup_batcher;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;
