@@ -47,6 +47,10 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Write path](write-path.md)
 - [Customer writes on slow links](write-window.md)
 - [Packing at write time](packing.md)
+- [Why blocks were short](full-blocks.md)
+- [One view and one connection pool in a gateway](gateway-shared-state.md)
+- [The read tail on stalling machines](read-tail.md)
+- [Batched lookups, and the cost of a request](batched-lookups.md)
 - [Popular archived objects](popular-archived-objects.md)
 - [S3 performance](s3-performance.md)
 - [What the gateway assumes about S3](s3-assumptions.md)

@@ -8,6 +8,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A copy whose client had left overwrote a later PUT](abandoned-copy-overwrites-put.md)
 - [Unsigned requests made an idle gateway refuse uploads](abandoned-requests-lower-limit.md)
 - [Connections without credentials locked a gateway](anonymous-lockout.md)
+- [A PUT failed when its nodes were only slow](late-prefix-fails-put.md)
 - [A long HTTP trailer aborted the process](chunked-trailer-crash.md)
 - [An HTTP/1.0 client got chunks](chunks-for-http-1-0.md)
 - [A commit gave up on silent holders after 3 s](commit-with-silent-holders.md)
