@@ -1,0 +1,42 @@
+# Batched lookups, and the cost of a request
+
+## Problem
+
+A GET of 4 KiB had a flat profile: in the gateway, 39% kernel, 11% Asio, and nothing else above 3% but the wakeups (15%). `meta` cost more
+than the gateway or the node. Every thread woke for one message and ran it on cold caches, so the lever is fewer messages, not faster code.
+
+## Design
+
+`LookupObjectsRequest` carries up to 32 lookups, which share an RPC, a read quorum and a snapshot. Lookups that arrive while a batch is in
+flight share the next, and wait at most 1 ms. A batch is sent after each of its lookups arrived, so they stay linearizable. The worker
+that finds nothing in flight sends for all; an idle gateway changes no thread. It needs cluster version 3.
+
+Reasoned, not built: a batch for each worker is an eighth of the size; a thread for lookups adds two switches at low load; sending everything to
+one voter for 10 ms shares the quorum without a new message, but gains nothing once many gateways keep all voters busy.
+
+## Results
+
+16 nodes, five gateway threads, 32 connections, plain HTTP, tmpfs. One run each, on a machine with a load average of 60 to 130, where every
+build costs about half more CPU than on an idle one. Cells are CPU seconds per GB of `meta` + nodes + gateway.
+
+| | ad20390 | Shared pool and packer, pooled buffers, and the new TLS records and node reads | Also batched lookups and `ClientStream` |
+|---|---|---|---|
+| GET 4 KiB | 92 + 59 + 73 | 82 + 54 + 67 | **32** + 45 + 48 |
+| GET 256 KiB | 2.3 + 2.9 + 2.7 | 1.7 + 1.9 + 1.8 | 0.8 + 1.9 + 1.7 |
+| GET 4 MiB | 0.34 + 1.53 + 1.51 | 0.30 + 1.20 + 1.10 | 0.21 + 1.15 + 1.09 |
+| PUT 4 KiB | 378 + 110 + 90 | 280 + 49 + 73 | 275 + 49 + 72 |
+| PUT 256 KiB | 12.0 + 9.2 + 7.0 | 9.7 + 6.1 + 5.2 | 10.2 + 6.7 + 5.6 |
+| PUT 4 MiB | 3.1 + 6.4 + 5.1 | 3.6 + 5.5 + 4.5 | 2.7 + 4.6 + 3.5 |
+
+`ClientStream` replaces Beast's streams: one timer for a connection instead of one for each operation, a body of known length read in place,
+and HTTPS through `TlsSocket`. Its share of the gateway's gain was not separated from the batching's, and HTTPS was not timed.
+
+The shared packer has a cost: 32 connections made 2,270 PUTs/s of 4 KiB before, and 1,460 and 1,860 after, because a write waits for the one
+append in flight. It needs two thirds of the CPU time.
+
+STREAM_RESULT
+
+## What stands in the way
+
+- Small PUTs: two thirds of the time is in `meta` and etcd, for each log entry.
+- Reading the node beside the lookup needs a cache of locations. It would save a round trip and no CPU time, so it was left.
