@@ -34,7 +34,7 @@ and HTTPS through `TlsSocket`. Its share of the gateway's gain was not separated
 The shared packer has a cost: 32 connections made 2,270 PUTs/s of 4 KiB before, and 1,460 and 1,860 after, because a write waits for the one
 append in flight. It needs two thirds of the CPU time.
 
-STREAM_RESULT
+On that machine one stream went from 548 to 728 MB/s for a GET, from 147 to 210 for a PUT, and from 64 to 128 when decoded.
 
 ## What stands in the way
 
