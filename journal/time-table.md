@@ -143,3 +143,24 @@ f3bd34f has the versioned node table, vector AES and flows that catch up after a
 The largest item is now the crossings, 6.1 s, and they are all planned: 30% of the stripes have one chain, and 3.7% of the parity is padding, because 40,960
 objects became 42,482 blocks. The dip came again at 21 s, when the archiver's main thread went from 40% to 80% busy. The retransmissions were a false lead:
 they are tail loss probes (111,000, of which 93,000 were reported as duplicates), and the wire has only 0.01 more crossings than the plans.
+
+## With the new scheduler, on noisy machines
+
+03d5cb9, with the flows that resume after a stall. 21% of the processor time was stolen, 60% on some racks and on one voter.
+
+| | |
+|---|---|
+| Time / uplink bound; rate from 10% to 90% / the bound's | 51.4 s / 29.8 s = **1.73**; 0.76 |
+| Crossings per stripe; aborted attempts | 2.20; 0 |
+| Reads, p50 / p99 in ms: before; during | 27 / 110; 33 / 238 |
+| Racks, 50% / 90% / last: first bytes; 99% of the bytes; last delete, s | 4.0 / 4.3 / 4.5; 45.7 / 46.6 / 49.2; 51.0 / 51.0 / 51.4 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 34% / 22% / 0% / 45% |
+| Their uplinks' use of the cap, least / median / most | 47% / 74% / 77% |
+| Last racks | Four of six were slower machines |
+
+The padding is gone, and 15% of the stripes have one chain. The 21.6 s above the bound are 8.6 s of a plateau at 79% on the wire, with 93% granted; a tail of
+5.5 s, with 27 stripes and only 7 hedges in the whole job; 3.4 s of start; and 3.0 s of crossings. A lookup took 27 ms before the job, against 10 ms on the
+calmer machines, and was 82% of a read.
+
+The checker reported three orphans. They were rebalancing moves, which began 3 s after the job because the load had taken five minutes: `inspect` scans only once.
+Later runs turn rebalancing off, which pauses during a job anyway.

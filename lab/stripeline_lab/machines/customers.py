@@ -14,7 +14,7 @@ from ..workload import ReadSampler
 from .machine import Machine
 
 _MAX_TRANSFER_CONNECTIONS = 64
-_TRANSFER_BYTES_IN_FLIGHT = 64 * MIB
+_TRANSFER_BYTES_IN_FLIGHT = 128 * MIB
 _ATTEMPT_COUNT = 10
 _READ_CONNECTION_COUNT = 256
 # How long before its due time a read is handed to the client program.
