@@ -27,13 +27,14 @@ class SegmentWriter {
 
   Task<absl::Status> Append(std::string_view bytes) {
     while (!bytes.empty()) {
-      const std::string_view part = bytes.substr(0, kSegmentBytes - segment_.size());
+      const std::string_view part =
+          bytes.substr(0, kSegmentBytes - (digester_.length() % kSegmentBytes));
       bytes.remove_prefix(part.size());
-      segment_.append(part);
-      if (segment_.size() < std::min(kSegmentBytes, length_ - digester_.length())) continue;
-      digester_.Update(segment_);
-      CO_RETURN_IF_ERROR(co_await stream_.WriteSegment(segment_));
-      segment_.clear();
+      digester_.Update(part);
+      stream_.Append(part);
+      if (digester_.length() % kSegmentBytes == 0 || digester_.length() == length_) {
+        CO_RETURN_IF_ERROR(co_await stream_.FinishSegment());
+      }
     }
     co_return absl::OkStatus();
   }
@@ -43,7 +44,6 @@ class SegmentWriter {
  private:
   OutputStream stream_;
   uint64_t length_;
-  std::string segment_;
   PieceDigester digester_;
 };
 

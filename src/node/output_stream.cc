@@ -78,17 +78,19 @@ OutputStream::OutputStream(Executor executor, OutputFile file, uint64_t offset, 
       end_offset_(offset + length),
       segment_bytes_(segment_bytes) {}
 
-Task<absl::Status> OutputStream::WriteSegment(std::string_view segment) {
-  if (run_offset_ == end_offset_) co_return absl::OkStatus();
+void OutputStream::Append(std::string_view bytes) {
+  if (run_offset_ == end_offset_) return;
   if (!current_) {
     current_ = std::make_shared<Run>();
     current_->size = file_.disk().ReserveRun(end_offset_ - run_offset_, segment_bytes_);
     current_->bytes = ByteBuffer::Allocate(*current_->size);
   }
   const std::span<char> space = current_->bytes.span().subspan(current_->filled_bytes);
-  current_->filled_bytes += segment.copy(space.data(), space.size());
-  if (current_->filled_bytes < *current_->size) co_return absl::OkStatus();
+  current_->filled_bytes += bytes.copy(space.data(), space.size());
+}
 
+Task<absl::Status> OutputStream::FinishSegment() {
+  if (!current_ || current_->filled_bytes < *current_->size) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(co_await WaitForPreviousRun());
   previous_ = std::move(current_);
   SpawnNow(executor_, WriteRun(file_, run_offset_, previous_));

@@ -49,8 +49,10 @@ class OutputStream {
   OutputStream(Executor executor, OutputFile file, uint64_t offset, uint64_t length,
                uint64_t segment_bytes);
 
-  // Takes the next segment, cut at the end of the range. The last one returns when all is written.
-  Task<absl::Status> WriteSegment(std::string_view segment);
+  // Takes the next bytes of the current segment, cut at the end of the range.
+  void Append(std::string_view bytes);
+  // Call it after each segment. After the last one it returns when all is written.
+  Task<absl::Status> FinishSegment();
 
  private:
   struct Run {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "archival/task_validator.h"
+#include "base/buffer_pool.h"
 #include "base/saturating.h"
 
 namespace stripeline {
@@ -13,6 +14,8 @@ namespace {
 
 // The unit in which a flow interleaves its rows. Part of the flow protocol.
 constexpr uint64_t kColumnBytes = 4096;
+// A buffer of that size is aligned for vector instructions.
+static_assert(kParityPieceCount * kColumnBytes <= kMinPooledBytes);
 
 uint64_t GetRowSegmentBytes(const proto::TaskStep& step, uint64_t segment_bytes) {
   return std::min(step.length(), segment_bytes / step.row_count() / kColumnBytes * kColumnBytes);
@@ -25,7 +28,7 @@ StepRunner::StepRunner(const Executor& executor, const proto::TaskStep& step, Ta
     : step_(step),
       ports_(ports),
       segment_bytes_(GetRowSegmentBytes(step, segment_bytes)),
-      rows_(ByteBuffer::Allocate(step.row_count() * segment_bytes_)) {
+      rows_(ByteBuffer::Allocate(kMinPooledBytes)) {
   for (const proto::StepInput& description : step.inputs()) {
     Input input{.description = &description};
     if (const std::string& coefficients = description.coefficients(); !coefficients.empty()) {
@@ -62,38 +65,46 @@ uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t s
   const uint64_t file_count =
       step.inputs_size() - std::ranges::count_if(step.inputs(), &proto::StepInput::has_flow) +
       std::ranges::count_if(step.outputs(), &proto::StepOutput::has_output_index);
-  return (step.row_count() + 2 * file_count) *
-         (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes);
+  return kMinPooledBytes +
+         (2 * file_count * (GetRowSegmentBytes(step, segment_bytes) + 2 * kChunkBytes));
 }
 
 Task<absl::Status> StepRunner::Run() {
   for (uint64_t position = 0; position < step_.length(); position += segment_bytes_) {
     CO_RETURN_IF_ERROR(ports_.status);
     const uint64_t size = ClipRangeLength(position, segment_bytes_, step_.length());
-    std::ranges::fill(rows_.span(), '\0');
-    CO_RETURN_IF_ERROR(co_await FoldSources(position));
+    CO_RETURN_IF_ERROR(co_await ReadSources());
     CO_RETURN_IF_ERROR(co_await ExchangeColumns(position, size));
     for (FileOutput& output : file_outputs_) {
       const TimePoint start_time = Clock::now();
-      CO_RETURN_IF_ERROR(co_await output.stream.WriteSegment({GetRow(output.row, position), size}));
+      CO_RETURN_IF_ERROR(co_await output.stream.FinishSegment());
       disk_wait_time_ += Clock::now() - start_time;
     }
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> StepRunner::FoldSources(uint64_t position) {
+Task<absl::Status> StepRunner::ReadSources() {
   for (Input& input : source_inputs_) {
     const TimePoint start_time = Clock::now();
-    CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await input.source->ReadSegment());
+    CO_ASSIGN_OR_RETURN(input.segment, co_await input.source->ReadSegment());
     disk_wait_time_ += Clock::now() - start_time;
-    if (!bytes.empty()) AddToRows(input, bytes, 1, position);
   }
   co_return absl::OkStatus();
 }
 
+void StepRunner::FoldSources() {
+  std::fill_n(rows_.data(), step_.row_count() * kColumnBytes, '\0');
+  for (Input& input : source_inputs_) {
+    const std::string_view bytes = input.segment.substr(0, kColumnBytes);
+    input.segment.remove_prefix(bytes.size());
+    if (!bytes.empty()) AddToRows(input, bytes, 1);
+  }
+}
+
 Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size) {
   for (uint64_t column = position; column < position + size; column += kColumnBytes) {
+    FoldSources();
     for (const Input& input : flow_inputs_) {
       const proto::TaskFlow& flow = input.description->flow();
       FlowReceiver& receiver = ports_.receivers.at(flow.index());
@@ -103,7 +114,7 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
       if (receiver.queued_bytes().size() < bytes) {
         CO_RETURN_IF_ERROR(co_await receiver.WaitForBytes(bytes));
       }
-      AddToRows(input, receiver.queued_bytes().substr(0, bytes), flow.row_count(), column);
+      AddToRows(input, receiver.queued_bytes().substr(0, bytes), flow.row_count());
       receiver.Consume(bytes);
     }
     for (const proto::StepOutput* output : flow_outputs_) {
@@ -113,17 +124,18 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
       if (width == 0) continue;
       if (!sender.has_capacity()) CO_RETURN_IF_ERROR(co_await sender.WaitForCapacity());
       for (uint32_t row = 0; row < flow.row_count(); ++row) {
-        sender.Append({GetRow(output->first_row() + row, column), width});
+        sender.Append({GetRow(output->first_row() + row), width});
       }
     }
+    for (FileOutput& output : file_outputs_)
+      output.stream.Append({GetRow(output.row), kColumnBytes});
   }
   co_return absl::OkStatus();
 }
 
-void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t row_count,
-                           uint64_t position) {
+void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t row_count) {
   std::array<char*, kParityPieceCount> rows{};
-  for (uint32_t row = 0; row < step_.row_count(); ++row) rows[row] = GetRow(row, position);
+  for (uint32_t row = 0; row < step_.row_count(); ++row) rows[row] = GetRow(row);
   if (input.encoder) {
     input.encoder->Fold(bytes, std::span(rows).first(step_.row_count()));
     return;
@@ -134,8 +146,6 @@ void StepRunner::AddToRows(const Input& input, std::string_view bytes, uint32_t 
   }
 }
 
-char* StepRunner::GetRow(uint32_t row, uint64_t position) {
-  return &rows_.span()[row * segment_bytes_ + position % segment_bytes_];
-}
+char* StepRunner::GetRow(uint32_t row) { return rows_.data() + (row * kColumnBytes); }
 
 }  // namespace stripeline

@@ -30,10 +30,10 @@ struct TaskPorts {
 
 // Runs one step of a valid task in constant memory.
 //
-// It works segment by segment. Local copies are read ahead by their disks and folded a segment at a
-// time. Flows are then added and forwarded one 4 KiB column at a time, so that a hop delays its
-// chain by no more than a TLS record. A step waits only for its own flows, each of which has its
-// own connection, and the flows of a plan form no cycle, so steps cannot deadlock.
+// Local copies are read ahead by their disks and taken a segment at a time. All inputs are added
+// and forwarded one 4 KiB column at a time, so that the sums stay in the L1 cache and a hop delays
+// its chain by no more than a TLS record. A step waits only for its own flows, each of which has
+// its own connection, and the flows of a plan form no cycle, so steps cannot deadlock.
 class StepRunner {
  public:
   // `segment_bytes`, at least 16 KiB, is shared by the rows. The arguments must outlive the runner.
@@ -55,6 +55,7 @@ class StepRunner {
     const proto::StepInput* description;
     std::optional<RowEncoder> encoder;
     std::optional<SourceStream> source;
+    std::string_view segment;  // What is left of the source's.
   };
 
   struct FileOutput {
@@ -63,12 +64,13 @@ class StepRunner {
   };
 
   // Positions are relative to the step's offset.
-  Task<absl::Status> FoldSources(uint64_t position);
+  Task<absl::Status> ReadSources();
+  void FoldSources();
   Task<absl::Status> ExchangeColumns(uint64_t position, uint64_t size);
 
   // `bytes` holds `row_count` rows of equal length, one after another.
-  void AddToRows(const Input& input, std::string_view bytes, uint32_t row_count, uint64_t position);
-  char* GetRow(uint32_t row, uint64_t position);
+  void AddToRows(const Input& input, std::string_view bytes, uint32_t row_count);
+  char* GetRow(uint32_t row);
 
   const proto::TaskStep& step_;
   TaskPorts& ports_;
@@ -77,7 +79,7 @@ class StepRunner {
   std::vector<Input> flow_inputs_;
   std::vector<FileOutput> file_outputs_;
   std::vector<const proto::StepOutput*> flow_outputs_;
-  ByteBuffer rows_;  // One segment of each row.
+  ByteBuffer rows_;  // One column of each row.
   Duration disk_wait_time_{};
 };
 
