@@ -18,48 +18,10 @@ Task<void> SleepUntil(TimePoint deadline) {
   co_await timer.async_wait(asio::use_awaitable);
 }
 
-namespace {
-
-using ResumeHandler = asio::async_result<asio::use_awaitable_t<>, void()>::handler_type;
-
-// A task that waits without a deadline, and so without a timer. It owns its own frames.
-struct SuspendedTask
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
-                                       boost::intrusive::tag<SuspendedTask>> {
-  std::optional<ResumeHandler> TakeHandler() {
-    unlink();
-    std::optional<ResumeHandler> taken = std::move(handler);
-    handler.reset();
-    return taken;
-  }
-
-  std::optional<ResumeHandler> handler;
-};
-
-// Destroys an event loop's suspended tasks with it, as Asio does for those that wait for a timer.
-class SuspendedTaskService : public asio::execution_context::service {
- public:
-  static inline asio::execution_context::id id;
-
-  using service::service;
-
-  void Add(SuspendedTask& task) { tasks_.push_back(task); }
-
- private:
-  void shutdown() override {
-    while (!tasks_.empty()) tasks_.front().TakeHandler();
-  }
-
-  boost::intrusive::list<SuspendedTask, boost::intrusive::base_hook<SuspendedTask::list_base_hook>,
-                         boost::intrusive::constant_time_size<false>>
-      tasks_;
-};
-
-}  // namespace
-
 struct Condition::Waiter : Hook {
-  SuspendedTask task;
-  std::optional<asio::steady_timer> timer;
+  Waiter(const Executor& executor, TimePoint deadline) : timer(executor, deadline) {}
+
+  asio::steady_timer timer;
   bool is_notified = false;
 };
 
@@ -68,26 +30,14 @@ void Condition::NotifyOne() {
   auto& waiter = static_cast<Waiter&>(waiters_.front());
   waiter.unlink();
   waiter.is_notified = true;
-  if (waiter.timer) waiter.timer->cancel();
-  if (waiter.task.handler) asio::post(*waiter.task.TakeHandler());
+  waiter.timer.cancel();
 }
 
 Task<bool> Condition::WaitUntil(TimePoint deadline) {
-  const Executor executor = co_await asio::this_coro::executor;
-  Waiter waiter;
+  Waiter waiter(co_await asio::this_coro::executor, deadline);
   waiters_.push_back(waiter);
-  if (deadline == TimePoint::max()) {
-    const auto suspend = [&](ResumeHandler handler) {
-      waiter.task.handler.emplace(std::move(handler));
-      asio::use_service<SuspendedTaskService>(executor.context()).Add(waiter.task);
-    };
-    co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(suspend,
-                                                                         asio::use_awaitable);
-  } else {
-    boost::system::error_code ignored;
-    co_await waiter.timer.emplace(executor, deadline)
-        .async_wait(asio::redirect_error(asio::use_awaitable, ignored));
-  }
+  boost::system::error_code ignored;
+  co_await waiter.timer.async_wait(asio::redirect_error(asio::use_awaitable, ignored));
   co_return waiter.is_notified;
 }
 

@@ -113,9 +113,9 @@ struct RpcServer::State : std::enable_shared_from_this<State> {
       ServerCall call{.peer = peer,
                       .request_payload = std::move(request.payload),
                       .connection_response_bytes = response_bytes};
-      SpawnNow(group.executor,
-               Answer(shared_from_this(), channel, &group == &groups.front(), std::move(request),
-                      std::move(call), *std::move(permit), std::move(payload_permit)));
+      Spawn(group.executor,
+            Answer(shared_from_this(), channel, &group == &groups.front(), std::move(request),
+                   std::move(call), *std::move(permit), std::move(payload_permit)));
     }
   }
 
