@@ -24,9 +24,9 @@ constexpr uint64_t kOverheadBytesPerRequest = 4 * kKiB;
 constexpr uint64_t kMaxResponseBytesPerConnection = 32 * kMiB;
 // What handlers may reserve for the responses of one connection.
 constexpr uint64_t kReservableResponseBytes = 4 * kMiB;
-// A connection that has read a request payload stops while those of its event loop hold this many
-// bytes.
-constexpr uint64_t kMaxRequestPayloadBytesPerLoop = 32 * kMiB;
+// A connection that has read a request payload stops while handlers hold this many bytes of them.
+// Each event loop has an equal part.
+constexpr uint64_t kMaxRequestPayloadBytesPerServer = 32 * kMiB;
 constexpr Duration kBacklogPollInterval = 5ms;
 
 std::string EncodeError(const absl::Status& status) {
@@ -44,7 +44,7 @@ struct ConnectionGroup {
 
   const Executor executor;
   absl::flat_hash_set<std::shared_ptr<FrameChannel>> channels;
-  Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerLoop};
+  Semaphore request_payload_bytes{kMaxRequestPayloadBytesPerServer};
   std::atomic<size_t> connection_count = 0;  // Read from the server's loop.
 };
 
@@ -203,6 +203,10 @@ void RpcServer::AllowAnyThread(const google::protobuf::Descriptor& request_type)
 
 void RpcServer::AddEventLoops(const std::vector<Executor>& executors) {
   for (const Executor& executor : executors) state_->groups.emplace_back(executor);
+  for (ConnectionGroup& group : state_->groups) {
+    group.request_payload_bytes =
+        Semaphore(kMaxRequestPayloadBytesPerServer / state_->groups.size());
+  }
 }
 
 void RpcServer::SetPeerFilter(std::function<absl::Status(const PeerIdentity&)> filter) {
