@@ -58,6 +58,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 ## Nodes and disks
 
 - [Piece files](piece-format.md)
+- [Buffers from disk to socket](buffers.md)
+- [A node's threads, small calls and name lookups](node-threads.md)
 - [The disk queue](disk-queue.md)
 - [Disks that fail, hang or are slow](disk-health.md)
 - [The released product on emulated hard disks](emulated-disks.md)
@@ -90,6 +92,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 ## Platform
 
 - [RPC and the process model](rpc-and-process-model.md)
+- [TLS records with vector AES](tls-records.md)
 - [Allocator](allocator.md)
 - [Peers and machines](identity-of-peers.md)
 - [What the storage code assumes about its dependencies](dependency-assumptions.md)

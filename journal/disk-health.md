@@ -67,3 +67,8 @@ to the planner, the six runs took 88 to 121 s, so the model shows no gain from i
 The reconcile first compared a file with the length in the copy index. That is the length of the block's first append, so a
 rolled-back replica of a packed block passed. Updating the index would add three writes to every upload; the listing reads
 each block's record instead.
+
+## One bad sector
+
+Linux gives a command 30 s and five retries, so a drive without a recovery limit can hold one read for 180 s and then work again. The 60 s above failed such a disk and rebuilt all of its copies. The limit is now 200 s.
+A stall still begins after 3 s, because a SATA drive serves nothing else meanwhile. No test waits that long.

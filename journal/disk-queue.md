@@ -102,3 +102,11 @@ from another setup, and 683996b was not run on these machines.
 
 The only lab run with undeclared hard disks (seed 7304) met an overloaded machine: 2.62 times the bound, 4.03 bytes read
 per cold byte and a client p99 of 2 s. At the disks p99 was 25 ms. It has to be repeated on a quiet machine.
+
+## Write caches and I/O priorities
+
+`sync_file_range` returns when the drive's cache has the bytes. Background writes could therefore fill that cache, and a customer read would wait for all of it at the next `fsync`:
+about 0.3 s for a parity of 64 MiB. A sync after each request would bound that, but adds a journal commit of about two accesses to each. Instead the queue takes a hard disk to be busy with background work
+until the platter can have taken the write, plus the time of the reads in between. That costs nothing on a drive without a cache. It assumes that an idle drive empties its cache, and has a unit test but no measurement on a real drive.
+
+The threads no longer set I/O priorities. The default schedulers see only the class, and all six were best-effort. The idle class would make a request wait up to 10 s under load, which breaks the floors and looks like a stall.

@@ -48,3 +48,8 @@ A random error confined to one bit plane is missed with probability 2^-32; one t
 independently, 2^-256. The modulus has five terms, so the same error value at five particular offsets is
 missed. The tests compare the implementation with a byte-at-a-time transcription of the definition, and
 plant the three faults above in real chains.
+
+## One pass
+
+With 40 nodes on a machine the cost did matter. The division by P(x^64) is now a recurrence over a ring of 2 KiB, with five loads and one store for each vector, and the reduction
+happens once at the end. [Buffers](buffers.md) has the gain.

@@ -1,0 +1,35 @@
+# A node's threads
+
+## Customer traffic
+
+One thread encrypted and sent all responses. A node now has one event loop for each 10 Gb/s of its link, up to half of its cores, and gives each new connection to the
+loop with the fewest. A loop without connections never wakes. Reads run on their connection's loop. Every other method moves to the first loop, in order, so appends need no locks; they wait for a
+sync anyway.
+
+Reads of 1 MiB from one node's tmpfs over loopback at an MTU of 1500, with three in flight on each connection. An idle virtual machine, three alternated runs, in Gb/s:
+
+| | One connection | Six connections |
+|---|---|---|
+| 0.2.1 | 7.1, 8.0, 8.6 | 7.5, 7.9, 8.8 |
+| [Vector AES](tls-records.md), [pooled buffers](buffers.md) and three loops | 9.1, 10.7, 12.7 | **27.0, 30.2, 31.4** |
+
+One connection shows the gain without the further loops, and is the source of the 10 Gb/s. Moving only the TLS work to other threads would have added two wakeups to every small read. Moving a live connection
+when its loop gets busy would balance better, but its calls in progress hold the old loop's timers and permits.
+
+## Tasks
+
+Tasks still share one thread. Its limit was not measured on an idle machine.
+
+## Small calls
+
+On a node, a GET of 4 KiB has a flat profile: no function has over 5%, and the disk thread with its two wakeups is about 45%.
+
+- **The disk queue abandons a hung job itself.** Each read used to spawn a coroutine and poll a timer for that. Together with the new TLS records, a node's CPU for such a GET fell by 11% and for a PUT by 29%, in one
+  pair of runs on a busy machine.
+- **Waits without timers, and handlers that start inside the read loop** (3ef456c) gained nothing: 3.5 to 3.7 µs a call against 3.4 to 3.9. They were removed.
+- **Reading cached pages on the event loop** would save those 45% on a hit. It was not built. `RWF_NOWAIT` fails on tmpfs, and `open` and `close` can still wait for a hung disk, which would stop the node's other disks.
+
+## Name lookups
+
+Each connection asked the resolver, on one thread for each event loop and outside the connect timeout. A process now has one cache with up to 32 lookups at a time. Only a name's first lookup
+delays a connection. It is repeated in the background at an age of 60 s, or after a failed connect, and a lookup that fails keeps the old addresses. A stale address is harmless, since the peer's certificate must have the expected name.
