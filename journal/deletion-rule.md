@@ -28,6 +28,8 @@ Planted bugs, with the first invariant, were caught in this many of 24 schedules
 3. **A replacement by a file of another history deleted live bytes.** "A sealed block only loses bytes" is false across two restores: the file may stem from a shorter version of the block. The simulation showed it
    through its missing filter; in the product it needs the original's node to be down during `fsck`. The original's files are now quarantined. The object still counts as broken until that backup is restored again.
 4. **`fsck` decoded from a miscomputed orphan** in preference to the listed copy, on every run (1 of 700 schedules). It now tries listed copies first.
+5. **An attempt's output was the last file of an expired part** (1 of 700). The part's block had been erased, so all remaining blocks were intact. Outputs now wait out their quarantine after any such release,
+   which in a cluster with daily expiries is always. That costs at most the attempts in flight at a failover, and only on nodes with a gap or after a voter's restart.
 
 ## The rule
 

@@ -22,6 +22,8 @@ constexpr Duration kUnconfirmedDeleteRetention = 30 * 24h;
 // Keeps a quarantine of zero length from restarting in every transaction.
 constexpr Duration kProposalRecheckDelay = 1min;
 constexpr size_t kMaxEndedQuarantines = 1000;
+// Holds the last time at which a block with an unconfirmed release lost a copy.
+constexpr std::string_view kUnconfirmedReleaseKey = "Munconfirmed_release";
 
 // ---- Conditions ----
 
@@ -74,6 +76,13 @@ void AddTailCondition(const Transaction& state, proto::DeleteCondition condition
   }
   *block.mutable_unconfirmed_tail()->mutable_condition() = std::move(condition);
   block.mutable_unconfirmed_tail()->set_start_unix_ms(state.now_unix_ms());
+}
+
+// A block that an unconfirmed release has erased is needed for a quarantine, but no check sees it.
+bool MayLackNeededBlock(const Transaction& state) {
+  const std::optional<std::string> unix_ms = state.store().Get(kUnconfirmedReleaseKey);
+  return unix_ms &&
+         std::cmp_greater(DecodeKeyInteger<uint64_t>(*unix_ms), GetQuarantineCutoffUnixMs(state));
 }
 
 // ---- Tombstones ----
@@ -136,6 +145,11 @@ void DiscardBlockCopy(Transaction& state, const proto::BlockRecord& block, proto
   proto::BlockRecord sealed;
   if (block.is_open()) MarkUnconfirmedAppends(state, block, sealed);
   if (auto condition = FindTailCondition(state, block.is_open() ? sealed : block)) {
+    if (condition->max_length() == 0) {
+      std::string unix_ms;
+      AppendKeyPart(unix_ms, state.now_unix_ms());
+      state.PutBytes(std::string(kUnconfirmedReleaseKey), std::move(unix_ms));
+    }
     *copy.mutable_delete_condition() = *std::move(condition);
   }
   AddTombstone(state, std::move(copy), cause);
@@ -189,7 +203,7 @@ bool EndQuarantines(Transaction& state) {
   }
   if (files.size() == kMaxEndedQuarantines) return true;
   files = ListAttemptOutputs(state, kMaxEndedQuarantines);
-  if (files.empty() || !AreAllBlocksIntact(state)) return false;
+  if (files.empty() || MayLackNeededBlock(state) || !AreAllBlocksIntact(state)) return false;
   for (const proto::CopyRecord& file : files) {
     SetAttemptOutput(state, file, false);
     TombstoneIfUnused(state, file, proto::TOMBSTONE_NEVER_COMMITTED);

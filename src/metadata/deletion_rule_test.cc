@@ -3,6 +3,7 @@
 #include "metadata/compaction.h"
 #include "metadata/history.h"
 #include "metadata/packed_block_test_support.h"
+#include "metadata/quarantine.h"
 #include "metadata/recovery.h"
 #include "packing/byte_ranges.h"
 #include "packing/trailer.h"
@@ -348,6 +349,21 @@ TEST_F(ExpiredUploadTest, AShortenedFileWithTheExpiredPartInheritsTheCondition) 
   ASSERT_TRUE(shortened.has_unconfirmed_tail());
   EXPECT_EQ(shortened.unconfirmed_tail().condition().since_unix_ms(), part_unix_ms_);
   EXPECT_EQ(shortened.unconfirmed_tail().condition().max_length(), 0);
+}
+
+// The output may be the part's only file, if a rollback has lost the attempt's commit.
+TEST_F(ExpiredUploadTest, AnOutputOfAnAttemptStaysAlthoughTheRemainingBlocksAreIntact) {
+  AddPart(1, 1);
+  ExpireUpload();
+  PurgeAllTombstones();
+  const proto::CopyRecord output = MakeUnownedCopy(0, MakeId());
+  Transaction transaction(store_, environment_, MakeId());
+  AddQuarantineEntry(transaction, output);
+  SetAttemptOutput(transaction, output, true);
+  CollectAfter(71h);
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), 0);
+  CollectAfter(2h);
+  EXPECT_EQ(GetSpace().tombstoned_copy_count(), 1);
 }
 
 TEST_F(ExpiredUploadTest, ExpiryDoesNotWeakenAnEarlierCondition) {

@@ -122,7 +122,7 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
   for (const auto& [key, value] : after.writes()) {
     if (key.starts_with(object_prefix))
       CheckObject(before, state, key.substr(object_prefix.size()));
-    if (key.front() == static_cast<char>(Table::kTombstone) && value) {
+    if (key.front() == static_cast<char>(Table::kTombstone) && value && !before.Contains(key)) {
       CheckTombstone(state, metadata::ParseRecord<proto::CopyRecord>(*value));
     }
     if (key.front() == static_cast<char>(Table::kOperation) && value &&
