@@ -248,7 +248,8 @@ Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_coun
       window = std::chrono::milliseconds(record_.deadline_ms() - GetUnixMilliseconds());
     }
     if (recorder_->mutable_profile().bound().bytes() < record_.selected_bytes()) {
-      co_await EstimateSegment(services_, selection_, segment, recorder_);
+      co_await EstimateSegment(services_, selection_, segment, window, recorder_,
+                               forecast_stop_source_.get_token());
     }
     co_return co_await BatchRun::Create(services_, id_, selection_, std::move(segment), window);
   };
@@ -402,6 +403,7 @@ void ArchiveJob::End(const absl::Status& outcome) {
     AddSkipSummary(*rest, skipped_);
   }
   SetSkippedBlocks(skipped_, *record_.mutable_skipped());
+  forecast_stop_source_.request_stop();
   final_profile_ = std::exchange(recorder_, nullptr)->GetProfile(Clock::now());
   spdlog::info("Job ended: job_id={} state={} archived_bytes={} error={}", id_.ToHex(),
                GetJobStateName(record_.state()), counters_.archived_bytes(), record_.error());

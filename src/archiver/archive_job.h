@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -97,6 +98,7 @@ class ArchiveJob {
   std::string stall_cause_;
   // Null once the job has ended. A forecast that is still running shares it.
   std::shared_ptr<JobRecorder> recorder_;
+  std::stop_source forecast_stop_source_;
   proto::JobProfile final_profile_;
   ProgressMeter meter_;
   double metered_total_cap_ = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "archiver/leader_services.h"
 #include "archiver/selection.h"
@@ -10,15 +11,18 @@
 
 namespace stripeline {
 
-// Runs the blocks of `selection` through the model, on the live topology and customer load. Changes
-// nothing. Takes at least 3 s unless the selection is empty. Holds about 130 bytes per selected
-// block until it returns.
+// Runs the blocks of `selection`, or a sample of them, through the model, on the live topology and
+// customer load. Changes nothing. Takes at least 3 s unless the selection is empty. Returns
+// Cancelled soon after a stop is requested.
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
                                                          proto::ArchiveSelection selection,
-                                                         std::optional<Duration> window);
+                                                         std::optional<Duration> window,
+                                                         std::stop_token stop_token);
 
-// Adds the bounds of `segment` to the profile of `recorder`.
+// Adds the bounds of `segment` to the profile of `recorder`, which takes 50 ns a block, and starts
+// a forecast that adds itself later.
 Task<void> EstimateSegment(LeaderServices& services, const proto::ArchiveSelection& selection,
-                           const Segment& segment, std::shared_ptr<JobRecorder> recorder);
+                           Segment& segment, std::optional<Duration> window,
+                           std::shared_ptr<JobRecorder> recorder, std::stop_token stop_token);
 
 }  // namespace stripeline

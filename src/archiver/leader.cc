@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "archiver/configured_shares.h"
-#include "archiver/job_forecast.h"
 #include "archiver/meta_retry.h"
 #include "maintenance/maintenance.h"
 
@@ -16,8 +15,9 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kDirectoryRefreshInterval = 100ms;
-// One for a job's next segment and one for a forecast.
-constexpr int kPlanningThreadCount = 2;
+constexpr int kPlanningThreadCount = 1;
+// One for a job's own forecast and one for a client's.
+constexpr int kForecastThreadCount = 2;
 
 // Nodes that share a host with each other are stand-ins, whose traffic crosses no link of theirs.
 ArchiverLocation LocateArchiver(const ClusterConfig& config, const ProcessConfig& archiver) {
@@ -73,6 +73,7 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
       attempts_(context.executor, meta, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
       planning_pool_(kPlanningThreadCount),
+      forecast_pool_(kForecastThreadCount),
       services_{.config = context.config,
                 .executor = context.executor,
                 .meta = meta,
@@ -81,6 +82,7 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                 .attempts = attempts_,
                 .reclaimer = reclaimer_,
                 .planning_pool = planning_pool_,
+                .forecast_pool = forecast_pool_,
                 .location = location_},
       jobs_(services_, std::move(nightly)),
       read_latency_(context.config) {
@@ -183,8 +185,6 @@ void Leader::ApplyAnnouncedShares() {
 }
 
 Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobRequest request) {
-  const std::optional<Semaphore::Permit> slot = forecast_slot_.TryAcquire();
-  if (!slot) co_return absl::ResourceExhaustedError("PlanJob: another forecast is running");
   std::optional<Duration> window;
   if (request.window_ms() > 0) {
     window = std::chrono::milliseconds(request.window_ms());
@@ -193,7 +193,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobReque
     const TimeInterval night = jobs_.nightly()->FindWindow(now);
     window = absl::ToChronoNanoseconds(night.end - std::max(night.start, now));
   }
-  co_return co_await ForecastJob(services_, request.selection(), window);
+  co_return co_await forecasts_.PollForecast(std::move(request), window);
 }
 
 Task<absl::StatusOr<proto::RedundancyReport>> Leader::GetRedundancy(

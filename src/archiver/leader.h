@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "archiver/attempt_store.h"
+#include "archiver/forecast_service.h"
 #include "archiver/job_manager.h"
 #include "archiver/leader_services.h"
 #include "archiver/lease_service.h"
@@ -71,13 +72,14 @@ class Leader {
   Reclaimer reclaimer_;
   AttemptStore attempts_;
   BlockingPool planning_pool_;
+  BlockingPool forecast_pool_;
   LeaderServices services_;
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
   RedundancyMonitor redundancy_{meta_, watcher_,
                                 GetPlacementOptions(context_.config).value_or(PlacementOptions())};
   Semaphore share_lock_{1};
-  Semaphore forecast_slot_{1};
+  ForecastService forecasts_{services_};
   bool is_started_ = false;
 };
 

@@ -22,6 +22,7 @@ struct LeaderServices {
   AttemptStore& attempts;
   Reclaimer& reclaimer;
   BlockingPool& planning_pool;
+  BlockingPool& forecast_pool;
   ArchiverLocation location;
   // Until then the links may still carry flows of the previous leader or the previous segment.
   TimePoint links_idle_at;

@@ -9,8 +9,10 @@
 
 #include "archival/job_state.h"
 #include "archiver/meta_retry.h"
+#include "base/scaling.h"
 #include "client/read_report_timing.h"
 #include "metadata/block_copies.h"
+#include "metadata/block_sample.h"
 #include "metadata/limits.h"
 #include "planning/strategy.h"
 #include "striping/stripe_policy.h"
@@ -20,6 +22,9 @@ namespace {
 
 // A page is parsed on the event loop, which it should hold for a few milliseconds at most.
 constexpr uint32_t kBlocksPerPage = 4000;
+constexpr uint32_t kEntriesPerSampledPage = 10'000;
+// The sample from which the size of a selection is estimated.
+constexpr size_t kCountingSampleBlockCount = 4000;
 
 absl::Status ValidateListedStripes(const proto::ArchiveSelection& selection) {
   if (selection.stripes_size() > kMaxListedStripes) {
@@ -46,8 +51,6 @@ absl::Status AppendBlock(const proto::BlockRecord& record, double read_rate, Seg
   ASSIGN_OR_RETURN(Block block, segment.table.AppendBlock(record));
   block.read_rate = static_cast<float>(read_rate);
   segment.blocks.push_back(block);
-  ++segment.selected_blocks;
-  segment.selected_bytes += block.length;
   return absl::OkStatus();
 }
 
@@ -55,6 +58,14 @@ void SkipBlocks(const SkipSummary& summary, Segment& segment) {
   AddSkipSummary(summary, segment.skipped);
   segment.selected_blocks += summary.block_count;
   segment.selected_bytes += summary.bytes;
+}
+
+// Returns the fraction of the selected blocks that gives a sample of `block_count`.
+double GetSampleFraction(size_t block_count, const Segment& segment) {
+  uint64_t selected_count = segment.selected_blocks;
+  for (const SkipSummary& summary : segment.skipped) selected_count -= summary.block_count;
+  if (selected_count <= block_count) return 1;
+  return static_cast<double>(block_count) / static_cast<double>(selected_count);
 }
 
 // Returns the Unix time `age_ms` before `started_ms`, or 0, which is no limit, for an age of 0.
@@ -129,19 +140,60 @@ SelectionLoader::SelectionLoader(MetaClient& meta, proto::ArchiveSelection selec
 
 Task<absl::StatusOr<Segment>> SelectionLoader::LoadSegment(size_t min_block_count) {
   min_block_count_ = min_block_count;
-  if (selection_.unread_for_ms() > 0) co_await SleepUntil(reads_reported_at_);
   Segment segment;
+  CO_RETURN_IF_ERROR(co_await BeginSegment(segment));
+  while (!is_finished_ && segment.blocks.size() < min_block_count_) {
+    CO_RETURN_IF_ERROR(co_await LoadPages(segment));
+  }
+  co_return segment;
+}
+
+Task<absl::StatusOr<Segment>> SelectionLoader::LoadSample(size_t block_count,
+                                                          std::stop_token stop_token) {
+  is_sampling_ = true;
+  stop_token_ = std::move(stop_token);
+  Segment segment;
+  CO_RETURN_IF_ERROR(co_await BeginSegment(segment));
+  CO_RETURN_IF_ERROR(
+      co_await ListSample(std::min(block_count, kCountingSampleBlockCount), segment));
+  if (segment.sample_fraction == 1) co_return segment;
+
+  // With the size known, a second pass looks up only the blocks of the final sample.
+  segment = {.sample_fraction = GetSampleFraction(block_count, segment)};
+  request_.clear_after_write_sequence();
+  is_finished_ = false;
+  CO_RETURN_IF_ERROR(co_await ListSample(block_count, segment));
+  co_return segment;
+}
+
+Task<absl::Status> SelectionLoader::ListSample(size_t block_count, Segment& segment) {
+  while (!is_finished_) {
+    CO_RETURN_IF_ERROR(CheckNotCancelled());
+    request_.set_sample_fraction(segment.sample_fraction < 1 ? segment.sample_fraction : 0);
+    const bool is_sparse = segment.sample_fraction * kEntriesPerSampledPage < kBlocksPerPage;
+    request_.set_limit(is_sparse ? kEntriesPerSampledPage : kBlocksPerPage);
+    CO_RETURN_IF_ERROR(co_await LoadPages(segment));
+    // The fraction only falls, so the blocks listed so far contain the final sample.
+    segment.sample_fraction =
+        std::min(segment.sample_fraction, GetSampleFraction(block_count, segment));
+  }
+  co_return absl::OkStatus();
+}
+
+absl::Status SelectionLoader::CheckNotCancelled() const {
+  return stop_token_.stop_requested() ? absl::CancelledError("the selection was cancelled")
+                                      : absl::OkStatus();
+}
+
+Task<absl::Status> SelectionLoader::BeginSegment(Segment& segment) {
+  if (selection_.unread_for_ms() > 0) co_await SleepUntil(reads_reported_at_);
   for (const proto::ListedStripe& stripe : selection_.stripes()) {
+    CO_RETURN_IF_ERROR(CheckNotCancelled());
     CO_RETURN_IF_ERROR(co_await LoadListedStripe(stripe, segment));
     is_finished_ = true;
   }
-  if (!selection_.prefix().empty() && !prefix_block_ids_) {
-    CO_RETURN_IF_ERROR(co_await LoadPrefixBlockIds());
-  }
-  while (!is_finished_ && segment.blocks.size() < min_block_count_) {
-    CO_RETURN_IF_ERROR(co_await LoadPage(segment));
-  }
-  co_return segment;
+  if (selection_.prefix().empty() || prefix_block_ids_) co_return absl::OkStatus();
+  co_return co_await LoadPrefixBlockIds();
 }
 
 Task<absl::Status> SelectionLoader::LoadPrefixBlockIds() {
@@ -150,6 +202,7 @@ Task<absl::Status> SelectionLoader::LoadPrefixBlockIds() {
   request.set_prefix(selection_.prefix());
   prefix_block_ids_.emplace();
   do {
+    CO_RETURN_IF_ERROR(CheckNotCancelled());
     CO_ASSIGN_OR_RETURN(const auto page, co_await CallUntilAnswered(meta_, request));
     prefix_block_ids_->insert(page.block_ids().begin(), page.block_ids().end());
     request.set_page_token(page.next_page_token());
@@ -182,27 +235,52 @@ Task<absl::Status> SelectionLoader::SealOpenBlocks(std::vector<proto::BlockRecor
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> SelectionLoader::LoadPage(Segment& segment) {
-  CO_ASSIGN_OR_RETURN(auto page, co_await CallUntilAnswered(meta_, request_));
-  CO_ASSIGN_OR_RETURN(const SkipSummary recently_read, co_await CountRecentlyRead(page));
+Task<absl::Status> SelectionLoader::LoadPages(Segment& segment) {
+  const std::vector<proto::SelectColdBlocksRequest> requests = pager_.BeginRound();
+  std::vector<Task<absl::StatusOr<proto::SelectColdBlocksResponse>>> calls;
+  calls.reserve(requests.size());
+  for (const auto& request : requests) calls.push_back(CallUntilAnswered(meta_, request));
+  auto pages = co_await WhenAll(std::move(calls));
+  for (size_t index = 0; index < pages.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(proto::SelectColdBlocksResponse page, std::move(pages[index]));
+    CO_RETURN_IF_ERROR(co_await AddPage(requests[index], page, segment));
+    if (!pager_.AcceptPage(page)) break;
+  }
+  is_finished_ = pager_.is_finished();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SelectionLoader::AddPage(const proto::SelectColdBlocksRequest& request,
+                                            proto::SelectColdBlocksResponse& page,
+                                            Segment& segment) {
+  const double weight = page.is_sample() ? 1 / request.sample_fraction() : 1;
+  CO_ASSIGN_OR_RETURN(SkipSummary recently_read, co_await CountRecentlyRead(request, page));
+  recently_read.block_count = ScaleCount(recently_read.block_count, weight);
+  recently_read.bytes = ScaleCount(recently_read.bytes, weight);
   if (recently_read.block_count > 0) SkipBlocks(recently_read, segment);
   std::vector<proto::BlockRecord*> records;
   for (proto::ColdBlock& cold : *page.mutable_blocks()) records.push_back(cold.mutable_block());
   CO_RETURN_IF_ERROR(co_await SealOpenBlocks(std::move(records)));
+  uint64_t block_count = 0;
+  uint64_t bytes = 0;
   for (const proto::ColdBlock& cold : page.blocks()) {
     if (!IsSelected(cold.block())) continue;
+    ++block_count;
+    bytes += cold.block().length();
+    if (is_sampling_) {
+      const double key = GetSampleKey(cold.block().write_sequence());
+      if (key >= segment.sample_fraction) continue;
+      segment.sample_keys.push_back(key);
+    }
     CO_RETURN_IF_ERROR(AppendBlock(cold.block(), cold.read_bytes_per_second(), segment));
   }
-  if (request_.through_write_sequence() == 0) {
-    request_.set_through_write_sequence(page.last_write_sequence());
-  }
-  request_.set_after_write_sequence(page.next_after_write_sequence());
-  is_finished_ = page.finished();
+  segment.selected_blocks += ScaleCount(block_count, weight);
+  segment.selected_bytes += ScaleCount(bytes, weight);
   co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<SkipSummary>> SelectionLoader::CountRecentlyRead(
-    const proto::SelectColdBlocksResponse& page) {
+    proto::SelectColdBlocksRequest request, const proto::SelectColdBlocksResponse& page) {
   const Duration unread_for = std::chrono::milliseconds(selection_.unread_for_ms());
   SkipSummary summary{.reason = "recently-read",
                       .detail = "the block was read in the last " + FormatDuration(unread_for)};
@@ -212,7 +290,7 @@ Task<absl::StatusOr<SkipSummary>> SelectionLoader::CountRecentlyRead(
     co_return summary;
   }
   // The page's totals include the packed blocks of other prefixes, so its range is listed in full.
-  proto::SelectColdBlocksRequest request = request_;
+  if (!page.is_sample()) request.clear_sample_fraction();
   request.clear_last_read_before_unix_ms();
   request.set_through_write_sequence(page.next_after_write_sequence());
   CO_ASSIGN_OR_RETURN(const auto full_page, co_await CallUntilAnswered(meta_, std::move(request)));
@@ -248,6 +326,8 @@ Task<absl::Status> SelectionLoader::LoadListedStripe(const proto::ListedStripe& 
     for (size_t index = 0; const proto::BlockRecord& record : found.blocks()) {
       members[index++] = static_cast<BlockIndex>(segment.blocks.size());
       CO_RETURN_IF_ERROR(AppendBlock(record, 0, segment));
+      ++segment.selected_blocks;
+      segment.selected_bytes += record.length();
     }
     co_return absl::OkStatus();
   }

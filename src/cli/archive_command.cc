@@ -20,7 +20,8 @@ namespace {
 constexpr Duration kProgressInterval = 500ms;
 // A job survives a restart of the whole cluster, and so does following it.
 constexpr ArchiverCallOptions kFollowOptions = {.total_timeout = 10min};
-constexpr ArchiverCallOptions kForecastOptions = {.attempt_timeout = 1h};
+// An archiver before version 0.3.0 answers only when the forecast is finished.
+constexpr ArchiverCallOptions kForecastOptions = {.attempt_timeout = 30s};
 
 struct RunFlags {
   SelectionFlags selection;
@@ -123,8 +124,12 @@ Task<absl::Status> PlanJob(ClientContext& context, const PlanFlags& flags) {
   CO_ASSIGN_OR_RETURN(*request.mutable_selection(),
                       co_await ResolveSelection(context, flags.selection));
   ArchiverClient client = CreateClient(context);
-  CO_ASSIGN_OR_RETURN(const auto forecast, co_await client.Call<proto::PlanJobResponse>(
-                                               std::move(request), kForecastOptions));
+  request.set_forecast_id(RawId::Generate().ToBytes());
+  proto::PlanJobResponse forecast;
+  do {
+    CO_ASSIGN_OR_RETURN(forecast,
+                        co_await client.Call<proto::PlanJobResponse>(request, kForecastOptions));
+  } while (forecast.is_pending());
   if (context.is_json) {
     PrintJson(ConvertToJson(forecast));
   } else {

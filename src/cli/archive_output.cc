@@ -128,6 +128,7 @@ json ConvertToJson(const proto::JobStatus& status) {
 json ConvertToJson(const proto::PlanJobResponse& forecast) {
   json result = {{"selected_blocks", forecast.selected_blocks()},
                  {"selected_bytes", forecast.selected_bytes()},
+                 {"sampled_blocks", forecast.sampled_blocks()},
                  {"archived_bytes", forecast.archived_bytes()},
                  {"freed_bytes", forecast.freed_bytes()},
                  {"elapsed_s", forecast.elapsed_s()},
@@ -210,6 +211,10 @@ std::string FormatForecast(const proto::PlanJobResponse& forecast) {
   std::string text = FormatRow(
       "Selected", absl::StrFormat("%s in %d blocks", FormatByteSize(forecast.selected_bytes()),
                                   forecast.selected_blocks()));
+  if (forecast.sampled_blocks() > 0) {
+    text += FormatRow(
+        "", absl::StrCat("all figures are estimated from a sample of ", forecast.sampled_blocks()));
+  }
   text += FormatRow("Archives", FormatByteSize(forecast.archived_bytes()));
   text += FormatRow("Frees", FormatByteSize(forecast.freed_bytes()));
   text += FormatRow("Takes", FormatSeconds(forecast.elapsed_s()));

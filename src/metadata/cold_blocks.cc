@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/block_copies.h"
+#include "metadata/block_sample.h"
 #include "metadata/handlers.h"
 #include "metadata/object_codec.h"
 
@@ -104,6 +105,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
   response.set_last_write_sequence(cursors.last_write_sequence());
   response.set_next_after_write_sequence(request.after_write_sequence());
   response.set_finished(true);
+  response.set_is_sample(request.sample_fraction() > 0);
   const uint64_t last_sequence = request.through_write_sequence() != 0
                                      ? request.through_write_sequence()
                                      : cursors.last_write_sequence();
@@ -125,6 +127,10 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
           return ++recent_run_length < kMaxRecentRunLength;
         }
         recent_run_length = 0;
+        if (response.is_sample() &&
+            GetSampleKey(response.next_after_write_sequence()) >= request.sample_fraction()) {
+          return true;
+        }
         AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, response);
         return true;
       });

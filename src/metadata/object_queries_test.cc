@@ -1,3 +1,4 @@
+#include "metadata/block_sample.h"
 #include "metadata/metadata_test_support.h"
 
 namespace stripeline::metadata {
@@ -221,6 +222,23 @@ TEST_F(ReadReportTest, LostReadsCountForEveryOlderBlock) {
   EXPECT_THAT(SelectUnreadFor(1min), ElementsAre("newer"));
   AdvanceTime(1min);
   EXPECT_THAT(SelectUnreadFor(1min), ElementsAre("older", "newer"));
+}
+
+TEST_F(ObjectQueriesTest, ColdSelectionReturnsOnlyTheSample) {
+  std::vector<uint64_t> expected_sequences;
+  for (uint64_t index = 0; index < 5 * kSampleRunLength; ++index) {
+    const uint64_t sequence = PutObject(absl::StrCat("key", index)).write_sequence();
+    if (GetSampleKey(sequence) < 0.5) expected_sequences.push_back(sequence);
+  }
+  proto::SelectColdBlocksRequest request;
+  request.set_sample_fraction(0.5);
+  const proto::SelectColdBlocksResponse page = Call(request);
+  std::vector<uint64_t> sequences;
+  for (const proto::ColdBlock& cold : page.blocks())
+    sequences.push_back(cold.block().write_sequence());
+  EXPECT_TRUE(page.is_sample() && page.finished());
+  EXPECT_EQ(sequences, expected_sequences);
+  EXPECT_NEAR(sequences.size(), 2.5 * kSampleRunLength, kSampleRunLength);
 }
 
 }  // namespace

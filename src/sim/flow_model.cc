@@ -48,6 +48,10 @@ bool IsInLocalChain(const Topology& topology, std::span<const ModelFlow> flows, 
 
 }  // namespace
 
+Duration GetPlanningTime(size_t block_count) {
+  return kJobStartLatency + (kPlanningTimePerBlock * static_cast<int64_t>(block_count));
+}
+
 absl::Status CheckModelBlockCount(size_t block_count) {
   if (block_count <= kMaxModelBlockCount) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
@@ -73,20 +77,21 @@ FlowModel::FlowModel(Topology topology, std::unique_ptr<BatchEngine> engine)
     : topology_(std::move(topology)),
       engine_(std::move(engine)),
       meter_(topology_),
-      planning_time_(kJobStartLatency +
-                     (kPlanningTimePerBlock * static_cast<int64_t>(block_count()))),
+      planning_time_(GetPlanningTime(block_count())),
       archiver_ready_time_(planning_time_) {
   for (NodeId node = 0; node < topology_.node_count(); ++node) {
     nodes_.push_back({.state = topology_.node_state(node)});
   }
 }
 
-absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
+absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window,
+                                           const std::stop_token& stop_token) {
   window_ = window;
   result_.elapsed = planning_time_;
   recorder_.BeginBatch(*engine_, TimePoint());
   Duration last_activity_time{};
   while (!engine_->is_finished()) {
+    if (stop_token.stop_requested()) return absl::CancelledError("the model was cancelled");
     now_ = std::max(now_ + kEventResolution, GetNextEventTime());
     // A held attempt has no phase end, so it does not count as activity.
     if (!phase_ends_.empty() || !actions_.empty()) last_activity_time = now_;
@@ -100,6 +105,7 @@ absl::StatusOr<ModelResult> FlowModel::Run(std::optional<Duration> window) {
     HandleDueEvents();
     if (now_ < archiver_ready_time_) continue;
     recorder_.SetStage(proto::STAGE_RUNNING, TimePoint(now_));
+    if (max_commit_delay_) engine_->SetPaused(meta_ready_time_ > now_ + *max_commit_delay_);
     Decisions decisions = engine_->Poll(TimePoint(now_));
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) ChangeRates(change);
@@ -171,8 +177,8 @@ void FlowModel::SetCustomerRates(const std::vector<double>& rates, double read_b
   pacing_efficiencies_.resize(topology_.link_id_limit());
   for (const LinkId link : topology_.links()) {
     engine_->SetCustomerLoad(link, customer_rates_[link]);
-    pacing_efficiencies_[link] = static_cast<float>(GetPacingEfficiency(
-        topology_.link_rate(link), topology_.link_cap(link), customer_rates_[link], read_bytes));
+    pacing_efficiencies_[link] = static_cast<float>(
+        GetPacingEfficiency(topology_.link_rate(link), customer_rates_[link], read_bytes));
   }
 }
 
@@ -472,6 +478,8 @@ void FlowModel::Commit(Attempt& attempt) {
   if (!placement.ok()) result_.promise_violations.emplace_back(placement.message());
   result_.disk_read_bytes += ComputeDiskReadBytes(plan);
   result_.elapsed = now_ + kReclaimLatency;
+  result_.longest_attempt_time =
+      std::max(result_.longest_attempt_time, now_ - attempt.admission_time);
   if (window_ && result_.elapsed <= *window_) result_.archived_bytes_in_window += archived_bytes;
   recorder_.RecordCommit(admission.attempt, TimePoint(now_));
   engine_->CommitAttempt(admission.attempt);

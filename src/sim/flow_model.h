@@ -9,6 +9,7 @@
 #include <optional>
 #include <queue>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ inline constexpr size_t kMaxModelBlockCount = 40'000'000;
 // docs/performance.md.
 inline constexpr double kMaxStripesPerSecond = 600;
 
+// Returns the time from the start command until the first stripe of a batch can start.
+Duration GetPlanningTime(size_t block_count);
+
 // Returns InvalidArgument above kMaxModelBlockCount.
 absl::Status CheckModelBlockCount(size_t block_count);
 
@@ -34,6 +38,7 @@ absl::Status CheckModelBlockCount(size_t block_count);
 struct ModelResult {
   BatchProgress progress;
   Duration elapsed{};  // Until the last spare replica is gone.
+  Duration longest_attempt_time{};
   uint64_t archived_bytes_in_window = 0;
   uint64_t cross_rack_bytes = 0;  // Payload of all attempts; failed ones in part.
   uint64_t disk_read_bytes = 0;   // Of the committed attempts.
@@ -57,8 +62,14 @@ class FlowModel {
       Topology topology, std::vector<Block> blocks, const std::vector<double>& customer_rates,
       EngineOptions options);
 
-  // Runs the batch to its end; call once. Returns FailedPrecondition with the cause if it stalls.
-  absl::StatusOr<ModelResult> Run(std::optional<Duration> window);
+  // Runs the batch to its end; call once. Returns FailedPrecondition with the cause if it stalls,
+  // and Cancelled once a stop is requested.
+  absl::StatusOr<ModelResult> Run(std::optional<Duration> window,
+                                  const std::stop_token& stop_token = {});
+
+  // Admits nothing while commits are queued for longer than this. It stands in for the limit of
+  // attempts in flight, which a sample of a batch does not reach.
+  void SetMaxCommitDelay(Duration delay) { max_commit_delay_ = delay; }
 
   // Calls `action` at `time`, unless the batch has ended. An action may use the calls below.
   void Schedule(Duration time, std::function<void()> action);
@@ -165,6 +176,7 @@ class FlowModel {
   Duration planning_time_{};
   Duration archiver_ready_time_{};
   Duration meta_ready_time_{};  // For the next commit.
+  std::optional<Duration> max_commit_delay_;
   std::optional<Duration> window_;
   JobRecorder recorder_{{}, TimePoint(), TimePoint(), proto::STAGE_PLANNING};
   ModelResult result_;

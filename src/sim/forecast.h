@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -15,9 +17,13 @@ namespace stripeline {
 struct ForecastRequest {
   Topology topology;
   std::vector<Block> blocks;
+  // If this is more than `blocks` hold, they are a uniform sample of a batch of this size.
+  uint64_t batch_bytes = 0;
   EngineOptions engine;
   std::vector<double> customer_rates;  // Bytes per second by LinkId; may be empty.
   std::optional<Duration> window;      // The time that is left of the window.
+  bool refines_shares = true;  // Checks the required shares of a small batch by further runs.
+  std::stop_token stop_token;
 };
 
 // A link whose share must rise for the batch to meet the window.
@@ -43,8 +49,15 @@ struct Forecast {
   std::vector<RequiredShare> required_shares;
 };
 
-// Runs the batch through the model. Takes CPU time linear in the block count, so call it off the
-// event loop. Returns the errors of BatchEngine::Create().
+// Returns the size of a sample that groups into stripes about as well as any larger batch.
+size_t GetSampleBlockCount(const Topology& topology);
+
+// Sets the blocks of `request` to `blocks`, or to a sample if they are more than that.
+void SampleBlocks(std::span<const Block> blocks, ForecastRequest& request);
+
+// Runs the blocks through the model, and extrapolates from a sample. Takes about 0.1 ms of CPU time
+// for each of them, so call it off the event loop. Returns the errors of BatchEngine::Create() and
+// FlowModel::Run().
 absl::StatusOr<Forecast> ComputeForecast(ForecastRequest request);
 
 // Returns the forecast for a finished run of the model on `topology`.

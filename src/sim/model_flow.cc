@@ -46,8 +46,7 @@ Duration GetChainFillTime(std::span<const ModelFlow> flows) {
 
 // The link is busy with reads for the fraction `utilization` of the time. The rest of a read that a
 // frame meets is taken as exponentially distributed; the part beyond the slack is lost.
-double GetPacingEfficiency(double link_rate, double /*cap*/, double customer_rate,
-                           double read_bytes) {
+double GetPacingEfficiency(double link_rate, double customer_rate, double read_bytes) {
   if (customer_rate <= 0 || read_bytes <= 0) return 1;
   const double utilization = std::min(customer_rate / link_rate, kMaxCustomerUtilization);
   const double residual_s = read_bytes / link_rate / 2;

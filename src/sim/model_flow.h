@@ -27,6 +27,6 @@ Duration GetChainFillTime(std::span<const ModelFlow> flows);
 // Returns the fraction of its granted rate that a flow reaches on a link that it shares with reads
 // of `read_bytes`. A flow stops while reads are queued, and makes up only for kPacingSlack
 // and part of kCatchUpTime.
-double GetPacingEfficiency(double link_rate, double cap, double customer_rate, double read_bytes);
+double GetPacingEfficiency(double link_rate, double customer_rate, double read_bytes);
 
 }  // namespace stripeline

@@ -224,6 +224,73 @@ TEST(ForecastTest, DoesNotDependOnSmallChangesOfFreeSpace) {
   EXPECT_EQ(durations.size(), 1);
 }
 
+TEST(ForecastTest, SampleGivesTheFiguresOfTheWholeBatch) {
+  Scenario scenario = MakeScenario();
+  scenario.data.cold_bytes *= 8;
+  const Workload workload = GenerateWorkload(scenario).value();
+  ForecastRequest request = {
+      .topology = workload.topology, .blocks = workload.cold_blocks, .refines_shares = false};
+  const Forecast whole = ComputeForecast(request).value();
+  request.blocks.resize(request.blocks.size() / 4);
+  request.batch_bytes = whole.selected_bytes;
+  request.window = whole.elapsed / 2;
+
+  const Forecast sampled = ComputeForecast(request).value();
+  EXPECT_NEAR(ToSeconds(sampled.elapsed) / ToSeconds(whole.elapsed), 1, 0.1);
+  EXPECT_NEAR(static_cast<double>(sampled.freed_bytes) / static_cast<double>(whole.freed_bytes), 1,
+              0.01);
+  EXPECT_FALSE(sampled.is_window_met);
+  EXPECT_GT(sampled.bytes_left_at_window_end, whole.archived_bytes / 5);
+  EXPECT_LT(sampled.bytes_left_at_window_end, whole.archived_bytes * 3 / 5);
+  EXPECT_FALSE(sampled.required_shares.empty());
+}
+
+TEST(ForecastTest, SampleHasTheExpectedSizeAndCoversTheWriteOrder) {
+  ForecastRequest request;
+  const size_t sample_count = GetSampleBlockCount(request.topology);
+  std::vector<Block> blocks(10 * sample_count, {.length = 1});
+  std::fill(blocks.end() - static_cast<ptrdiff_t>(sample_count), blocks.end(), Block{.length = 2});
+  SampleBlocks(blocks, request);
+  EXPECT_EQ(request.batch_bytes, 11 * sample_count);
+  EXPECT_NEAR(request.blocks.size(), sample_count, sample_count / 100);
+  EXPECT_NEAR(std::ranges::count(request.blocks, 2, &Block::length), sample_count / 10,
+              sample_count / 500);
+  SampleBlocks(std::span(blocks).first(sample_count), request);
+  EXPECT_EQ(request.blocks.size(), sample_count);
+}
+
+TEST(ForecastTest, ModelEndsWhenAStopIsRequested) {
+  const Workload workload = GenerateWorkload(MakeScenario()).value();
+  const auto model = FlowModel::Create(workload.topology, workload.cold_blocks, {}, {}).value();
+  std::stop_source stop_source;
+  model->Schedule(1s, [&] { stop_source.request_stop(); });
+  EXPECT_TRUE(absl::IsCancelled(model->Run({}, stop_source.get_token()).status()));
+}
+
+TEST(SimulationTest, TimeBreakdownNamesThePlantedCause) {
+  const auto find_cause = [](const nlohmann::json& report, const std::string& name) {
+    double total_s = 0;
+    nlohmann::json found = {{"seconds", 0.0}};
+    for (const nlohmann::json& cause : report["time_breakdown"]["limited_by"]) {
+      total_s += cause["seconds"].get<double>();
+      if (cause["cause"] == name) found = cause;
+    }
+    EXPECT_NEAR(total_s, report["elapsed_s"].get<double>(), 1e-3);
+    return found;
+  };
+  Scenario scenario = MakeScenario();
+  scenario.data.placement = "two-rack";
+  const nlohmann::json report = Simulate(scenario);
+  const nlohmann::json link = find_cause(report, "link-share");
+  EXPECT_GT(link["seconds"], 0.75 * report["elapsed_s"].get<double>());
+  EXPECT_THAT(link["subjects"][0], testing::MatchesRegex("r(9|1[012]).uplink.*"));
+  EXPECT_EQ(find_cause(report, "aborted")["seconds"], 0.0);
+  EXPECT_EQ(report["time_breakdown"]["wasted_bytes"], 0);
+  EXPECT_NEAR(10 * report["time_breakdown"]["uplink_bytes"].get<double>() /
+                  report["archived_bytes"].get<double>(),
+              report["crossings_per_stripe"].get<double>(), 1e-6);
+}
+
 TEST(ForecastTest, NamesTheSharesThatMeetAMissedWindow) {
   Scenario scenario = MakeScenario();
   scenario.data.placement = "two-rack";

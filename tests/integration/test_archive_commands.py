@@ -128,6 +128,22 @@ def test_plan_forecasts_without_changing_anything(slow_cluster) -> None:
     assert list_copy_files(slow_cluster) == files
 
 
+def test_plan_is_cancelled_when_its_command_ends(cluster) -> None:
+    upload_blocks(cluster, [BLOCK_SIZE] * 10, bucket="abandoned")
+    leader = get_job_status(cluster)["leader"]
+    # Each of these forecasts first waits 5 s for the gateways' reports.
+    command = [STRIPELINE, "archive", "plan", "--older-than", "0s", "--unread-for", "1h"]
+
+    def abandon_forecast() -> bool:
+        with pytest.raises(subprocess.TimeoutExpired):
+            subprocess.run(command, env=cluster.get_environment(), timeout=1)
+        return "Forecast cancelled" in cluster.read_log(leader)
+
+    wait_until(abandon_forecast, "a cancelled forecast")
+    forecast = cluster.run_json("archive", "plan", "--older-than", "0s", "--bucket", "abandoned")
+    assert forecast["selected_blocks"] == 10
+
+
 def test_pause_resume_and_set_share_act_on_the_running_job(slow_cluster) -> None:
     cluster = slow_cluster
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 400, bucket="control")

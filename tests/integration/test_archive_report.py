@@ -50,6 +50,7 @@ def test_report_names_the_rack_with_a_low_share(create_cluster: ClusterFactory) 
     report = get_report(cluster)
 
     assert report["elapsed_s"] == status["elapsed_s"] > report["bound_s"] > 0
+    assert report["forecast_s"] > report["bound_s"] / 2
     causes = report["limited_by"]
     assert sum(cause["seconds"] for cause in causes) == pytest.approx(report["elapsed_s"], abs=0.5)
     assert find_cause(report, "link-share")["subjects"][0].startswith("r2.uplink")

@@ -30,6 +30,7 @@ RUNS = {
     ),
     "flow_benchmark hop --directory . --block-mib 1 --repeats 1": "hop/relay",
     "flow_benchmark backlog --directory . --block-mib 1 --chains 4": "4 chains in",
+    "forecast_benchmark scenario.toml": "full blocks=[1-9]",
     "frozen_node.py --objects=100": '"operation": "put"',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
     "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',

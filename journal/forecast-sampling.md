@@ -1,0 +1,74 @@
+# Forecasting a whole night from a sample
+
+## Problem
+
+`archive plan` looked up every selected block and ran all of them through the model, at 40 to 60 µs a block. Its client gave up after
+30 s, at 300,000 blocks, and the abandoned forecast blocked the next one. A night has 18 million blocks.
+
+## How the model's time depends on the batch's size
+
+Modelled seconds per million blocks, without faults. The scenarios are those of `scenarios/model-*.toml`; *mixed* has 120 racks of 20 nodes and
+blocks of 1 to 64 MiB, and *few* has 7 racks.
+
+| Scenario | 100,000 blocks | 200,000 | 2 million | 18 million |
+|---|---|---|---|---|
+| one-uplink-three-rack | 857 | 843 | | 832 |
+| one-uplink-two-rack | 1,430 | 1,383 | 1,354 | 1,359 |
+| four-uplinks-two-rack | 479 | 461 | 399 | |
+| julebrook | 269 | 257 | 244 | |
+| mixed | 310 | 282 | 275 | |
+| headroom, 250 racks | 1,288 | 966 | 825 | |
+
+A sample errs in two ways. It has a whole tail for a fraction of the work: 16% in four-uplinks-two-rack. And it groups worse: 2.35
+crossings a stripe against 2.05 on 250 racks.
+
+## Options
+
+| Option | Worst error against 2 million blocks |
+|---|---|
+| Scale the time of 200,000 blocks | +17% |
+| Take the slope between 100,000 and 200,000 blocks | -22% on 250 racks, where the slope includes better grouping |
+| Group a large sample and use the solver's makespan, with no flow model | +99% on mixed, whose sampled node links are noisy. Grouping 2 million blocks took up to 38 s. |
+| Count the tail once, and grow the sample with the rack pairs | Chosen; see below |
+
+The tail is taken as the longest attempt, but never so long that the busiest link would be over 97% used. The sample has 12 x racks² blocks,
+at least 200,000. A layout that needs rack triples will need a larger one. Small samples do not work: 6,000 blocks on 13 racks with
+two-rack placement were 15% too slow.
+
+## Result
+
+`forecast_benchmark SCENARIO --cold-size SIZE`, one seed each. The two rows marked * are compared with `simulate`, which also knows the sizes of reads.
+
+| Scenario | Blocks | Sample, s | Full model, s | Error | CPU seconds: sample; full |
+|---|---|---|---|---|---|
+| one-uplink-three-rack * | 18 million | 14,858 | 14,976 | -0.8% | 16; 670 |
+| one-uplink-two-rack * | 18 million | 23,564 | 24,462 | -3.7% | 18; 764 |
+| four-uplinks-two-rack | 18 million | 6,956 | 7,266 | -4.3% | 17; 657 |
+| julebrook | 18 million | 4,515 | 4,420 | +2.1% | 20; 1,057 |
+| mixed | 18 million | 4,877 | 4,958 | -1.6% | 13; 858 |
+| four-uplinks-fixed-stripes | 2 million | 2,195 | 2,229 | -1.5% | 16; 93 |
+| old-racks-busy | 2 million | 8,606 | 8,617 | -0.1% | 17; 116 |
+| few | 2 million | 14,693 | 14,704 | -0.1% | 12; 82 |
+| headroom | 2 million | 1,711 | 1,643 | +4.2% | 69; 167 |
+
+The constants were chosen on these scenarios at up to 2 million blocks. This is the error of sampling, not that of the model.
+
+## Selection
+
+The metadata service scans its write-order index, but looks up only the blocks whose sample key is below the requested fraction. Four pages are in flight.
+The first version made one pass and lowered the fraction as the count grew, which takes 200,000 x (1 + ln 90) = 1.1 million lookups for a night.
+Now a first pass estimates the count from 4,000 blocks, and a second one looks up only the final sample.
+
+Measured with the real archiver and five metas, 2,400 stub nodes and metadata on tmpfs, on 32 cores that other work kept at a load of 50 or more:
+
+| Blocks | Selection | `archive plan` | Error of the count |
+|---|---|---|---|
+| 2 million | One pass | 20 s | -0.01% |
+| 18 million | One pass | 73, 78 and 87 s | -0.07% |
+
+The slowest of about 400 `archive status` commands during each of those took 0.25 to 0.34 s, against 0.11 s before. After a client was killed, the next
+forecast was answered in 2.1 to 2.4 s. With 18 million blocks the metas used 7 cores even without a forecast, for a cause that was not identified.
+
+## Cancellation
+
+An RPC handler is not told that its client has gone. So the client polls with a random ID, and a forecast that nobody polls for 2 s stops.
