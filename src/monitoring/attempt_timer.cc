@@ -44,6 +44,7 @@ void AttemptTimer::AdvanceTime(TimePoint now) {
   if (now <= advanced_at_) return;
   const Duration step = now - advanced_at_;
   advanced_at_ = now;
+  if (is_stalled_) stall_.duration += step;
   bool is_held = false;
   double longest_s = 0;
   for (TimedFlow& flow : flows_) {
@@ -69,6 +70,12 @@ void AttemptTimer::ChangeRates(std::span<const FlowRate> rates, TimePoint now) {
     flow.rate = change.rate;
     if (change.rate > 0) flow.first_granted_at = std::min(flow.first_granted_at, now);
   }
+}
+
+void AttemptTimer::SetStalledNode(NodeId node, TimePoint now) {
+  AdvanceTime(now);
+  is_stalled_ = node != kNoNode;
+  if (is_stalled_) stall_.node = node;
 }
 
 void AttemptTimer::EndFlow(size_t flow_index, TimePoint now) {
@@ -103,7 +110,7 @@ std::vector<WaitSpan> AttemptTimer::ListSpans(TimePoint now) const {
 }
 
 void AttemptTimer::AddTransferSpans(Duration duration, std::vector<WaitSpan>& spans) const {
-  WaitSpan lease{.wait = proto::WAIT_LEASE};
+  WaitSpan lease = stall_;
   std::array<WaitSpan, 5> delays = {{{proto::WAIT_DISK},
                                      {proto::WAIT_CPU},
                                      {proto::WAIT_NETWORK},
@@ -143,15 +150,16 @@ void AttemptTimer::AddVerificationSpans(TimePoint start, TimePoint end,
   if (!tasks_.empty()) {
     const TaskTiming& last = *std::ranges::max_element(tasks_, {}, &TaskTiming::ended_at);
     node = last.node;
-    // The transfer has accounted for the waits of its endpoints.
-    if (!IsFlowEndpoint(node)) {
-      const Duration control_time = std::max(last.sent_at - start, {}) + GetTransitTime(last);
-      spans.push_back({proto::WAIT_CONTROL, TakeTime(control_time, duration), node});
-      spans.push_back(
-          {proto::WAIT_LEASE, TakeTime(milliseconds(last.waits.lease_ms()), duration), node});
-      spans.push_back(
-          {proto::WAIT_CPU, TakeTime(milliseconds(last.waits.cpu_ms()), duration), node});
-    }
+    const auto add_rest = [&](proto::AttemptWait wait, Duration reported_time) {
+      for (const WaitSpan& span : spans) {
+        if (span.wait == wait && span.node == node) reported_time -= span.duration;
+      }
+      spans.push_back({wait, TakeTime(reported_time, duration), node});
+    };
+    add_rest(proto::WAIT_CONTROL, std::max(last.sent_at - start, {}) + GetTransitTime(last));
+    add_rest(proto::WAIT_LEASE, milliseconds(last.waits.lease_ms()));
+    // An endpoint's flows can catch up after a delay, so its delays need not have cost anything.
+    if (!IsFlowEndpoint(node)) add_rest(proto::WAIT_CPU, milliseconds(last.waits.cpu_ms()));
   }
   spans.push_back({proto::WAIT_VERIFY, duration, node});
 }

@@ -40,6 +40,8 @@ class AttemptTimer {
   // Brings `sent_bytes` of the flows up to `now`.
   void AdvanceTime(TimePoint now);
   void ChangeRates(std::span<const FlowRate> rates, TimePoint now);
+  // `node` is an endpoint that is silent from `now` on, or kNoNode if none is any longer.
+  void SetStalledNode(NodeId node, TimePoint now);
   void EndFlow(size_t flow_index, TimePoint now);
   // Also ends the remaining flows.
   void EndRun(const PlanResult& result, TimePoint now);
@@ -64,6 +66,8 @@ class AttemptTimer {
   TimePoint run_ended_at_ = TimePoint::max();
   Duration sending_time_{};
   Duration held_time_{};
+  bool is_stalled_ = false;
+  WaitSpan stall_{.wait = proto::WAIT_LEASE};
 };
 
 }  // namespace stripeline

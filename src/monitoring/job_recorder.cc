@@ -88,6 +88,16 @@ void AddToTimeline(const std::vector<WaitSpan>& spans, double start_s, double by
   }
 }
 
+NodeId FindStalledEndpoint(const AttemptTimer& timer, const Topology& topology) {
+  for (const AttemptTimer::TimedFlow& timed : timer.flows()) {
+    if (timed.has_ended()) continue;
+    for (const NodeId node : {timed.flow.source, timed.flow.destination}) {
+      if (topology.node_state(node).is_stalled) return node;
+    }
+  }
+  return kNoNode;
+}
+
 double GetSentFraction(const AttemptTimer& timer) {
   double fraction = 1;
   for (const AttemptTimer::TimedFlow& flow : timer.flows()) {
@@ -181,7 +191,11 @@ void JobRecorder::RecordAdmission(const Admission& admission, TimePoint now) {
 
 void JobRecorder::RecordRateChange(const RateChange& change, TimePoint now) {
   const auto entry = attempts_.find(change.transfer);
-  if (entry != attempts_.end()) entry->second.timer.ChangeRates(change.rates, now);
+  if (entry == attempts_.end()) return;
+  AttemptTimer& timer = entry->second.timer;
+  timer.ChangeRates(change.rates, now);
+  // The scheduler holds the flows of a stalled node's peers, which is no wait for a grant.
+  timer.SetStalledNode(FindStalledEndpoint(timer, topology()), now);
 }
 
 void JobRecorder::RecordFlowEnd(AttemptId id, size_t flow_index, TimePoint now) {
@@ -359,7 +373,15 @@ proto::JobProfile JobRecorder::GetLiveProfile(TimePoint now) const {
   for (auto& [id, attempt] : copy.attempts_) {
     attempt.timer.AdvanceTime(now);
     copy.ChargeFlows(attempt, false);
-    AddToTimeline(attempt.timer.ListSpans(now), GetJobSeconds(attempt.timer.admitted_at()),
+    std::vector<WaitSpan> spans = attempt.timer.ListSpans(now);
+    const NodeId stalled_node = FindStalledEndpoint(attempt.timer, topology());
+    for (WaitSpan& span : spans) {
+      if (span.wait == proto::WAIT_UNREPORTED && stalled_node != kNoNode) {
+        span = {proto::WAIT_LEASE, span.duration, stalled_node};
+      }
+      if (span.node != kNoNode) copy.AddNodeWait(span);
+    }
+    AddToTimeline(spans, GetJobSeconds(attempt.timer.admitted_at()),
                   GetSentFraction(attempt.timer) * static_cast<double>(attempt.block_bytes),
                   copy.profile_);
   }

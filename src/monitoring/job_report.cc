@@ -44,7 +44,7 @@ struct CauseText {
 constexpr std::array<CauseText, proto::AttemptWait_ARRAYSIZE> kWaitTexts = {{
     {"sending at the granted rates", ""},
     {"waiting for a grant", ""},
-    {"waiting for a node without a lease", "Find out why they stalled or lost the archiver."},
+    {"waiting for a stalled node", "Find out why they stalled or lost the archiver."},
     {"waiting for disks", "Check them with `stripeline disk list`, or raise disk_share."},
     {"waiting for CPU time", "Give the nodes more CPU time."},
     {"waiting for the network", "Check that the links deliver their declared rates."},
@@ -169,7 +169,7 @@ void AddLinkCauses(const std::vector<const proto::LinkProfile*>& links, double b
   }
   std::string detail = absl::StrFormat("busy at a share of %g%%", 100 * busiest.share());
   if (names.size() > kMaxSubjectCount) {
-    absl::StrAppend(&detail, ", like ", names.size() - kMaxSubjectCount, " more");
+    absl::StrAppend(&detail, ", as were ", names.size() - kMaxSubjectCount, " more");
     names.resize(kMaxSubjectCount);
   }
   const double customer_s = busy_s * busiest.customer_s() / busiest.busy_s();
@@ -185,10 +185,14 @@ std::vector<AdvisedCause> DivideTime(const proto::JobProfile& profile) {
   const std::vector<const proto::LinkProfile*> links = ListBusiestLinks(profile);
   const double running_s = GetRunningSeconds(total);
   const double busy_s = links.empty() ? 0 : std::min(running_s, links.front()->busy_s());
-  const proto::ProfileInterval idle = DivideIdleTime(profile, busy_s, running_s - busy_s);
+  proto::ProfileInterval idle = DivideIdleTime(profile, busy_s, running_s - busy_s);
+  const double wasted_s =
+      busy_s * profile.aborted_uplink_bytes() /
+      std::max(profile.aborted_uplink_bytes() + profile.committed_uplink_bytes(), 1.0);
+  AddAtIndex(proto::WAIT_ABORTED, wasted_s, *idle.mutable_wait_s());
 
   std::vector<AdvisedCause> causes;
-  if (!links.empty()) AddLinkCauses(links, busy_s, causes);
+  if (!links.empty()) AddLinkCauses(links, busy_s - wasted_s, causes);
   for (int index = 0; index < proto::JobStage_ARRAYSIZE; ++index) {
     const auto stage = static_cast<proto::JobStage>(index);
     const bool is_running = stage == proto::STAGE_RUNNING || stage == proto::STAGE_ADMISSION;

@@ -12,6 +12,7 @@
 
 #include "base/units.h"
 #include "monitoring/profile_timeline.h"
+#include "striping/block.h"
 
 namespace stripeline {
 namespace {
@@ -42,6 +43,12 @@ std::map<std::string, float> SortOtherShares(const proto::ShareSetting& setting)
   return {setting.other_shares().begin(), setting.other_shares().end()};
 }
 
+double GetCrossingsPerStripe(const JobReport& report) {
+  return kStripeBlockCount * report.profile->committed_uplink_bytes() /
+         std::max(SumIntervals(*report.profile, report.profile->recorded_s()).archived_bytes(),
+                  1.0);
+}
+
 ReportTable MakeCauseTable(const JobReport& report) {
   ReportTable table{"limited-by", {{"Limited by", "Time", "Part", ""}}};
   for (const TimeCause& cause : report.limited_by) {
@@ -50,6 +57,13 @@ ReportTable MakeCauseTable(const JobReport& report) {
     table.rows.push_back({cause.cause, FormatSeconds(cause.seconds),
                           FormatPercent(cause.seconds, report.elapsed_s),
                           subjects + (subjects.empty() ? "" : ": ") + cause.detail});
+    if (cause.cause != "link-share" || !report.has_ended) continue;
+    const double excess_s = cause.seconds - report.bound_s.value_or(cause.seconds);
+    if (excess_s < kMinListedFraction * report.elapsed_s) continue;
+    table.rows.push_back(
+        {"  above the bound", FormatSeconds(excess_s), FormatPercent(excess_s, report.elapsed_s),
+         absl::StrFormat("%.2f crossings a stripe, headers, pacing and uneven load",
+                         GetCrossingsPerStripe(report))});
   }
   return table;
 }
@@ -316,6 +330,7 @@ json ConvertToJson(const JobReport& report) {
       {"bound_s", ConvertOptional(report.bound_s)},
       {"disk_bound_s", ConvertOptional(report.disk_bound_s)},
       {"forecast_s", ConvertOptional(report.forecast_s)},
+      {"crossings_per_stripe", GetCrossingsPerStripe(report)},
       {"advice", report.advice},
       {"required_shares",
        ConvertEach(report.required_shares, [](const auto& share) { return ConvertToJson(share); })},

@@ -41,7 +41,11 @@ Duration ProgressMeter::GetIdleTime() const {
 
 double ProgressMeter::GetRateOfLatestWork(uint64_t bytes, size_t min_sample_count) const {
   size_t index = SubtractSaturating(samples_.size(), min_sample_count);
-  while (index > 0 && samples_.back().finished_bytes - samples_[index].finished_bytes <= bytes)
+  // The first samples include the time until the first stripes commit.
+  const size_t first_index = std::min(samples_.size() / 2, kSampleCount);
+  index = std::max(index, first_index);
+  while (index > first_index &&
+         samples_.back().finished_bytes - samples_[index].finished_bytes <= bytes)
     --index;
   return GetRateSince(index);
 }

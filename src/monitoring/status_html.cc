@@ -114,13 +114,20 @@ std::string RenderMetrics(const StatusSnapshot& snapshot) {
   const proto::JobStatus& job = snapshot.job;
   const std::string read_p99 =
       snapshot.read_p99_s ? absl::StrFormat("%.0f ms", 1000 * *snapshot.read_p99_s) : "no reads";
+  const bool is_summary = HasEnded(job.record().state()) && job.elapsed_s() > 0;
+  const double rate =
+      is_summary ? static_cast<double>(job.archived_bytes()) / job.elapsed_s() : job.rate_bytes_s();
+  std::string bottleneck = DescribeBottleneck(job);
+  if (is_summary) {
+    const JobReport report = MakeJobReport(job);
+    if (!report.limited_by.empty()) bottleneck = DescribeCause(report.limited_by.front());
+  }
   return absl::StrCat(
-      "<dl>", RenderMetric("rate", "Rate", FormatByteSize(job.rate_bytes_s()) + "/s"),
+      "<dl>", RenderMetric("rate", is_summary ? "Mean rate" : "Rate", FormatByteSize(rate) + "/s"),
       RenderMetric("freed", "Space freed", FormatByteSize(job.freed_bytes())),
       RenderMetric("eta", "ETA", job.eta_s() > 0 ? DescribeEta(job, snapshot.now_unix_ms) : "-"),
       RenderMetric("in-flight", "Stripes in flight", absl::StrCat(job.stripes_in_flight())),
-      RenderMetric("bottleneck", "Bottleneck",
-                   job.bottleneck_cap_uses().empty() ? "-" : DescribeBottleneck(job)),
+      RenderMetric("bottleneck", "Bottleneck", bottleneck.empty() ? "-" : bottleneck),
       RenderMetric("read-p99", "Read p99, last minute", read_p99), "</dl>");
 }
 
