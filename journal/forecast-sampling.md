@@ -65,9 +65,10 @@ Measured with the real archiver and five metas, 2,400 stub nodes and metadata on
 |---|---|---|---|
 | 2 million | One pass | 20 s | -0.01% |
 | 18 million | One pass | 73, 78 and 87 s | -0.07% |
+| 18 million | Two passes | The selection alone, at a load of 125 to 150 and with no stub running: 31, 33 and 34 s. With the model's 16 s, 50 s is projected. | Not measured |
 
-The slowest of about 400 `archive status` commands during each of those took 0.25 to 0.34 s, against 0.11 s before. After a client was killed, the next
-forecast was answered in 2.1 to 2.4 s. With 18 million blocks the metas used 7 cores even without a forecast, for a cause that was not identified.
+The slowest of about 400 `archive status` commands during each one-pass night took 0.25 to 0.34 s, against about 0.1 s before. After a client was killed, the next
+forecast was answered in 2.1 to 2.4 s. With 18 million blocks and stubs, the metas used 7 cores even without a forecast, for a cause that was not identified.
 
 ## Cancellation
 
