@@ -33,7 +33,7 @@ from support.storage import (
 )
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
-FIXTURE_NAMES = ["format-1", "format-2", "format-2-manifests"]
+FIXTURE_NAMES = ["format-1", "format-2", "format-2-manifests", "format-3"]
 TOPOLOGY = {
     "rack_count": 5,
     "nodes_per_rack": 4,

@@ -37,7 +37,7 @@ def test_status_shows_upgrade_until_every_node_has_manifests(
     late_node = "r0n0"
     cluster.start(*set(list_names(cluster)) - {late_node})
     wait_until(
-        lambda: "process may still run 0.1.0" in get_status_line(cluster, "Upgrade"), "status"
+        lambda: "still run the previous version" in get_status_line(cluster, "Upgrade"), "status"
     )
 
     cluster.start(late_node)
