@@ -18,7 +18,9 @@ when its loop gets busy would balance better, but its calls in progress hold the
 
 ## Tasks
 
-Tasks still share one thread. Its limit was not measured on an idle machine.
+Tasks still share one thread. A hop that decrypts, folds four rows and encrypts moves 1.3 to 2.0 GB per CPU second on a busy machine, against 0.6 to 1.0 in 0.2.1. That is
+10 Gb/s or more, above the 7.5 Gb/s cap of a 25 Gb/s link, but archival and repair at their caps together would need a second thread. A chain's rate was not measured on an idle machine.
+Before a flow's records came from the buffer pool the hop moved 1.1 to 1.5 GB, and page faults were a seventh of its profile.
 
 ## Small calls
 

@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "base/buffer_pool.h"
 #include "base/status.h"
 #include "base/wire_cost.h"
 
 namespace stripeline {
+namespace {
+
+// Records share a buffer that is large enough for the pool. Their size divides it.
+constexpr uint64_t kAllocationBytes = kMinPooledBytes;
+static_assert(kAllocationBytes % kMaxTlsRecordBytes == 0);
+
+}  // namespace
 
 FlowSendQueue::FlowSendQueue(uint64_t payload_bytes)
     : payload_bytes_(payload_bytes), record_bytes_(ChooseRecordBytes(payload_bytes)) {}
@@ -15,8 +23,13 @@ void FlowSendQueue::Append(std::string_view bytes) {
   while (!bytes.empty()) {
     const uint64_t offset = appended_bytes_ % record_bytes_;
     if (offset == 0) {
-      records_.push_back({.bytes = ByteBuffer::Allocate(
-                              std::min(record_bytes_, payload_bytes_ - appended_bytes_))});
+      if (unused_space_.empty()) {
+        unused_space_ =
+            ByteBuffer::Allocate(std::min(kAllocationBytes, payload_bytes_ - appended_bytes_));
+      }
+      records_.push_back({.bytes = unused_space_.Slice(0, record_bytes_)});
+      unused_space_ =
+          unused_space_.size() > record_bytes_ ? unused_space_.Slice(record_bytes_) : ByteBuffer();
     }
     const ByteBuffer& record = records_.back().bytes;
     const size_t count = bytes.copy(record.data() + offset, record.size() - offset);

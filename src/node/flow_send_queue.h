@@ -41,6 +41,7 @@ class FlowSendQueue {
   const uint64_t payload_bytes_;
   const uint64_t record_bytes_;
   std::deque<Record> records_;
+  ByteBuffer unused_space_;        // After the last record.
   size_t taken_record_count_ = 0;  // Of `records_`.
   uint64_t appended_bytes_ = 0;
   uint64_t taken_bytes_ = 0;
