@@ -31,8 +31,12 @@ writes, as when all of them fail their conditions, and the block takes appends a
 hole, so a block is given up when holes reach a sixteenth of it. Waiting for the replica instead would give every PUT of the bucket the
 length of the stall. Other blocks on a late or silent node are skipped; they used to be sealed.
 
-**A dedicated block waits longer** the more a move would copy: as long as its prefix took, up to 3 s. One run does not show a gain from this.
+**A dedicated block waits longer** the more a move would copy: as long as its prefix took, up to 3 s. With every node stopped over half of the time,
+12 PUTs of 64 MiB took 12.5 s and 5 moves, against 26.4 s and 15; that includes the [fix for late prefixes](bugs/late-prefix-fails-put.md). With the
+milder stalls of the table there was no gain.
 
 **One packer for the process.** [An earlier one](packing.md#one-packer-for-several-event-loops) was removed, because it sent a gateway's
 uploads into one slow rack until 1 MiB was waiting. This one also opens a further block when all appends in progress have taken 100 ms.
 It runs on the main loop and only copies and fingerprints; the workers encrypt.
+
+On 2,400 nodes, 40,960 objects of 8 MiB then became 41,036 blocks, although 4,786 appends lagged.

@@ -32,6 +32,16 @@ A stalled rack costs an archived block over twice what it costs a replicated one
 then needs all of ten pieces, of which one is stalled too in two of three cases. Now the first lookup is only of the stripe, and a decode of at
 most 64 KiB around a late holder asks all 13 pieces. The last row then was 2.6 / 34.2 / 50.9, in one run on a later build.
 
+## On 2,400 nodes
+
+The one run with the adaptive delays had far noisier machines: their hosts withheld 16 to 62% of the voters' CPU time, against 3 to 11%. p99 went from
+110 to 238 ms, so **the goal of 1.2 times is missed**, and the run cannot show a gain. Voters got 1.2 lookups for each GET. During the job, three
+of the 60 gateways had 70 to 97% of the slowest 1% in most 5 s windows, which points to their own machines.
+
+The slowest voter still got 12% of the lookups, because each late answer cleared the suspicion. A member whose mean latency is over twice the
+fastest one's now misses its turns. With one voter stopped 62% of the time and the others 10%, for 20 ms on average, p99 on one machine went from
+48 and 52 ms to 27 and 37 ms in two pairs of runs.
+
 ## What remains
 
 A gateway cannot learn a stall of 40 ms from 2.5 reads a second for each rack, so replica choice cannot help; each such read pays the 12 ms

@@ -7,4 +7,5 @@ all are late, which takes some tens of milliseconds, it looks the block up again
 concluded that the block was deleted. Each of ten attempts had to read up to 63 slices without meeting that.
 
 A location now says whether it is committed, and an uncommitted one is never looked up: the read waits for its copies for 15 s. If that
-fails, so does the PUT, without nine more attempts. `LaggingReplicaTest` has copies that all answer after 300 ms.
+fails, so does the PUT, without nine more attempts. `LaggingReplicaTest` has copies that all answer after 300 ms. Stopping real nodes at random
+did not reproduce the 503.

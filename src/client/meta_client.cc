@@ -26,6 +26,11 @@ constexpr Duration kMaxQueryHedgeDelay = 50ms;
 constexpr Duration kWriterHedgeDelay = 300ms;
 constexpr Duration kScanHedgeDelay = 1s;
 
+// Of a member's average latency. The cap keeps one long stall from excluding it for long.
+constexpr int kLatencySampleDivisor = 8;
+constexpr int kSkipDecayDivisor = 64;
+constexpr Duration kMaxLatencySample = 200ms;
+
 constexpr Duration kRpcTimeout = 5s;
 constexpr Duration kProbeInterval = 500ms;
 // A writer that answers nothing for this long, not even a probe, is called through other members.
@@ -163,7 +168,19 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     TimePoint unanswered_since = TimePoint::max();          // The first RPC after its last answer.
     std::map<MetaMethodKind, TimePoint> last_result_times;  // When it last answered such a call.
     TimePoint last_probe_time;
+    Duration query_latency{};  // A moving average, of short queries.
   };
+
+  // A member that is much slower than the fastest misses its turn in the rotation. Each miss lowers
+  // its average, so that it is tried again.
+  bool SkipIfSlow(Member& member) {
+    const bool is_slow = std::ranges::any_of(members_, [&](const Member& other) {
+      return !other.is_suspect && other.query_latency > Duration::zero() &&
+             member.query_latency > (2 * other.query_latency) + kQueryHedgeMargin;
+    });
+    if (is_slow) member.query_latency -= member.query_latency / kSkipDecayDivisor;
+    return is_slow;
+  }
 
   bool IsWriterUnreachable() const {
     return writer_ && Clock::now() - kUnreachableTimeout > members_[*writer_].unanswered_since;
@@ -188,6 +205,8 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       } else if (call.kind == MetaMethodKind::kScan && writer_ == index &&
                  call.sent_count + 1 < members_.size()) {
         // Scans would delay the writer's transactions. But it may be the only upgraded member.
+        fallback = index;
+      } else if (call.IsShortQuery() && SkipIfSlow(members_[index])) {
         fallback = index;
       } else {
         return index;
@@ -287,7 +306,10 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     absl::StatusOr<proto::MetaResponse> response = co_await self->Exchange(index, *request);
     std::erase(call->busy_members, index);
     if (response.ok() && call->IsShortQuery()) {
-      self->query_hedge_delay_.RecordLatency(Clock::now() - start_time);
+      const Duration latency = Clock::now() - start_time;
+      self->query_hedge_delay_.RecordLatency(latency);
+      Duration& average = self->members_[index].query_latency;
+      average += (std::min(latency, kMaxLatencySample) - average) / kLatencySampleDivisor;
     }
     if (response.ok() && !response->redirect()) {
       self->members_[index].last_result_times[call->kind] = Clock::now();

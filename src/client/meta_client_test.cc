@@ -1,7 +1,7 @@
 #include "client/meta_client.h"
 
-#include <gmock/gmock.h>
 #include <absl/strings/match.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -23,6 +23,7 @@ class MetaClientTest : public testing::Test {
   struct Member {
     std::unique_ptr<RpcServer> server;
     bool is_paused = false;
+    Duration delay{};
     uint32_t protocol_version = kProtocolVersion;
     absl::Status error;
     std::vector<proto::MetaRequest> requests;
@@ -46,6 +47,7 @@ class MetaClientTest : public testing::Test {
     Member& member = members_[index];
     member.requests.push_back(request);
     if (member.is_paused) co_await Sleep(1h);
+    if (member.delay > Duration::zero()) co_await Sleep(member.delay);
     if (!member.error.ok()) co_return member.error;
     proto::MetaResponse response;
     response.set_cluster_unix_ms(GetUnixMilliseconds());
@@ -94,6 +96,20 @@ TEST_F(MetaClientTest, QueriesAreSpreadAndBypassAPausedAndADeadMember) {
   members_[0].is_paused = true;
   members_[1].server.reset();
   for (int count = 0; count < 30; ++count) ASSERT_TRUE(RunQuery().ok());
+}
+
+TEST_F(MetaClientTest, AMemberThatAnswersSlowlyMissesTurns) {
+  members_[0].delay = 200ms;
+  // Each pause lets the slow member answer, after which it is not suspect. In rotation it would
+  // then get one of any three queries.
+  bool has_missed_turn = false;
+  for (int round = 0; round < 50 && !has_missed_turn; ++round) {
+    const size_t previous_count = members_[0].requests.size();
+    for (size_t count = 0; count < kMemberCount; ++count) ASSERT_TRUE(RunQuery().ok());
+    loop_.Run(Sleep(2 * members_[0].delay));
+    has_missed_turn = members_[0].requests.size() == previous_count;
+  }
+  EXPECT_TRUE(has_missed_turn);
 }
 
 TEST_F(MetaClientTest, QueriesBypassMembersOfAnEarlierVersion) {
