@@ -46,7 +46,8 @@ The first 8 s of samples are left out: with them, the ETA at full size jumped fr
 
 ## Limits
 
-- The order of waits within a transfer is not measured; delays are drawn at its end.
+- The order of waits within a transfer is not measured; delays are drawn at its end. So `limited_by` can miss a stall early in a long
+  transfer, as when the job was paused by that transfer's end. `nodes` and `waits_s` still show it.
 - Nodes report when a task ends. Until then its delays count as `unreported`, unless the leader sees a node stall.
 - `wasted_bytes` is what the grants allowed, an upper bound.
 - Recombination can beat the uplink bound, so with two-rack placement the ratio may be below 1.

@@ -86,7 +86,7 @@ def test_report_names_a_paused_node_and_survives_a_failover(create_cluster: Clus
     cluster = create_cluster(
         rack_count=7, nodes_per_rack=2, pack_objects=False, **create_slow_topology(100e3)
     )
-    upload_blocks(cluster, [BLOCK_SIZE] * 200)
+    upload_blocks(cluster, [BLOCK_SIZE] * 120)
     start_job(cluster)
     wait_for_stripes_in_flight(cluster)
     cluster.pause("r3n1")
@@ -95,20 +95,26 @@ def test_report_names_a_paused_node_and_survives_a_failover(create_cluster: Clus
     cluster.resume("r3n1")
     assert live_report["result"] == "running" and sum(live_report["waits_s"].values()) > 5
 
-    def find_stored_blame() -> bool:
-        nodes = get_report(cluster)["nodes"]
-        return bool(nodes) and nodes[0]["name"] == "r3n1"
+    def list_stalled_nodes(report: Report) -> list[str]:
+        """Longest first. Other nodes can delay more attempts, by the control reserve."""
+        stalls = {
+            node["name"]: node["waits_s"]["lease"] + node["waits_s"]["aborted"]
+            for node in report["nodes"]
+        }
+        return [name for name in sorted(stalls, key=lambda name: -stalls[name]) if stalls[name]]
 
-    wait_until(find_stored_blame, "r3n1 as the slowest node")
-    # A pause stores the record.
+    assert list_stalled_nodes(live_report)[:1] == ["r3n1"], live_report["nodes"]
+    assert find_cause(live_report, "lease")["subjects"] == ["r3n1"]
+    cluster.run("archive", "pause")
+    wait_until(lambda: get_job_status(cluster)["stripes_in_flight"] == 0, "the last stripe's end")
+    # Each command stores the record, which has only the attempts that have ended.
     cluster.run("archive", "pause")
     cluster.stop(get_job_status(cluster)["leader"])
     cluster.run("archive", "resume")
     wait_for_job(cluster)
 
     report = get_report(cluster)
-    assert report["nodes"][0]["name"] == "r3n1"
-    assert ["r3n1"] in [cause["subjects"] for cause in report["limited_by"]], report["limited_by"]
+    assert list_stalled_nodes(report)[:1] == ["r3n1"], report["nodes"]
     assert find_cause(report, "failover")["seconds"] > 0
     assert sum(report["stages_s"].values()) == pytest.approx(report["elapsed_s"], abs=0.5)
 
