@@ -33,8 +33,11 @@ AttemptStore::AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer
       aborts_(executor, meta, {}, &proto::AbortAttemptsRequest::add_attempt_ids) {}
 
 void AttemptStore::SetPoolSize(size_t size) {
-  pool_size_ = size;
-  for (; pool_.size() + reserving_count_ < size; ++reserving_count_) {
+  if (std::exchange(pool_size_, size) < size) FillPool();
+}
+
+void AttemptStore::FillPool() {
+  for (; pool_.size() + reserving_count_ < pool_size_; ++reserving_count_) {
     Spawn(executor_, ReserveAttempt());
   }
 }
@@ -53,7 +56,7 @@ std::optional<AttemptIds> AttemptStore::TakeReservation() {
   if (pool_.empty()) return std::nullopt;
   AttemptIds ids = pool_.back();
   pool_.pop_back();
-  SetPoolSize(pool_size_);
+  FillPool();
   return ids;
 }
 

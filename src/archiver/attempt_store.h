@@ -38,6 +38,7 @@ class AttemptStore {
   Task<Result> AbortAttempt(StripeId stripe_id);
 
  private:
+  void FillPool();
   // The caller has counted the reservation in `reserving_count_`.
   Task<void> ReserveAttempt();
   Task<void> DiscardAttempt(StripeId stripe_id);
