@@ -10,6 +10,7 @@ namespace {
 
 // The time that a hedge must be expected to save. See journal/slow-machines.md.
 constexpr Duration kMinSavedTime = 500ms;
+constexpr double kUsedRateFraction = 0.75;
 
 std::vector<NodeId> ListActiveNodes(const Transfer& transfer) {
   std::vector<NodeId> nodes;
@@ -25,6 +26,16 @@ double GetMaxSlowdown(const SlowdownEstimator& slowdowns, std::span<const NodeId
   double slowdown = 1;
   for (const NodeId node : nodes) slowdown = std::max(slowdown, slowdowns.GetNodeSlowdown(node));
   return slowdown;
+}
+
+// Returns the speed at which `transfer` would take most of the unreserved rate of its busiest link.
+double GetExpectedSpeed(const TransferScheduler& transfers, const Transfer& transfer) {
+  double plans_per_s = kUnlimitedRate;
+  for (const LinkDemand& demand : transfer.demand) {
+    plans_per_s =
+        std::min(plans_per_s, transfers.GetUnreservedRate(demand.link) / demand.paced_bytes);
+  }
+  return std::max(transfers.GetTargetSpeed(transfer), kUsedRateFraction * plans_per_s);
 }
 
 }  // namespace
@@ -57,7 +68,7 @@ std::unique_ptr<Candidate> PlanHedge(const BatchContext& context, CandidatePool&
       slowdown = std::max(slowdown, total_time);
     }
     if (transfers.CanAdmit(hedge.transfer) &&
-        slowdown < max_duration_s * transfers.GetTargetSpeed(hedge.transfer) &&
+        slowdown < max_duration_s * GetExpectedSpeed(transfers, hedge.transfer) &&
         !context.nodes->WaitsForStalledNode(hedge.plan) &&
         ValidatePlan(hedge.plan, *context.topology, context.options->striping.max_pieces_per_rack)
             .ok()) {
