@@ -29,12 +29,15 @@ build costs about half more CPU than on an idle one. Cells are CPU seconds per G
 | PUT 4 MiB | 3.1 + 6.4 + 5.1 | 3.6 + 5.5 + 4.5 | 2.7 + 4.6 + 3.5 |
 
 `ClientStream` replaces Beast's streams: one timer for a connection instead of one for each operation, a body of known length read in place,
-and HTTPS through `TlsSocket`. Its share of the gateway's gain was not separated from the batching's, and HTTPS was not timed.
+and HTTPS through `TlsSocket`. Its share of the gateway's gain was not separated from the batching's. One HTTPS stream of 512 MiB cost the
+gateway 1.5 to 2.1 s/GB for a GET and now 1.0 to 1.2; a PUT 5.3 and 5.8, and now 4.1 and 4.8.
 
 The shared packer has a cost: 32 connections made 2,270 PUTs/s of 4 KiB before, and 1,460 and 1,860 after, because a write waits for the one
 append in flight. It needs two thirds of the CPU time.
 
 On that machine one stream went from 548 to 728 MB/s for a GET, from 147 to 210 for a PUT, and from 64 to 128 when decoded.
+At a load average of 150 the same were 505 to 405, 124 to 154 and 79 to 99: with no idle core, spreading a GET costs time. The busiest thread of a
+decoded stream was 74 to 89% busy and is now 30 to 42%. Its goal of 400 MB/s needs a run with eight idle cores, at 20 s/GB for all roles, and is not shown.
 
 ## What stands in the way
 

@@ -37,6 +37,6 @@ milder stalls of the table there was no gain.
 
 **One packer for the process.** [An earlier one](packing.md#one-packer-for-several-event-loops) was removed, because it sent a gateway's
 uploads into one slow rack until 1 MiB was waiting. This one also opens a further block when all appends in progress have taken 100 ms.
-It runs on the main loop and only copies and fingerprints; the workers encrypt.
+It runs on the main loop and only copies and fingerprints; the workers encrypt. `lab-real-night`, which showed the earlier loss, was not run again.
 
 On 2,400 nodes, 40,960 objects of 8 MiB then became 41,036 blocks, although 4,786 appends lagged.

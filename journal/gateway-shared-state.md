@@ -30,6 +30,9 @@ which is the worst moment. So the first request starts connecting to the other n
 **Streams use several cores as a side effect.** A read of 512 KiB or more goes to another worker if that has under half as many bytes
 pending, and the appends of a PUT are encrypted by the three nodes' workers.
 
+With 130 nodes and eight threads, where reads change threads, a gateway under load held 341 descriptors against 1,739. A GET of 4 KiB cost it
+355 µs against 409, with [batched lookups](batched-lookups.md) (one run each, on an overloaded machine). The switches were not measured alone.
+
 ## What went wrong
 
 The first version started connecting in each worker only after that worker's first call. The test with 32 threads and one PUT then
