@@ -1,7 +1,12 @@
 #include "archiver/lease_service.h"
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
 #include <utility>
+#include <vector>
 
 #include "client/meta_client.h"
 #include "leases/lease_timing.h"
@@ -15,6 +20,22 @@ namespace {
 constexpr Duration kLeaseCallTimeout = 1500ms;
 constexpr Duration kMainLoopTimeout = 30s;
 constexpr Duration kProbeTimeout = 200ms;
+// Besides the loop that renews the leadership. One loop is a third busy with 2,400 nodes.
+constexpr int kRenewalLoopCount = 5;
+
+// Returns the executor of an event loop on a new thread, which runs until the process ends.
+Task<Executor> StartEventLoop() {
+  const Executor caller = co_await asio::this_coro::executor;
+  Executor executor;
+  Event has_started;
+  SpawnOnNewThread([&]() -> Task<void> {
+    executor = co_await asio::this_coro::executor;
+    asio::post(caller, [&has_started] { has_started.Set(); });
+    co_await SleepUntil(TimePoint::max());
+  });
+  co_await has_started.Wait();
+  co_return executor;
+}
 
 // Sends a request that the lease port does not serve. A running leader rejects it, one that is
 // slow, paused or cut off does not answer, and a closed port gives Unavailable.
@@ -27,22 +48,20 @@ Task<bool> HasLeaderExited(RpcClient& client, const proto::LeaseRecord& lease) {
   co_return absl::IsUnavailable(response.status());
 }
 
-// Limits a certificate to the lease of its own node's registration.
+// Limits a certificate to the lease of its own node's registration. Thread-safe.
 class RenewalAuthorizer {
  public:
-  explicit RenewalAuthorizer(MetaClient& meta) : meta_(meta) {}
+  // `executor` is that of `meta`.
+  RenewalAuthorizer(Executor executor, MetaClient& meta)
+      : executor_(std::move(executor)), meta_(meta) {}
 
   // Asks `meta` once for each incarnation of a node.
   Task<absl::Status> AuthorizeRenewal(std::string node_name, proto::RenewLeaseRequest request) {
     const Registration claimed(request.node_id(), request.incarnation());
-    const auto known = registrations_.find(node_name);
-    if (known != registrations_.end() && known->second == claimed) co_return absl::OkStatus();
-    proto::GetNodeRequest query;
-    query.set_name(node_name);
-    CO_ASSIGN_OR_RETURN(const auto node, co_await meta_.Call(query, kLeaseCallTimeout));
-    const Registration current(node.node_id(), node.incarnation());
-    registrations_[node_name] = current;
-    if (current == claimed) co_return absl::OkStatus();
+    if (IsRegistered(node_name, claimed)) co_return absl::OkStatus();
+    CO_RETURN_IF_ERROR(
+        co_await asio::co_spawn(executor_, FetchRegistration(node_name), asio::use_awaitable));
+    if (IsRegistered(node_name, claimed)) co_return absl::OkStatus();
     co_return absl::PermissionDeniedError(
         absl::StrFormat("RenewLease: node_id=%d incarnation=%d is not the registration of %s",
                         request.node_id(), request.incarnation(), node_name));
@@ -51,8 +70,25 @@ class RenewalAuthorizer {
  private:
   using Registration = std::pair<NodeId, uint64_t>;  // With the incarnation.
 
+  bool IsRegistered(const std::string& node_name, Registration claimed) {
+    const std::scoped_lock lock(mutex_);
+    const auto known = registrations_.find(node_name);
+    return known != registrations_.end() && known->second == claimed;
+  }
+
+  Task<absl::Status> FetchRegistration(std::string node_name) {
+    proto::GetNodeRequest query;
+    query.set_name(node_name);
+    CO_ASSIGN_OR_RETURN(const auto node, co_await meta_.Call(query, kLeaseCallTimeout));
+    const std::scoped_lock lock(mutex_);
+    registrations_[node_name] = {node.node_id(), node.incarnation()};
+    co_return absl::OkStatus();
+  }
+
+  const Executor executor_;
   MetaClient& meta_;
-  std::map<std::string, Registration> registrations_;  // By node name.
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, Registration> registrations_;  // By node name.
 };
 
 }  // namespace
@@ -75,21 +111,23 @@ LeadershipStatus LeaseService::PollStatus() {
 
 Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor executor) {
   MetaClient meta(executor, context.tls, context.config);
-  RenewalAuthorizer authorizer(meta);
+  RenewalAuthorizer authorizer(executor, meta);
   RpcServer server(executor, context.tls);
-  // Only this thread writes `status_`, so it may read it without the lock.
+  std::vector<Executor> renewal_loops(kRenewalLoopCount);
+  for (Executor& loop : renewal_loops) loop = co_await StartEventLoop();
+  server.AddEventLoops(renewal_loops);
+  server.AllowAnyThread<proto::RenewLeaseRequest>();
   server.Register<proto::RenewLeaseRequest>(
       [&](proto::RenewLeaseRequest request,
           ServerCall& call) -> Task<absl::StatusOr<proto::RenewLeaseResponse>> {
-        if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
+        CO_ASSIGN_OR_RETURN(NodeLeases* const leases, GetNodeLeases());
         CO_RETURN_IF_ERROR(co_await authorizer.AuthorizeRenewal(call.peer->name, request));
-        co_return status_.node_leases->RenewLease(request, Clock::now());
+        co_return leases->RenewLease(request, Clock::now());
       });
   server.Register<proto::SetShareRequest>(
       [this](proto::SetShareRequest request) -> Task<absl::StatusOr<proto::SetShareResponse>> {
-        if (!status_.node_leases) co_return absl::UnavailableError("this archiver is a standby");
-        NodeLeases& leases = *status_.node_leases;
-        leases.AnnounceShare(leases.CreateShareChange(std::move(request), Clock::now()));
+        CO_ASSIGN_OR_RETURN(NodeLeases* const leases, GetNodeLeases());
+        leases->AnnounceShare(leases->CreateShareChange(std::move(request), Clock::now()));
         co_return proto::SetShareResponse();
       });
   server.AllowStorageNodes<proto::RenewLeaseRequest>();
@@ -111,6 +149,12 @@ Task<absl::Status> LeaseService::Run(const RoleContext& context, Executor execut
     }
     co_await SleepUntil(sent_at + kLeadershipRenewalInterval);
   }
+}
+
+absl::StatusOr<NodeLeases*> LeaseService::GetNodeLeases() {
+  const std::scoped_lock lock(mutex_);
+  if (!status_.node_leases) return absl::UnavailableError("this archiver is a standby");
+  return status_.node_leases.get();
 }
 
 bool LeaseService::IsMainLoopResponsive(TimePoint now) {

@@ -24,14 +24,14 @@ struct LeadershipStatus {
   TimePoint links_idle_at;
 };
 
-// Contends for the leadership, renews it and answers the nodes' heartbeats, on a thread of its own.
+// Contends for the leadership, renews it and answers the nodes' heartbeats, on threads of its own.
 //
 // On the main event loop, a backlog would make leases expire, the aborted stripes would add to the
 // backlog, and the archiver would not recover; see journal/leases.md. It runs until the process
 // ends.
 class LeaseService {
  public:
-  // Starts the thread. `context` must live until the process ends.
+  // Starts the threads. `context` must live until the process ends.
   static std::shared_ptr<LeaseService> Start(const RoleContext& context);
 
   // Thread-safe. Call it regularly from the main event loop: if the calls stop, so do the renewals,
@@ -40,6 +40,7 @@ class LeaseService {
 
  private:
   Task<absl::Status> Run(const RoleContext& context, Executor executor);
+  absl::StatusOr<NodeLeases*> GetNodeLeases();
   bool IsMainLoopResponsive(TimePoint now);
   void Publish(const LeaderElection& election, const absl::Status& health);
 

@@ -208,6 +208,10 @@ void RpcServer::RegisterMethod(const google::protobuf::Descriptor& request_type,
 
 void RpcServer::AllowStorageNodes(const google::protobuf::Descriptor& /*request_type*/) {}
 
+void RpcServer::AddEventLoops(const std::vector<Executor>& /*executors*/) {}
+
+void RpcServer::AllowAnyThread(const google::protobuf::Descriptor& /*request_type*/) {}
+
 absl::StatusOr<uint16_t> RpcServer::Listen(const Address& address, int /*receive_window_bytes*/) {
   GetNetwork().listeners[address.port] = state_.get();
   state_->process->AddCrashCallback([port = address.port] { GetNetwork().listeners.erase(port); });
