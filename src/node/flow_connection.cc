@@ -15,6 +15,9 @@ constexpr size_t kMaxIdleConnectionCount = 48;
 // Shorter than the receiver's timeout for the next header.
 constexpr std::chrono::seconds kIdleTimeout = 30s;
 constexpr Duration kExpiryInterval = 5s;
+// A needless retransmission counts as a loss until the peer has reported it.
+constexpr uint64_t kMinLostPacketCount = 3;
+constexpr uint64_t kMinUnsentSegmentCount = 16;
 
 bool IsIpv6(const Socket& socket) {
   boost::system::error_code ignored;
@@ -26,6 +29,11 @@ absl::Status SetTcpOption(Socket& socket, int option, int value) {
     return absl::OkStatus();
   }
   return MakeErrnoStatus("setsockopt");
+}
+
+// Fails for an algorithm that the system does not allow. The connection then keeps its own.
+void SetCongestionControl(Socket& socket, std::string_view name) {
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
 }  // namespace
@@ -50,6 +58,21 @@ absl::StatusOr<size_t> FlowConnection::SendFrame(size_t size, const TransportSam
   is_corked = should_cork;
   written_bytes += count;
   return count;
+}
+
+void FlowConnection::AdaptCongestionControl(const TransportSample& sample) {
+  lost_packet_count = sample.lost_packet_count;
+  if (is_loss_limited || lost_packet_count < earlier_lost_packet_count + kMinLostPacketCount ||
+      sample.unsent_bytes < kMinUnsentSegmentCount * sample.segment_bytes) {
+    return;
+  }
+  is_loss_limited = true;
+  SetCongestionControl(tls.socket(), "bbr");
+}
+
+void FlowConnection::ResetCongestionControl() {
+  earlier_lost_packet_count = lost_packet_count;
+  if (std::exchange(is_loss_limited, false)) SetCongestionControl(tls.socket(), "reno");
 }
 
 absl::Status FlowConnection::SetKeepAlive(std::chrono::seconds interval) {
@@ -80,6 +103,7 @@ std::unique_ptr<FlowConnection> FlowConnectionCache::Take(const Address& destina
 
 void FlowConnectionCache::Put(std::unique_ptr<FlowConnection> connection) {
   if (!connection->SetKeepAlive(2 * kIdleTimeout).ok()) return;
+  connection->ResetCongestionControl();
   connection->tls.ciphertext().shrink_to_fit();
   entries_.push_back({.connection = std::move(connection), .expiry = Clock::now() + kIdleTimeout});
   if (entries_.size() > kMaxIdleConnectionCount) entries_.pop_front();

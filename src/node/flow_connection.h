@@ -24,6 +24,12 @@ struct FlowConnection {
   // queue. So while more ciphertext follows, one byte of it is left corked in the socket.
   absl::StatusOr<size_t> SendFrame(size_t size, const TransportSample& sample);
 
+  // Reno, with which a flow starts, follows any change of the round trip, but 0.1% of random loss
+  // holds it to 0.2 Gbit/s at 2 ms. Changes to BBR once losses keep written bytes waiting.
+  void AdaptCongestionControl(const TransportSample& sample);
+  // Prepares for the next flow.
+  void ResetCongestionControl();
+
   // Makes the kernel probe the peer after `interval` of silence.
   absl::Status SetKeepAlive(std::chrono::seconds interval);
 
@@ -32,6 +38,9 @@ struct FlowConnection {
   TlsSocket tls;
   uint64_t written_bytes = 0;
   bool is_corked = false;
+  bool is_loss_limited = false;
+  uint64_t lost_packet_count = 0;
+  uint64_t earlier_lost_packet_count = 0;  // Of earlier flows.
 };
 
 // Keeps a few connections whose flows have ended, so that the next flow to the same node needs no

@@ -252,6 +252,7 @@ absl::StatusOr<std::optional<FlowSender::Pause>> FlowSender::SendFrame() {
 absl::StatusOr<TransportSample> FlowSender::Sample() {
   RETURN_IF_ERROR(CheckNotAborted());
   ASSIGN_OR_RETURN(const TransportSample sample, connection_->Sample());
+  connection_->AdaptCongestionControl(sample);
   queue_.ReleaseAcknowledged(
       SubtractSaturating(connection_->written_bytes, sample.unacknowledged_bytes));
   // The kernel also counts the time in which it only holds a corked byte.

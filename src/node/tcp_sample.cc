@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
+
 namespace stripeline {
 namespace {
 
@@ -29,6 +31,7 @@ absl::StatusOr<TransportSample> SampleTransport(int descriptor, uint64_t written
       .unsent_bytes = info.tcpi_notsent_bytes,
       .sent_bytes = info.tcpi_bytes_sent,
       .sent_packet_count = info.tcpi_segs_out,
+      .lost_packet_count = SubtractSaturating(info.tcpi_total_retrans, info.tcpi_dsack_dups),
       .received_bytes = info.tcpi_bytes_received,
       .received_packet_count = info.tcpi_segs_in,
       .peer_window_bytes = info.tcpi_snd_wnd,

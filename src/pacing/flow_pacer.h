@@ -15,6 +15,7 @@ struct TransportSample {
   uint64_t unsent_bytes = 0;
   uint64_t sent_bytes = 0;  // Retransmissions included.
   uint64_t sent_packet_count = 0;
+  uint64_t lost_packet_count = 0;  // Retransmitted, and not reported as received twice.
   uint64_t received_bytes = 0;
   uint64_t received_packet_count = 0;
   uint64_t peer_window_bytes = 0;
