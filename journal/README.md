@@ -36,7 +36,9 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 
 - [The executor](executor.md)
 - [Pacing](pacing.md)
+- [Keeping the grant on a real network](flow-window.md)
 - [Leases](leases.md)
+- [Stalls](stalls.md)
 - [Fingerprint](fingerprint.md)
 - [Commit protocol: the archiver's side](commit-protocol.md)
 - [Deletes during an archival attempt](deletes-during-archival.md)
