@@ -202,11 +202,11 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       if (!is_idle(index)) continue;
       if (members_[index].is_suspect) {
         StartProbe(index);
-      } else if (call.kind == MetaMethodKind::kScan && writer_ == index &&
-                 call.sent_count + 1 < members_.size()) {
-        // Scans would delay the writer's transactions. But it may be the only upgraded member.
-        fallback = index;
-      } else if (call.IsShortQuery() && SkipIfSlow(members_[index])) {
+      } else if (call.sent_count + 1 < members_.size() &&
+                 ((call.kind == MetaMethodKind::kScan && writer_ == index) ||
+                  (call.IsShortQuery() && SkipIfSlow(members_[index])))) {
+        // Scans would delay the writer's transactions. But it, or a slow member, may be the only
+        // upgraded one.
         fallback = index;
       } else {
         return index;
