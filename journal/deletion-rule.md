@@ -37,7 +37,7 @@ Planted bugs, with the first invariant, were caught in this many of 24 schedules
 
 - Operations of an earlier branch had three paths of their own into the quarantine, because nodes of 0.2.0 ignored conditions. They now get a condition that no node can rule out.
 - Writes, attempts and open blocks each built their condition; one function does now. Uploads and replacements share the other.
-- A quarantine of zero had a shortcut, and proposals were checked in two places.
+- Proposals were checked in two places. The shortcut for a quarantine of zero went too, and came back: without it, `status` showed no pending delete for up to a second after `fsck` had reported an orphan.
 - The archiver had its own copy of the freeze. A recovery restarts it and changes the epoch, so the copy did nothing.
 - Nodes accepted deletes without an epoch, and `fsck` compared freeze IDs beside recovery numbers.
 

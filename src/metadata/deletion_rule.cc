@@ -182,6 +182,9 @@ void DiscardUnknownFile(Transaction& state, NodeId node_id, const std::string& c
   if (state.AreDeletesFrozen()) return;
   proto::CopyRecord file = MakeUnownedCopy(node_id, copy_id);
   std::optional<proto::DeleteCondition> condition = FindQuarantineEntry(state, kAnyNodeId, copy_id);
+  if (!condition && state.environment().quarantine_duration == Duration::zero()) {
+    return TombstoneIfUnused(state, std::move(file), proto::TOMBSTONE_UNKNOWN_FILE);
+  }
   if (!condition) return AddQuarantineEntry(state, file);
   // Version 0.2.1 stored this condition in the index of outputs.
   if (IsAttemptOutput(state, kAnyNodeId, copy_id)) {

@@ -71,8 +71,6 @@ TEST_F(NodesTest, ReconcileTombstonesOnlyFilesThatNothingLists) {
   request.add_unknown_copy_ids(reserve.attempts(0).reserved_copy_ids(0));
   request.add_unknown_copy_ids(garbage_id);
   Call(request);
-  AdvanceTime(1s);  // Ends the quarantine, whose duration is zero.
-  CollectAllGarbage();
   const proto::ListCopiesResponse tombstones = Call(proto::ListTombstonesRequest());
   ASSERT_EQ(tombstones.copies_size(), 1);
   EXPECT_EQ(tombstones.copies(0).copy_id(), garbage_id);
