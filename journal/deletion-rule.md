@@ -31,6 +31,8 @@ Planted bugs, with the first invariant, were caught in this many of 24 schedules
 5. **An attempt's output was the last file of an expired part** (1 of 700). The part's block had been erased, so all remaining blocks were intact. Outputs now wait out their quarantine after any such release,
    which in a cluster with daily expiries is always. That costs at most the attempts in flight at a failover, and only on nodes with a gap or after a voter's restart.
 
+After these fixes, 799 of 800 fresh schedules passed. In the other, `fsck` again decoded a wrong CRC32C on every run, probably from the orphaned parity of a refused attempt. It has no second choice of pieces; that is open.
+
 ## The rule
 
 `metadata/deletion_rule.h` (314d582) states four cases of a certain tombstone, and is the only code that makes a tombstone or a condition. These special cases went:
