@@ -74,3 +74,6 @@ over 5 s, and stalls start 3 s apart and may hit one rack twice. Reconnecting af
 leader with a handshake from every node.
 
 On 2,400 nodes whose hosts withheld 21% of the CPU time, and over 30% on 15 racks, no attempt was aborted.
+
+With 2,400 stub nodes (`benchmarks/archiver_scale.sh`), each of the six lease threads is 4% busy, which projects to 17% at 10,000 nodes. The total is
+no lower than before: nearly all of it is socket and TLS work, which only fewer requests would save.
