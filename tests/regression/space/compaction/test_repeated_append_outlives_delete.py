@@ -1,6 +1,7 @@
 """`max_deleted_age` also removes an append that failed and was repeated in another block."""
 
 import os
+import time
 from collections.abc import Callable
 
 import pytest
@@ -11,6 +12,7 @@ from support.objects import verify_objects
 from support.storage import list_blocks, list_piece_files, list_stripes
 from support.topology_file import edit_topology
 
+VIEW_AGE_S = 1  # Exceeds the age of the cluster view that meta may return.
 AGE_SETTING = 'max_deleted_age = "1000h"'
 SETTINGS = f'[maintenance]\ncompaction_interval = "1s"\n{AGE_SETTING}'
 
@@ -37,8 +39,12 @@ def test_deleted_bytes_leave_the_first_block(
     secret = os.urandom(1000)
     # The append reaches two of the three replicas.
     stopped_node = block["copies"][0]["node"]
+    # A gateway that sees the node as down or not yet reconciled does not try the block.
+    cluster.pause("gateway0")
     cluster.stop(stopped_node)
     cluster.start(stopped_node)
+    time.sleep(VIEW_AGE_S)
+    cluster.resume("gateway0")
     s3.put_object(Bucket=BUCKET, Key="secret", Body=secret)
     wait_until(lambda: count_holders(cluster, secret) == 5, "both appends")
     s3.delete_object(Bucket=BUCKET, Key="secret")
