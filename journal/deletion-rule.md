@@ -31,7 +31,11 @@ Planted bugs, with the first invariant, were caught in this many of 24 schedules
 5. **An attempt's output was the last file of an expired part** (1 of 700). The part's block had been erased, so all remaining blocks were intact. Outputs now wait out their quarantine after any such release,
    which in a cluster with daily expiries is always. That costs at most the attempts in flight at a failover, and only on nodes with a gap or after a voter's restart.
 
-After these fixes, 799 of 800 fresh schedules passed. In the other, `fsck` again decoded a wrong CRC32C on every run, probably from the orphaned parity of a refused attempt. It has no second choice of pieces; that is open.
+After these fixes, 799 of 800 fresh schedules passed. In the other, `fsck` again decoded a wrong CRC32C on every run, probably from the orphaned parity of a refused attempt. It had no second choice of pieces.
+
+It now searches after a wrong CRC32C: each unlisted file that a wrong decode has read is excluded in turn, parities first, for at most 32 sets. It also keeps the parities of every attempt, where the last one found
+had replaced the others of its row. That schedule (seed 1146) passes. Trying all sets of ten would cost up to 286 decodes, and still miss a second file of one piece. Verifying each data file first would
+not find a wrong parity, because no manifest has its checksum. The trailer of a shortened block is still decoded from one set.
 
 ## The rule
 

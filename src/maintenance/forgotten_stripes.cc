@@ -5,9 +5,8 @@
 
 namespace stripeline {
 
-const std::string& ForgottenStripes::Stripe::GetBlockId(int piece_index) const {
-  return piece_index < kDataPieceCount ? manifest.blocks(piece_index).block_id()
-                                       : parity_block_ids[piece_index - kDataPieceCount];
+const std::string& ForgottenStripes::Stripe::GetBlockId(int data_index) const {
+  return manifest.blocks(data_index).block_id();
 }
 
 uint64_t ForgottenStripes::Stripe::GetLength(int piece_index) const {
@@ -26,7 +25,7 @@ void ForgottenStripes::AddParity(NodeId node, const std::string& block_id,
   blocks.clear_row();
   Stripe& stripe = stripes_[blocks.SerializeAsString()];
   stripe.manifest = std::move(blocks);
-  stripe.parity_block_ids[manifest.row()] = block_id;
+  stripe.parity_block_ids[manifest.row()].insert(block_id);
   for (const proto::ParityManifest::Block& block : manifest.blocks()) {
     NodeId& sole_node = manifest_nodes_.try_emplace(block.SerializeAsString(), node).first->second;
     if (sole_node != node) sole_node = kNoNode;

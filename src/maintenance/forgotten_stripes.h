@@ -6,6 +6,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,10 +28,10 @@ class ForgottenStripes {
  public:
   struct Stripe {
     proto::ParityManifest manifest;
-    // Empty for a parity of which no file was found.
-    std::array<std::string, kParityPieceCount> parity_block_ids;
+    // By row: the parity of each attempt of which a file was found.
+    std::array<std::set<std::string>, kParityPieceCount> parity_block_ids;
 
-    const std::string& GetBlockId(int piece_index) const;
+    const std::string& GetBlockId(int data_index) const;
     uint64_t GetLength(int piece_index) const;
   };
 
@@ -44,7 +45,7 @@ class ForgottenStripes {
 
  private:
   std::multimap<std::string, FileLocation> files_;  // By block ID.
-  // By serialized blocks. Attempts with equal blocks have equal parities.
+  // By serialized blocks. Attempts with equal blocks have equal parities, unless miscomputed.
   std::map<std::string, Stripe> stripes_;
   // By serialized ParityManifest::Block: the one node whose manifests have it, or else kNoNode.
   std::map<std::string, NodeId> manifest_nodes_;

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "client/node_client.h"
@@ -20,6 +22,32 @@ namespace {
 constexpr size_t kConcurrentStripeCount = 16;
 constexpr size_t kMaxDestinationCount = 3;
 constexpr Duration kTransferTimeout = 2min;
+// Limits the decodes of one block in SelectSources.
+constexpr size_t kMaxSourceSetCount = 32;
+
+struct PieceFile {
+  std::string block_id;
+  FileLocation location;
+  // The metadata has verified a listed file. Any other may be the wrong output of a refused
+  // attempt.
+  bool is_listed = false;
+};
+
+// The files that a decode does not read. Those that exclude fewer data files sort first, because
+// most unlisted data files are a client's bytes, and every parity was computed.
+struct Exclusion {
+  int data_file_count = 0;
+  int parity_file_count = 0;
+  std::set<std::string> copy_ids;
+
+  auto operator<=>(const Exclusion&) const = default;
+};
+
+absl::Status VerifyCrc32c(const proto::ParityManifest::Block& block, uint32_t crc32c) {
+  if (crc32c == block.crc32c()) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat("the decoded block has crc32c=%#010x, expected %#010x",
+                                             crc32c, block.crc32c()));
+}
 
 class StripeRebuild {
  public:
@@ -48,36 +76,93 @@ class StripeRebuild {
     return IsDiskChecked(context_, copy.node_id(), copy.disk_index());
   }
 
+  void AddUnlistedFiles(int index, const std::string& block_id) {
+    for (FileLocation& location : context_.forgotten_stripes.ListFiles(block_id)) {
+      files_[index].push_back({.block_id = block_id, .location = std::move(location)});
+    }
+  }
+
   Task<absl::Status> LocatePieces() {
     proto::LookupBlocksRequest request;
     for (const auto& block : stripe_.manifest.blocks()) request.add_block_ids(block.block_id());
     CO_ASSIGN_OR_RETURN(const auto found, co_await context_.meta.Call(std::move(request)));
-    for (int index = 0; index < kStripePieceCount; ++index) {
+    for (int row = 0; row < kParityPieceCount; ++row) {
+      for (const std::string& block_id : stripe_.parity_block_ids[row]) {
+        AddUnlistedFiles(kDataPieceCount + row, block_id);
+      }
+    }
+    for (int index = 0; index < kDataPieceCount; ++index) {
       const std::string& block_id = stripe_.GetBlockId(index);
-      files_[index] = context_.forgotten_stripes.ListFiles(block_id);
+      AddUnlistedFiles(index, block_id);
       const auto block = std::ranges::find(found.blocks(), block_id, &proto::BlockRecord::block_id);
       if (block == found.blocks().end()) continue;
       records_[index] = *block;
       for (const proto::BlockCopy& copy : block->copies()) {
         if (!IsReadable(copy, topology()) && !IsOnCheckedDisk(copy)) continue;
-        // First, because an unlisted file may be the wrong output of an attempt that was refused.
         files_[index].insert(
             files_[index].begin(),
-            {copy.node_id(), static_cast<DiskIndex>(copy.disk_index()), copy.copy_id()});
+            {.block_id = block_id,
+             .location = {copy.node_id(), static_cast<DiskIndex>(copy.disk_index()),
+                          copy.copy_id()},
+             .is_listed = true});
       }
     }
     co_return absl::OkStatus();
   }
 
   Task<absl::Status> RebuildIfNeeded(int index) {
+    excluded_copy_ids_.clear();
     CO_ASSIGN_OR_RETURN(const bool is_needed, co_await IsNeeded(index));
     if (!is_needed) co_return absl::OkStatus();
     absl::Status status = absl::ResourceExhaustedError("no node can store the block");
+    bool has_searched = false;
     for (const NodeId node : ChooseDestinations(stripe_.GetLength(index))) {
       status = co_await WriteAndAdopt(index, node);
+      if (absl::IsDataLoss(status) && !has_searched) {
+        has_searched = true;
+        if (!co_await SelectSources(index)) break;
+        status = co_await WriteAndAdopt(index, node);
+      }
       if (status.ok() || absl::IsNotFound(status)) break;
     }
+    // The excluded files may still decode the block, so it is not known to be undecodable.
+    if (has_searched && absl::IsNotFound(status)) co_return absl::AbortedError(status.message());
     co_return status;
+  }
+
+  // Searches for `excluded_copy_ids_` with which block `index` gets the CRC32C of the manifest, and
+  // returns whether it succeeded. A wrong result has read a wrong file, so each unlisted file that
+  // it has read is a candidate for a further exclusion.
+  Task<bool> SelectSources(int index) {
+    std::set<Exclusion> candidates = {Exclusion()};
+    for (size_t count = 0; count < kMaxSourceSetCount && !candidates.empty(); ++count) {
+      // An extension sorts after its origin, so no candidate is tried twice.
+      const Exclusion exclusion = std::move(candidates.extract(candidates.begin()).value());
+      excluded_copy_ids_ = exclusion.copy_ids;
+      read_unlisted_files_.clear();
+      const absl::Status status = co_await VerifyDecode(index);
+      if (status.ok()) co_return true;
+      if (!absl::IsDataLoss(status)) continue;
+      for (const auto& [copy_id, piece_index] : read_unlisted_files_) {
+        Exclusion extension = exclusion;
+        ++(piece_index < kDataPieceCount ? extension.data_file_count : extension.parity_file_count);
+        extension.copy_ids.insert(copy_id);
+        candidates.insert(std::move(extension));
+      }
+    }
+    co_return false;
+  }
+
+  // DataLoss if block `index` does not get the CRC32C of the manifest.
+  Task<absl::Status> VerifyDecode(int index) {
+    const proto::ParityManifest::Block& block = stripe_.manifest.blocks(index);
+    uint32_t crc32c = 0;
+    for (uint64_t offset = 0; offset < block.length(); offset += kMaxPiecePartBytes) {
+      const uint64_t length = std::min<uint64_t>(kMaxPiecePartBytes, block.length() - offset);
+      CO_ASSIGN_OR_RETURN(const std::string part, co_await ReadOrDecode(index, offset, length));
+      crc32c = ExtendCrc32c(crc32c, part);
+    }
+    co_return VerifyCrc32c(block, crc32c);
   }
 
   // Returns whether a known object is unreadable without data block `index`.
@@ -131,15 +216,19 @@ class StripeRebuild {
   Task<absl::StatusOr<std::string>> ReadPiece(int index, uint64_t offset, uint64_t length) {
     if (offset >= stripe_.GetLength(index)) co_return std::string();
     absl::Status status = absl::NotFoundError("no intact file");
-    for (const FileLocation& file : files_[index]) {
+    for (const auto& [block_id, file, is_listed] : files_[index]) {
+      if (excluded_copy_ids_.contains(file.copy_id)) continue;
       PieceRange range{.offset = offset,
                        .length = std::min(length, stripe_.GetLength(index) - offset),
                        .disk_index = file.disk_index};
       CO_ASSIGN_OR_RETURN(range.copy_id, CopyId::FromBytes(file.copy_id));
-      CO_ASSIGN_OR_RETURN(range.block_id, BlockId::FromBytes(stripe_.GetBlockId(index)));
+      CO_ASSIGN_OR_RETURN(range.block_id, BlockId::FromBytes(block_id));
       auto read = co_await ReadPieceRange(context_.rpc, context_.cluster.GetAddress(file.node),
                                           range, {.timeout = kTransferTimeout});
-      if (read.ok()) co_return std::string(read->bytes.value_or(ByteBuffer()));
+      if (read.ok()) {
+        if (!is_listed) read_unlisted_files_.emplace(file.copy_id, index);
+        co_return std::string(read->bytes.value_or(ByteBuffer()));
+      }
       if (!absl::IsNotFound(read.status()) && !absl::IsDataLoss(read.status())) {
         status = read.status();
       }
@@ -194,10 +283,7 @@ class StripeRebuild {
       CO_ASSIGN_OR_RETURN(std::string part, co_await ReadOrDecode(index, offset, length));
       crc32c = ExtendCrc32c(crc32c, part);
       // Before the last part, because the metadata has no checksum of a shortened block.
-      if (offset + length == block.length() && crc32c != block.crc32c()) {
-        co_return absl::DataLossError(absl::StrFormat(
-            "the decoded block has crc32c=%#010x, expected %#010x", crc32c, block.crc32c()));
-      }
+      if (offset + length == block.length()) CO_RETURN_IF_ERROR(VerifyCrc32c(block, crc32c));
       request.set_offset(offset);
       request.set_chunk_checksums(ComputeChunkChecksums(block_id, offset, part));
       CallOptions options{.timeout = kTransferTimeout};
@@ -220,7 +306,9 @@ class StripeRebuild {
 
   FsckContext& context_;
   const ForgottenStripes::Stripe& stripe_;
-  std::array<std::vector<FileLocation>, kStripePieceCount> files_;
+  std::array<std::vector<PieceFile>, kStripePieceCount> files_;  // Listed files first.
+  std::set<std::string> excluded_copy_ids_;
+  std::map<std::string, int> read_unlisted_files_;  // The piece index, by copy ID.
   std::array<std::optional<proto::BlockRecord>, kDataPieceCount> records_;
   // For a piece without a record, the known block that it is a shortened copy of.
   std::array<std::string, kDataPieceCount> source_ids_;
