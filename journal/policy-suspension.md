@@ -32,3 +32,5 @@ That needs three rolled-back voters, which already needed an operator for `fsck`
 - **An undetected rollback** revives a key until the first process with a later mark reaches the writer. So it did in 0.2.1. One case is weaker now: if every node also loses the
   mark, which is not synced, nothing brings the revocation back. The runbook therefore has the operator confirm after any return to snapshots. Suspending after every cold start
   of the voters would close this for disk snapshots, but would make each power loss need an operator.
+  `test_every_node_loses_its_unsynced_mark` reproduces it. A sync alone does not close it: a mark does not say that it covers a revocation, so a node would sync after every heartbeat, and `key revoke`
+  would still return first. Waiting needs two new fields: the index of the latest policy change in the heartbeat's answer, and the synced index in the node's load. That was not built.

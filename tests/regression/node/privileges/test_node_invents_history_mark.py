@@ -40,7 +40,8 @@ def send_mark_of_unregistered_node(cluster: Cluster) -> None:
 def test_unregistered_node_does_not_freeze_deletes(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(rack_count=3, nodes_per_rack=1)
     send_mark_of_unregistered_node(cluster)
-    assert not cluster.run_json("status")["deletes_frozen"]
+    status = cluster.run_json("status")
+    assert (status["deletes_frozen"], status["policy_suspended"]) == (False, False)
 
 
 def test_unregistered_node_does_not_freeze_deletes_again(

@@ -182,3 +182,27 @@ def test_late_node_does_not_suspend_confirmed_keys(start_cluster: Callable[..., 
     cluster.start()
     assert any("lacks acknowledged writes" in cluster.read_log(name) for name in VOTERS)
     assert wait_until(lambda: get_status_code(RawS3Client(cluster)), "an answer") == 200
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="no process detects the rollback")
+def test_every_node_loses_its_unsynced_mark(start_cluster: Callable[..., Cluster]) -> None:
+    """Emulates a power loss of all machines by returning each `history` to its earlier contents."""
+    cluster = start_cluster(rack_count=3, nodes_per_rack=1)
+    paths = [cluster.directory / f"r{rack}n0/history" for rack in range(3)]
+    wait_until(lambda: all(path.exists() for path in paths), "a mark on each node")
+    disks = MetalogCluster(cluster)
+    cluster.stop(*VOTERS)
+    marks = {path: path.read_bytes() for path in paths}
+    for name in VOTERS:
+        disks.save_disk(name)
+    cluster.start()
+    revoke_initial_key(cluster)
+    cluster.stop()
+    for name in VOTERS:
+        disks.restore_disk(name)
+    for path, contents in marks.items():
+        path.write_bytes(contents)
+    cluster.start()
+    client = RawS3Client(cluster)
+    if wait_until(lambda: get_status_code(client), "an answer") not in (403, 503):
+        raise PermissionError("the gateway has accepted the revoked key")
