@@ -52,3 +52,9 @@ The two thresholds follow the measured latency because fixed ones cost the 100-n
 | Two or four transfers on a node link | 1.388, 1.378 |
 | A price twice as steep on node links with slack | 1.371, and 0.007 fewer crossings; one generated cluster took 21% longer |
 | A second grouping pass above 1% of one-core stripes (fast control) | 0.5% faster, but it made slow racks the sources of long stripes |
+
+## After them
+
+One run on noisier machines (22% of the CPU withheld, against 11%) took 1.73 times the bound, with 2.20 crossings and 15% of the stripes on one chain.
+Stripes waited 9 ms each for control messages. Grants held 93% of the caps, but the wire carried 79%. The start took 2.9 s, mostly without CPU use in the archiver, and the tail 5 s.
+A regrouping still ran, and cost 0.3 s. Runs on different machines do not compare, so this run does not show what the changes gained.

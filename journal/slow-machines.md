@@ -47,6 +47,21 @@ uplink blocks that it delays; and of two core racks, the one with a slow node ke
 The rivals never commit concurrently: the first with verified pieces claims the commit, so the metadata service needed no change. Cancelling first would wait for the slow node.
 Attempts through a stalled node are not hedged, since the job also waits for that node's deletes.
 
+A hedge was first expected to run at its target speed, 2.5 s on 2,400 nodes, where it took 0.7 s on the idle links. That job had only seven hedges and a tail of
+5 s. It now counts on three quarters of the unreserved rate, which gains up to 0.03 in the table.
+
+## Real processes
+
+Seconds, three alternating runs on an idle machine, the three scenarios side by side. The last two have the 100 nodes of lab-stalls and a bound of 21 s. f38e254 also has all other changes since ad20390.
+
+| | ad20390 | f38e254 | Crossings |
+|---|---|---|---|
+| lab-three-rack | 66.6, 66.9, 66.6 | 67.1, 67.5, 66.4 | 2.02 to 2.02-2.04 |
+| Two uplinks at a third of their cap | 56.6, 52.2, 61.2 | 41.9, 44.9, 35.3 | 2.04-2.09 to 2.04-2.16 |
+| A rack and three nodes throttled to 0.33 | 30.7, 31.6, 28.1 | 30.9, 29.6, 30.9 | 2.04 to 2.04-2.07 |
+
+Throttled hosts cost as much as before. Two runs of lab-three-rack were 1% slower, with 1% more crossings. The model shows neither; hedges, or estimates that reads trigger on slow uplinks, are the suspects.
+
 ## What remains
 
 Slow machines still cost more than their share, which would be 1.39 for the first column. A tenth of the blocks have only one fast replica, so a slow rack keeps stripes that no other can take.
