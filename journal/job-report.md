@@ -31,6 +31,26 @@ the stall lengthens the job. So `limited_by` starts from wall time:
 Steps 1 and 2 are measured. Step 3 is an attribution: it names causes, but does not predict the gain from removing one.
 Taking the busiest link of each interval instead was rejected, since some link is always full in a short interval, which hides imbalance.
 
+### Stalls
+
+A node was stopped for 5 s and the job then paused, and `limited_by` did not name the node. There were four causes:
+
+- Every delay was drawn at its transfer's end, which the pause covered. Each stall now keeps its start, length and node.
+- Stalls were noticed only with a rate change, but the scheduler lowers a rate only if another transfer needs it. The recorder now follows the
+  nodes' states. That visits every attempt whenever a stall begins or ends, as the scheduler does.
+- A node that only verifies a kept replica is no flow's endpoint, so its stall counted as `control`. It now counts from the last flow's end.
+- Stripes finish during a pause, and that link time was subtracted from the running time, which left no idle time to divide. The part of
+  an interval's link time that exceeds its running time now counts as paused.
+
+The test was wrong too. Its transfers took 7 to 10 s, and those without the node kept the links busy, so `lease` was 0 to 1.2 s in three runs. With
+five times the cap the stall stops every stripe, and `lease` was 3.0 to 3.2 s in three runs.
+
+### Time above the bound
+
+At full size the report said "link-share 89%", which hid 2.4 crossings a stripe where the bound counts 2.0. Each link now also records what its
+payload alone needs at the full cap, which is how the bound counts. That time less the bound is `extra_crossings_s`, and the rest is `headers_s`.
+The first includes uneven load, since the bound is a time and not a number of crossings for each link.
+
 ## Storage
 
 The profile is part of the job's record, which the leader stores every second anyway. It has at most 64 intervals, whose length doubles,
@@ -46,8 +66,8 @@ The first 8 s of samples are left out: with them, the ETA at full size jumped fr
 
 ## Limits
 
-- The order of waits within a transfer is not measured; delays are drawn at its end. So `limited_by` can miss a stall early in a long
-  transfer, as when the job was paused by that transfer's end. `nodes` and `waits_s` still show it.
+- A stall is timed from the leader's detection, 0.3 to 0.8 s after its start. The order of a transfer's other delays is not measured;
+  they are drawn at its end.
 - Nodes report when a task ends. Until then its delays count as `unreported`, unless the leader sees a node stall.
 - `wasted_bytes` is what the grants allowed, an upper bound.
 - Recombination can beat the uplink bound, so with two-rack placement the ratio may be below 1.

@@ -193,6 +193,7 @@ void BatchRun::SynchronizeEngine() {
     have_disks_changed |=
         std::exchange(avoided_disks_[node], GetAvoidedDisks(state)) != GetAvoidedDisks(state);
   }
+  recorder_->RecordNodeStates(Clock::now());
   if (have_disks_changed) stale_block_count_ = segment_.table.block_count();
   for (const LinkId link : topology.links()) {
     engine_->SetCustomerLoad(link,

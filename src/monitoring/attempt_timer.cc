@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 
 namespace stripeline {
 namespace {
@@ -27,6 +28,17 @@ void KeepLongest(Duration duration, NodeId node, WaitSpan& span) {
   span.node = node;
 }
 
+// Inserts `inserted` at `offset` from the start of the consecutive `spans`, or else at their end.
+void InsertSpan(const WaitSpan& inserted, Duration offset, std::vector<WaitSpan>& spans) {
+  auto span = spans.begin();
+  for (; span != spans.end() && offset >= span->duration; ++span) offset -= span->duration;
+  if (span != spans.end() && offset > Duration::zero()) {
+    span->duration -= offset;
+    span = std::next(spans.insert(span, {span->wait, offset, span->node}));
+  }
+  spans.insert(span, inserted);
+}
+
 }  // namespace
 
 AttemptTimer::AttemptTimer(std::span<const GrantedFlow> flows, TimePoint now)
@@ -44,7 +56,7 @@ void AttemptTimer::AdvanceTime(TimePoint now) {
   if (now <= advanced_at_) return;
   const Duration step = now - advanced_at_;
   advanced_at_ = now;
-  if (is_stalled_) stall_.duration += step;
+  if (stalled_node_ != kNoNode) stalls_.back().duration += step;
   bool is_held = false;
   double longest_s = 0;
   for (TimedFlow& flow : flows_) {
@@ -56,10 +68,10 @@ void AttemptTimer::AdvanceTime(TimePoint now) {
     flow.sent_bytes =
         std::min(flow.cost.wire_bytes, flow.sent_bytes + (flow.rate * ToSeconds(step)));
   }
-  if (is_held) {
-    held_time_ += step;
-  } else {
+  if (!is_held) {
     sending_time_ += FromSeconds(longest_s);
+  } else if (stalled_node_ == kNoNode) {
+    held_time_ += step;
   }
 }
 
@@ -73,9 +85,10 @@ void AttemptTimer::ChangeRates(std::span<const FlowRate> rates, TimePoint now) {
 }
 
 void AttemptTimer::SetStalledNode(NodeId node, TimePoint now) {
+  if (node == stalled_node_) return;
   AdvanceTime(now);
-  is_stalled_ = node != kNoNode;
-  if (is_stalled_) stall_.node = node;
+  stalled_node_ = node;
+  if (node != kNoNode) stalls_.push_back({.started_at = now, .node = node});
 }
 
 void AttemptTimer::EndFlow(size_t flow_index, TimePoint now) {
@@ -85,6 +98,7 @@ void AttemptTimer::EndFlow(size_t flow_index, TimePoint now) {
 
 void AttemptTimer::EndRun(const PlanResult& result, TimePoint now) {
   for (size_t index = 0; index < flows_.size(); ++index) EndFlow(index, now);
+  SetStalledNode(kNoNode, now);
   tasks_ = result.task_timings;
   run_started_at_ = std::clamp(result.started_at, admitted_at_, now);
   run_ended_at_ = now;
@@ -102,15 +116,26 @@ std::vector<WaitSpan> AttemptTimer::ListSpans(TimePoint now) const {
     KeepLongest(std::min(task.sent_at, transfer_end) - run_started_at_, task.node, dispatch);
   }
   std::vector<WaitSpan> spans = {{proto::WAIT_COMMIT, run_started_at_ - admitted_at_}, dispatch};
-  AddTransferSpans(transfer_end - run_started_at_ - dispatch.duration, spans);
+  std::ranges::copy(ListTransferSpans(run_started_at_ + dispatch.duration, transfer_end),
+                    std::back_inserter(spans));
   AddVerificationSpans(transfer_end, run_end, spans);
   spans.push_back({proto::WAIT_COMMIT, now - run_end});
   std::erase_if(spans, [](const WaitSpan& span) { return span.duration <= Duration::zero(); });
   return spans;
 }
 
-void AttemptTimer::AddTransferSpans(Duration duration, std::vector<WaitSpan>& spans) const {
-  WaitSpan lease = stall_;
+std::vector<AttemptTimer::Stall> AttemptTimer::ListStalls(TimePoint start, TimePoint end) const {
+  std::vector<Stall> stalls;
+  for (const Stall& stall : stalls_) {
+    const TimePoint started_at = std::max(start, stall.started_at);
+    const TimePoint ended_at = std::min(end, stall.started_at + stall.duration);
+    if (started_at < ended_at) stalls.push_back({started_at, ended_at - started_at, stall.node});
+  }
+  return stalls;
+}
+
+std::vector<WaitSpan> AttemptTimer::ListTransferSpans(TimePoint start, TimePoint end) const {
+  WaitSpan lease{.wait = proto::WAIT_LEASE};
   std::array<WaitSpan, 5> delays = {{{proto::WAIT_DISK},
                                      {proto::WAIT_CPU},
                                      {proto::WAIT_NETWORK},
@@ -125,12 +150,19 @@ void AttemptTimer::AddTransferSpans(Duration duration, std::vector<WaitSpan>& sp
     KeepLongest(milliseconds(task.waits.reads_ms()), task.node, delays[3]);
     KeepLongest(GetTransitTime(task), task.node, delays[4]);
   }
+  Duration duration = end - start;
   const Duration sending_time = TakeTime(sending_time_, duration);
+  // A stall counts only as far as it delayed the transfer. The reported lapse includes it.
+  std::vector<Stall> stalls = ListStalls(start, end);
+  for (Stall& stall : stalls) {
+    lease.duration -= stall.duration;
+    stall.duration = TakeTime(stall.duration, duration);
+  }
   // Flows are held while a lease is missing, so the lease is the cause.
   lease.duration = TakeTime(lease.duration, duration);
-  spans.push_back({proto::WAIT_GRANT, TakeTime(held_time_, duration)});
-  spans.push_back({proto::WAIT_SENDING, sending_time});
-  spans.push_back(lease);
+  std::vector<WaitSpan> spans = {{proto::WAIT_GRANT, TakeTime(held_time_, duration)},
+                                 {proto::WAIT_SENDING, sending_time},
+                                 lease};
   // The waits of different nodes overlap, so they can add up to more than the delay.
   Duration reported_time{};
   for (const WaitSpan& delay : delays) reported_time += delay.duration;
@@ -141,16 +173,27 @@ void AttemptTimer::AddTransferSpans(Duration duration, std::vector<WaitSpan>& sp
     spans.push_back(delay);
   }
   spans.push_back({proto::WAIT_UNREPORTED, duration});
+  for (const Stall& stall : stalls) {
+    InsertSpan({proto::WAIT_LEASE, stall.duration, stall.node}, stall.started_at - start, spans);
+  }
+  return spans;
 }
 
 void AttemptTimer::AddVerificationSpans(TimePoint start, TimePoint end,
                                         std::vector<WaitSpan>& spans) const {
   Duration duration = end - start;
-  NodeId node = kNoNode;
+  const auto last_task = std::ranges::max_element(tasks_, {}, &TaskTiming::ended_at);
+  const NodeId node = tasks_.empty() ? kNoNode : last_task->node;
+  std::vector<Stall> stalls = ListStalls(start, end);
+  // Another node may have ended its task before it stalled.
+  if (node != kNoNode)
+    std::erase_if(stalls, [node](const Stall& stall) { return stall.node != node; });
+  Duration stall_time{};
+  for (const Stall& stall : stalls) stall_time += TakeTime(stall.duration, duration);
   if (!tasks_.empty()) {
-    const TaskTiming& last = *std::ranges::max_element(tasks_, {}, &TaskTiming::ended_at);
-    node = last.node;
+    const TaskTiming& last = *last_task;
     const auto add_rest = [&](proto::AttemptWait wait, Duration reported_time) {
+      reported_time -= stall_time;
       for (const WaitSpan& span : spans) {
         if (span.wait == wait && span.node == node) reported_time -= span.duration;
       }
@@ -162,6 +205,10 @@ void AttemptTimer::AddVerificationSpans(TimePoint start, TimePoint end,
     if (!IsFlowEndpoint(node)) add_rest(proto::WAIT_CPU, milliseconds(last.waits.cpu_ms()));
   }
   spans.push_back({proto::WAIT_VERIFY, duration, node});
+  for (const Stall& stall : stalls) {
+    InsertSpan({proto::WAIT_LEASE, stall.duration, stall.node}, stall.started_at - admitted_at_,
+               spans);
+  }
 }
 
 bool AttemptTimer::IsFlowEndpoint(NodeId node) const {

@@ -40,21 +40,29 @@ class AttemptTimer {
   // Brings `sent_bytes` of the flows up to `now`.
   void AdvanceTime(TimePoint now);
   void ChangeRates(std::span<const FlowRate> rates, TimePoint now);
-  // `node` is an endpoint that is silent from `now` on, or kNoNode if none is any longer.
+  // `node` is needed next and silent from `now` on, or kNoNode if none is any longer.
   void SetStalledNode(NodeId node, TimePoint now);
   void EndFlow(size_t flow_index, TimePoint now);
   // Also ends the remaining flows.
   void EndRun(const PlanResult& result, TimePoint now);
 
-  // Returns consecutive spans from the admission until `now`. The order within the transfer is not
-  // measured: held, sending, and then the delays.
+  // Returns consecutive spans from the admission until `now`. A stall begins when it was set. The
+  // order of the transfer's other spans is not measured: held, sending, and then the delays.
   std::vector<WaitSpan> ListSpans(TimePoint now) const;
 
   TimePoint admitted_at() const { return admitted_at_; }
   std::span<const TimedFlow> flows() const { return flows_; }
 
  private:
-  void AddTransferSpans(Duration duration, std::vector<WaitSpan>& spans) const;
+  struct Stall {
+    TimePoint started_at;
+    Duration duration{};
+    NodeId node = kNoNode;
+  };
+
+  // Returns the parts of the stalls between `start` and `end`.
+  std::vector<Stall> ListStalls(TimePoint start, TimePoint end) const;
+  std::vector<WaitSpan> ListTransferSpans(TimePoint start, TimePoint end) const;
   void AddVerificationSpans(TimePoint start, TimePoint end, std::vector<WaitSpan>& spans) const;
   bool IsFlowEndpoint(NodeId node) const;
 
@@ -66,8 +74,8 @@ class AttemptTimer {
   TimePoint run_ended_at_ = TimePoint::max();
   Duration sending_time_{};
   Duration held_time_{};
-  bool is_stalled_ = false;
-  WaitSpan stall_{.wait = proto::WAIT_LEASE};
+  NodeId stalled_node_ = kNoNode;
+  std::vector<Stall> stalls_;  // Oldest first. The last one continues while `stalled_node_` is set.
 };
 
 }  // namespace stripeline

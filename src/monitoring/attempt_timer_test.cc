@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <map>
+#include <string>
 #include <tuple>
 
+#include "monitoring/job_report.h"
 #include "monitoring/profile_timeline.h"
 
 namespace stripeline {
@@ -84,8 +87,89 @@ TEST(AttemptTimerTest, FlowsThatAreHeldForAStalledNodeWaitForThatNode) {
   SetRate(GetRate(), 2500ms, timer);
   timer.SetStalledNode(kNoNode, kStart + 2500ms);
   timer.EndRun({}, kStart + 3s);
-  EXPECT_EQ(ListSpans(timer, 3s),
-            (Spans{{proto::WAIT_SENDING, 1000, kNoNode}, {proto::WAIT_LEASE, 2000, kReceiver}}));
+  EXPECT_EQ(ListSpans(timer, 3s), (Spans{{proto::WAIT_SENDING, 500, kNoNode},
+                                         {proto::WAIT_LEASE, 2000, kReceiver},
+                                         {proto::WAIT_SENDING, 500, kNoNode}}));
+}
+
+TEST(AttemptTimerTest, EachStallKeepsItsTimeAndNodeAndIncludesTheReportedLapse) {
+  AttemptTimer timer = CreateTimer(GetRate());
+  timer.SetStalledNode(kSender, kStart + 100ms);
+  timer.SetStalledNode(kNoNode, kStart + 3100ms);
+  timer.SetStalledNode(kReceiver, kStart + 3400ms);
+  timer.SetStalledNode(kNoNode, kStart + 4400ms);
+  PlanResult result{.task_timings = {MakeTiming(kSender, 0s, 5500ms)}};
+  result.task_timings[0].waits.set_lease_ms(1800);
+  timer.EndRun(result, kStart + 5500ms);
+  EXPECT_EQ(ListSpans(timer, 5500ms), (Spans{{proto::WAIT_SENDING, 100, kNoNode},
+                                             {proto::WAIT_LEASE, 3000, kSender},
+                                             {proto::WAIT_SENDING, 300, kNoNode},
+                                             {proto::WAIT_LEASE, 1000, kReceiver},
+                                             {proto::WAIT_SENDING, 600, kNoNode},
+                                             {proto::WAIT_UNREPORTED, 500, kNoNode}}));
+}
+
+TEST(AttemptTimerTest, AStallCountsOnlyAsFarAsItDelayedTheTransfer) {
+  AttemptTimer timer = CreateTimer(GetRate());
+  timer.SetStalledNode(kSender, kStart + 100ms);
+  timer.EndRun({}, kStart + 1200ms);
+  EXPECT_EQ(ListSpans(timer, 1200ms), (Spans{{proto::WAIT_SENDING, 100, kNoNode},
+                                             {proto::WAIT_LEASE, 200, kSender},
+                                             {proto::WAIT_SENDING, 900, kNoNode}}));
+}
+
+TEST(AttemptTimerTest, AStallOfTheLastVerifierIsNoWaitForControlMessages) {
+  AttemptTimer timer = CreateTimer(GetRate());
+  timer.EndFlow(0, kStart + 1s);
+  timer.SetStalledNode(kSender, kStart + 1s);
+  timer.SetStalledNode(kVerifier, kStart + 1100ms);
+  timer.SetStalledNode(kNoNode, kStart + 4100ms);
+  PlanResult result{.task_timings = {MakeTiming(kVerifier, 1s, 4500ms)}};
+  result.task_timings[0].waits.set_elapsed_ms(400);
+  timer.EndRun(result, kStart + 4500ms);
+  EXPECT_EQ(ListSpans(timer, 4500ms), (Spans{{proto::WAIT_SENDING, 1000, kNoNode},
+                                             {proto::WAIT_CONTROL, 100, kVerifier},
+                                             {proto::WAIT_LEASE, 3000, kVerifier},
+                                             {proto::WAIT_VERIFY, 400, kVerifier}}));
+}
+
+TEST(JobReportTest, TransfersDuringAPauseDoNotHideAnEarlierStall) {
+  proto::JobStatus job;
+  proto::JobProfile& profile = *job.mutable_record()->mutable_profile();
+  profile.set_recorded_s(16);
+  profile.add_racks()->mutable_uplink_out()->set_busy_s(12);
+  AddStageTime(proto::STAGE_RUNNING, 0, 6, profile);
+  AddStageTime(proto::STAGE_PAUSED, 6, 16, profile);
+  AddWaitTime(proto::WAIT_SENDING, 0, 2, profile);
+  AddArchivedBytes(200, 0, 2, profile);
+  AddWaitTime(proto::WAIT_LEASE, 2, 6, profile);
+  AddWaitTime(proto::WAIT_SENDING, 6, 16, profile);
+  AddArchivedBytes(1000, 6, 16, profile);
+  std::map<std::string, double> seconds;
+  for (const TimeCause& cause : MakeJobReport(job).limited_by) seconds[cause.cause] = cause.seconds;
+  EXPECT_NEAR(seconds["link-share"], 2, 1e-6);
+  EXPECT_NEAR(seconds["lease"], 4, 1e-6);
+  EXPECT_NEAR(seconds["paused"], 10, 1e-6);
+}
+
+TEST(JobReportTest, DividesTheTimeAboveTheBoundIntoPayloadAndOverhead) {
+  proto::JobStatus job;
+  job.set_archived_bytes(1000);
+  job.mutable_record()->set_state(proto::JOB_STATE_DONE);
+  proto::JobProfile& profile = *job.mutable_record()->mutable_profile();
+  profile.set_recorded_s(30);
+  AddStageTime(proto::STAGE_RUNNING, 0, 30, profile);
+  proto::LinkProfile& link = *profile.add_racks()->mutable_uplink_out();
+  link.set_busy_s(27);
+  link.set_payload_s(24);
+  profile.mutable_bound()->set_bytes(1000);
+  for (const auto& [bound_s, extra_payload_s, overhead_s] :
+       {std::tuple(20, 4, 3), std::tuple(25, 0, 2), std::tuple(28, 0, 0)}) {
+    profile.mutable_bound()->set_seconds(bound_s);
+    const JobReport report = MakeJobReport(job);
+    EXPECT_NEAR(report.extra_payload_s, extra_payload_s, 1e-6);
+    EXPECT_NEAR(report.overhead_s, overhead_s, 1e-6);
+  }
 }
 
 TEST(AttemptTimerTest, ALateVerificationTaskWaitsForControlMessages) {

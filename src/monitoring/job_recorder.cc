@@ -98,6 +98,19 @@ NodeId FindStalledEndpoint(const AttemptTimer& timer, const Topology& topology) 
   return kNoNode;
 }
 
+// Returns the wait and node with the longest sum of `spans`, which a stall may have split.
+WaitSpan FindLongestWait(const std::vector<WaitSpan>& spans) {
+  WaitSpan longest;
+  for (const WaitSpan& span : spans) {
+    WaitSpan sum{.wait = span.wait, .node = span.node};
+    for (const WaitSpan& part : spans) {
+      if (part.wait == span.wait && part.node == span.node) sum.duration += part.duration;
+    }
+    if (sum.duration > longest.duration) longest = sum;
+  }
+  return longest;
+}
+
 double GetSentFraction(const AttemptTimer& timer) {
   double fraction = 1;
   for (const AttemptTimer::TimedFlow& flow : timer.flows()) {
@@ -135,6 +148,7 @@ void JobRecorder::BeginBatch(const BatchEngine& engine, TimePoint now) {
     link_times_[link.link_id()].busy_s = link.busy_s();
     link_times_[link.link_id()].customer_s = link.customer_s();
     link_times_[link.link_id()].share_weighted_s = link.share_weighted_s();
+    link_times_[link.link_id()].payload_s = link.payload_s();
     if (!IsUplink(link.link_id()))
       UpdateRanking(link.link_id(), link.busy_s(), busiest_node_links_);
   };
@@ -160,9 +174,34 @@ void JobRecorder::RecordTopologyChange(TimePoint now) {
   ReadTopology(now);
 }
 
+void JobRecorder::RecordNodeStates(TimePoint now) {
+  std::vector<NodeId> stalled_nodes;
+  for (NodeId node = 0; node < topology().node_count(); ++node) {
+    if (topology().node_state(node).is_stalled) stalled_nodes.push_back(node);
+  }
+  if (stalled_nodes == stalled_nodes_) return;
+  stalled_nodes_ = std::move(stalled_nodes);
+  for (auto& [id, attempt] : attempts_) UpdateStall(attempt, now);
+}
+
+void JobRecorder::UpdateStall(Attempt& attempt, TimePoint now) const {
+  NodeId node = kNoNode;
+  if (!stalled_nodes_.empty()) {
+    node = FindStalledEndpoint(attempt.timer, topology());
+    if (std::ranges::all_of(attempt.timer.flows(), &AttemptTimer::TimedFlow::has_ended)) {
+      const auto found = std::ranges::find_if(attempt.piece_nodes, [this](NodeId piece_node) {
+        return topology().node_state(piece_node).is_stalled;
+      });
+      if (found != attempt.piece_nodes.end()) node = *found;
+    }
+  }
+  attempt.timer.SetStalledNode(node, now);
+}
+
 void JobRecorder::ReadTopology(TimePoint now) {
   link_times_.resize(std::max(link_times_.size(), topology().link_id_limit()));
   for (const LinkId link : topology().links()) {
+    link_times_[link].cap = engine_->ledger().GetCap(link);
     link_times_[link].cap_budget = engine_->ledger().GetCapBudget(link);
     link_times_[link].share = topology().link_share(link);
   }
@@ -186,21 +225,22 @@ void JobRecorder::RecordAdmission(const Admission& admission, TimePoint now) {
     std::erase_if(attempt.disk_loads,
                   [](const LinkBytes& load) { return GetLinkKind(load.link) != LinkKind::kDisk; });
   }
+  for (const auto& kept : admission.plan.kept) attempt.piece_nodes.push_back(kept.node);
+  for (const auto& step : admission.plan.steps) attempt.piece_nodes.push_back(step.node);
+  UpdateStall(attempt, now);
   attempts_.emplace(admission.attempt, std::move(attempt));
 }
 
 void JobRecorder::RecordRateChange(const RateChange& change, TimePoint now) {
   const auto entry = attempts_.find(change.transfer);
-  if (entry == attempts_.end()) return;
-  AttemptTimer& timer = entry->second.timer;
-  timer.ChangeRates(change.rates, now);
-  // The scheduler holds the flows of a stalled node's peers, which is no wait for a grant.
-  timer.SetStalledNode(FindStalledEndpoint(timer, topology()), now);
+  if (entry != attempts_.end()) entry->second.timer.ChangeRates(change.rates, now);
 }
 
 void JobRecorder::RecordFlowEnd(AttemptId id, size_t flow_index, TimePoint now) {
   const auto entry = attempts_.find(id);
-  if (entry != attempts_.end()) entry->second.timer.EndFlow(flow_index, now);
+  if (entry == attempts_.end()) return;
+  entry->second.timer.EndFlow(flow_index, now);
+  UpdateStall(entry->second, now);
 }
 
 void JobRecorder::RecordRun(AttemptId id, const PlanResult& result, TimePoint now) {
@@ -222,12 +262,10 @@ void JobRecorder::RecordCommit(AttemptId id, TimePoint now) {
   const std::vector<WaitSpan> spans = attempt.timer.ListSpans(now);
   AddToTimeline(spans, GetJobSeconds(attempt.timer.admitted_at()),
                 static_cast<double>(attempt.block_bytes), profile_);
-  WaitSpan longest;
   for (const WaitSpan& span : spans) {
     if (span.node != kNoNode) AddNodeWait(span);
-    if (span.duration > longest.duration) longest = span;
   }
-  UpdateRacks(attempt, longest, now);
+  UpdateRacks(attempt, FindLongestWait(spans), now);
   profile_.set_committed_attempts(profile_.committed_attempts() + 1);
 }
 
@@ -263,6 +301,12 @@ void JobRecorder::ChargeFlows(Attempt& attempt, bool is_committed) {
   for (size_t index = 0; const AttemptTimer::TimedFlow& timed : attempt.timer.flows()) {
     const double sent_bytes = is_committed ? timed.cost.wire_bytes : timed.sent_bytes;
     const double bytes = sent_bytes - std::exchange(attempt.charged_bytes[index++], sent_bytes);
+    const double payload_bytes =
+        static_cast<double>(timed.flow.bytes) * bytes / timed.cost.wire_bytes;
+    topology().VisitPath(timed.flow.source, timed.flow.destination, [&](LinkId link) {
+      LinkTime& time = link_times_[link];
+      if (time.cap > 0) time.payload_s += payload_bytes / time.cap;
+    });
     const FlowGrant grant{
         .source = timed.flow.source, .destination = timed.flow.destination, .cost = timed.cost};
     engine_->ledger().VisitCharges(grant, [&](LinkId link, double ratio, double /*allowance*/) {
@@ -343,6 +387,7 @@ void JobRecorder::ExportBatch(proto::JobProfile& profile) const {
     message.set_busy_s(link_times_[link].busy_s);
     message.set_customer_s(link_times_[link].customer_s);
     message.set_share_weighted_s(link_times_[link].share_weighted_s);
+    message.set_payload_s(link_times_[link].payload_s);
     const bool has_backlog = !engine_->is_finished() && usage.budget > 0;
     message.set_backlog_s(has_backlog ? static_cast<float>(usage.remaining_bytes / usage.budget)
                                       : 0);

@@ -32,6 +32,8 @@ class JobRecorder {
   void EndBatch();
   // Call after BatchEngine::UpdateTopology().
   void RecordTopologyChange(TimePoint now);
+  // Call after BatchEngine::SetNodeState(). Visits every attempt if a stall has begun or ended.
+  void RecordNodeStates(TimePoint now);
 
   void RecordAdmission(const Admission& admission, TimePoint now);
   void RecordRateChange(const RateChange& change, TimePoint now);
@@ -55,6 +57,7 @@ class JobRecorder {
   struct Attempt {
     AttemptTimer timer;
     uint64_t block_bytes = 0;
+    std::vector<NodeId> piece_nodes;  // They sync or verify after the last flow.
     std::vector<LinkBytes> disk_loads;
     std::vector<double> charged_bytes;  // By flow: the part of `sent_bytes` in `link_times_`.
     LinkId limiting_link = kNoLink;     // The link on which one of its flows needs longest.
@@ -62,12 +65,14 @@ class JobRecorder {
   };
 
   struct LinkTime {
-    // These two are as of the last topology change.
+    // These three are as of the last topology change.
+    double cap = 0;
     double cap_budget = 0;
     double share = 0;
     double busy_s = 0;
     double customer_s = 0;
     double share_weighted_s = 0;
+    double payload_s = 0;
   };
 
   double GetJobSeconds(TimePoint time) const { return ToSeconds(time - started_at_); }
@@ -76,6 +81,7 @@ class JobRecorder {
   void ReadTopology(TimePoint now);
   // A committed attempt has sent all its bytes, even if that is more than its grants imply.
   void ChargeFlows(Attempt& attempt, bool is_committed);
+  void UpdateStall(Attempt& attempt, TimePoint now) const;
   double ChargeLink(LinkId link, double bytes);
   proto::NodeProfile& AddNodeWait(const WaitSpan& span);
   void UpdateRacks(const Attempt& attempt, const WaitSpan& longest, TimePoint now);
@@ -88,6 +94,7 @@ class JobRecorder {
   TimePoint stage_started_at_;
   const BatchEngine* engine_ = nullptr;
   absl::flat_hash_map<AttemptId, Attempt> attempts_;
+  std::vector<NodeId> stalled_nodes_;
   std::vector<LinkTime> link_times_;  // By LinkId.
   absl::flat_hash_map<NodeId, proto::NodeProfile> nodes_;
   // Highest first.

@@ -113,15 +113,31 @@ std::vector<std::string> FindSubjects(const proto::JobProfile& profile, proto::A
   return nodes.empty() ? list_names(profile.racks()) : nodes;
 }
 
+// Returns the part of a link's `busy_s` that falls into `interval`, in proportion to its bytes.
+double GetUsedSeconds(const proto::ProfileInterval& interval, double total_bytes, double busy_s) {
+  return total_bytes > 0 ? busy_s * interval.archived_bytes() / total_bytes : 0;
+}
+
+// Returns the part of a link's `busy_s` in which the job was paused and its last stripes finished.
+double GetBusySecondsWhilePaused(const proto::JobProfile& profile, double total_bytes,
+                                 double busy_s) {
+  double paused_s = 0;
+  for (const proto::ProfileInterval& interval : profile.intervals()) {
+    paused_s +=
+        std::clamp(GetUsedSeconds(interval, total_bytes, busy_s) - GetRunningSeconds(interval), 0.0,
+                   GetAtIndex(proto::STAGE_PAUSED, interval.stage_s()));
+  }
+  return paused_s;
+}
+
 // Divides the `idle_s` for which the busiest link was not used. An interval has lost the time by
 // which its bytes fall short of that link's rate. The loss goes first to the waits that held
 // grants, each up to its part of the attempts' time, and then to everything else.
-proto::ProfileInterval DivideIdleTime(const proto::JobProfile& profile, double busy_s,
-                                      double idle_s) {
-  const double total_bytes = SumIntervals(profile, profile.recorded_s()).archived_bytes();
+proto::ProfileInterval DivideIdleTime(const proto::JobProfile& profile, double total_bytes,
+                                      double busy_s, double idle_s) {
   const auto get_lost_s = [&](const proto::ProfileInterval& interval) {
-    const double used_s = total_bytes > 0 ? busy_s * interval.archived_bytes() / total_bytes : 0;
-    return std::max(0.0, GetRunningSeconds(interval) - used_s);
+    return std::max(0.0,
+                    GetRunningSeconds(interval) - GetUsedSeconds(interval, total_bytes, busy_s));
   };
   double total_lost_s = 0;
   for (const auto& interval : profile.intervals()) total_lost_s += get_lost_s(interval);
@@ -184,8 +200,11 @@ std::vector<AdvisedCause> DivideTime(const proto::JobProfile& profile) {
   const proto::ProfileInterval total = SumIntervals(profile, profile.recorded_s());
   const std::vector<const proto::LinkProfile*> links = ListBusiestLinks(profile);
   const double running_s = GetRunningSeconds(total);
-  const double busy_s = links.empty() ? 0 : std::min(running_s, links.front()->busy_s());
-  proto::ProfileInterval idle = DivideIdleTime(profile, busy_s, running_s - busy_s);
+  const double link_s = links.empty() ? 0 : links.front()->busy_s();
+  const double busy_s = std::min(
+      running_s, link_s - GetBusySecondsWhilePaused(profile, total.archived_bytes(), link_s));
+  proto::ProfileInterval idle =
+      DivideIdleTime(profile, total.archived_bytes(), link_s, running_s - busy_s);
   const double wasted_s =
       busy_s * profile.aborted_uplink_bytes() /
       std::max(profile.aborted_uplink_bytes() + profile.committed_uplink_bytes(), 1.0);
@@ -210,6 +229,16 @@ std::vector<AdvisedCause> DivideTime(const proto::JobProfile& profile) {
   std::erase_if(causes, [](const AdvisedCause& entry) { return entry.first.seconds <= 0; });
   std::ranges::sort(causes, std::greater(), [](const auto& entry) { return entry.first.seconds; });
   return causes;
+}
+
+void DivideTimeAboveBound(JobReport& report) {
+  const auto cause = std::ranges::find(report.limited_by, "link-share", &TimeCause::cause);
+  if (!report.has_ended || !report.bound_s || cause == report.limited_by.end()) return;
+  const proto::LinkProfile& link = *ListBusiestLinks(*report.profile).front();
+  const double payload_s = cause->seconds * link.payload_s() / (link.busy_s() - link.customer_s());
+  const double excess_s = std::max(0.0, cause->seconds - *report.bound_s);
+  report.extra_payload_s = std::clamp(payload_s - *report.bound_s, 0.0, excess_s);
+  report.overhead_s = excess_s - report.extra_payload_s;
 }
 
 // Racks that end together are ordered by their work.
@@ -314,6 +343,7 @@ JobReport MakeJobReport(const proto::JobStatus& job, double window_s) {
     }
     report.limited_by.push_back(std::move(cause));
   }
+  DivideTimeAboveBound(report);
   return report;
 }
 

@@ -40,6 +40,9 @@ struct JobReport {
   std::optional<double> disk_bound_s;
   std::optional<double> forecast_s;
   std::vector<TimeCause> limited_by;  // Longest first. Adds up to the recorded time.
+  // These two divide the time of `link-share` above `bound_s`, once the job has ended.
+  double extra_payload_s = 0;  // More crossings than the bound counts, or uneven load.
+  double overhead_s = 0;       // Headers, acknowledgements, pacing slack and the control reserve.
   std::vector<PhaseTimes> phases;
   std::vector<const proto::RackProfile*> last_racks;  // The last to finish first.
   // Set if a window is missed, or will be at the ETA.

@@ -57,13 +57,17 @@ ReportTable MakeCauseTable(const JobReport& report) {
     table.rows.push_back({cause.cause, FormatSeconds(cause.seconds),
                           FormatPercent(cause.seconds, report.elapsed_s),
                           subjects + (subjects.empty() ? "" : ": ") + cause.detail});
-    if (cause.cause != "link-share" || !report.has_ended) continue;
-    const double excess_s = cause.seconds - report.bound_s.value_or(cause.seconds);
-    if (excess_s < kMinListedFraction * report.elapsed_s) continue;
-    table.rows.push_back(
-        {"  above the bound", FormatSeconds(excess_s), FormatPercent(excess_s, report.elapsed_s),
-         absl::StrFormat("%.2f crossings a stripe, headers, pacing and uneven load",
-                         GetCrossingsPerStripe(report))});
+    if (cause.cause != "link-share") continue;
+    const auto add_part = [&](const char* name, double seconds, const std::string& detail) {
+      if (seconds < kMinListedFraction * report.elapsed_s) return;
+      table.rows.push_back({name, FormatSeconds(seconds), FormatPercent(seconds, report.elapsed_s),
+                            "above the bound: " + detail});
+    };
+    add_part(
+        "  extra crossings", report.extra_payload_s,
+        absl::StrFormat("%.2f crossings a stripe, and uneven load", GetCrossingsPerStripe(report)));
+    add_part("  headers", report.overhead_s,
+             "with acknowledgements, pacing and the control reserve");
   }
   return table;
 }
@@ -331,6 +335,8 @@ json ConvertToJson(const JobReport& report) {
       {"disk_bound_s", ConvertOptional(report.disk_bound_s)},
       {"forecast_s", ConvertOptional(report.forecast_s)},
       {"crossings_per_stripe", GetCrossingsPerStripe(report)},
+      {"extra_crossings_s", report.extra_payload_s},
+      {"headers_s", report.overhead_s},
       {"advice", report.advice},
       {"required_shares",
        ConvertEach(report.required_shares, [](const auto& share) { return ConvertToJson(share); })},

@@ -54,6 +54,7 @@ def test_report_names_the_rack_with_a_low_share(create_cluster: ClusterFactory) 
     causes = report["limited_by"]
     assert sum(cause["seconds"] for cause in causes) == pytest.approx(report["elapsed_s"], abs=0.5)
     assert find_cause(report, "link-share")["subjects"][0].startswith("r2.uplink")
+    assert report["headers_s"] > 0
     assert status["bottleneck_links"][0].startswith("r2.uplink")
     assert report["shares"][0]["other_shares"] == pytest.approx(
         {"r2.uplink.in": float(share), "r2.uplink.out": float(share)}
@@ -82,11 +83,12 @@ def test_report_names_the_rack_with_a_low_share(create_cluster: ClusterFactory) 
 
 
 def test_report_names_a_paused_node_and_survives_a_failover(create_cluster: ClusterFactory) -> None:
-    # With 14 nodes, every stripe needs each of them.
+    # With 14 nodes, every stripe needs each of them, at the latest to verify its piece. Transfers
+    # are shorter than the stall, so that it stops all of them.
     cluster = create_cluster(
-        rack_count=7, nodes_per_rack=2, pack_objects=False, **create_slow_topology(100e3)
+        rack_count=7, nodes_per_rack=2, pack_objects=False, **create_slow_topology(500e3)
     )
-    upload_blocks(cluster, [BLOCK_SIZE] * 120)
+    upload_blocks(cluster, [BLOCK_SIZE] * 400)
     start_job(cluster)
     wait_for_stripes_in_flight(cluster)
     cluster.pause("r3n1")
@@ -115,6 +117,13 @@ def test_report_names_a_paused_node_and_survives_a_failover(create_cluster: Clus
 
     report = get_report(cluster)
     assert list_stalled_nodes(report)[:1] == ["r3n1"], report["nodes"]
+    # The stall aborts its attempts if a loaded machine extends it to 8 s.
+    stall_causes = [
+        cause
+        for cause in report["limited_by"]
+        if cause["cause"] in ("lease", "aborted") and cause["subjects"] == ["r3n1"]
+    ]
+    assert sum(cause["seconds"] for cause in stall_causes) > 1, report["limited_by"]
     assert find_cause(report, "failover")["seconds"] > 0
     assert sum(report["stages_s"].values()) == pytest.approx(report["elapsed_s"], abs=0.5)
 
