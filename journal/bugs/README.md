@@ -326,6 +326,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [An early gateway aborted the voters of 0.1.0](upgrade-early-gateway-aborts-old-voters.md)
 - [A healthy gateway failed empty PUTs under a writer of 0.1.0](upgrade-early-gateway-fails-empty-puts.md)
 - [PUTs failed during a rolling upgrade](upgrade-fails-puts.md)
+- [An upgraded node forgot its history mark](upgrade-forgets-history-mark.md)
 - [A new writer raised the format beside a paused gateway of 0.1.0](upgrade-format-raised-beside-old-gateway.md)
 - [A leader of 0.1.0 cannot repair onto a replaced disk (open)](upgrade-old-leader-cannot-repair-replaced-disk.md)
 - [Setting `test_stand_in` broke the running 0.1.0](upgrade-step-2-breaks-old-release.md)
