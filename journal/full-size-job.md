@@ -58,3 +58,7 @@ The two thresholds follow the measured latency because fixed ones cost the 100-n
 One run on noisier machines (22% of the CPU withheld, against 11%) took 1.73 times the bound, with 2.20 crossings and 15% of the stripes on one chain.
 Stripes waited 9 ms each for control messages. Grants held 93% of the caps, but the wire carried 79%. The start took 2.9 s, mostly without CPU use in the archiver, and the tail 5 s.
 A regrouping still ran, and cost 0.3 s. Runs on different machines do not compare, so this run does not show what the changes gained.
+
+On one set of calm machines, ad20390 then took 45.7 s with 2.09 crossings, and e40f81c 44.3 s with 2.35. The second job's own bound was 31.3 s, not 29.8, so a tenth of its
+blocks had a replica hidden, and ten healthy nodes got almost no pieces. That points to the rule for slow disks: these measured about 4 GB/s, and any under a third of the tenth percentile
+counted as slow. A disk must now also be slower than its node's link.

@@ -51,10 +51,12 @@ bool AreSlowNodesNeeded(const Topology& topology, const std::vector<SlowDisks>& 
 }  // namespace
 
 std::vector<SlowDisks> FindSlowDisks(const proto::ClusterView& view, const Topology& topology) {
-  const double min_rate = GetReferenceRate(view) / kMinAvoidedDiskSlowdown;
+  const double outlier_rate = GetReferenceRate(view) / kMinAvoidedDiskSlowdown;
   std::vector<SlowDisks> slow(topology.node_count());
   for (NodeId node = 0; node < std::min<size_t>(slow.size(), view.statuses_size()); ++node) {
     const auto& disks = view.statuses(static_cast<int>(node)).load().disks();
+    // A disk that can fill its node's link delays no flow, however fast the others are.
+    const double min_rate = std::min(outlier_rate, topology.link_rate(GetNodeOutLink(node)));
     DiskMask& mask = slow[node].disks;
     size_t serving_count = 0;
     for (int index = 0; index < std::min<int>(disks.size(), kAnyDisk); ++index) {
