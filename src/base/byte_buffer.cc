@@ -7,11 +7,9 @@
 
 namespace stripeline {
 
-ByteBuffer::ByteBuffer(std::string bytes)
-    : ByteBuffer(std::make_shared<const std::string>(std::move(bytes))) {}
-
-ByteBuffer::ByteBuffer(const std::shared_ptr<const std::string>& bytes) {
-  if (bytes) *this = {{bytes, const_cast<char*>(bytes->data())}, bytes->size()};
+ByteBuffer::ByteBuffer(std::string bytes) : size_(bytes.size()) {
+  const auto owner = std::make_shared<std::string>(std::move(bytes));
+  data_ = {owner, owner->data()};
 }
 
 ByteBuffer ByteBuffer::Allocate(size_t size) {

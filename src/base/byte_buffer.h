@@ -14,10 +14,8 @@ namespace stripeline {
 class ByteBuffer {
  public:
   ByteBuffer() = default;
-  // NOLINTBEGIN(google-explicit-constructor): these take over the string without a copy.
+  // NOLINTNEXTLINE(google-explicit-constructor): it takes over the string without a copy.
   ByteBuffer(std::string bytes);
-  ByteBuffer(const std::shared_ptr<const std::string>& bytes);
-  // NOLINTEND(google-explicit-constructor)
   ByteBuffer(const ByteBuffer&) = default;
   ByteBuffer& operator=(const ByteBuffer&) = default;
   ByteBuffer(ByteBuffer&& other) noexcept { *this = std::move(other); }

@@ -44,7 +44,7 @@ Task<absl::Status> WriteWholePiece(RpcClient& client, Address node, CopyId copy_
     const std::string_view part = contents.substr(offset, kMaxPiecePartBytes);
     request.set_offset(offset);
     request.set_chunk_checksums(ComputeChunkChecksums(block_id, offset, part));
-    options.payload = std::make_shared<const std::string>(part);
+    options.payload = std::string(part);
     CO_ASSIGN_OR_RETURN(const auto response,
                         co_await client.Call<proto::WritePieceResponse>(node, request, options));
     if (response.durable()) co_return absl::OkStatus();

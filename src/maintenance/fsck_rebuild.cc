@@ -287,7 +287,7 @@ class StripeRebuild {
       request.set_offset(offset);
       request.set_chunk_checksums(ComputeChunkChecksums(block_id, offset, part));
       CallOptions options{.timeout = kTransferTimeout};
-      options.payload = std::make_shared<const std::string>(std::move(part));
+      options.payload = std::move(part);
       CO_RETURN_IF_ERROR(
           (co_await context_.rpc.Call<proto::WritePieceResponse>(address, request, options))
               .status());

@@ -61,10 +61,10 @@ struct Download {
     request.set_file_name(file.name());
     do {
       request.set_length(std::min(kChunkBytes, file.size_bytes() - request.offset()));
-      std::string bytes;
+      ByteBuffer bytes;
       CO_RETURN_IF_ERROR(
           (co_await client.Call<pb::ReadCheckpointResponse>(
-               address, request, {.timeout = kChunkTimeout, .response_payload = &bytes}))
+               address, request, {.timeout = kChunkTimeout, .response_buffer = &bytes}))
               .status());
       if (bytes.size() != request.length()) {
         co_return absl::DataLossError(

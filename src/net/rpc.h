@@ -30,9 +30,6 @@ namespace stripeline {
 inline constexpr uint64_t kMaxRpcMessageBytes = 16 * kMiB;
 inline constexpr uint64_t kMaxRpcPayloadBytes = 16 * kMiB;
 
-// Shared so that one buffer can be sent to several servers.
-using SharedBytes = std::shared_ptr<const std::string>;
-
 struct CallOptions {
   Duration timeout = 5s;
   // Calls in different lanes use different connections, so bulk calls do not delay small ones.
@@ -40,8 +37,6 @@ struct CallOptions {
   ByteBuffer payload;
   // If set, receives the response's payload.
   ByteBuffer* response_buffer = nullptr;
-  // If set, receives a copy of it.
-  std::string* response_payload = nullptr;
   // If set, `timeout` counts from the last bytes that the connection received, as long as they may
   // belong to the response or to one that is queued before it.
   bool extends_timeout = false;

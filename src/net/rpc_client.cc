@@ -156,7 +156,6 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   if (!response.ParseFromString(call.response->message)) {
     co_return add_context(absl::InternalError("malformed response"));
   }
-  if (options.response_payload != nullptr) *options.response_payload = call.response->payload;
   if (options.response_buffer != nullptr) {
     *options.response_buffer = std::move(call.response->payload);
   }

@@ -22,8 +22,7 @@ class AppendServiceTest : public testing::Test {
   }
 
   Task<Result> Send(const proto::AppendPieceRequest& request, uint64_t size) {
-    const auto payload =
-        std::make_shared<const std::string>(contents_.substr(request.offset(), size));
+    const auto payload = ByteBuffer(contents_.substr(request.offset(), size));
     return client_.Call<proto::AppendPieceResponse>(cluster_.GetAddress(0), request,
                                                     {.timeout = 60s, .payload = payload});
   }

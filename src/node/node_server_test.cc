@@ -31,7 +31,7 @@ TEST(NodeServerTest, TheWindowStaysLimitedAfterLargeRequests) {
       std::make_shared<FrameChannel>(cluster.context(0).executors.customer, cluster.context(0).tls);
   ASSERT_EQ(cluster.Run(channel->Open(std::move(socket), TlsSocket::Side::kClient)),
             absl::OkStatus());
-  const auto payload = std::make_shared<const std::string>(128 * kKiB, 'x');
+  const ByteBuffer payload = std::string(128 * kKiB, 'x');
   for (uint32_t call_id = 1; call_id <= 8; ++call_id) {
     channel->Send({.call_id = call_id, .payload = payload});
     EXPECT_TRUE(cluster.Run(channel->Receive()).ok());

@@ -184,7 +184,6 @@ Task<absl::Status> RpcClient::Invoke(Address address, const google::protobuf::Me
   GetNetwork().on_call_end(request, call.response.status());
   CO_RETURN_IF_ERROR(call.response.status());
   STRIPELINE_CHECK(response.ParseFromString(*call.response));
-  if (options.response_payload != nullptr) *options.response_payload = call.payload;
   if (options.response_buffer != nullptr) *options.response_buffer = std::move(call.payload);
   co_return absl::OkStatus();
 }
