@@ -26,7 +26,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastService::PollForecast(
     Spawn(services_.executor, RunForecast(entry, request.selection(), window));
     Spawn(services_.executor, RemoveWhenAbandoned(forecast_id));
   }
-  do {
+  while (true) {
     entry->polled_at = Clock::now();
     if (co_await entry->is_finished.WaitFor(kPollWait) && !entry->stop_source.stop_requested()) {
       co_return entry->result;
@@ -34,7 +34,8 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastService::PollForecast(
     if (entry->stop_source.stop_requested()) {
       co_return absl::UnavailableError("PlanJob: the archiver stalled and cancelled the forecast");
     }
-  } while (!is_polled);
+    if (is_polled) break;
+  }
   proto::PlanJobResponse response;
   response.set_is_pending(true);
   co_return response;
