@@ -252,9 +252,9 @@ TEST(ForecastTest, SampleHasTheExpectedSizeAndCoversTheWriteOrder) {
   std::fill(blocks.end() - static_cast<ptrdiff_t>(sample_count), blocks.end(), Block{.length = 2});
   SampleBlocks(blocks, request);
   EXPECT_EQ(request.batch_bytes, 11 * sample_count);
-  EXPECT_NEAR(request.blocks.size(), sample_count, sample_count / 100);
-  EXPECT_NEAR(std::ranges::count(request.blocks, 2, &Block::length), sample_count / 10,
-              sample_count / 500);
+  EXPECT_NEAR(request.blocks.size(), sample_count, 0.01 * sample_count);
+  EXPECT_NEAR(std::ranges::count(request.blocks, 2, &Block::length), 0.1 * sample_count,
+              0.002 * sample_count);
   SampleBlocks(std::span(blocks).first(sample_count), request);
   EXPECT_EQ(request.blocks.size(), sample_count);
 }
