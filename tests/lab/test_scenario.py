@@ -69,7 +69,7 @@ def test_generated_scenarios_parse_and_damage_at_most_two_nodes(tmp_path: Path) 
         ]
         assert sum(fault.count for fault in damage if fault.role == "node") <= 2
         assert "rack" not in {fault.role for fault in damage}
-    assert kinds == FAULT_ROLES.keys() - {"disk-fail", "disk-hang", "disk-slow"}
+    assert kinds == FAULT_ROLES.keys() - {"disk-fail", "disk-hang", "disk-slow", "throttle"}
 
 
 def test_scale_shrinks_data_and_rates_together() -> None:
