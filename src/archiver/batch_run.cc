@@ -340,7 +340,10 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
   const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe.blocks);
   if (end_if_superseded()) co_return;
   SynchronizeEngine();
-  for (const BlockIndex index : attempt.stripe.blocks) RefreshBlock(index, records);
+  for (const BlockIndex index : attempt.stripe.blocks) {
+    // A rival attempt may yet commit a deleted block that it has pinned.
+    if (blocks_in_flight_.count(index) == 1) RefreshBlock(index, records);
+  }
   engine_->FailAttempt(attempt.id,
                        {.cause = cause,
                         .failed_node = FindFailedNode(failure, records),

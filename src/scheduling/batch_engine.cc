@@ -169,7 +169,11 @@ void BatchEngine::FailAttempt(AttemptId id, const AttemptFailure& failure, TimeP
     nodes_.ExcludeNode(failure.failed_node, now);
     if (failure.suspends_writes) nodes_.SuspendWrites(failure.failed_node, now);
   }
-  if (attempt->rival) return;
+  if (attempt->rival) {
+    // The cause, such as a deleted block, would fail a further hedge too.
+    attempts_.at(*attempt->rival).next_hedge_time = TimePoint::max();
+    return;
+  }
   queue_.RetryLater(attempt->stripe, failure.cause, failure.counts_toward_limit, now);
 }
 
