@@ -13,6 +13,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Time lost to faults](fault-time.md)
 - [Overload that outlasts its cause](overload.md)
 - [What the fixes since 0.2.0 cost](cost-of-fixes.md)
+- [Filling the links of 2,400 nodes](full-size-job.md)
+- [Showing where a job's time went](job-report.md)
 
 ## Planning
 
@@ -31,17 +33,19 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Who owns the share](share-owner.md)
 - [Control traffic](control-traffic.md)
 - [The model](model.md)
+- [Slow machines](slow-machines.md)
+- [Forecasting a whole night from a sample](forecast-sampling.md)
 
 ## Flows, leases and commits
 
 - [The executor](executor.md)
 - [Pacing](pacing.md)
-- [Keeping the grant on a real network](flow-window.md)
 - [Leases](leases.md)
-- [Stalls](stalls.md)
 - [Fingerprint](fingerprint.md)
 - [Commit protocol: the archiver's side](commit-protocol.md)
 - [Deletes during an archival attempt](deletes-during-archival.md)
+- [Keeping the grant on a real network](flow-window.md)
+- [Stalls](stalls.md)
 
 ## Gateways
 
@@ -49,22 +53,22 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Write path](write-path.md)
 - [Customer writes on slow links](write-window.md)
 - [Packing at write time](packing.md)
-- [Why blocks were short](full-blocks.md)
-- [One view and one connection pool in a gateway](gateway-shared-state.md)
-- [The read tail on stalling machines](read-tail.md)
-- [Batched lookups, and the cost of a request](batched-lookups.md)
 - [Popular archived objects](popular-archived-objects.md)
 - [S3 performance](s3-performance.md)
 - [What the gateway assumes about S3](s3-assumptions.md)
+- [One view and one connection pool in a gateway](gateway-shared-state.md)
+- [Why blocks were short](full-blocks.md)
+- [The read tail on stalling machines](read-tail.md)
+- [Batched lookups, and the cost of a request](batched-lookups.md)
 
 ## Nodes and disks
 
 - [Piece files](piece-format.md)
-- [Buffers from disk to socket](buffers.md)
-- [A node's threads, small calls and name lookups](node-threads.md)
 - [The disk queue](disk-queue.md)
 - [Disks that fail, hang or are slow](disk-health.md)
 - [The released product on emulated hard disks](emulated-disks.md)
+- [Buffers from disk to socket](buffers.md)
+- [A node's threads](node-threads.md)
 
 ## Repair and space
 
@@ -78,28 +82,30 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [The metadata guard](metadata-guard.md)
 - [Metadata records](metadata-records.md)
 - [Metadata at 10 and 100 million block records](metadata-scale.md)
-- [Membership](membership.md)
-- [Last-read times](last-read-times.md)
 - [A voter on a full disk, on corrupt tables and on another etcd](metadata-host-faults.md)
 - [Cluster time](cluster-time.md)
+- [Metadata groups: the protocol](metadata-groups.md)
+- [Membership](membership.md)
+- [Last-read times](last-read-times.md)
 
 ## Restores and deletion
 
-- [One rule for deleting a file](deletion-rule.md)
-- [Revoked keys and lowered shares after a recovery](policy-suspension.md)
 - [Noticing that the metadata has gone back in time](metadata-history.md)
 - [Which cluster a metadata directory belongs to](metadata-identity.md)
 - [Stripes that were committed after a backup](restore-of-later-stripes.md)
+- [One rule for deleting a file](deletion-rule.md)
+- [Revoked keys and lowered shares after a recovery](policy-suspension.md)
 
 ## Platform
 
 - [RPC and the process model](rpc-and-process-model.md)
-- [TLS records with vector AES](tls-records.md)
 - [Allocator](allocator.md)
 - [Peers and machines](identity-of-peers.md)
 - [What the storage code assumes about its dependencies](dependency-assumptions.md)
 - [Safe defaults](safe-defaults.md)
 - [A machine with nothing installed, and one with two cores](clean-machine.md)
+- [One protocol version](protocol-version.md)
+- [TLS records with vector AES](tls-records.md)
 
 ## Testing
 
@@ -107,3 +113,4 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [How the lab measures](lab-measurement.md)
 - [What fault runs in the lab found](fault-findings.md)
 - [Audit of the promises](audit.md)
+- [The lab on 66 machines](full-size-lab.md)

@@ -8,7 +8,6 @@ A note may name a test that was later merged into another, or removed with the c
 - [A copy whose client had left overwrote a later PUT](abandoned-copy-overwrites-put.md)
 - [Unsigned requests made an idle gateway refuse uploads](abandoned-requests-lower-limit.md)
 - [Connections without credentials locked a gateway](anonymous-lockout.md)
-- [A PUT failed when its nodes were only slow](late-prefix-fails-put.md)
 - [A long HTTP trailer aborted the process](chunked-trailer-crash.md)
 - [An HTTP/1.0 client got chunks](chunks-for-http-1-0.md)
 - [A commit gave up on silent holders after 3 s](commit-with-silent-holders.md)
@@ -33,6 +32,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A PUT stored its body still encoded](encoded-body-is-stored.md)
 - [Expiry dropped an acknowledged part](expiry-drops-part.md)
 - [A header of any size was accepted](header-limit-not-enforced.md)
+- [A job counted a deleted block twice](hedge-counts-block-twice.md)
 - [A full gateway closed new connections although one was idle](idle-connection-not-evicted.md)
 - [`If-Range` with a date resumed a download from another version](if-range-date-mixes-versions.md)
 - [Writes ignored conditions and checksums](ignored-conditions.md)
@@ -42,6 +42,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [Concurrent part copies from a large object were appended many times](large-source-part-copies-starve.md)
 - [A large upload could not be aborted, or replace a large object](large-upload-cannot-be-aborted.md)
 - [A client whose first byte was late was evicted](late-first-byte-evicted.md)
+- [A PUT failed when its nodes were only slow](late-prefix-fails-put.md)
 - [With 230,000 buckets, ListBuckets failed and no upload expired](list-buckets-overflow.md)
 - [One DeleteObjects deposed each metadata writer in turn](long-transaction-deposes-writer.md)
 - [Concurrent listings added gigabytes to every voter](meta-listing-memory.md)
@@ -121,6 +122,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A disk drain waited for the quarantine](disk-drain-waits-for-quarantine.md)
 - [A path selected an absent disk](disk-path-selects-absent-disk.md)
 - [A drain can use most of a reserve](drain-uses-whole-reserve.md)
+- [A drain waited forever for a spare replica](drain-waits-on-spare.md)
 - [A decode that always failed prevented a salvage](failing-decode-prevents-salvage.md)
 - [The survivors of a stripe kept one copy](five-dead-nodes-survivors-single-copy.md)
 - [A fourth replica was never dropped](fourth-replica-remains.md)
