@@ -65,10 +65,25 @@ Measured with the real archiver and five metas, 2,400 stub nodes and metadata on
 |---|---|---|---|
 | 2 million | One pass | 20 s | -0.01% |
 | 18 million | One pass | 73, 78 and 87 s | -0.07% |
-| 18 million | Two passes | The selection alone, at a load of 125 to 150 and with no stub running: 31, 33 and 34 s. With the model's 16 s, 50 s is projected. | Not measured |
+| 18 million | Two passes | The selection alone, at a load of 125 to 150 and with no stub running: 31, 33 and 34 s. With the model's 16 s, 50 s was projected, wrongly; see below. | Not measured |
 
 The slowest of about 400 `archive status` commands during each one-pass night took 0.25 to 0.34 s, against about 0.1 s before. After a client was killed, the next
 forecast was answered in 2.1 to 2.4 s. With 18 million blocks and stubs, the metas used 7 cores even without a forecast, for a cause that was not identified.
+
+### End to end
+
+At e98ca48, on 32 cores that ran nothing else: five metas on one ext4 disk, one archiver, and 2,400 stub nodes without customer load.
+`archiver_benchmark load --nodes 2400 --blocks 18000000` took 302 s, and `archiver_benchmark restart` with a long `--settle-seconds` held the stubs.
+The first `archive plan --older-than 0s --window 6h` began 15 s after the stubs were started.
+
+| Run | `archive plan` | Error of the count | Forecast |
+|---|---|---|---|
+| First | 77.5 s | -0.02% | 3,935 s |
+| Second | 65.6 s | -0.02% | 3,975 s |
+
+**The goal of one minute is missed.** There was no time for a third run, and selection and model were not timed separately. The load average was
+20 to 21 after each run, far more than a forecast explains. Compaction after the bulk load is a guess; the metas' 7 cores above may have the same
+cause. Next, profile the metas, and repeat on a database that has settled.
 
 ## Cancellation
 
