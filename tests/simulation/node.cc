@@ -175,7 +175,8 @@ Task<absl::Status> Node::Reconcile(bool checks_lengths) {
   for (const proto::CopyRecord& copy : index.copies()) {
     unknown_ids.erase(copy.copy_id());
     if (copy.state() == proto::COPY_PENDING) {
-      if (disk_.synced_files().contains(copy.copy_id())) {
+      // A deleted file stays among the synced ones until its directory is synced.
+      if (disk_.synced_files().contains(copy.copy_id()) && disk_.files().contains(copy.copy_id())) {
         request.add_present_pending_copy_ids(copy.copy_id());
         request.add_present_pending_lengths(disk_.files().at(copy.copy_id()).payload.size());
       }
