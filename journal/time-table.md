@@ -164,3 +164,44 @@ calmer machines, and was 82% of a read.
 
 The checker reported three orphans. They were rebalancing moves, which began 3 s after the job because the load had taken five minutes: `inspect` scans only once.
 Later runs turn rebalancing off, which pauses during a job anyway.
+
+## Old against new, on the same machines
+
+ad20390 has one thread a gateway, and d6159b2 the default settings. The runs were made on one set of 66 machines, each with a new cluster: old (seed 31),
+e40f81c (31), old (32), and then d6159b2 (32, 33, 31). Each archives 344 GB beside 9,150 reads a second. The limit is the uplink bound, 29.8 s.
+
+| | ad20390, two runs | d6159b2, three runs | Target |
+|---|---|---|---|
+| Time, s | 45.7, 43.1 | 39.3, 41.3, 39.9 | |
+| Time / uplink bound | 1.53, 1.45 | **1.32, 1.39, 1.34** | 1.4: met |
+| Rate from 10% to 90% of the bytes / the bound's | 0.86, 0.88 | 0.88, 0.85, 0.84 | 0.82: met |
+| Crossings per stripe | 2.09, 2.12 | 2.11, 2.14, 2.16 | 2.15: missed once |
+| Aborted attempts | 0, 0 | 0, 0, 0 | 0.5%: met |
+| Read p99 before, ms | 70, 96 | 22, 27, 26 | |
+| Read p99 during, ms | 170, 196 | 55, 65, 70 | |
+| During / before | 2.44, 2.03 | 2.53, 2.38, 2.67 | 1.2: **missed** |
+| Read p50 before / during, ms | 9 / 16, 11 / 19 | 9 / 12, 10 / 12, 11 / 14 | |
+| Racks, 50% / 90% / last, in the slowest run: first bytes moved, s | 4.5 / 4.8 / 5.1 | 1.6 / 1.8 / 1.9 | |
+| 99% of their bytes moved | 43.0 / 43.3 / 44.8 | 38.3 / 38.5 / 40.6 | |
+| Last spare replica deleted | 45.5 / 45.5 / 45.7 | 41.3 / 41.3 / 41.3 | |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 44% / 4 to 6% / 0% / 52% | 42% / 4 to 6% / 0% / 53% | |
+| Their uplinks' use of the cap, median | 73%, 76% | 84%, 84%, 84% | |
+| Last racks | Waiting for others; two slower machines | More work: their own bytes need 32 s at the cap. In the slowest run, two slow racks. | |
+| Metadata writer's main thread, before / during | 86% / 92% | 39% / 54% | |
+| Nodes' CPU, s/GB | 18.4, 18.0 | 15.0, 15.2 (two runs) | |
+| Blocks for 40,960 objects | 46,600, 46,300 | 41,020 or fewer | |
+| Largest use of a cap in 1 s; violations; failed requests | 0.966; none; none | 0.975; none; none | |
+
+**These machines were calm, and on them the gain is 10%.** ad20390 already met three of the five targets here, and its 2.5 times the bound and 685 aborts did not
+recur in any of our runs. The only run of the new design on noisy machines is the 1.73 above, before later changes, with no ad20390 beside it.
+
+The gain is the start (3 s), the missing dip, and fuller links. By `archive report`, an attempt now sends at its granted rates for 95% of its time, and the
+11.4 s above the bound in the slowest run are 3.1 s of headers, pacing and the control reserve, 2.8 s of extra crossings and uneven load, 3.2 s with no link at its cap
+(mostly the tail), 0.8 s of planning and 1.5 s of smaller waits.
+
+**What stands in the way of the read target.** p99 fell to a third, both before and during the job, so the ratio stayed. Through the median gateway it goes from 19 to 31 ms
+and from 25 to 33 ms; through the worst one from 55 to 263 and 433 ms. So a few machines decide the cluster's p99. Each has a gateway, 40 nodes, the client and the tunnel on
+eight cores, and up to 38% of them stolen. We have not separated the machines' part from the product's; gateways on machines of their own would show it.
+
+**A regression that only this size showed.** e40f81c took 44.4 s with 2.35 crossings, and its report gave a bound of 31.3 s where the disks gave 29.8 s. Its rule
+for slow disks hid about 80 nodes' replicas from the grouping, because memory file systems differ threefold in speed. d6159b2 fixes that. The run also read all 40,960 objects back.
