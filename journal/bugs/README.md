@@ -344,4 +344,5 @@ A note may name a test that was later merged into another, or removed with the c
 - [A restore test read a compacted block before the documented drain](restore-test-loses-two-holders.md)
 - [The simulation required a stripe that frees no space](simulation-counts-skipped-stripe.md)
 - [Three tests raced with the product's recovery](tests-that-raced-with-recovery.md)
+- [Two tests raced in their setup](two-tests-raced-in-setup.md)
 - [The check of a rolling upgrade refused a documented truncation](upgrade-check-truncated-get.md)

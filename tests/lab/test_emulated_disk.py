@@ -28,7 +28,9 @@ from stripeline_lab.emulated_disk import (
 )
 from stripeline_lab.scenario import DiskModel, load_scenario
 from stripeline_lab.units import MIB
+from support.cluster import wait_until
 
+FSYNC_SYSCALL_NUMBER = "74"  # On x86-64.
 MODEL = DiskModel(access_s=0.002, bytes_per_s=200e6)
 CONTENT = random.Random(1).randbytes(8 * MIB)
 CLOCK_PRECISION_S = 1e-6
@@ -184,6 +186,10 @@ def test_faults_return_their_errors(
     assert [get_error(call) for call in calls] == expected_errors
 
 
+def is_in_fsync(process_id: int) -> bool:
+    return Path(f"/proc/{process_id}/syscall").read_text().split()[0] == FSYNC_SYSCALL_NUMBER
+
+
 @pytest.mark.parametrize("fault", ["hang", "hang-sync"])
 def test_hung_call_returns_after_the_fault_and_its_caller_can_be_killed(
     disk: EmulatedDisk, fault: str
@@ -194,12 +200,16 @@ def test_hung_call_returns_after_the_fault_and_its_caller_can_be_killed(
     with ThreadPoolExecutor() as executor, subprocess.Popen(
         [sys.executable, "-c", script], pass_fds=[descriptor], stdout=subprocess.PIPE
     ) as process:
-        process.stdout.readline()
-        sync = executor.submit(os.fsync, descriptor)
-        is_hung = not wait([sync], timeout=0.5).done and process.poll() is None
-        process.kill()
-        process.wait(timeout=60)
-        disk.set_fault("none")
+        try:
+            # The first fsync holds the inode's lock, and a wait for that cannot be killed.
+            process.stdout.readline()
+            wait_until(lambda: is_in_fsync(process.pid), "the child's fsync")
+            sync = executor.submit(os.fsync, descriptor)
+            is_hung = not wait([sync], timeout=0.5).done and process.poll() is None
+            process.kill()
+            process.wait(timeout=60)
+        finally:
+            disk.set_fault("none")
         assert is_hung and sync.result() is None
 
 

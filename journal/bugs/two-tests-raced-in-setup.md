@@ -1,0 +1,11 @@
+# Two tests raced in their setup
+
+**The hung fsync** (`tests/lab/test_emulated_disk.py`) blocked a CI run until its disk process was killed. The test and its child both call
+`fsync` on one file. When the test's call came first, the child waited for the inode's lock, in state D at `fuse_fsync`, and could not be
+killed; the timeout then left the fault in force. The test now waits until the child is inside its call, and always ends the fault.
+
+**The node that returns in time** (`tests/integration/test_repair.py`) listed three files that were deleted a moment later: the replicas of
+a block with one frame and no object. From the nodes' logs I infer an append that lagged on a busy disk and was repeated elsewhere; I did not
+reproduce it. `fsck` and every read had passed. The test now takes its list once exactly the blocks' files exist.
+
+Both keep their assertions.
