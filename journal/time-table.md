@@ -168,31 +168,31 @@ Later runs turn rebalancing off, which pauses during a job anyway.
 ## Old against new, on the same machines
 
 ad20390 has one thread a gateway, and d6159b2 the default settings. The runs were made on one set of 66 machines, each with a new cluster: old (seed 31),
-e40f81c (31), old (32), and then d6159b2 (32, 33, 31). Each archives 344 GB beside 9,150 reads a second. The limit is the uplink bound, 29.8 s.
+e40f81c (31), old (32), d6159b2 (32, 33, 31), and old (33). Each archives 344 GB beside 9,150 reads a second. The limit is the uplink bound, 29.8 s.
 
-| | ad20390, two runs | d6159b2, three runs | Target |
+| | ad20390, three runs | d6159b2, three runs | Target |
 |---|---|---|---|
-| Time, s | 45.7, 43.1 | 39.3, 41.3, 39.9 | |
-| Time / uplink bound | 1.53, 1.45 | **1.32, 1.39, 1.34** | 1.4: met |
-| Rate from 10% to 90% of the bytes / the bound's | 0.86, 0.88 | 0.88, 0.85, 0.84 | 0.82: met |
-| Crossings per stripe | 2.09, 2.12 | 2.11, 2.14, 2.16 | 2.15: missed once |
-| Aborted attempts | 0, 0 | 0, 0, 0 | 0.5%: met |
-| Read p99 before, ms | 70, 96 | 22, 27, 26 | |
-| Read p99 during, ms | 170, 196 | 55, 65, 70 | |
-| During / before | 2.44, 2.03 | 2.53, 2.38, 2.67 | 1.2: **missed** |
-| Read p50 before / during, ms | 9 / 16, 11 / 19 | 9 / 12, 10 / 12, 11 / 14 | |
-| Racks, 50% / 90% / last, in the slowest run: first bytes moved, s | 4.5 / 4.8 / 5.1 | 1.6 / 1.8 / 1.9 | |
-| 99% of their bytes moved | 43.0 / 43.3 / 44.8 | 38.3 / 38.5 / 40.6 | |
-| Last spare replica deleted | 45.5 / 45.5 / 45.7 | 41.3 / 41.3 / 41.3 | |
+| Time, s | 45.7, 43.1, 47.7 | 39.3, 41.3, 39.9 | |
+| Time / uplink bound | 1.53, 1.45, 1.60 | **1.32, 1.39, 1.34** | 1.4: met |
+| Rate from 10% to 90% of the bytes / the bound's | 0.86, 0.88, 0.82 | 0.88, 0.85, 0.84 | 0.82: met |
+| Crossings per stripe | 2.09, 2.12, 2.14 | 2.11, 2.14, 2.16 | 2.15: missed once |
+| Aborted attempts | 0, 0, 0 | 0, 0, 0; one hedge lost | 0.5%: met |
+| Read p99 before, ms | 70, 96, 78 | 22, 27, 26 | |
+| Read p99 during, ms | 170, 196, 182 | 55, 65, 70 | |
+| During / before | 2.44, 2.03, 2.32 | 2.53, 2.38, 2.67 | 1.2: **missed** |
+| Read p50 before / during, ms | 9 / 16, 11 / 19, 10 / 15 | 9 / 12, 10 / 12, 11 / 14 | |
+| Racks, 50% / 90% / last, in the slowest run: first bytes moved, s | 4.5 / 4.8 / 5.0 | 1.6 / 1.8 / 1.9 | |
+| 99% of their bytes moved | 44.9 / 45.2 / 46.1 | 38.3 / 38.5 / 40.6 | |
+| Last spare replica deleted | 47.1 / 47.1 / 47.7 | 41.3 / 41.3 / 41.3 | |
 | Up to the 90%, fast racks: computing / stolen / on disk / idle | 44% / 4 to 6% / 0% / 52% | 42% / 4 to 6% / 0% / 53% | |
-| Their uplinks' use of the cap, median | 73%, 76% | 84%, 84%, 84% | |
+| Their uplinks' use of the cap, median | 73%, 76%, 72% | 84%, 84%, 84% | |
 | Last racks | Waiting for others; two slower machines | More work: their own bytes need 32 s at the cap. In the slowest run, two slow racks. | |
-| Metadata writer's main thread, before / during | 86% / 92% | 39% / 54% | |
-| Nodes' CPU, s/GB | 18.4, 18.0 | 15.0, 15.2 (two runs) | |
-| Blocks for 40,960 objects | 46,600, 46,300 | 41,020 or fewer | |
+| Metadata writer's main thread, before / during | 87% / 92% | 39% / 54% | |
+| Nodes' CPU, s/GB | 18.4, 18.0, 18.7 | 15.0, 15.2, 15.8 | |
+| Blocks for 40,960 objects | 46,600, 46,300, 48,000 | 41,020 or fewer | |
 | Largest use of a cap in 1 s; violations; failed requests | 0.966; none; none | 0.975; none; none | |
 
-**These machines were calm, and on them the gain is 10%.** ad20390 already met three of the five targets here, and its 2.5 times the bound and 685 aborts did not
+**These machines were calm, and on them the gain is 12%.** ad20390 already met three of the five targets here, and its 2.5 times the bound and 685 aborts did not
 recur in any of our runs. The only run of the new design on noisy machines is the 1.73 above, before later changes, with no ad20390 beside it.
 
 The gain is the start (3 s), the missing dip, and fuller links. By `archive report`, an attempt now sends at its granted rates for 95% of its time, and the
@@ -205,3 +205,30 @@ eight cores, and up to 38% of them stolen. We have not separated the machines' p
 
 **A regression that only this size showed.** e40f81c took 44.4 s with 2.35 crossings, and its report gave a bound of 31.3 s where the disks gave 29.8 s. Its rule
 for slow disks hid about 80 nodes' replicas from the grouping, because memory file systems differ threefold in speed. d6159b2 fixes that. The run also read all 40,960 objects back.
+
+The idle writer's main thread, with 300 gateways of eight threads, is 8.6% busy on d6159b2, and the other voters' 8 to 11%. The writer did not change in the 40 s of that run.
+
+## The real link rates
+
+`scenarios/machines-full-rate.toml`: 403 GB in 16 MiB blocks, on the same machines, one run each. The uplink bound is 4.4 s. At the nodes' measured cost, the racks'
+480 cores need 12 s.
+
+| | ad20390 | d6159b2 |
+|---|---|---|
+| Time | 33.9 s | 27.7 s |
+| Rate from 10% to 90% of the bytes; the window needs 55.6 GB/s | 23.8 GB/s | **19.6 GB/s** |
+| Crossings per stripe; aborted attempts | 2.31; 2 | 2.74; 0, but **497 lost hedges** for 2,418 stripes |
+| Racks, 50% / 90% / last: first bytes moved, s | 5.5 / 5.7 / 5.8 | 2.0 / 2.4 / 3.1 |
+| 99% of their bytes moved | 23.9 / 27.5 / 32.9 | 23.9 / 24.8 / 25.4 |
+| Last spare replica deleted | 33.1 / 33.2 / 33.9 | 27.6 / 27.6 / 27.7 |
+| Up to the 90%, fast racks: computing / stolen / idle | 65% / 5% / 30% | 70% / 4% / 25% |
+| Their uplinks' use of the cap, median | 19% | 24% |
+| Nodes' CPU | 15.8 s/GB | 14.8 s/GB |
+| Read p99 before / during, ms | 87 / 561 | 28 / 279 |
+| Largest use of a cap in 1 s; violations | 0.78; none | 0.94; none |
+
+The new version starts sooner and has a shorter tail, but **its sustained rate is 18% lower**. The machines are busy, and the scheduler does not act on that: it grants 95%
+of the caps while 24% is used, and stripes in flight grow from 480 to 1,440. The uplinks carry 40% of their caps at 4 s, and 20 to 30% from 7 s on. Attempts wait 30% of their time
+for disks, which here are memory and so mean processors, and 11% for processors. Hedges then add work to machines that are all slow, and waste up to 19.7 GiB beside 91.2 GiB committed.
+
+Next: admit by the rate that flows achieve, hedge only when other machines are idle, and profile the 14.8 s/GB. 55.6 GB/s on 480 cores allows 8.6 s/GB for everything.
