@@ -110,6 +110,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A recovered job archived blocks written after its start](selects-blocks-written-after-start.md)
 - [A stripe committed without three of its parities](stripe-commits-without-parities.md)
 - [`--stripes-from` skipped a stripe with a compacted object](stripes-from-compacted-object.md)
+- [Three tests raced in their setup](three-tests-raced-in-setup.md)
 - [`--unread-for` archived blocks that had just been read](unread-for-misses-reads.md)
 
 ## Repair, drain and maintenance
@@ -344,5 +345,4 @@ A note may name a test that was later merged into another, or removed with the c
 - [A restore test read a compacted block before the documented drain](restore-test-loses-two-holders.md)
 - [The simulation required a stripe that frees no space](simulation-counts-skipped-stripe.md)
 - [Three tests raced with the product's recovery](tests-that-raced-with-recovery.md)
-- [Two tests raced in their setup](two-tests-raced-in-setup.md)
 - [The check of a rolling upgrade refused a documented truncation](upgrade-check-truncated-get.md)

@@ -1,4 +1,4 @@
-# Two tests raced in their setup
+# Three tests raced in their setup
 
 **The hung fsync** (`tests/lab/test_emulated_disk.py`) blocked a CI run until its disk process was killed. The test and its child both call
 `fsync` on one file. When the test's call came first, the child waited for the inode's lock, in state D at `fuse_fsync`, and could not be
@@ -8,4 +8,9 @@ killed; the timeout then left the fault in force. The test now waits until the c
 a block with one frame and no object. From the nodes' logs I infer an append that lagged on a busy disk and was repeated elsewhere; I did not
 reproduce it. `fsck` and every read had passed. The test now takes its list once exactly the blocks' files exist.
 
-Both keep their assertions.
+**The partition of 3.5 s** (`tests/regression/archival/jobs/test_stall_aborts_stripes.py`) had three aborted attempts. The test ran `set-share` just
+after the heal, to finish sooner. That ends the session of a node that does not confirm its rates within 2 s. One node's tasks failed 2.02 s after the
+command, and its control connection, in TCP's backoff, timed out later still. The test now lets the job finish at its share. The product could spare the
+session when a share only rises; it does not yet.
+
+All keep their assertions.
