@@ -43,3 +43,20 @@ decoded stream was 74 to 89% busy and is now 30 to 42%. Its goal of 400 MB/s nee
 
 - Small PUTs: two thirds of the time is in `meta` and etcd, for each log entry.
 - Reading the node beside the lookup needs a cache of locations. It would save a round trip and no CPU time, so it was left.
+
+## The cost, on an idle machine
+
+ad20390 against c78591c, alternately, on 32 cores: a default `cluster up` in memory, 32 connections, 4 KiB objects with Zipf 0.8, and `s3_benchmark`.
+
+| | ad20390 | c78591c |
+|---|---|---|
+| GETs/s | 18,437; 17,072; 17,483 | **11,286; 11,850; 12,220** |
+| GET p50, ms | 1.70; 1.83; 1.78 | 2.78; 2.64; 2.56 |
+| PUTs/s | 3,638; 3,356; 3,034 | 3,458; 3,737; 3,882 |
+| PUT p99.9, ms | 15; 17; 18 | **35; 30; 64** |
+
+So small GETs cost less CPU, but a closed loop gets a third fewer of them. The cause is not isolated. A lookup waits up to 1 ms for the batch in flight, and the
+median rose by 0.9 ms, so the next thing to try is several batches in flight.
+
+The shared packer did not slow the jobs, in two pairs on one seed: lab-real-night took 112.1 and 114.3 s against 118.1 and 116.6 s, and lab-photos 68.3 and 68.1 s
+against 69.1 and 68.3 s. The median PUT of lab-real-night rose from 41 to 55 ms.
