@@ -11,7 +11,7 @@ SEED_COUNT ?= 3
 LAB_JOBS ?= 1
 
 .NOTPARALLEL:
-.PHONY: build demo figures test test-release compile-sanitize test-sanitize lint format package packages test-packages
+.PHONY: build demo figures test test-release test-sanitize lint format package packages test-packages
 
 build: packages
 	cmake --preset release > /dev/null
@@ -34,13 +34,10 @@ test-release: test-packages
 	ctest --test-dir build --output-on-failure -j $$(nproc)
 	$(PYTEST)
 
-# The lock lets CI start this build early.
-compile-sanitize: test-packages
-	mkdir -p build-sanitize
-	flock build-sanitize sh -c 'cmake --preset sanitize > /dev/null && cmake --build build-sanitize'
-
 # The unit tests, the main job and some simulated schedules, under ASan and UBSan.
-test-sanitize: compile-sanitize
+test-sanitize: test-packages
+	cmake --preset sanitize > /dev/null
+	cmake --build build-sanitize
 	ctest --test-dir build-sanitize --output-on-failure -j $$(nproc)
 	STRIPELINE_BINARY_DIRECTORY=build-sanitize/bin STRIPELINE_SIMULATION_SEED_COUNT=30 $(PYTEST) \
 	    tests/integration/test_main_job.py \
@@ -53,9 +50,9 @@ lint: test-packages
 	$(PYTHON) -m mypy
 	$(PYTHON) tools/check_layers.py
 	$(PYTHON) tools/check_links.py
-	cmake --preset release -B build-lint > /dev/null
-	cmake --build build-lint --target stripeline_proto
-	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $$(nproc) -n 1 clang-tidy-19 --quiet -p build-lint
+	cmake --preset release > /dev/null
+	cmake --build build --target stripeline_proto
+	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $$(nproc) -n 1 clang-tidy-19 --quiet -p build
 
 format: test-packages
 	clang-format-19 -i $(CXX_FILES)

@@ -114,3 +114,4 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [What fault runs in the lab found](fault-findings.md)
 - [Audit of the promises](audit.md)
 - [The lab on 66 machines](full-size-lab.md)
+- [The time of CI](ci-time.md)
