@@ -182,7 +182,7 @@ def test_the_most_endangered_blocks_are_repaired_first(create_cluster) -> None:
 def test_a_node_that_returns_in_time_causes_no_repair(create_cluster) -> None:
     cluster = create_cluster(settings='[maintenance]\nrepair_delay = "1h"')
     objects = load_cluster(cluster, stripe_count=2, replicated_count=20)
-    # An append that lagged is repeated elsewhere, and its first files go a moment later.
+    # An upload that began in a block that the job sealed leaves files to delete.
     wait_until(lambda: len(list_piece_files(cluster)) == 2 * 14 + 20 * 3, "only the blocks' files")
     expected_files = sorted(list_piece_files(cluster))
     cluster.stop("r0n0", "r3n1")

@@ -31,6 +31,8 @@ def crash_at_each_step(
         objects |= archival.upload_mixed_blocks(
             cluster, 30, prefix=step, min_dedicated_size=archival.BLOCK_SIZE
         )
+        # An upload that began in a block that the last job sealed leaves files to delete.
+        wait_until_settled(cluster)
         (directory / step).touch()
         leader = archival.start_job(cluster)["leader"]
         wait_until(lambda: not (directory / step).exists(), f"the stop point {step}")
