@@ -8,6 +8,10 @@
 | The linters and the sanitizer build at idle priority beside the tests | They finished within the tests' time. Removed again. |
 
 Each of three runs with that overlap had a test fail by chance ([three](bugs/three-tests-raced-in-setup.md) are explained). Other work shared the machine,
-so the overlap's part is unknown. One failure is not explained: at a load of 146, `test_recombined_parities_decode_the_blocks_of_a_lost_rack` had no recombined stripe
-among its 40. Twelve further runs at a load of 90 had five to seven, and 150 seeds of the model at least two. The suspects are disks that were measured as slow, and
-hedges that replaced those stripes. Neither reproduced it: twelve runs with paused nodes or declared disk speeds had two to seven, the fewest with slow disks. Until that is known, the steps run one after another, and the goal is missed.
+so the overlap's part is unknown. Two failures are not explained:
+
+- At a load of 146, `test_job_finishes_after_a_crash_during_the_transfers[slow-rack]` had no recombined stripe among its 40. It then passed 14 of 14 runs. Without the crash,
+  24 runs, half of them with paused nodes or declared disk speeds, had two to seven. The suspect is that its few recombined stripes were all planned again or hedged around the crashed rack.
+- `test_wal_stale_sector_gap.py` searched 240 s in vain for a log block that ends with a whole record. By estimate about one block in 70 does, so a slow machine can run out of time.
+
+Until their causes are known, the steps run one after another, and the goal is missed.
