@@ -21,6 +21,15 @@ proto::BranchRecord GetBranch(const KeyValueReader& state, const std::string& br
   return metadata::Reader(state).GetOrDefault<proto::BranchRecord>(MakeBranchKey(branch_id));
 }
 
+// Returns false if the loss was already recorded.
+bool SetLossRecorded(KeyValueTransaction& state, const std::string& branch_id) {
+  proto::BranchRecord branch = GetBranch(state, branch_id);
+  if (branch.is_loss_recorded()) return false;
+  branch.set_is_loss_recorded(true);
+  state.Put(MakeBranchKey(branch_id), branch.SerializeAsString());
+  return true;
+}
+
 }  // namespace
 
 std::string GetBranchId(const KeyValueReader& state) { return state.Get(kBranchKey).value_or(""); }
@@ -30,6 +39,14 @@ void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string br
   previous.set_last_index(last_index);
   state.Put(MakeBranchKey(GetBranchId(state)), previous.SerializeAsString());
   state.Put(std::string(kBranchKey), std::move(branch_id));
+}
+
+void StartRecoveredBranch(KeyValueTransaction& state, uint64_t last_index,
+                          const std::string& branch_id) {
+  const std::string ended_branch_id = GetBranchId(state);
+  StartBranch(state, last_index, branch_id);
+  SetLossRecorded(state, ended_branch_id);
+  BeginRecovery(state, branch_id);
 }
 
 int64_t GetMarkUnixMs(const KeyValueReader& state, int64_t now_unix_ms) {
@@ -57,10 +74,7 @@ bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::History
                 const std::string& fresh_id) {
   // Voters that were rolled back together with their memory continue their generation.
   if (mark.branch_id() == GetBranchId(state)) StartBranch(state, index, fresh_id);
-  proto::BranchRecord branch = GetBranch(state, mark.branch_id());
-  if (branch.is_loss_recorded()) return false;
-  branch.set_is_loss_recorded(true);
-  state.Put(MakeBranchKey(mark.branch_id()), branch.SerializeAsString());
+  if (!SetLossRecorded(state, mark.branch_id())) return false;
   BeginRecovery(state, fresh_id, mark.unix_ms());
   return true;
 }

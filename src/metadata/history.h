@@ -26,6 +26,12 @@ std::string GetBranchId(const KeyValueReader& state);
 // Ends the current branch at `last_index` and starts the branch `branch_id`.
 void StartBranch(KeyValueTransaction& state, uint64_t last_index, std::string branch_id);
 
+// StartBranch for a forced recovery, which presumes that the ended branch has lost entries. A mark
+// of those then begins no second recovery, which could follow the `fsck` that ended the first.
+// `branch_id` is random.
+void StartRecoveredBranch(KeyValueTransaction& state, uint64_t last_index,
+                          const std::string& branch_id);
+
 // Returns the time for a mark of `state`. It never precedes the state's confirmation of the policy,
 // even if the clock has gone back since.
 int64_t GetMarkUnixMs(const KeyValueReader& state, int64_t now_unix_ms);

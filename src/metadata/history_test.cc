@@ -43,6 +43,18 @@ TEST(HistoryTest, EachLostBranchFreezesDeletesOnce) {
   EXPECT_EQ(GetMarkState(state, 40, MakeMark("b", 30)), MarkState::kLossRecorded);
 }
 
+TEST(HistoryTest, AForcedRecoveryCoversOnlyTheBranchThatItEnds) {
+  MemoryKeyValueStore state;
+  StartBranch(state, 0, "a");
+  StartRecoveredBranch(state, 15, "b");
+  EXPECT_EQ(state.Get(kDeletesFrozenKey), "b");
+  EXPECT_EQ(GetMarkState(state, 20, MakeMark("a", 15)), MarkState::kContained);
+  EXPECT_EQ(GetMarkState(state, 20, MakeMark("a", 16)), MarkState::kLossRecorded);
+  EXPECT_FALSE(RecordLoss(state, 20, MakeMark("a", 16), "unused"));
+  EXPECT_TRUE(RecordLoss(state, 20, MakeMark("other", 16), "second"));
+  EXPECT_EQ(state.Get(kDeletesFrozenKey), "second");
+}
+
 TEST(HistoryTest, AClientKeepsAMarkUntilMetaHasCheckedIt) {
   proto::HistoryMark known = MakeMark("a", 20);
   const auto receive = [&](const proto::HistoryMark& sent, const proto::HistoryMark& received) {

@@ -8,7 +8,6 @@
 
 #include "base/ids.h"
 #include "metadata/history.h"
-#include "metadata/recovery.h"
 #include "metalog/identity.h"
 
 namespace stripeline::metalog {
@@ -76,10 +75,12 @@ Writer::Writer(Environment& environment, std::shared_ptr<EtcdLog> log,
   writer.set_generation(generation.number());
   writer.set_first_index(head_.position().index() + 1);
   if (tail.revision != 0) return;
-  StartBranch(appending_writes_, head_.position().index(), RawId::Generate().ToBytes());
+  // The ID is random because generation numbers and log indexes repeat after a restore.
+  const std::string branch_id = RawId::Generate().ToBytes();
   if (generation.is_forced()) {
-    // The ID is random because generation numbers and log indexes repeat after a restore.
-    BeginRecovery(appending_writes_, RawId::Generate().ToBytes());
+    StartRecoveredBranch(appending_writes_, head_.position().index(), branch_id);
+  } else {
+    StartBranch(appending_writes_, head_.position().index(), branch_id);
   }
 }
 

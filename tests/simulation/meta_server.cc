@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/history.h"
-#include "metadata/recovery.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/planted_bugs.h"
@@ -45,10 +44,11 @@ void MetaServer::RollBack(const Snapshot& snapshot, RollbackKind kind, Duration 
   Crash();
   store_ = std::make_shared<MemoryKeyValueStore>(*snapshot.store);
   index_ = snapshot.index;
-  if (kind != RollbackKind::kMemorySnapshot) {
+  if (kind == RollbackKind::kRestore) {
+    StartRecoveredBranch(*store_, index_++, RawId::Generate().ToBytes());
+  } else if (kind != RollbackKind::kMemorySnapshot) {
     StartBranch(*store_, index_++, RawId::Generate().ToBytes());
   }
-  if (kind == RollbackKind::kRestore) BeginRecovery(*store_, RawId::Generate().ToBytes());
   downtime_end_ = timeline().now() + downtime;
   timeline().Schedule(downtime, [this] { Restart(); });
 }

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Callable
 
 from support.archival import BUCKET
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster
 from support.metalog_cluster import VOTERS
 from support.monitoring import wait_for_writer
 from support.processes import restart_processes, try_start
@@ -17,6 +17,8 @@ from support.voter_database import LOG_RECORD_HEADER_BYTES, get_database_directo
 SECTOR_BYTES = 512
 LOG_BLOCK_BYTES = 32768
 FULL_RECORD_TYPE = 1
+# One record in 4,700 ends a block. A limit in time would fail by chance on a slow machine.
+MAX_OBJECT_COUNT = 100_000
 
 
 def find_record(log: bytes) -> int | None:
@@ -48,7 +50,8 @@ def test_acknowledged_objects_are_found(start_cluster: Callable[..., Cluster]) -
             client.send_checked("PUT", f"/{BUCKET}/{keys[-1]}")
         return find_record(log_path.read_bytes())
 
-    offset = wait_until(write_objects, "a log block that ends with a whole record")
+    while (offset := write_objects()) is None:
+        assert len(keys) < MAX_OBJECT_COUNT, "no log block ends with a whole record"
     cluster.stop(voter)
     with open(log_path, "r+b") as log:
         nearby_bytes = log.read()[offset - LOG_BLOCK_BYTES : offset + LOG_BLOCK_BYTES]

@@ -174,6 +174,8 @@ def test_late_node_does_not_suspend_confirmed_keys(start_cluster: Callable[..., 
     """Its mark reveals a loss that the confirmation already covers."""
     cluster = start_cluster()
     backup = create_backup(cluster)
+    cluster.stop(*VOTERS)  # A mark of the backup's own branch would begin no recovery.
+    cluster.start(*VOTERS)
     cluster.run("key", "create")
     wait_for_later_mark(cluster.directory / "r0n0/history")
     cluster.stop()
