@@ -42,6 +42,10 @@ std::string RawId::ToBytes() const {
 
 std::string RawId::ToHex() const { return EncodeHex(ToBytes()); }
 
+GroupId GetOwnerGroup(std::string_view id) {
+  return id.size() == kIdSizeBytes ? RawId::FromBytes(id)->GetOwnerGroup() : kRootGroup;
+}
+
 std::string EncodeHex(std::string_view bytes) { return absl::BytesToHexString(ToAbsl(bytes)); }
 
 }  // namespace stripeline

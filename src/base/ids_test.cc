@@ -19,5 +19,21 @@ TEST(IdTest, RejectsWrongLengthAndDigits) {
   EXPECT_FALSE(BlockId::FromHex(std::string(32, 'g')).ok());
 }
 
+TEST(IdTest, NamesItsOwnerGroup) {
+  for (const GroupId group : {0U, 1U, 7U, kMaxGroupCount - 1}) {
+    const CopyId id = CopyId::Generate(group);
+    EXPECT_EQ(id.GetOwnerGroup(), group);
+    EXPECT_EQ(GetOwnerGroup(id.ToBytes()), group);
+    EXPECT_NE(id, CopyId::Generate(group));
+  }
+  EXPECT_EQ(GetOwnerGroup(RawId::Generate().ToBytes()), kRootGroup);
+  EXPECT_EQ(RawId().WithOwnerGroup(3).WithOwnerGroup(kRootGroup).GetOwnerGroup(), kRootGroup);
+}
+
+TEST(IdTest, KeepsTheStoredEncodingOfTheOwnerGroup) {
+  EXPECT_EQ(BlockId::FromHex("0123456789abcdef9e3779b97f4a05ff")->GetOwnerGroup(), 5);
+  EXPECT_EQ(BlockId::FromHex("0123456789abcdef9e3779b97f4b05ff")->GetOwnerGroup(), kRootGroup);
+}
+
 }  // namespace
 }  // namespace stripeline

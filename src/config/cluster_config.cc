@@ -107,6 +107,8 @@ class ProcessReader {
         ReadRackKey(table, process);
       if (role == Role::kMeta) {
         if (auto value = table.Find("voter")) process.is_voter = value->AsBool();
+        if (auto value = table.Find("group"))
+          process.group = value->AsInteger(0, kMaxGroupCount - 1);
       }
       ClaimResources(table, process);
       processes.push_back(std::move(process));
@@ -203,9 +205,14 @@ class ProcessReader {
 };
 
 void CheckProcessCounts(const TomlTable& root, const ClusterConfig& config) {
-  const auto voter_count = std::ranges::count_if(config.metas, &ProcessConfig::is_voter);
-  if (voter_count != kMetaVoterCount) {
-    root.Fail(absl::StrCat("expected ", kMetaVoterCount, " voting [[metas]], found ", voter_count));
+  const GroupId group_count = config.GetMetaGroupCount();
+  for (GroupId group = 0; group < group_count; ++group) {
+    const auto voter_count =
+        std::ranges::count_if(config.ListMetas(group), &ProcessConfig::is_voter);
+    if (voter_count == kMetaVoterCount) continue;
+    root.Fail(absl::StrCat("expected ", kMetaVoterCount, " voting [[metas]]",
+                           group_count > 1 ? absl::StrCat(" with group = ", group) : "", ", found ",
+                           voter_count));
   }
   if (config.nodes.size() < kReplicaCount) {
     root.Fail(absl::StrCat("expected at least ", kReplicaCount, " [[nodes]], found ",
@@ -272,6 +279,16 @@ std::vector<const ProcessConfig*> ClusterConfig::ListProcesses() const {
     for (const ProcessConfig& process : *group) processes.push_back(&process);
   }
   return processes;
+}
+
+GroupId ClusterConfig::GetMetaGroupCount() const {
+  return metas.empty() ? 1 : std::ranges::max_element(metas, {}, &ProcessConfig::group)->group + 1;
+}
+
+std::vector<ProcessConfig> ClusterConfig::ListMetas(GroupId group) const {
+  std::vector<ProcessConfig> members = metas;
+  std::erase_if(members, [group](const ProcessConfig& meta) { return meta.group != group; });
+  return members;
 }
 
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {

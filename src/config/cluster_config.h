@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "config/toml_reader.h"
@@ -50,7 +51,8 @@ struct ProcessConfig {
   // node; for a second process lock, set if `data_directory` is a disk and so may fail
   std::optional<std::filesystem::path> lock_directory;
 
-  bool is_voter = true;  // meta
+  bool is_voter = true;        // meta
+  GroupId group = kRootGroup;  // meta
 };
 
 // A validated topology file, or the stripeline.toml that `stripeline init` makes from it.
@@ -91,6 +93,10 @@ struct ClusterConfig {
   const RackConfig* FindRack(std::string_view name) const;
   const ProcessConfig* FindProcess(std::string_view name) const;
   std::vector<const ProcessConfig*> ListProcesses() const;
+
+  // Metadata groups are numbered from 0, without gaps.
+  GroupId GetMetaGroupCount() const;
+  std::vector<ProcessConfig> ListMetas(GroupId group) const;
 
   std::filesystem::path GetCaCertificatePath() const { return directory / "certs/ca.crt"; }
   // `name` is a process name or kAdminIdentity. Certificates are valid for the process's host.

@@ -54,7 +54,17 @@ enum class Table : char {
   kAccessKey = 'A',        // access key -> AccessKeyRecord
   kJob = 'J',              // job ID -> StoredJob, without its counters
   kJobCounters = 'K',      // job ID -> JobCounters
+  kGroup = 'G',            // group ID -> GroupRecord
+  kRootChange = 'H',       // change number -> RootChangeRecord
+  kNodeNotice = 'W',       // node ID -> NodeNotice
 };
+
+// Whether the root passes the key's table on to the other groups. See metadata/root_copy.h.
+constexpr bool IsSharedKey(std::string_view key) {
+  const auto table = static_cast<Table>(key.front());
+  return table == Table::kAccessKey || table == Table::kBucket || table == Table::kJob ||
+         table == Table::kNodeName || table == Table::kRack || table == Table::kNode;
+}
 
 inline constexpr std::string_view kSeparator{"\0", 1};
 
@@ -107,6 +117,13 @@ inline std::string MakeUploadKey(std::string_view bucket, std::string_view key,
 inline constexpr std::string_view kClusterKey = "Mcluster";
 inline constexpr std::string_view kCursorKey = "Mcursors";
 inline constexpr std::string_view kLeaseKey = "Mlease";
+// Only in a root that was configured with several groups: its SlotMap and latest RootPosition.
+inline constexpr std::string_view kSlotMapKey = "Mslot_map";
+inline constexpr std::string_view kRootPositionKey = "Mroot_position";
+// Only in the other groups: a GroupMembership.
+inline constexpr std::string_view kMembershipKey = "Mmembership";
+// One bit for each slot that this group owns.
+inline constexpr std::string_view kOwnedSlotsKey = "Mowned_slots";
 
 // The space counters are the sum of several records; see Reader::GetSpace.
 inline constexpr uint8_t kSpaceShardCount = 16;

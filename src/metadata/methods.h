@@ -63,6 +63,9 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ChangeDisks,       MetaAck,                  kRecorded)    \
   X(SetMaintenance,    MetaAck,                  kRecorded)    \
   X(ConfirmManifests,  MetaAck,                  kTransaction) \
+  X(GetSlotMap,        SlotMap,                  kQuery)       \
+  X(GetGroupStatus,    GroupStatus,              kQuery)       \
+  X(SyncGroup,         SyncGroupResponse,        kTransaction) \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
   X(ConfirmPolicy,     MetaAck,                  kRecorded)    \
@@ -99,6 +102,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
 
 #define STRIPELINE_META_SOFT_STATE_METHODS(X)                 \
   X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \
+  X(CatchUpWithRoot,   MetaAck,                  kSoftState)   \
   X(GetReadRates,      GetReadRatesResponse,     kSoftState)   \
   X(GetNodeTable,      NodeTablePage,            kScan)        \
   X(GetClusterView,    ClusterView,              kSoftState)

@@ -37,7 +37,10 @@ std::string Reader::ScanPage(
 
 absl::StatusOr<proto::NodeRecord> Reader::GetNode(NodeId node_id) const {
   std::optional<proto::NodeRecord> node = Find<proto::NodeRecord>(MakeKey(Table::kNode, node_id));
-  if (!node) return absl::InvalidArgumentError(absl::StrCat("unknown node_id=", node_id));
+  if (!node) {
+    PreferCurrentRoot();
+    return absl::InvalidArgumentError(absl::StrCat("unknown node_id=", node_id));
+  }
   AddImplicitDisk(*node);
   return *std::move(node);
 }
@@ -84,6 +87,7 @@ bool Reader::AreDeletesFrozen() const { return Contains(kDeletesFrozenKey); }
 absl::Status Reader::CheckEpoch(uint64_t epoch) const {
   const uint64_t current_epoch = GetOrDefault<proto::LeaseRecord>(kLeaseKey).epoch();
   if (epoch != 0 && epoch == current_epoch) return absl::OkStatus();
+  RequireCurrentRoot();
   return absl::PermissionDeniedError(
       absl::StrCat("not the archiver leader: epoch=", epoch, " current_epoch=", current_epoch));
 }

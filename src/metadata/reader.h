@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -32,6 +33,8 @@ Record ParseRecord(std::string_view value) {
 
 // Receives each block whose location a query returns for a read.
 using LookupObserver = std::function<void(const proto::BlockRecord&)>;
+
+enum class RootNeed : uint8_t { kNone, kPreferred, kRequired };
 
 // Typed access to a consistent view of the store, which must outlive the reader.
 class Reader {
@@ -124,8 +127,18 @@ class Reader {
     return Find<proto::CopyRecord>(MakeKey(Table::kCopy, node_id, copy_id));
   }
   bool HasBucket(std::string_view bucket) const {
-    return Contains(MakeKey(Table::kBucket, bucket));
+    if (Contains(MakeKey(Table::kBucket, bucket))) return true;
+    RequireCurrentRoot();
+    return false;
   }
+
+  // A group's copy of the root's tables may lag (metadata/root_copy.h). A handler calls one of
+  // these if its result would then be wrong. That result is discarded, and the request runs again
+  // once the group has caught up. If the root is unreachable, the request fails after the first,
+  // and keeps its result after the second. Neither has any effect in the root.
+  void RequireCurrentRoot() const { root_need_ = RootNeed::kRequired; }
+  void PreferCurrentRoot() const { root_need_ = std::max(root_need_, RootNeed::kPreferred); }
+  RootNeed root_need() const { return root_need_; }
 
   // Returns InvalidArgument for an unknown node.
   absl::StatusOr<proto::NodeRecord> GetNode(NodeId node_id) const;
@@ -139,6 +152,7 @@ class Reader {
   const KeyValueReader& store_;
   const LookupObserver* observer_;
   mutable size_t decoded_object_bytes_ = 0;
+  mutable RootNeed root_need_ = RootNeed::kNone;
 };
 
 // Adds the record of its one disk to a node that version 0.1.0 stored.

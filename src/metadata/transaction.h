@@ -62,13 +62,17 @@ class Transaction : public Reader {
   void PutBytes(std::string key, std::string value = {}) {
     written_bytes_ += key.size() + value.size();
     object_versions_.erase(key);
+    if (IsSharedKey(key)) shared_keys_.push_back(key);
     store_.Put(std::move(key), std::move(value));
   }
   void Delete(std::string key) {
     written_bytes_ += key.size();
     object_versions_.erase(key);
+    if (IsSharedKey(key)) shared_keys_.push_back(key);
     store_.Delete(std::move(key));
   }
+  // For code that takes a plain store. Its writes are not counted, and are no changes of the root.
+  KeyValueTransaction& mutable_store() { return store_; }
   // Counts a key each time that it is written.
   size_t written_bytes() const { return written_bytes_; }
 
@@ -111,6 +115,7 @@ class Transaction : public Reader {
   uint8_t space_shard_index_ = 0;
   std::map<std::string, proto::JobCounters> job_counters_;
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
+  std::vector<std::string> shared_keys_;                           // That it has written.
   bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> new_tombstones_;
 };
