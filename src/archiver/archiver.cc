@@ -11,7 +11,7 @@
 #include "archiver/leader.h"
 #include "archiver/process_restart.h"
 #include "client/cluster_view.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "maintenance/manifest_backfill.h"
 #include "monitoring/archiver_metrics.h"
 #include "monitoring/status_html.h"
@@ -30,7 +30,7 @@ class Archiver {
   Archiver(RoleContext& context, std::optional<NightlySchedule> nightly)
       : context_(context),
         nightly_(std::move(nightly)),
-        meta_(context.executor, context.tls, context.config),
+        groups_(context.executor, context.tls, context.config),
         watcher_(context.executor, meta_),
         manifest_backfill_(context.executor, context.tls, meta_, watcher_),
         server_(context.executor, context.tls) {}
@@ -105,13 +105,14 @@ class Archiver {
 
   void BecomeLeader() {
     spdlog::info("Leading: epoch={}", leadership_.node_leases->epoch());
-    leader_ = std::make_unique<Leader>(context_, meta_, watcher_, leadership_, nightly_);
+    leader_ = std::make_unique<Leader>(context_, groups_, watcher_, leadership_, nightly_);
     Spawn(context_.executor, [this]() -> Task<void> { start_status_ = co_await leader_->Start(); });
   }
 
   RoleContext& context_;
   std::optional<NightlySchedule> nightly_;
-  MetaClient meta_;
+  MetaGroups groups_;
+  MetaClient& meta_ = groups_.root();
   ClusterViewWatcher watcher_;
   ManifestBackfill manifest_backfill_;
   RpcServer server_;

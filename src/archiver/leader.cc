@@ -54,10 +54,10 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const Ba
 
 }  // namespace
 
-Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
+Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& watcher,
                const LeadershipStatus& leadership, std::optional<NightlySchedule> nightly)
     : context_(context),
-      meta_(meta),
+      groups_(groups),
       watcher_(watcher),
       shares_(LoadConfiguredShares(context.config)),
       location_(LocateArchiver(context.config, context.process)),
@@ -69,14 +69,15 @@ Leader::Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watch
                       {.share_override = shares_.repair_share, .archiver = location_}),
       repair_runner_(repair_channel_,
                      {.share_override = shares_.repair_share, .archiver = location_}),
-      reclaimer_(meta, archival_channel_, repair_channel_),
-      attempts_(context.executor, meta, reclaimer_, directory_.epoch(),
+      reclaimer_(meta_, archival_channel_, repair_channel_),
+      attempts_(context.executor, meta_, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
       planning_pool_(kPlanningThreadCount),
       forecast_pool_(kForecastThreadCount),
       services_{.config = context.config,
                 .executor = context.executor,
-                .meta = meta,
+                .groups = groups,
+                .meta = meta_,
                 .directory = directory_,
                 .channel = archival_channel_,
                 .attempts = attempts_,
@@ -114,6 +115,7 @@ Task<absl::Status> Leader::Start() {
   const auto add_tombstones = std::bind_front(&Reclaimer::AddTombstones, &reclaimer_);
   Spawn(context_.executor, RunMaintenance({.options = maintenance,
                                            .executor = context_.executor,
+                                           .groups = groups_,
                                            .meta = meta_,
                                            .cluster = watcher_,
                                            .runner = repair_runner_,

@@ -23,7 +23,7 @@ namespace stripeline {
 class Leader {
  public:
   // All references must outlive the process's event loop.
-  Leader(RoleContext& context, MetaClient& meta, ClusterViewWatcher& watcher,
+  Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& watcher,
          const LeadershipStatus& leadership, std::optional<NightlySchedule> nightly);
 
   // Starts the background work and continues any unfinished job.
@@ -60,7 +60,8 @@ class Leader {
   absl::StatusOr<Response> WrapStatus(absl::StatusOr<proto::JobStatus> status) const;
 
   RoleContext& context_;
-  MetaClient& meta_;
+  MetaGroups& groups_;
+  MetaClient& meta_ = groups_.root();
   ClusterViewWatcher& watcher_;
   ConfiguredShares shares_;
   ArchiverLocation location_;

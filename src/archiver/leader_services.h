@@ -4,7 +4,7 @@
 
 #include "archiver/attempt_store.h"
 #include "archiver/reclaimer.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "config/cluster_config.h"
 #include "dispatch/control_channel.h"
 #include "dispatch/node_directory.h"
@@ -16,7 +16,8 @@ namespace stripeline {
 struct LeaderServices {
   const ClusterConfig& config;
   Executor executor;
-  MetaClient& meta;
+  MetaGroups& groups;
+  MetaClient& meta;  // The root.
   NodeDirectory& directory;
   ControlChannel& channel;  // The archival traffic class.
   AttemptStore& attempts;

@@ -64,12 +64,6 @@ bool ShouldRelay(const google::protobuf::Message& request) {
 
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 
-proto::MetaRequest MakeProbe() {
-  proto::MetaRequest probe;
-  probe.set_method(proto::GetLeaseRequest::descriptor()->name());
-  return probe;
-}
-
 // Thread-safe.
 class KnownMark {
  public:
@@ -114,9 +108,12 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     }
   };
 
-  Router(const Executor& executor, TlsContext tls, const ClusterConfig& config)
+  Router(const Executor& executor, TlsContext tls, const ClusterConfig& config, GroupId group)
       : executor_(executor), rpc_(executor, std::move(tls)), next_member_(RawId::Generate().low) {
-    for (const ProcessConfig& meta : config.metas) {
+    probe_.set_method(proto::GetLeaseRequest::descriptor()->name());
+    probe_.set_group_id(group);
+    probe_.set_group_count(config.GetMetaGroupCount());
+    for (const ProcessConfig& meta : config.ListMetas(group)) {
       members_.push_back({.name = meta.name, .address = meta.address});
     }
   }
@@ -283,7 +280,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   // refuses to forward a query, so the call has no effect.
   Task<absl::Status> CheckRelease(Member& member) {
     proto::ForwardToWriterRequest request;
-    *request.mutable_request() = MakeProbe();
+    *request.mutable_request() = probe_;
     proto::MetaResponse response;
     const absl::Status status =
         co_await rpc_.Invoke(member.address, request, response, {.timeout = kRpcTimeout});
@@ -357,8 +354,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
     if (member.is_being_probed || Clock::now() - member.last_probe_time < kProbeInterval) return;
     member.is_being_probed = true;
     Spawn(executor_, [self = shared_from_this(), index]() -> Task<void> {
-      const proto::MetaRequest probe = MakeProbe();
-      (co_await self->Exchange(index, probe)).IgnoreError();
+      (co_await self->Exchange(index, self->probe_)).IgnoreError();
       self->members_[index].is_being_probed = false;
       self->members_[index].last_probe_time = Clock::now();
     });
@@ -366,6 +362,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 
   Executor executor_;
   RpcClient rpc_;
+  proto::MetaRequest probe_;
   std::vector<Member> members_;
   std::optional<size_t> writer_;
   size_t next_member_;
@@ -377,8 +374,11 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();
 };
 
-MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config)
-    : router_(std::make_shared<Router>(executor, std::move(tls), config)) {}
+MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config,
+                       GroupId group)
+    : group_(group),
+      group_count_(config.GetMetaGroupCount()),
+      router_(std::make_shared<Router>(executor, std::move(tls), config, group)) {}
 
 proto::HistoryMark MetaClient::known_mark() const { return router_->known_mark()->Get(); }
 
@@ -398,6 +398,8 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
   call->kind = kind;
   call->should_relay = ShouldRelay(request);
   call->request.set_method(request.GetDescriptor()->name());
+  call->request.set_group_id(group_);
+  call->request.set_group_count(group_count_);
   call->request.set_body(request.SerializeAsString());
   if (call->request.ByteSizeLong() > kMaxRpcMessageBytes) {
     co_return absl::InvalidArgumentError(

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/clock.h"
+#include "base/ids.h"
 #include "base/status.h"
 #include "config/cluster_config.h"
 #include "metadata/methods.h"
@@ -17,7 +18,7 @@ namespace stripeline {
 // Long enough to span a failover of the metadata writer.
 inline constexpr Duration kDefaultMetaTimeout = 15s;
 
-// Calls the metadata service (proto/meta.proto):
+// Calls one group of the metadata service (proto/meta.proto); client/meta_groups.h chooses it:
 //
 //   CO_ASSIGN_OR_RETURN(proto::LookupObjectResponse found, co_await meta.Call(request));
 //
@@ -28,7 +29,8 @@ inline constexpr Duration kDefaultMetaTimeout = 15s;
 // Used from one event loop. It must outlive its pending calls.
 class MetaClient {
  public:
-  MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config);
+  MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config,
+             GroupId group = kRootGroup);
 
   // Returns the response, or the error with which `meta` refused the request. Retries until
   // `timeout` and then returns DeadlineExceeded, after which a transaction may still take effect.
@@ -74,6 +76,8 @@ class MetaClient {
     co_return response;
   }
 
+  GroupId group() const { return group_; }
+
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that
   // metadata that has gone back in time freezes deletes (metadata/history.h).
   proto::HistoryMark known_mark() const;
@@ -86,6 +90,8 @@ class MetaClient {
  private:
   class Router;
 
+  GroupId group_;
+  GroupId group_count_;
   std::shared_ptr<Router> router_;
   std::function<void()> on_mark_lost_ = [] {};
 };

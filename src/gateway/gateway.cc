@@ -78,12 +78,13 @@ class Worker {
 };
 
 // Sends a query that, like the lookup of an S3 request, needs a quorum.
-Task<absl::Status> ProbeMeta(MetaClient& meta) {
+Task<absl::Status> ProbeMeta(MetaGroups& meta) {
+  CO_RETURN_IF_ERROR(co_await meta.LoadSlotMap());
   co_return (co_await meta.Call(proto::GetLeaseRequest())).status();
 }
 
 // Queries can succeed without a writer, so a late cluster view is not yet a failure.
-Task<void> MonitorMeta(MetaClient& meta, const ClusterViewWatcher& watcher,
+Task<void> MonitorMeta(MetaGroups& meta, const ClusterViewWatcher& watcher,
                        TimePoint& answer_time) {
   while (true) {
     co_await Sleep(kMetaProbeInterval);

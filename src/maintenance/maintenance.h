@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "client/cluster_view.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "dispatch/plan_runner.h"
 #include "maintenance/options.h"
 
@@ -15,7 +15,8 @@ namespace stripeline {
 struct MaintenanceServices {
   MaintenanceOptions options;
   Executor executor;
-  MetaClient& meta;
+  MetaGroups& groups;
+  MetaClient& meta;  // The root.
   const ClusterViewWatcher& cluster;
   PlanRunner& runner;  // On the repair port and share.
   prometheus::Registry& metrics;

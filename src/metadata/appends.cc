@@ -114,14 +114,14 @@ proto::CommitAppendsResponse::WriteResult RunWrite(Transaction& state,
     return IsAppended(ranges, write.bucket(), frame);
   };
   if (!std::ranges::all_of(write.frames(), is_appended)) return result;
-  const absl::StatusOr<proto::ObjectOutcome> outcome = PublishWrite(state, write, released);
-  if (!outcome.ok()) {
-    result.set_error_code(static_cast<int>(outcome.status().code()));
-    result.set_error_message(std::string(outcome.status().message()));
+  auto change = PublishWrite(state, write, released);
+  if (!change.ok()) {
+    result.set_error_code(static_cast<int>(change.status().code()));
+    result.set_error_message(std::string(change.status().message()));
     return result;
   }
-  *result.mutable_change() = MakeChangeResponse(state, *outcome);
-  if (*outcome != proto::OBJECT_OK) return result;
+  *result.mutable_change() = *std::move(change);
+  if (result.change().outcome() != proto::OBJECT_OK) return result;
   for (const proto::Extent& frame : write.frames()) {
     ranges.at(frame.block_id())
         .used_ranges.emplace_back(frame.offset() - frame.header_length(),

@@ -23,6 +23,7 @@ enum class Table : char {
   kCompletion = 'C',       // upload ID, bucket -> ObjectRecord, without extents and headers
   kCompletionQueue = 'E',  // Unix time, upload ID, bucket -> nothing
   kDeletedBucket = 'D',    // bucket -> nothing
+  kCopyIntents = 'I',      // bucket, NUL, key -> CopyIntentsRecord
   kBlock = 'b',            // block ID -> BlockRecord
   kBlockReads = 'r',       // block ID -> BlockReadRecord
   kUnarchived = 'u',       // write sequence -> UnarchivedRecord

@@ -31,6 +31,11 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
 #define STRIPELINE_META_STATE_METHODS(X)                      \
   X(CreateBucket,      ObjectChangeResponse,     kRecorded)    \
   X(DeleteBucket,      ObjectChangeResponse,     kRecorded)    \
+  X(CloseBucket,       ObjectChangeResponse,     kRecorded)    \
+  X(ReopenBucket,      MetaAck,                  kTransaction) \
+  X(CheckBucketEmpty,  ObjectChangeResponse,     kTransaction) \
+  X(AddCopyIntent,     ObjectChangeResponse,     kRecorded)    \
+  X(RemoveCopyIntents, MetaAck,                  kTransaction) \
   X(ListBuckets,       ListBucketsResponse,      kQuery)       \
   X(OpenWrite,         MetaAck,                  kTransaction) \
   X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \

@@ -15,11 +15,12 @@ namespace stripeline::metadata {
 std::string ComputeObjectVersion(const Reader& state, std::string_view bucket,
                                  std::string_view key);
 
-// Returns whether `request` has a source that was replaced or deleted.
+// Returns whether `request` has a source that was replaced or deleted. A source in another group
+// is checked by its intent instead (metadata/conflicts.h).
 template <typename Request>
 bool IsSourceChanged(Transaction& state, const Request& request) {
   const proto::SourceVersion& source = request.source();
-  return request.has_source() &&
+  return request.has_source() && source.intent_id().empty() &&
          state.GetObjectVersion(source.bucket(), source.key()) != source.version();
 }
 

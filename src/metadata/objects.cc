@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "metadata/closed_uploads.h"
+#include "metadata/conflicts.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
@@ -103,14 +104,9 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
 absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
     Transaction& state, const proto::DeleteBucketRequest& request) {
   const std::string& bucket = request.bucket();
-  if (!state.HasBucket(bucket)) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
-  bool has_objects = false;
-  const std::string prefix = MakeObjectKey(bucket, "");
-  state.store().Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view, std::string_view) {
-    has_objects = true;
-    return false;
-  });
-  if (has_objects) return MakeChangeResponse(state, proto::OBJECT_BUCKET_NOT_EMPTY);
+  if (state.is_partitioned()) RETURN_IF_ERROR(CheckId("closing_id", request.closing_id()));
+  const proto::ObjectOutcome outcome = CheckBucketDeletable(state, bucket, request.closing_id());
+  if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
   CloseUploadsOfBucket(state, bucket);
   state.Delete(MakeKey(Table::kBucket, bucket));
   return MakeChangeResponse(state, proto::OBJECT_OK);
@@ -128,6 +124,8 @@ absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
   if (!object) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_KEY);
   const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
   if (outcome == proto::OBJECT_OK) {
+    if (auto conflict = FindObjectConflict(state, request.bucket(), request.key()))
+      return *conflict;
     *object->mutable_attributes() = request.attributes();
     StoreObject(state, request.bucket(), *std::move(object));
   }
@@ -152,7 +150,13 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     }
     const proto::ObjectOutcome outcome = CheckPrecondition(request.precondition(), object);
     if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
-    if (object) objects.emplace(key, *std::move(object));
+    if (!object) continue;
+    if (auto conflict = FindObjectConflict(state, request.bucket(), key)) {
+      if (!request.allows_partial() || objects.empty()) return *conflict;
+      response.set_remaining_key_count(request.keys_size() - index);
+      break;
+    }
+    objects.emplace(key, *std::move(object));
   }
   Extents released;
   for (const auto& [key, object] : objects) {

@@ -127,9 +127,11 @@ class Reader {
     return Find<proto::CopyRecord>(MakeKey(Table::kCopy, node_id, copy_id));
   }
   bool HasBucket(std::string_view bucket) const {
-    if (Contains(MakeKey(Table::kBucket, bucket))) return true;
-    RequireCurrentRoot();
-    return false;
+    const auto record = Find<proto::BucketRecord>(MakeKey(Table::kBucket, bucket));
+    if (!record) RequireCurrentRoot();
+    // Its deletion may have taken effect.
+    if (record && !record->closing_id().empty()) PreferCurrentRoot();
+    return record.has_value();
   }
 
   // A group's copy of the root's tables may lag (metadata/root_copy.h). A handler calls one of

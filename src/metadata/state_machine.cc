@@ -121,6 +121,7 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
   const Method* method = FindMethod(request.method());
   STRIPELINE_CHECK(method != nullptr && method->transaction != nullptr);
   Transaction state(store, environment, request.request_id());
+  state.set_partitioned(request.is_partitioned());
   absl::StatusOr<std::string> result = RunMethod(state, *method, request);
   if (!result.ok()) return AddContext(result.status(), request.method());
   state.Finish();

@@ -56,6 +56,10 @@ class Transaction : public Reader {
   int64_t now_unix_ms() const { return environment_.now_unix_ms; }
   const std::string& request_id() const { return request_id_; }
 
+  // Whether the cluster has several metadata groups.
+  bool is_partitioned() const { return is_partitioned_; }
+  void set_partitioned(bool is_partitioned) { is_partitioned_ = is_partitioned; }
+
   void Put(std::string_view key, const google::protobuf::Message& record) {
     PutBytes(std::string(key), record.SerializeAsString());
   }
@@ -116,6 +120,7 @@ class Transaction : public Reader {
   std::map<std::string, proto::JobCounters> job_counters_;
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   std::vector<std::string> shared_keys_;                           // That it has written.
+  bool is_partitioned_ = false;
   bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> new_tombstones_;
 };

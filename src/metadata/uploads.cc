@@ -5,6 +5,7 @@
 
 #include "metadata/closed_uploads.h"
 #include "metadata/completed_uploads.h"
+#include "metadata/conflicts.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
@@ -93,6 +94,7 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
   if (!state.HasBucket(request.bucket())) {
     return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   }
+  if (auto conflict = FindBucketConflict(state, request.bucket())) return *conflict;
   proto::UploadRecord upload;
   upload.set_upload_id(request.upload_id());
   upload.set_key(request.key());
@@ -105,6 +107,8 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
 absl::StatusOr<proto::ObjectChangeResponse> CompleteUpload(
     Transaction& state, const proto::CompleteUploadRequest& request) {
   RETURN_IF_ERROR(CheckCount("parts", request.parts_size(), kMaxPartCount));
+  if (auto conflict = FindBucketConflict(state, request.bucket())) return *conflict;
+  if (auto conflict = FindObjectConflict(state, request.bucket(), request.key())) return *conflict;
   ASSIGN_OR_RETURN(const proto::ObjectOutcome outcome, PublishUpload(state, request));
   return MakeChangeResponse(state, outcome);
 }

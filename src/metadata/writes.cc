@@ -7,6 +7,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/conflicts.h"
 #include "metadata/copy_holder.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
@@ -176,9 +177,9 @@ proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& 
   return block;
 }
 
-absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
-                                                  const proto::CommitWriteRequest& request,
-                                                  Extents& released) {
+absl::StatusOr<proto::ObjectChangeResponse> PublishWrite(Transaction& state,
+                                                         const proto::CommitWriteRequest& request,
+                                                         Extents& released) {
   const bool is_part = !request.upload_id().empty();
   RETURN_IF_ERROR(CheckObjectKey(request.key()));
   RETURN_IF_ERROR(CheckCount("blocks", request.blocks_size(), kMaxBlocksPerWrite));
@@ -192,6 +193,7 @@ absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
     ASSIGN_OR_RETURN(write, LoadUnfinishedWrite(state, request.write_id()));
   }
   RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
+  if (auto conflict = FindWriteConflict(state, request)) return *conflict;
 
   const proto::ObjectOutcome outcome = PublishObjectOrPart(state, request, released);
   if (write) {
@@ -199,7 +201,7 @@ absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
         state, *write,
         outcome == proto::OBJECT_OK ? proto::OPERATION_COMMITTED : proto::OPERATION_ABORTED);
   }
-  return outcome;
+  return MakeChangeResponse(state, outcome);
 }
 
 absl::StatusOr<proto::MetaAck> OpenWrite(Transaction& state,
@@ -219,9 +221,9 @@ absl::StatusOr<proto::ObjectChangeResponse> CommitWrite(Transaction& state,
                                                         const proto::CommitWriteRequest& request) {
   RETURN_IF_ERROR(CheckCount("frames", request.frames_size(), 0));
   Extents released;
-  ASSIGN_OR_RETURN(const proto::ObjectOutcome outcome, PublishWrite(state, request, released));
+  ASSIGN_OR_RETURN(auto response, PublishWrite(state, request, released));
   ReleaseExtents(state, released);
-  return MakeChangeResponse(state, outcome);
+  return response;
 }
 
 absl::StatusOr<proto::AbortWriteResponse> AbortWrite(Transaction& state,

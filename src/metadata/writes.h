@@ -23,8 +23,8 @@ proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& 
 
 // Publishes an object or part, whose frames the caller has checked, and appends the extents that it
 // replaces to `released`. Writes nothing if it returns an error.
-absl::StatusOr<proto::ObjectOutcome> PublishWrite(Transaction& state,
-                                                  const proto::CommitWriteRequest& request,
-                                                  Extents& released);
+absl::StatusOr<proto::ObjectChangeResponse> PublishWrite(Transaction& state,
+                                                         const proto::CommitWriteRequest& request,
+                                                         Extents& released);
 
 }  // namespace stripeline::metadata

@@ -22,6 +22,7 @@ Task<void> Gateway::Run() {
                                   .main_executor = executor(),
                                   .worker_executors = {executor()},
                                   .metrics = gateway::GatewayMetrics(metrics)};
+  while (!(co_await shared.meta.LoadSlotMap()).ok()) co_await Sleep(100ms);
   co_await shared.cluster.Start(world_.config.nodes.size());
   gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);

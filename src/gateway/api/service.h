@@ -13,7 +13,7 @@ namespace stripeline::gateway {
 class S3Service {
  public:
   S3Service(Backend& backend, Credentials credentials)
-      : backend_(backend), keys_(backend.meta(), std::move(credentials)) {
+      : backend_(backend), keys_(backend.meta().root(), std::move(credentials)) {
     Spawn(backend.executor(), keys_.PollForever());
   }
 

@@ -21,14 +21,14 @@ Backend::Backend(SharedResources& shared, size_t worker_index)
       meta_(executor_, shared.cluster_tls, shared.config),
       transfer_budget_(GetBudgetBytes(shared)),
       decode_budget_(GetBudgetBytes(shared)) {
-  meta_.ShareKnownMark(shared.meta);
+  meta_.ShareState(shared.meta);
   write_pool_.Start();
 }
 
 Task<absl::StatusOr<proto::LookupObjectResponse>> Backend::LookUpObject(
     proto::LookupObjectRequest request) {
   if (cluster().GetClusterVersion() < kBatchedLookupVersion) return meta_.Call(std::move(request));
-  return shared_.lookup_batcher.LookUp(meta_, std::move(request));
+  return shared_.lookup_batcher.LookUp(meta_.root(), std::move(request));
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {

@@ -20,7 +20,7 @@ class Backend {
   const Executor& executor() const { return executor_; }
   // Valid until the caller suspends.
   const ClusterState& cluster() const { return shared_.cluster.GetState(worker_index_); }
-  MetaClient& meta() { return meta_; }
+  MetaGroups& meta() { return meta_; }
   CopyReader& copy_reader() { return copy_reader_; }
   WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
@@ -57,7 +57,7 @@ class Backend {
   SharedResources& shared_;
   const size_t worker_index_;
   const Executor executor_;
-  MetaClient meta_;
+  MetaGroups meta_;
   CopyReader copy_reader_{shared_, worker_index_};
   WritePool write_pool_{*this};
   Semaphore transfer_budget_;

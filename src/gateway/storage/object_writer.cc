@@ -107,7 +107,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::Commit(
     response = co_await SendCommit(md5);
   }
   CO_RETURN_IF_ERROR(response.status());
-  if (write_) write_->MarkCommitted();
+  if (write_ && response->outcome() != proto::OBJECT_SOURCE_CHANGED) write_->MarkCommitted();
   backend_.metrics().written_bytes.Increment(static_cast<double>(written_bytes_));
   co_return response;
 }
@@ -117,8 +117,9 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const
   if (write_) {
     CO_ASSIGN_OR_RETURN(rewrite_lock, co_await write_->FillCommit(commit_));
   }
-  co_return co_await (!remainder_.bytes.empty() ? PackRemainder(md5)
-                                                : backend_.meta().Call(commit_));
+  if (remainder_.bytes.empty()) co_return co_await backend_.meta().Call(commit_);
+  co_return co_await CommitWriteAcrossGroups(backend_.meta(), commit_,
+                                             [&] { return PackRemainder(md5); });
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {

@@ -83,7 +83,7 @@ struct Packer::Batch {
 Packer::Packer(SharedResources& shared)
     : backend_(shared, shared.worker_executors.size()),
       max_batch_count_(shared.worker_executors.size()),
-      committer_(backend_.executor(), backend_.meta()),
+      committer_(backend_.executor(), backend_.meta().root()),
       deferred_write_limit_(kMaxDeferredWriteCount) {
   shared.packer = this;
   Spawn(backend_.executor(), RemoveIdleQueues());

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "gateway/metrics.h"
 #include "gateway/options.h"
 #include "gateway/storage/cluster_monitor.h"
@@ -35,11 +35,11 @@ struct SharedResources {
   const std::vector<Executor> worker_executors;
   GatewayMetrics metrics;
 
-  MetaClient meta{main_executor, cluster_tls, config};  // Only for the main loop.
-  ClusterMonitor cluster{main_executor, meta, worker_executors};
+  MetaGroups meta{main_executor, cluster_tls, config};  // Only for the main loop.
+  ClusterMonitor cluster{main_executor, meta.root(), worker_executors};
   NodePool nodes{cluster, worker_executors, cluster_tls};
   ReplicaChooser replica_chooser{cluster, placement};
-  ReadReporter reporter{main_executor, meta};
+  ReadReporter reporter{main_executor, meta.root()};
   LookupBatcher lookup_batcher;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;

@@ -25,7 +25,7 @@ Request MakeUploadRequest(const std::string& bucket, const proto::UploadRecord& 
   return request;
 }
 
-Task<absl::Status> AbortIfIdle(MetaClient& meta, const std::string& bucket,
+Task<absl::Status> AbortIfIdle(MetaGroups& meta, const std::string& bucket,
                                const proto::UploadRecord& upload, int64_t cutoff_unix_ms) {
   if (upload.created_at_unix_ms() >= cutoff_unix_ms) co_return absl::OkStatus();
   auto list = MakeUploadRequest<proto::ListPartsRequest>(bucket, upload);
@@ -42,7 +42,7 @@ Task<absl::Status> AbortIfIdle(MetaClient& meta, const std::string& bucket,
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ExpireUploadsOfBucket(MetaClient& meta, const std::string& bucket,
+Task<absl::Status> ExpireUploadsOfBucket(MetaGroups& meta, const std::string& bucket,
                                          int64_t cutoff_unix_ms) {
   proto::ListUploadsRequest request;
   request.set_bucket(bucket);
@@ -58,8 +58,8 @@ Task<absl::Status> ExpireUploadsOfBucket(MetaClient& meta, const std::string& bu
   }
 }
 
-Task<absl::Status> ExpireUploads(MetaClient& meta, int64_t cutoff_unix_ms) {
-  CO_ASSIGN_OR_RETURN(const auto listed, co_await FetchBuckets(meta));
+Task<absl::Status> ExpireUploads(MetaGroups& meta, int64_t cutoff_unix_ms) {
+  CO_ASSIGN_OR_RETURN(const auto listed, co_await FetchBuckets(meta.root()));
   for (const proto::BucketRecord& bucket : listed.buckets()) {
     CO_RETURN_IF_ERROR(co_await ExpireUploadsOfBucket(meta, bucket.name(), cutoff_unix_ms));
   }
@@ -76,7 +76,7 @@ int64_t GetLastActivityUnixMs(const proto::ListPartsResponse& upload) {
   return unix_ms;
 }
 
-Task<void> ExpireUploadsForever(MetaClient& meta, Duration expiry, size_t gateway_count) {
+Task<void> ExpireUploadsForever(MetaGroups& meta, Duration expiry, size_t gateway_count) {
   while (true) {
     co_await Sleep(std::min(expiry, kMaxScanInterval));
     if (absl::Uniform<size_t>(absl::BitGen(), 0, gateway_count) >= kScansPerInterval) continue;
