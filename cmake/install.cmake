@@ -3,6 +3,7 @@
 install(TARGETS stripeline DESTINATION bin)
 install(PROGRAMS tools/deploy.py DESTINATION bin RENAME stripeline-deploy)
 install(FILES README.md packaging/topology.example.toml packaging/alerts.yml
+  packaging/grafana-dashboard.json
   DESTINATION share/doc/stripeline)
 install(DIRECTORY docs DESTINATION share/doc/stripeline)
 

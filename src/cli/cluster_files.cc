@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
+#include "cli/prometheus_targets.h"
 #include "cli/role_sections.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
@@ -139,6 +140,7 @@ absl::StatusOr<ClusterConfig> InitializeCluster(const std::string& topology_text
   ASSIGN_OR_RETURN(const KeyPair authority, LoadOrCreateAuthority(config));
   RETURN_IF_ERROR(CheckAuthorityKey(config, authority));
   RETURN_IF_ERROR(WriteCredentials(config));
+  RETURN_IF_ERROR(WritePrometheusTargets(config));
   RETURN_IF_ERROR(WriteFileAtomically(config_path, topology_text));
   return config;
 }

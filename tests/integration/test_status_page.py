@@ -5,10 +5,10 @@ Set STRIPELINE_SCREENSHOT to a path to keep a picture of the page.
 
 import base64
 import hashlib
+import json
 import os
 import re
 import subprocess
-import tomllib
 import urllib.error
 from html import escape
 from pathlib import Path
@@ -110,14 +110,16 @@ def test_page_fits_a_phone_screen(cluster, tmp_path: Path) -> None:
     assert "<title>390</title>" in document
 
 
-def test_alert_rules_use_only_exported_metrics(cluster) -> None:
-    config = tomllib.loads(cluster.config_path.read_text())
-    processes = [*config["archivers"], config["nodes"][0], config["metas"][0], *config["gateways"]]
+def test_alert_rules_and_dashboard_use_only_exported_metrics(cluster) -> None:
+    targets = json.loads((cluster.directory / "prometheus-targets.json").read_text())
+    assert {target["labels"]["instance"]: target["labels"].get("rack") for target in targets} == {
+        process["name"]: process["rack"] for process in cluster.list_processes()
+    }
     metrics = "".join(
-        fetch_text(cluster, f"http://{cluster.host}:{process['port'] + 3}/metrics")
-        for process in processes
+        fetch_text(cluster, f"http://{target['targets'][0]}/metrics") for target in targets
     )
     assert 'stripeline_archiver_job_state{state="running"} 1' in metrics
-    rules = (Path(__file__).parents[2] / "packaging/alerts.yml").read_text()
-    names = set(re.findall(r"stripeline_\w+", rules))
-    assert names and not {name for name in names if not re.search(rf"^{name}\b", metrics, re.M)}
+    for file_name in ("alerts.yml", "grafana-dashboard.json"):
+        contents = (Path(__file__).parents[2] / "packaging" / file_name).read_text()
+        names = set(re.findall(r"stripeline_\w+", contents))
+        assert names and not {name for name in names if not re.search(rf"^{name}\b", metrics, re.M)}
