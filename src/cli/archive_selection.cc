@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "config/files.h"
 #include "packing/block_origin.h"
 #include "striping/stripe_list.h"
@@ -28,7 +28,7 @@ absl::StatusOr<int64_t> ParseAge(const char* flag, const std::string& text) {
 }
 
 // Returns nothing if there is no such object.
-Task<absl::StatusOr<std::optional<proto::ObjectRecord>>> FindObject(MetaClient& meta,
+Task<absl::StatusOr<std::optional<proto::ObjectRecord>>> FindObject(MetaGroups& meta,
                                                                     const std::string& bucket,
                                                                     const std::string& name) {
   proto::LookupObjectRequest request;
@@ -46,7 +46,7 @@ Task<absl::StatusOr<std::optional<proto::ObjectRecord>>> FindObject(MetaClient& 
 }
 
 // Returns the bytes of the IDs of the blocks that `name` stands for.
-Task<absl::StatusOr<BlockIds>> ResolveBlockName(MetaClient& meta, const std::string& bucket,
+Task<absl::StatusOr<BlockIds>> ResolveBlockName(MetaGroups& meta, const std::string& bucket,
                                                 const std::string& name) {
   CO_ASSIGN_OR_RETURN(auto object, co_await FindObject(meta, bucket, name));
   if (object) {
@@ -77,7 +77,7 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
   CO_ASSIGN_OR_RETURN(const std::string text,
                       ReadTextFile(flags.stripes_from, kMaxStripeListBytes));
   CO_ASSIGN_OR_RETURN(const auto stripes, ParseStripeList(text, flags.stripes_from));
-  MetaClient meta(context.executor, context.tls, context.config);
+  MetaGroups meta(context.executor, context.tls, context.config);
   absl::flat_hash_map<std::string, int> first_lines;
   for (const ListedStripe& listed : stripes) {
     // Ten objects of N blocks each make N stripes.
@@ -109,7 +109,7 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
 }
 
 Task<absl::Status> CheckBucketExists(ClientContext& context, const std::string& bucket) {
-  MetaClient meta(context.executor, context.tls, context.config);
+  MetaGroups meta(context.executor, context.tls, context.config);
   proto::ListBucketsRequest request;
   request.set_bucket(bucket);
   CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));

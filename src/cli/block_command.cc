@@ -35,8 +35,8 @@ json DescribeObject(const std::string& bucket, const proto::ObjectRecord& object
           {"extents", std::move(extents)}};
 }
 
-Task<absl::Status> DumpObjects(MetaClient& meta) {
-  CO_ASSIGN_OR_RETURN(const auto buckets, co_await FetchBuckets(meta));
+Task<absl::Status> DumpObjects(MetaGroups& meta) {
+  CO_ASSIGN_OR_RETURN(const auto buckets, co_await FetchBuckets(meta.root()));
   for (const proto::BucketRecord& bucket : buckets.buckets()) {
     proto::DumpObjectsRequest request;
     request.set_bucket(bucket.name());
@@ -49,7 +49,7 @@ Task<absl::Status> DumpObjects(MetaClient& meta) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DumpStripes(MetaClient& meta) {
+Task<absl::Status> DumpStripes(MetaGroups& meta) {
   return meta.VisitPages(proto::ListStripesRequest(), [](const auto& page) {
     for (const proto::StripeDetail& detail : page.stripes()) {
       json blocks = json::array();
@@ -68,7 +68,7 @@ Task<absl::Status> DumpNode(MetaConnection& connection, NodeId node_id) {
                        {"state", GetNodeStateName(connection.cluster, node_id)}});
   proto::ListNodeCopiesRequest request;
   request.set_node_id(node_id);
-  return connection.meta.VisitPages(request, [&connection, node_id](const auto& page) {
+  return connection.groups.VisitPages(request, [&connection, node_id](const auto& page) {
     for (const proto::CopyRecord& copy : page.copies()) {
       if (BelongsToBlock(copy)) continue;
       PrintRecord("copy", DescribeCopy(connection.cluster, node_id, copy.disk_index(),
@@ -93,20 +93,21 @@ Task<absl::Status> ListBlocks(ClientContext& context) {
     for (NodeId node_id = 0; node_id < connection.cluster.topology().node_count(); ++node_id) {
       CO_RETURN_IF_ERROR(co_await DumpNode(connection, node_id));
     }
-    CO_RETURN_IF_ERROR(co_await DumpObjects(connection.meta));
-    CO_RETURN_IF_ERROR(co_await DumpStripes(connection.meta));
+    CO_RETURN_IF_ERROR(co_await DumpObjects(connection.groups));
+    CO_RETURN_IF_ERROR(co_await DumpStripes(connection.groups));
   } else {
     absl::PrintF("%-32s  %10s  %-32s  COPIES\n", "BLOCK", "LENGTH", "STRIPE");
   }
-  co_return co_await connection.meta.VisitPages(proto::ListBlocksRequest(), [&](const auto& page) {
-    for (const proto::BlockRecord& block : page.blocks()) {
-      if (context.is_json) {
-        PrintRecord("block", DescribeBlock(connection.cluster, block));
-      } else {
-        PrintBlockRow(DescribeBlock(connection.cluster, block));
-      }
-    }
-  });
+  co_return co_await connection.groups.VisitPages(
+      proto::ListBlocksRequest(), [&](const auto& page) {
+        for (const proto::BlockRecord& block : page.blocks()) {
+          if (context.is_json) {
+            PrintRecord("block", DescribeBlock(connection.cluster, block));
+          } else {
+            PrintBlockRow(DescribeBlock(connection.cluster, block));
+          }
+        }
+      });
 }
 
 void DefineBlock(CLI::App& root) {

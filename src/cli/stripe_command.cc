@@ -42,7 +42,7 @@ Task<absl::Status> ListStripes(ClientContext& context, bool only_with_deleted) {
   proto::ListStripesRequest request;
   request.set_with_pieces(true);
   CO_RETURN_IF_ERROR(
-      co_await connection.meta.VisitPages(request, [&](const proto::ListStripesResponse& page) {
+      co_await connection.groups.VisitPages(request, [&](const proto::ListStripesResponse& page) {
         for (const proto::StripeDetail& detail : page.stripes()) {
           if (only_with_deleted && detail.stripe().deleted_bytes() == 0) continue;
           const json stripe = DescribeStripe(connection.cluster, detail);
@@ -79,7 +79,7 @@ Task<absl::Status> ShowStripe(ClientContext& context, std::string hex_id) {
   MetaConnection connection(context);
   proto::LookupStripesRequest request;
   request.add_stripe_ids(stripe_id.ToBytes());
-  CO_ASSIGN_OR_RETURN(const auto found, co_await connection.meta.Call(request));
+  CO_ASSIGN_OR_RETURN(const auto found, co_await connection.groups.Call(request));
   if (found.stripes().empty()) co_return absl::NotFoundError("no committed stripe " + hex_id);
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
   const json stripe = DescribeStripe(connection.cluster, found.stripes(0));

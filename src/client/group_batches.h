@@ -72,7 +72,7 @@ inline auto& GetResults(proto::AttemptResults& response) { return *response.muta
 
 // Returns false if `result` is that of a later item than `id`, which the response has left out.
 template <typename Result>
-bool IsResultOf(const Result& result, const std::string& id) {
+bool IsResultOf(const Result& result, std::string_view id) {
   if constexpr (std::same_as<Result, proto::BlockRecord>) {
     return result.block_id() == id || GetOriginalId(result) == id;
   } else if constexpr (std::same_as<Result, proto::StripeDetail>) {

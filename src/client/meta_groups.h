@@ -77,6 +77,7 @@ class MetaGroups {
   Task<std::vector<absl::StatusOr<MetaResponseOf<Request>>>> CallAll(
       const Request& request, Duration timeout = kDefaultMetaTimeout) {
     std::vector<Task<absl::StatusOr<MetaResponseOf<Request>>>> calls;
+    calls.reserve(clients_.size());
     for (MetaClient& client : clients_) calls.push_back(client.Call(request, timeout));
     return WhenAll(std::move(calls));
   }
@@ -100,6 +101,7 @@ class MetaGroups {
     if constexpr (IdBatchRequest<Request>) {
       CO_ASSIGN_OR_RETURN(auto parts, SplitByGroup(std::move(request)));
       std::vector<Task<absl::StatusOr<MetaResponseOf<Request>>>> calls;
+      calls.reserve(parts.size());
       for (const auto& part : parts) calls.push_back(group(part.group).Call(part.request, timeout));
       co_return JoinBatch(parts, co_await WhenAll(std::move(calls)));
     } else if constexpr (IdRequest<Request>) {

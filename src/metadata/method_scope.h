@@ -54,7 +54,7 @@ concept BucketWideRequest = OneOf<Request, proto::ListObjectsRequest, proto::Lis
 
 // The ID whose owner answers a request, or an item of a batch.
 #define STRIPELINE_DEFINE_ROUTING_ID(Message, field) \
-  inline const std::string& GetRoutingId(const proto::Message& message) { return message.field(); }
+  inline std::string_view GetRoutingId(const proto::Message& message) { return message.field(); }
 STRIPELINE_DEFINE_ROUTING_ID(OpenWriteRequest, write_id)
 STRIPELINE_DEFINE_ROUTING_ID(AbortWriteRequest, write_id)
 STRIPELINE_DEFINE_ROUTING_ID(IsCopyKnownRequest, copy_id)
@@ -66,7 +66,7 @@ STRIPELINE_DEFINE_ROUTING_ID(CopyLocation, copy_id)
 STRIPELINE_DEFINE_ROUTING_ID(OpenAttemptsRequest::Attempt, attempt_id)
 STRIPELINE_DEFINE_ROUTING_ID(StripeCommit, stripe_id)
 #undef STRIPELINE_DEFINE_ROUTING_ID
-inline const std::string& GetRoutingId(const std::string& id) { return id; }
+inline std::string_view GetRoutingId(const std::string& id) { return id; }
 
 template <typename Request>
 concept IdRequest = requires(const Request& request) { GetRoutingId(request); };

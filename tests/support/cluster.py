@@ -22,7 +22,10 @@ BINARY_DIRECTORY = Path(
 STRIPELINE = BINARY_DIRECTORY / "stripeline"
 # Timeouts only end a test that hangs; they are generous enough for two cores and sanitizers.
 DEFAULT_TIMEOUT_S = 240.0
+# Runs a test that was written for one metadata group on several.
+DEFAULT_META_GROUP_COUNT = int(os.environ.get("STRIPELINE_TEST_META_GROUPS", 1))
 RESERVATION_PORT = 5000  # Below the ports of a cluster.
+GROUP_FIRST_PORT = 32000  # Of the metadata groups after the root, which keep their ports.
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "check failed:", "terminate called")
 
 Result = TypeVar("Result")
@@ -54,6 +57,11 @@ def run_stripeline(
     return result
 
 
+def list_group_voters(group: int) -> list[str]:
+    """Returns the process names of the voters of a metadata group; 0 is the root."""
+    return [f"g{group}meta{index}" if group > 0 else f"meta{index}" for index in range(5)]
+
+
 def create_topology(
     host: str,
     rack_count: int = 6,
@@ -66,6 +74,7 @@ def create_topology(
     uplink_overrides: Mapping[str, str] | None = None,
     node_disks: Mapping[str, Iterable[Path]] | None = None,
     pack_objects: bool = True,
+    meta_group_count: int = DEFAULT_META_GROUP_COUNT,
 ) -> str:
     """Returns a topology file.
 
@@ -79,7 +88,7 @@ def create_topology(
         settings = settings if "[cluster]" in settings else f"{settings}\n[cluster]"
         settings = settings.replace("[cluster]", "[cluster]\npack_objects = false")
     tables = [settings]
-    ports = iter(range(7000, 32000, 4))
+    ports = iter(range(7000, GROUP_FIRST_PORT, 4))
 
     def add_process(role: str, name: str, keys: str = "") -> None:
         tables.append(
@@ -99,6 +108,10 @@ def create_topology(
             if disks := (node_disks or {}).get(f"r{rack}n{index}"):
                 keys += f"\ndisks = {json.dumps(list(map(str, disks)))}"
             add_process("node", f"r{rack}n{index}", keys)
+    ports = iter(range(GROUP_FIRST_PORT, 32700, 4))
+    for group in range(1, meta_group_count):
+        for name in list_group_voters(group):
+            add_process("meta", name, f"group = {group}")
     return "\n".join(tables) + "\n"
 
 
@@ -115,7 +128,7 @@ def reserve_host() -> socket.socket:
 
 
 class Cluster:
-    """Processes are named gateway0, archiver0-1, meta0-4 and r0n0, r0n1, ..."""
+    """Processes are named gateway0, archiver0-1, meta0-4, g1meta0-4 and r0n0, r0n1, ..."""
 
     def __init__(self, directory: Path, **topology: Any) -> None:
         """Runs `stripeline init`; `topology` holds the arguments of create_topology."""

@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -45,6 +47,28 @@ Task<absl::Status> DeleteKey(Call& call, const std::string& key, const FieldMap&
   co_return co_await DeleteKeys(call, std::move(request));
 }
 
+// `batches` has indexes of `document.objects`, by metadata group. If only some fail, as when a
+// group is down, their keys get the error in `statuses`.
+Task<absl::Status> DeleteBatches(Call& call, const DeleteDocument& document,
+                                 std::map<GroupId, std::vector<size_t>> batches,
+                                 std::vector<absl::Status>& statuses) {
+  // An empty batch still checks the bucket and the signer.
+  if (batches.empty()) batches.try_emplace(kRootGroup);
+  std::vector<Task<absl::Status>> deletions;
+  for (const auto& [group, indexes] : batches) {
+    auto request = call.MakeRequest<proto::DeleteObjectsRequest>();
+    for (const size_t index : indexes) request.add_keys(document.objects[index].key);
+    deletions.push_back(DeleteKeys(call, std::move(request)));
+  }
+  const std::vector<absl::Status> results = co_await WhenAll(std::move(deletions));
+  if (std::ranges::none_of(results, &absl::Status::ok)) co_return results.front();
+  for (auto result = results.begin(); const auto& [group, indexes] : batches) {
+    for (const size_t index : indexes) statuses[index] = *result;
+    ++result;
+  }
+  co_return absl::OkStatus();
+}
+
 void AddResult(const ObjectToDelete& object, const absl::Status& status, XmlWriter& xml) {
   xml.Open(status.ok() ? "Deleted" : "Error");
   xml.Add("Key", object.key);
@@ -67,18 +91,19 @@ Task<absl::Status> DeleteObject(Call& call) {
 Task<absl::Status> DeleteObjects(Call& call) {
   CO_ASSIGN_OR_RETURN(const DeleteDocument document, co_await ReadDeleteDocument(call));
   // Keys without a condition share transactions.
-  auto batch = call.MakeRequest<proto::DeleteObjectsRequest>();
+  std::map<GroupId, std::vector<size_t>> batches;
   std::vector<absl::Status> statuses;
   for (const ObjectToDelete& object : document.objects) {
     absl::Status& status = statuses.emplace_back(ValidateObject(object));
     if (status.ok() && !object.etag) {
-      batch.add_keys(object.key);
+      batches[call.backend.meta().GetKeyGroup(call.target.bucket, object.key)].push_back(
+          statuses.size() - 1);
     } else if (status.ok()) {
       CO_RETURN_IF_ERROR(call.CheckClientIsConnected());
       status = co_await DeleteKey(call, object.key, {{"if-match", *object.etag}});
     }
   }
-  CO_RETURN_IF_ERROR(co_await DeleteKeys(call, std::move(batch)));
+  CO_RETURN_IF_ERROR(co_await DeleteBatches(call, document, std::move(batches), statuses));
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index].ok() && document.is_quiet) continue;
