@@ -25,8 +25,11 @@ using Entry = std::pair<std::string, std::string>;
 constexpr uint64_t kRecordsPerFile = 800'000;
 constexpr size_t kWriterThreadCount = 8;
 constexpr uint32_t kNodeCount = 2400;
+// No running node has such an ID, so none finds a loaded copy missing.
+constexpr uint32_t kFirstNodeId = 1000;
 constexpr int kCopyCount = 3;
 constexpr uint64_t kBlockBytes = 64 * kMiB;
+constexpr uint64_t kMaxMeanObjectBytes = 256 * kKiB;
 
 // SplitMix64, which costs nothing to seed.
 class Generator {
@@ -101,7 +104,7 @@ absl::Status LoadBlockIndexes(rocksdb::DB& database, uint64_t block_count) {
   RETURN_IF_ERROR(LoadTable(database, kCopyCount * block_count, [&](uint64_t index) {
     Generator generator(~index);
     proto::CopyRecord copy;
-    copy.set_node_id(index / copies_per_node);
+    copy.set_node_id(kFirstNodeId + (index / copies_per_node));
     copy.set_copy_id(generator.NextOrderedId(index % copies_per_node, copies_per_node));
     copy.set_block_id(generator.NextId());
     copy.set_state(proto::COPY_LIVE);
@@ -131,7 +134,7 @@ proto::BlockRecord MakeBlockRecord(uint64_t index, uint64_t block_count) {
   for (int copy_index = 0; copy_index < kCopyCount; ++copy_index) {
     proto::BlockCopy* copy = record.add_copies();
     copy->set_copy_id(generator.NextId());
-    copy->set_node_id(generator.Next() % kNodeCount);
+    copy->set_node_id(kFirstNodeId + (generator.Next() % kNodeCount));
     copy->set_state(proto::COPY_LIVE);
   }
   record.set_write_sequence(index + 1);
@@ -147,7 +150,8 @@ proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts) {
   for (const size_t position : {8, 13, 18, 23}) key.insert(position, "-");
   proto::ObjectRecord record;
   record.set_key(key);
-  const uint64_t mean_size = kBlockBytes * counts.block_count / counts.object_count;
+  const uint64_t mean_size =
+      std::min(kBlockBytes * counts.block_count / counts.object_count, kMaxMeanObjectBytes);
   record.set_size(1 + (generator.Next() % std::clamp<uint64_t>(2 * mean_size, 1, kBlockBytes)));
   record.set_etag(EncodeHex(generator.NextId()));
   record.set_modified_at_unix_ms(generator.NextTime());
