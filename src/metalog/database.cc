@@ -1,5 +1,6 @@
 #include "metalog/database.h"
 
+#include <absl/strings/numbers.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -10,6 +11,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <climits>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -31,7 +33,13 @@ constexpr size_t kDeletionWindowKeys = 100000;
 constexpr size_t kDeletionsPerWindow = 20000;
 constexpr uint32_t kDictionaryBytes = 4 * kKiB;
 constexpr uint32_t kDictionarySampleBytes = 256 * kKiB;
-constexpr int kBackgroundJobCount = 4;
+// A compaction holds this much of a table in memory to train its dictionary.
+constexpr uint64_t kDictionaryBufferBytes = 4 * kMiB;
+constexpr int kBackgroundJobCount = 6;
+constexpr int kMemtableCount = 4;
+// The writer slows down beyond these; see CompactionDebt.
+constexpr uint64_t kMaxLevel0FileCount = 24;
+constexpr uint64_t kMinPendingBytesLimit = 64 * kGiB;
 constexpr uint64_t kMaxWalBytes = 256 * kMiB;
 constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 // Smaller or more frequent flushes would multiply the compactions. See journal/metadata-guard.md.
@@ -190,6 +198,10 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   log.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
 
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  // Partitions are read on demand into the block cache, so memory does not grow with the tables.
+  // Only the top levels stay outside it, as do the whole indexes of the tables of earlier releases.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
   rocksdb::ColumnFamilyOptions state;
   state.compression = rocksdb::kLZ4Compression;
   // Unlike LZ4 it has entropy coding, which halves hexadecimal keys. See journal/metadata-scale.md.
@@ -197,6 +209,7 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   state.bottommost_compression_opts.enabled = true;
   state.bottommost_compression_opts.max_dict_bytes = kDictionaryBytes;
   state.bottommost_compression_opts.zstd_max_train_bytes = kDictionarySampleBytes;
+  state.bottommost_compression_opts.max_dict_buffer_bytes = kDictionaryBufferBytes;
   state.level_compaction_dynamic_level_bytes = true;
   // Queues are scanned from their start, which would cross ever more deletion markers.
   state.table_properties_collector_factories.push_back(
@@ -205,6 +218,15 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
   state.memtable_whole_key_filtering = true;
   state.memtable_prefix_bloom_size_ratio = kMemtableBloomRatio;
   state.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  // A write that waits for compactions would look like a hung disk, on all voters at once. The
+  // writer admits fewer transactions instead.
+  for (rocksdb::ColumnFamilyOptions* family : {&state, &log}) {
+    family->level0_slowdown_writes_trigger = INT_MAX;
+    family->level0_stop_writes_trigger = INT_MAX;
+    family->soft_pending_compaction_bytes_limit = 0;
+    family->hard_pending_compaction_bytes_limit = 0;
+    family->max_write_buffer_number = kMemtableCount;
+  }
   return {{rocksdb::kDefaultColumnFamilyName, state}, {kLogFamilyName, log}};
 }
 
@@ -366,6 +388,27 @@ absl::Status Database::FlushIfDue(TimePoint now) {
   options.wait = false;
   options.allow_write_stall = true;  // Otherwise the call waits for compactions.
   return ToStatus(rocksdb_->Flush(options, {state_family_.get(), log_family_.get()}), "flush");
+}
+
+uint64_t Database::GetStateProperty(const std::string& name) const {
+  std::string text;
+  uint64_t value = 0;
+  STRIPELINE_CHECK(rocksdb_->GetProperty(state_family_.get(), name, &text) &&
+                   absl::SimpleAtoi(text, &value));
+  return value;
+}
+
+CompactionDebt Database::GetCompactionDebt() const {
+  using Properties = rocksdb::DB::Properties;
+  CompactionDebt debt{
+      .table_bytes = GetStateProperty(Properties::kLiveSstFilesSize),
+      .pending_bytes = GetStateProperty(Properties::kEstimatePendingCompactionBytes),
+      .level0_file_count = GetStateProperty(Properties::kNumFilesAtLevelPrefix + "0")};
+  debt.ratio_to_limit =
+      std::max(static_cast<double>(debt.level0_file_count) / kMaxLevel0FileCount,
+               static_cast<double>(debt.pending_bytes) /
+                   static_cast<double>(std::max(kMinPendingBytesLimit, debt.table_bytes)));
+  return debt;
 }
 
 std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_bytes) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -25,6 +26,22 @@ namespace stripeline::metalog {
 struct PositionedSnapshot {
   pb::Position position;
   ReadSnapshot snapshot;
+};
+
+// How far the compactions of the state are behind its writes. RocksDB itself never delays a write
+// for them.
+struct CompactionDebt {
+  // Returns how long the writer must pause after an entry of `size_bytes`: nothing up to the limit,
+  // and then more, up to two seconds for each MiB at twice the limit.
+  Duration GetWriteDelay(uint64_t size_bytes) const {
+    const double seconds_per_mib = 2 * std::clamp(ratio_to_limit - 1, 0.0, 1.0);
+    return FromSeconds(std::min(1.0, seconds_per_mib * static_cast<double>(size_bytes) / kMiB));
+  }
+
+  uint64_t table_bytes = 0;
+  uint64_t pending_bytes = 0;
+  uint64_t level0_file_count = 0;
+  double ratio_to_limit = 0;
 };
 
 // A RocksDB database with the key-value state and the tail of the log that produced it. Snapshots
@@ -60,6 +77,8 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   // Starts a background flush if Open would have to replay many writes and the last one started
   // here is not recent. RocksDB alone flushes only a full memtable, whose replay takes seconds.
   absl::Status FlushIfDue(TimePoint now);
+
+  CompactionDebt GetCompactionDebt() const;
 
   // Returns entries from `first_index` on, stopping once they exceed `max_bytes`. The result is
   // empty if that entry is trimmed or does not exist.
@@ -97,6 +116,7 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
 
   Database(std::filesystem::path directory, const MetalogOptions& options);
 
+  uint64_t GetStateProperty(const std::string& name) const;
   absl::Status WriteEntry(const pb::LogEntry& entry, const std::string& bytes,
                           const pb::Position& position, bool must_sync);
 

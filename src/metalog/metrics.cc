@@ -32,6 +32,11 @@ Metrics::Metrics(const MetricFactory& factory)
           factory.AddGauge("deletes_frozen", "1 from a recovery or rollback until fsck")),
       policy_suspended(factory.AddGauge("policy_suspended",
                                         "1 from a recovery or rollback until `metadata confirm`")),
+      table_bytes(factory.AddGauge("table_bytes", "Size of the state's tables")),
+      compaction_debt_ratio(factory.AddGauge(
+          "compaction_debt_ratio", "Pending compactions, relative to where the writer slows down")),
+      throttled_seconds(factory.AddCounter("throttled_seconds_total",
+                                           "Time that the writer has paused for compactions")),
       appended_entries(factory.AddCounter("entries_total", "Log entries appended as the writer")),
       appended_bytes(factory.AddCounter("entry_bytes_total", "Log bytes appended as the writer")),
       takeovers(factory.AddCounter("takeovers_total", "Times this replica became the writer")),

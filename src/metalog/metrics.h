@@ -18,6 +18,9 @@ struct Metrics {
   prometheus::Gauge& state_verified;
   prometheus::Gauge& deletes_frozen;
   prometheus::Gauge& policy_suspended;
+  prometheus::Gauge& table_bytes;
+  prometheus::Gauge& compaction_debt_ratio;
+  prometheus::Counter& throttled_seconds;
   prometheus::Counter& appended_entries;
   prometheus::Counter& appended_bytes;
   prometheus::Counter& takeovers;

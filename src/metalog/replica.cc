@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxUncommittedSnapshots = 64;
 constexpr uint64_t kTrimsPerRetention = 8;
 constexpr Duration kDiskStallTimeout = 3s;
+constexpr Duration kDebtUpdateInterval = 1s;
 
 // Keys that start with a NUL byte belong to the log itself.
 bool HasEntries(const KeyValueReader& reader) {
@@ -78,12 +79,18 @@ bool Replica::IsDiskStalled() const { return Clock::now() > disk_deadline_; }
 Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> entries) {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   CO_RETURN_IF_ERROR(CheckFence(generation));
+  CompactionDebt debt = compaction_debt_;
   const auto apply_entries = [&]() -> absl::StatusOr<std::vector<PositionedSnapshot>> {
+    if (Clock::now() >= next_debt_update_time_) {
+      next_debt_update_time_ = Clock::now() + kDebtUpdateInterval;
+      debt = database_->GetCompactionDebt();
+    }
     RETURN_IF_ERROR(database_->FlushIfDue(Clock::now()));
     return database_->Apply(entries);
   };
   CO_ASSIGN_OR_RETURN(std::vector<PositionedSnapshot> snapshots,
                       co_await RunDiskOperation(apply_entries));
+  compaction_debt_ = debt;
   uint64_t previous_generation = position_.generation();
   for (const PositionedSnapshot& snapshot : snapshots) {
     if (snapshot.position.generation() != previous_generation) generation_start_ = snapshot;

@@ -87,6 +87,8 @@ class Replica {
   uint64_t promised_generation() const { return record_.promised_generation(); }
   uint64_t member_generation() const { return member_generation_; }
   bool is_fenced() const { return Clock::now() < fence_deadline_; }
+  // As of a recent Apply.
+  const CompactionDebt& compaction_debt() const { return compaction_debt_; }
   // True while one change has waited for the disk for seconds.
   bool IsDiskStalled() const;
   // See MemberStatus.
@@ -121,6 +123,8 @@ class Replica {
   std::shared_ptr<Database> database_;
   pb::Position position_;
   uint64_t log_bytes_at_trim_ = 0;
+  CompactionDebt compaction_debt_;
+  TimePoint next_debt_update_time_;
   bool has_marker_ = false;
   std::string cluster_id_;
   bool is_identity_recorded_ = false;

@@ -181,6 +181,8 @@ class EtcdStore final : public ReplicatedStore {
     metrics_.synced_index.Set(static_cast<double>(replica_->position().index()));
     metrics_.commit_index.Set(static_cast<double>(replica_->committed_index()));
     metrics_.state_verified.Set(replica_->database()->is_state_verified() ? 1 : 0);
+    metrics_.table_bytes.Set(static_cast<double>(replica_->compaction_debt().table_bytes));
+    metrics_.compaction_debt_ratio.Set(replica_->compaction_debt().ratio_to_limit);
     const ReadSnapshot snapshot = GetLocalSnapshot();
     const metadata::Reader state(*snapshot);
     metrics_.deletes_frozen.Set(state.AreDeletesFrozen() ? 1 : 0);

@@ -97,7 +97,8 @@ Task<absl::Status> Writer::AppendUntilStopped() {
   environment_.metrics.takeovers.Increment();
   spdlog::info("metadata writer from {}", FormatPosition(head_.position()));
   while (!is_stopped_) {
-    const TimePoint heartbeat_time = Clock::now() + kHeartbeatInterval;
+    TimePoint heartbeat_time = Clock::now() + kHeartbeatInterval;
+    if (Clock::now() < throttled_until_) heartbeat_time = std::min(heartbeat_time, throttled_until_);
     while (!is_stopped_ && !CanAppendBatch() &&
            co_await work_available_.WaitUntil(heartbeat_time)) {
     }
@@ -149,7 +150,7 @@ Task<void> Writer::Drain(std::string proposer_name) {
 }
 
 bool Writer::CanAppendBatch() const {
-  return open_batch_ != nullptr && Clock::now() >= draining_until_ &&
+  return open_batch_ != nullptr && Clock::now() >= std::max(draining_until_, throttled_until_) &&
          head_.position().index() - commit_index_ < kMaxUnacknowledgedEntries;
 }
 
@@ -223,6 +224,9 @@ Task<absl::Status> Writer::AppendOpenBatch() {
   sealed_batches_.push_back(batch);
   batch->index = head_.position().index() + 1;
   open_writes_.HandOverTo(appending_writes_);
+  const Duration delay = environment_.replica.compaction_debt().GetWriteDelay(batch->size_bytes);
+  throttled_until_ = Clock::now() + delay;
+  environment_.metrics.throttled_seconds.Increment(ToSeconds(delay));
   co_return co_await AppendEntry();
 }
 

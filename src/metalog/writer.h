@@ -88,6 +88,7 @@ class Writer {
   int64_t revision_;
   TimePoint last_update_time_;
   TimePoint draining_until_;
+  TimePoint throttled_until_;  // While compactions are behind.
   std::map<std::string, TimePoint> next_drain_times_;  // By proposer.
   bool is_stopped_ = false;
   bool has_stalled_ = false;
