@@ -153,10 +153,13 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
       "GOMAXPROCS=2", "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map", nullptr};
 
   const pid_t parent = getpid();
-  const pid_t child = fork();
+  // fork would stop the event loop while it copies the cache's page tables, and posix_spawn cannot
+  // set the parent-death signal.
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t child = vfork();
   if (child < 0) return MakeErrnoStatus("fork etcd");
   if (child == 0) {
-    // Only async-signal-safe calls may follow fork.
+    // The child shares the parent's memory, so it makes only system calls.
     const int log = open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && log >= 0) {
       dup2(log, STDOUT_FILENO);
@@ -167,6 +170,7 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
     }
     _exit(kExecFailureStatus);
   }
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   current_pid = pid_ = child;
   return absl::OkStatus();
 }
