@@ -45,6 +45,7 @@ constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 // Smaller or more frequent flushes would multiply the compactions. See journal/metadata-guard.md.
 constexpr uint64_t kMinFlushBytes = 8 * kMiB;
 constexpr Duration kMinFlushInterval = 10s;
+constexpr uint64_t kMinPinnedLogBytes = 1 * kGiB;
 constexpr uint64_t kReadaheadBytes = 2 * kMiB;
 // One thread inserts about 200,000 mutations/s, so a large entry is split among several.
 constexpr size_t kMinMutationsPerThread = 500;
@@ -422,7 +423,9 @@ std::vector<std::string> Database::ReadLog(uint64_t first_index, uint64_t max_by
   return entries;
 }
 
-absl::Status Database::TrimLog(uint64_t commit_index) {
+absl::Status Database::TrimLog(uint64_t commit_index, uint64_t pinned_index) {
+  const uint64_t pinned_bytes =
+      std::max(kMinPinnedLogBytes, GetStateProperty(rocksdb::DB::Properties::kLiveSstFilesSize));
   // Binary search for the oldest entry within the retention.
   const FamilyReader log(*rocksdb_, *log_family_);
   uint64_t low = trimmed_index_;
@@ -431,9 +434,11 @@ absl::Status Database::TrimLog(uint64_t commit_index) {
     const uint64_t middle = low + (high - low) / 2;
     const std::optional<std::string> bytes = log.Get(MakeEntryKey(middle));
     pb::LogEntry entry;
+    const uint64_t max_bytes =
+        options_.log_retention_bytes + (middle >= pinned_index ? pinned_bytes : 0);
     const bool is_retained =
         bytes.has_value() && entry.ParseFromString(*bytes) &&
-        position_.log_bytes() - entry.previous().log_bytes() <= options_.log_retention_bytes;
+        position_.log_bytes() - entry.previous().log_bytes() <= max_bytes;
     if (is_retained) {
       high = middle;
     } else {

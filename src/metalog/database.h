@@ -84,8 +84,9 @@ class Database final : public KeyValueReader, public std::enable_shared_from_thi
   // empty if that entry is trimmed or does not exist.
   std::vector<std::string> ReadLog(uint64_t first_index, uint64_t max_bytes) const;
 
-  // Deletes the entries before `commit_index` that are older than the retention.
-  absl::Status TrimLog(uint64_t commit_index);
+  // Deletes the entries before `commit_index` that are older than the retention. Those from
+  // `pinned_index` on stay until a replay of the log would cost more than a copy of the tables.
+  absl::Status TrimLog(uint64_t commit_index, uint64_t pinned_index = UINT64_MAX);
 
   // Creates a consistent copy in `directory`, which must not exist, from hard links.
   absl::Status CreateCheckpoint(const std::filesystem::path& directory) const;

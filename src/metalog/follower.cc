@@ -32,6 +32,7 @@ Task<void> Follower::Run() {
     const ProcessConfig* writer = tracker.FindLiveWriter();
     const ProcessConfig* source = writer != nullptr ? writer : FindBaseSource();
     if (source == nullptr || source->name == environment_.self.name) {
+      if (source != nullptr) is_replay_finished_.Set();
       co_await tracker.WaitForChange(kIdleInterval);
       continue;
     }
@@ -96,6 +97,7 @@ Task<absl::Status> Follower::Fetch(const ProcessConfig& writer) {
   if (replica.position().generation() == generation &&
       replica.position().index() >= response.commit_index()) {
     caught_up_until_ = Clock::now() + kCaughtUpDuration;
+    is_replay_finished_.Set();
   }
   co_return absl::OkStatus();
 }
@@ -165,6 +167,8 @@ Task<absl::Status> Follower::CopyCheckpoint(const ProcessConfig& writer, uint64_
                                             bool is_diverged) {
   Replica& replica = environment_.replica;
   is_downloading_ = true;
+  is_replay_finished_.Reset();
+  if (!is_pinning_logs_) SpawnNow(environment_.executor, PinLogsUntilCaughtUp());
   const ProcessConfig& source = *co_await ChooseCheckpointSource(writer, generation);
   spdlog::info("copying a checkpoint from {}: local_position={} is_diverged={}", source.name,
                FormatPosition(replica.position()), is_diverged);
@@ -189,6 +193,28 @@ Task<absl::Status> Follower::CopyCheckpoint(const ProcessConfig& writer, uint64_
     co_await Sleep(kCheckpointRetryDelay);
   }
   co_return status;
+}
+
+Task<void> Follower::PinLogsUntilCaughtUp() {
+  is_pinning_logs_ = true;
+  while (!is_replay_finished_.is_set()) {
+    pb::RetainLogRequest request;
+    request.set_index(is_downloading_ ? 0 : environment_.replica.position().index());
+    SendLogPins(request);
+    co_await is_replay_finished_.WaitFor(kLogPinRenewalInterval);
+  }
+  SendLogPins({});
+  is_pinning_logs_ = false;
+}
+
+void Follower::SendLogPins(const pb::RetainLogRequest& request) {
+  for (const ProcessConfig& meta : environment_.config.metas) {
+    if (!meta.is_voter || meta.name == environment_.self.name) continue;
+    Spawn(environment_.executor, [this, &meta, request]() -> Task<void> {
+      // The next renewal, or the pin's expiry, covers a failure.
+      (co_await checkpoint_client_.Call<pb::RetainLogResponse>(meta.address, request)).IgnoreError();
+    });
+  }
 }
 
 Task<absl::StatusOr<pb::FetchBaseResponse>> ServeBase(Environment& environment,

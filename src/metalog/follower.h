@@ -46,6 +46,10 @@ class Follower {
                                                     uint64_t generation);
   Task<absl::Status> CopyCheckpoint(const ProcessConfig& writer, uint64_t generation,
                                     bool is_diverged);
+  // Keeps every voter from trimming the entries that follow the checkpoint, until the replica has
+  // replayed them. Any voter may be the writer by then.
+  Task<void> PinLogsUntilCaughtUp();
+  void SendLogPins(const pb::RetainLogRequest& request);
 
   Environment& environment_;
   RpcClient& client_;
@@ -58,6 +62,8 @@ class Follower {
   TimePoint response_time_;
   TimePoint no_quorum_since_ = TimePoint::max();
   bool is_downloading_ = false;
+  bool is_pinning_logs_ = false;
+  Event is_replay_finished_;
   std::map<std::string, int> failure_counts_;  // By source, since the last installed checkpoint.
 };
 

@@ -253,8 +253,10 @@ Task<absl::Status> Replica::TrimLogIfDue() {
     co_return absl::OkStatus();
   }
   log_bytes_at_trim_ = position_.log_bytes();
+  const uint64_t commit_index = committed_index();
+  const uint64_t pinned_index = log_pins_.GetFirstPinnedIndex(Clock::now());
   co_return co_await RunDiskOperation(
-      [this, commit_index = committed_index()] { return database_->TrimLog(commit_index); });
+      [&] { return database_->TrimLog(commit_index, pinned_index); });
 }
 
 // Only a snapshot of the committed generation is known to be a prefix of the committed log.

@@ -12,6 +12,7 @@
 
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
+#include "metalog/log_pins.h"
 #include "net/async.h"
 #include "proto/meta.pb.h"
 
@@ -82,6 +83,7 @@ class Replica {
   }
   uint64_t committed_index() const { return committed_.position.index(); }
   const std::shared_ptr<Database>& database() const { return database_; }
+  LogPins& log_pins() { return log_pins_; }
   const DataDirectory& directory() const { return directory_; }
   const MetalogOptions& options() const { return options_; }
   uint64_t promised_generation() const { return record_.promised_generation(); }
@@ -123,6 +125,7 @@ class Replica {
   std::shared_ptr<Database> database_;
   pb::Position position_;
   uint64_t log_bytes_at_trim_ = 0;
+  LogPins log_pins_;
   CompactionDebt compaction_debt_;
   TimePoint next_debt_update_time_;
   bool has_marker_ = false;

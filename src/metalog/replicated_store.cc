@@ -58,6 +58,14 @@ class EtcdStore final : public ReplicatedStore {
           if (writer == nullptr) co_return MakeNotWriterError();
           co_return co_await writer->ServeFetch(std::move(request));
         });
+    server.Register<pb::RetainLogRequest>(
+        [this](pb::RetainLogRequest request,
+               ServerCall& call) -> Task<absl::StatusOr<pb::RetainLogResponse>> {
+          replica_->log_pins().SetPin(
+              call.peer->name, request.has_index() ? std::optional(request.index()) : std::nullopt,
+              Clock::now());
+          co_return pb::RetainLogResponse();
+        });
     server.Register<pb::FetchBaseRequest>([this](pb::FetchBaseRequest request) {
       return ServeBase(environment_, std::move(request));
     });
