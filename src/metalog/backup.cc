@@ -39,7 +39,7 @@ absl::StatusOr<pb::BackupRecord> VerifyDatabase(const fs::path& directory,
 }
 
 absl::StatusOr<pb::BackupRecord> FinishBackup(std::shared_ptr<Database> database,
-                                              const BackupSource& source) {
+                                              const BackupSource& source, const fs::path& base_directory) {
   pb::BackupRecord record = DescribeDatabase(*database);
   const fs::path directory = database->directory();
   database.reset();  // Its files change until it is closed.
@@ -51,6 +51,14 @@ absl::StatusOr<pb::BackupRecord> FinishBackup(std::shared_ptr<Database> database
   RETURN_IF_ERROR(CheckClusterId("the checkpoint", record.cluster_id(), source.cluster_id));
   record.set_format_version(kFormatVersion);
   ASSIGN_OR_RETURN(*record.mutable_files(), ListFiles(directory));
+  record.set_source_name(source.name);
+  for (const pb::CheckpointFile& file : record.files()) {
+    std::error_code error;
+    if (!base_directory.empty() &&
+        fs::equivalent(directory / file.name(), base_directory / file.name(), error)) {
+      record.set_linked_bytes(record.linked_bytes() + file.size_bytes());
+    }
+  }
   RETURN_IF_ERROR(WriteFileAtomically(directory / kBackupRecordName, record.SerializeAsString()));
   return record;
 }
@@ -81,7 +89,7 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
 
 }  // namespace
 
-absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters) {
+absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters, const std::string& preferred_name) {
   // A replaced writer claims the role until its next append fails.
   const auto writer = std::ranges::max_element(
       voters, {}, [](const pb::MemberStatus& voter) { return GetTenure(voter.local_writer()); });
@@ -95,18 +103,29 @@ absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStat
   }
   // One of any three members has synced each acknowledged entry.
   const auto latest = std::ranges::max_element(voters, IsBefore, &pb::MemberStatus::position);
-  return BackupSource{.name = writer->name(),
+  const bool is_preferred_member = std::ranges::any_of(voters, [&](const pb::MemberStatus& voter) {
+    return voter.name() == preferred_name && !voter.is_disk_stalled() &&
+           voter.member_generation() == writer->local_writer().generation() &&
+           voter.position().generation() == voter.member_generation();
+  });
+  return BackupSource{.name = is_preferred_member ? preferred_name : writer->name(),
                       .cluster_id = writer->cluster_id(),
                       .required_position = latest->position()};
 }
 
 Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
-                                                    fs::path output_directory) {
+                                                    fs::path output_directory, fs::path base_directory) {
   if (fs::exists(output_directory)) {
     co_return absl::AlreadyExistsError("backup directory exists: " + output_directory.string());
   }
+  pb::BackupRecord base;
+  if (!base_directory.empty()) {
+    CO_RETURN_IF_ERROR(AddContext(ReadRecordFile(base_directory / kBackupRecordName, base),
+                                  "the base is not a complete backup"));
+  }
   const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
-  CO_ASSIGN_OR_RETURN(const BackupSource source, ChooseBackupSource(voters));
+  // Each voter has tables of its own.
+  CO_ASSIGN_OR_RETURN(const BackupSource source, ChooseBackupSource(voters, base.source_name()));
   const Address address = config.FindProcess(source.name)->address;
   const pb::Position& required = source.required_position;
   pb::SyncedIndexRequest request;
@@ -118,10 +137,13 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
     co_return MakeErrnoStatus("cannot chmod " + output_directory.string());
   }
   BlockingPool pool(kDownloadThreadCount);
-  CO_ASSIGN_OR_RETURN(
-      std::shared_ptr<Database> database,
-      co_await FetchVerifiedCheckpoint(client, address, output_directory, MetalogOptions(), pool));
-  co_return co_await pool.Run([&] { return FinishBackup(std::move(database), source); });
+  auto database = co_await FetchVerifiedCheckpoint(client, address, output_directory,
+                                                   MetalogOptions(), pool, base_directory);
+  if (absl::IsDataLoss(database.status()) && !base_directory.empty()) {
+    co_return AddContext(database.status(), "the base may be damaged; back up without it");
+  }
+  CO_RETURN_IF_ERROR(database.status());
+  co_return co_await pool.Run([&] { return FinishBackup(*std::move(database), source, base_directory); });
 }
 
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,

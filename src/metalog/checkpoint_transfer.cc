@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -16,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kChunkBytes = 4 * kMiB;
+// Covers a table's properties, which name the random session ID of the process that wrote it.
+constexpr uint64_t kTableTailBytes = 16 * kKiB;
 constexpr int kConcurrentFileCount = 4;
 constexpr size_t kMaxCheckpointCount = 16;
 constexpr Duration kIdleTimeout = 60s;
@@ -54,27 +57,52 @@ absl::StatusOr<pb::Checkpoint> CreateAndList(const Database& database, const pb:
 
 // The state that the concurrent workers of one download share.
 struct Download {
-  Task<absl::Status> CopyFile(const pb::CheckpointFile& file) {
-    CO_RETURN_IF_ERROR(CheckFileName(file.name()));
+  Task<absl::StatusOr<ByteBuffer>> FetchChunk(const pb::CheckpointFile& file, uint64_t offset) {
     pb::ReadCheckpointRequest request;
     request.set_id(checkpoint.id());
     request.set_file_name(file.name());
+    request.set_offset(offset);
+    request.set_length(std::min(kChunkBytes, file.size_bytes() - offset));
+    ByteBuffer bytes;
+    CO_RETURN_IF_ERROR(
+        (co_await client.Call<pb::ReadCheckpointResponse>(
+             address, request, {.timeout = kChunkTimeout, .response_buffer = &bytes}))
+            .status());
+    if (bytes.size() == request.length()) co_return bytes;
+    co_return absl::DataLossError(
+        absl::StrFormat("short checkpoint read: file=%s offset=%d expected=%d actual=%d",
+                        file.name(), offset, request.length(), bytes.size()));
+  }
+
+  // Returns whether the base has the same table. File names repeat among databases.
+  Task<absl::StatusOr<bool>> LinkTable(const pb::CheckpointFile& file) {
+    const fs::path base_path = base_directory / file.name();
+    std::error_code error;
+    if (base_directory.empty() || base_path.extension() != ".sst" ||
+        fs::file_size(base_path, error) != file.size_bytes()) {
+      co_return false;
+    }
+    const uint64_t offset = file.size_bytes() - std::min(kTableTailBytes, file.size_bytes());
+    CO_ASSIGN_OR_RETURN(const ByteBuffer tail, co_await FetchChunk(file, offset));
+    co_return co_await pool.Run([&]() -> absl::StatusOr<bool> {
+      ASSIGN_OR_RETURN(const std::string base_tail, ReadChunk(base_path, offset, tail.size()));
+      if (base_tail != tail.view()) return false;
+      if (link(base_path.c_str(), (directory / file.name()).c_str()) == 0) return true;
+      return MakeErrnoStatus("cannot create a hard link to " + base_path.string());
+    });
+  }
+
+  Task<absl::Status> CopyFile(const pb::CheckpointFile& file) {
+    CO_RETURN_IF_ERROR(CheckFileName(file.name()));
+    CO_ASSIGN_OR_RETURN(const bool is_linked, co_await LinkTable(file));
+    if (is_linked) co_return absl::OkStatus();
+    uint64_t offset = 0;
     do {
-      request.set_length(std::min(kChunkBytes, file.size_bytes() - request.offset()));
-      ByteBuffer bytes;
+      CO_ASSIGN_OR_RETURN(const ByteBuffer bytes, co_await FetchChunk(file, offset));
       CO_RETURN_IF_ERROR(
-          (co_await client.Call<pb::ReadCheckpointResponse>(
-               address, request, {.timeout = kChunkTimeout, .response_buffer = &bytes}))
-              .status());
-      if (bytes.size() != request.length()) {
-        co_return absl::DataLossError(
-            absl::StrFormat("short checkpoint read: file=%s offset=%d expected=%d actual=%d",
-                            file.name(), request.offset(), request.length(), bytes.size()));
-      }
-      CO_RETURN_IF_ERROR(co_await pool.Run(
-          [&] { return WriteChunk(directory / file.name(), request.offset(), bytes); }));
-      request.set_offset(request.offset() + request.length());
-    } while (request.offset() < file.size_bytes());
+          co_await pool.Run([&] { return WriteChunk(directory / file.name(), offset, bytes); }));
+      offset += bytes.size();
+    } while (offset < file.size_bytes());
     co_return absl::OkStatus();
   }
 
@@ -88,15 +116,16 @@ struct Download {
   BlockingPool& pool;
   Address address;
   fs::path directory;
+  fs::path base_directory;
   pb::Checkpoint checkpoint;
   int next_file_index = 0;
   absl::Status status;
 };
 
 Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address, fs::path directory,
-                                      BlockingPool& pool) {
+fs::path base_directory, BlockingPool& pool) {
   CO_RETURN_IF_ERROR(CreateDirectories(directory));
-  Download download{.client = client, .pool = pool, .address = address, .directory = directory};
+  Download download{.client = client, .pool = pool, .address = address, .directory = directory, .base_directory = std::move(base_directory)};
   CO_ASSIGN_OR_RETURN(download.checkpoint,
                       co_await client.Call<pb::Checkpoint>(address, pb::CreateCheckpointRequest(),
                                                            {.timeout = kCreateTimeout}));
@@ -216,8 +245,8 @@ Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(RpcClien
                                                                         Address address,
                                                                         fs::path directory,
                                                                         MetalogOptions options,
-                                                                        BlockingPool& pool) {
-  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, directory, pool));
+                                                                        BlockingPool& pool, fs::path base_directory) {
+  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, directory, std::move(base_directory), pool));
   auto database = co_await pool.Run([&]() -> absl::StatusOr<std::shared_ptr<Database>> {
     ASSIGN_OR_RETURN(auto opened,
                      Database::Open(directory, options, Database::OpenMode::kExisting));

@@ -43,9 +43,10 @@ class CheckpointServer {
 
 // Copies a new checkpoint of the replica at `address` into `directory`, which it creates. Returns
 // it once its files are synced and verified. If they are unusable, asks that replica to verify its
-// own. The transfer holds at most 16 MiB in memory.
+// own. The transfer holds at most 16 MiB in memory. Tables that `base_directory` has too are hard
+// links to those.
 Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(
     RpcClient& client, Address address, std::filesystem::path directory, MetalogOptions options,
-    BlockingPool& pool);
+    BlockingPool& pool, std::filesystem::path base_directory = {});
 
 }  // namespace stripeline::metalog
