@@ -37,9 +37,9 @@ class Workload {
     path.resize(4);
     if (path[0] == "append") co_return co_await Append(path[1], path[2]);
     if (path[0] == "get-in-transaction") co_return co_await GetInTransaction(path[1]);
-    if (path[0] == "get" || path[0] == "frozen") {
+    if (path[0] == "get") co_return co_await Get(path[1]);
+    if (path[0] == "frozen") {
       CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-      if (path[0] == "get") co_return snapshot->Get(path[1]).value_or("");
       co_return snapshot->Get(kDeletesFrozenKey).has_value() ? "1" : "0";
     }
     uint64_t client_count = 0;
@@ -61,6 +61,16 @@ class Workload {
       transaction.Put(key, value);
       return absl::OkStatus();
     }));
+    co_return value;
+  }
+
+  Task<Text> Get(std::string key) {
+    std::string value;
+    CO_RETURN_IF_ERROR(
+        co_await store_.RunLinearizableRead([&](const KeyValueReader& state) -> Task<void> {
+          value = state.Get(key).value_or("");
+          co_return;
+        }));
     co_return value;
   }
 

@@ -348,7 +348,7 @@ absl::StatusOr<std::vector<PositionedSnapshot>> Database::Apply(
     RETURN_IF_ERROR(WriteEntry(*entry, entries[index], next_position,
                                /*must_sync=*/index + 1 == entries.size()));
     position_ = next_position;
-    snapshots.push_back(GetSnapshot());
+    snapshots.emplace_back(GetSnapshot()).changed_keys = HashChangedKeys(*entry);
   }
   return snapshots;
 }

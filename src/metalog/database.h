@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "metalog/changed_keys.h"
 #include "metalog/log_entry.h"
 #include "metalog/options.h"
 #include "metalog/read_snapshot.h"
@@ -26,6 +27,7 @@ namespace stripeline::metalog {
 struct PositionedSnapshot {
   pb::Position position;
   ReadSnapshot snapshot;
+  KeyHashes changed_keys;  // By that entry. Null unless Apply has returned the snapshot.
 };
 
 // How far the compactions of the state are behind its writes. RocksDB itself never delays a write

@@ -21,6 +21,8 @@ struct Metrics {
   prometheus::Gauge& table_bytes;
   prometheus::Gauge& compaction_debt_ratio;
   prometheus::Counter& throttled_seconds;
+  prometheus::Counter& early_reads;
+  prometheus::Counter& read_conflicts;
   prometheus::Counter& appended_entries;
   prometheus::Counter& appended_bytes;
   prometheus::Counter& takeovers;

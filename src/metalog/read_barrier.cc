@@ -41,17 +41,25 @@ ReadBarrier::ReadBarrier(Environment& environment, const TlsContext& tls, RpcSer
       [this](pb::SyncedIndexRequest request) { return GetSyncedIndex(std::move(request)); });
 }
 
-Task<absl::Status> ReadBarrier::Wait(TimePoint deadline) {
+Task<absl::Status> ReadBarrier::Wait(TimePoint deadline, EarlyRead early_read) {
   while (true) {
-    const absl::Status status = co_await WaitOnce(deadline);
+    const absl::Status status = co_await WaitOnce(deadline, early_read);
     if (status.ok() || Clock::now() + kRetryDelay >= deadline) co_return status;
     co_await Sleep(kRetryDelay);
   }
 }
 
-Task<absl::Status> ReadBarrier::WaitOnce(TimePoint deadline) {
+Task<absl::Status> ReadBarrier::WaitOnce(TimePoint deadline, const EarlyRead& early_read) {
   Replica& replica = environment_.replica;
   CO_ASSIGN_OR_RETURN(pb::LogIndex head, co_await head_query_.Call());
+  if (early_read && !replica.HasCommitted(head) &&
+      replica.committed_position().generation() == head.generation()) {
+    auto entries = replica.changed_keys().FindEntries(head.generation(), replica.committed_index(),
+                                                      head.index());
+    if (entries && co_await early_read(replica.committed_snapshot(), *std::move(entries))) {
+      co_return absl::OkStatus();
+    }
+  }
   while (!replica.HasCommitted(head)) {
     if (Clock::now() >= deadline) {
       co_return absl::UnavailableError(
@@ -88,6 +96,9 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
                                                             size_t answer_count) {
   const auto round = std::make_shared<Round>();
   *round->request.mutable_minimum() = minimum;
+  Replica& replica = environment_.replica;
+  round->request.set_known_index(
+      replica.changed_keys().GetKnownIndex(minimum.generation(), replica.position().index()));
   std::vector<const ProcessConfig*> voters = voters_;
   const auto self = std::ranges::find(voters, environment_.self.name, &ProcessConfig::name);
   if (self != voters.end()) std::iter_swap(voters.begin(), self);
@@ -125,27 +136,28 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
   });
   std::vector<uint64_t>& indexes = round->indexes;
   std::ranges::sort(indexes);
-  environment_.replica.NoteCommitted(
+  replica.NoteCommitted(
       MakeLogIndex(minimum.generation(), indexes[indexes.size() - kCommitQuorum]));
   co_return MakeLogIndex(minimum.generation(), indexes[kCommitQuorum - 1]);
 }
 
 Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter) {
-  const absl::StatusOr<pb::LogIndex> synced = co_await (
+  const absl::StatusOr<pb::SyncedIndexResponse> synced = co_await (
       voter->name == environment_.self.name
           ? GetSyncedIndex(round->request)
-          : client_.Call<pb::LogIndex>(voter->address, round->request, {.timeout = kRoundTimeout}));
+          : client_.Call<pb::SyncedIndexResponse>(voter->address, round->request, {.timeout = kRoundTimeout}));
   if (!synced.ok()) {
     ++round->failure_count;
     round->changed.NotifyAll();
   } else {
+    environment_.replica.changed_keys().AddEntries(*synced);
     round->answered.push_back(voter);
     round->indexes.push_back(synced->index());
     if (round->answered.size() >= kCommitQuorum) round->changed.NotifyAll();
   }
 }
 
-Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::GetSyncedIndex(pb::SyncedIndexRequest request) {
+Task<absl::StatusOr<pb::SyncedIndexResponse>> ReadBarrier::GetSyncedIndex(pb::SyncedIndexRequest request) {
   Replica& replica = environment_.replica;
   const uint64_t generation = request.minimum().generation();
   if (replica.member_generation() == generation) {
@@ -154,7 +166,13 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::GetSyncedIndex(pb::SyncedIndexRe
   const pb::LogIndex& index = replica.member_index();
   if (generation != 0 && replica.position().generation() == generation &&
       GetOrder(index) >= GetOrder(request.minimum())) {
-    co_return index;
+    pb::SyncedIndexResponse response;
+    response.set_generation(index.generation());
+    response.set_index(index.index());
+    if (request.known_index() != 0) {
+      replica.changed_keys().CopyEntries(request.known_index(), response);
+    }
+    co_return response;
   }
   co_return absl::UnavailableError(
       absl::StrFormat("not synced as a member: generation=%d index=%d position=%s", generation,

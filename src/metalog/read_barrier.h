@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -23,19 +24,23 @@ class ReadBarrier {
  public:
   ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server);
 
+  // Receives the committed snapshot and the keys of the entries that it may lack. Returns whether it
+  // needs no later snapshot.
+  using EarlyRead = std::function<Task<bool>(ReadSnapshot, std::vector<KeyHashes>)>;
+
   // Returns OK once the replica's committed snapshot contains every entry that was acknowledged
-  // before the call, or Unavailable around `deadline`.
-  Task<absl::Status> Wait(TimePoint deadline);
+  // before the call, or `early_read` has returned true. Returns Unavailable around `deadline`.
+  Task<absl::Status> Wait(TimePoint deadline, EarlyRead early_read = nullptr);
 
  private:
   struct Round;
 
-  Task<absl::Status> WaitOnce(TimePoint deadline);
+  Task<absl::Status> WaitOnce(TimePoint deadline, const EarlyRead& early_read);
   Task<void> ConfirmRequiredIndex();
   Task<absl::StatusOr<pb::LogIndex>> QueryHead(size_t answer_count);
   Task<absl::StatusOr<pb::LogIndex>> QueryQuorum(pb::LogIndex minimum, size_t answer_count);
   Task<void> QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter);
-  Task<absl::StatusOr<pb::LogIndex>> GetSyncedIndex(pb::SyncedIndexRequest request);
+  Task<absl::StatusOr<pb::SyncedIndexResponse>> GetSyncedIndex(pb::SyncedIndexRequest request);
 
   Environment& environment_;
   RpcClient client_;

@@ -95,6 +95,7 @@ Task<absl::Status> Replica::Apply(uint64_t generation, std::vector<std::string> 
   for (const PositionedSnapshot& snapshot : snapshots) {
     if (snapshot.position.generation() != previous_generation) generation_start_ = snapshot;
     previous_generation = snapshot.position.generation();
+    changed_keys_.AddEntry(previous_generation, snapshot.position.index(), snapshot.changed_keys);
   }
   CO_RETURN_IF_ERROR(co_await Publish(std::move(snapshots)));
   co_return co_await TrimLogIfDue();

@@ -81,8 +81,10 @@ class Replica {
   const ReadSnapshot& latest_snapshot() const {
     return (uncommitted_.empty() ? committed_ : uncommitted_.back()).snapshot;
   }
+  const pb::Position& committed_position() const { return committed_.position; }
   uint64_t committed_index() const { return committed_.position.index(); }
   const std::shared_ptr<Database>& database() const { return database_; }
+  ChangedKeyTable& changed_keys() { return changed_keys_; }
   LogPins& log_pins() { return log_pins_; }
   const DataDirectory& directory() const { return directory_; }
   const MetalogOptions& options() const { return options_; }
@@ -125,6 +127,7 @@ class Replica {
   std::shared_ptr<Database> database_;
   pb::Position position_;
   uint64_t log_bytes_at_trim_ = 0;
+  ChangedKeyTable changed_keys_;
   LogPins log_pins_;
   CompactionDebt compaction_debt_;
   TimePoint next_debt_update_time_;

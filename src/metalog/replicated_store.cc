@@ -105,6 +105,27 @@ class EtcdStore final : public ReplicatedStore {
     co_return replica_->committed_snapshot();
   }
 
+  Task<absl::Status> RunLinearizableRead(ReadFunction read) override {
+    const TimePoint start = Clock::now();
+    std::optional<Duration> early_read_delay;
+    const auto read_early = [&](ReadSnapshot snapshot,
+                                std::vector<KeyHashes> entries) -> Task<bool> {
+      const Duration delay = Clock::now() - start;
+      const ConflictDetectingReader reader(*snapshot, std::move(entries));
+      co_await read(reader);
+      (reader.has_conflict() ? metrics_.read_conflicts : metrics_.early_reads).Increment();
+      if (!reader.has_conflict()) early_read_delay = delay;
+      co_return !reader.has_conflict();
+    };
+    CO_RETURN_IF_ERROR(co_await read_barrier_.Wait(start + kSnapshotTimeout, std::ref(read_early)));
+    metrics_.snapshot_seconds.Observe(ToSeconds(early_read_delay.value_or(Clock::now() - start)));
+    if (!early_read_delay) {
+      const ReadSnapshot snapshot = replica_->committed_snapshot();
+      co_await read(*snapshot);
+    }
+    co_return absl::OkStatus();
+  }
+
   ReadSnapshot GetLocalSnapshot() override { return replica_->committed_snapshot(); }
 
   proto::HistoryMark GetHistoryMark() override { return RefreshMark(); }

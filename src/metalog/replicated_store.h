@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
 #include "metadata/key_value.h"
 #include "metalog/read_snapshot.h"
 #include "net/async.h"
@@ -29,6 +30,10 @@ inline constexpr std::size_t kMaxTransactionBytes = std::size_t{12} << 20;
 // Reads and writes one transaction. Returning an error discards its writes. It must not block, and
 // may be destroyed without having run.
 using TransactionFunction = std::function<absl::Status(KeyValueTransaction&)>;
+
+// Reads one state of the store, which is valid until the function finishes. It may pass the reader to
+// another thread.
+using ReadFunction = std::function<Task<void>(const KeyValueReader&)>;
 
 // The member that accepts transactions, as last seen by this replica.
 struct WriterInfo {
@@ -69,6 +74,14 @@ class ReplicatedStore {
   // durable ones. Works on any replica; concurrent calls share one query of three voters. Returns
   // Unavailable within about two seconds if the replica has no quorum or is catching up.
   virtual Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() = 0;
+
+  // Runs `read` once or more. The last run is linearizable, as on GetLinearizableSnapshot, but it may
+  // precede the entries in flight if they change no key that it gets.
+  virtual Task<absl::Status> RunLinearizableRead(ReadFunction read) {
+    CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await GetLinearizableSnapshot());
+    co_await read(*snapshot);
+    co_return absl::OkStatus();
+  }
 
   // Returns this replica's latest durable state without any communication. It may be arbitrarily
   // stale or empty: use it for hints and metrics only.
