@@ -30,5 +30,19 @@ TEST(BatchingExecutorTest, EachFunctionRunsOnceOnThePoolBeforeItsCallReturns) {
   }
 }
 
+TEST(BatchingExecutorTest, SlowFunctionsLeaveTheEventLoop) {
+  EventLoop loop;
+  BlockingPool pool(1);
+  BatchingExecutor executor(pool);
+  std::vector<std::thread::id> threads;
+  const auto read_disk = [&] {
+    threads.push_back(std::this_thread::get_id());
+    std::this_thread::sleep_for(1ms);
+  };
+  for (int index = 0; index < 4; ++index) loop.Run(executor.Run(read_disk, /*allows_inline=*/true));
+  EXPECT_EQ(threads.front(), std::this_thread::get_id());
+  EXPECT_NE(threads.back(), std::this_thread::get_id());
+}
+
 }  // namespace
 }  // namespace stripeline

@@ -19,7 +19,7 @@ namespace {
 using metadata::IsMethod;
 
 constexpr int kScanThreadCount = 4;
-constexpr int kQueryThreadCount = 8;
+constexpr int kQueryThreadCount = 32;  // Each has one disk read in flight.
 // A few short queries run on the event loop, which saves two thread switches. More would saturate
 // it.
 constexpr int kMaxInlineQueryCount = 16;
@@ -132,7 +132,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
       CreateMarkSecret(transaction, node_name);
       return absl::OkStatus();
     };
-    CO_RETURN_IF_ERROR(co_await store_.Execute(create_secret, nullptr));
+    CO_RETURN_IF_ERROR(co_await store_.Execute(create_secret));
   }
   if (is_answered) SignMark(*store_.GetLocalSnapshot(), node_name, *response->mutable_mark());
   co_return response;
@@ -191,19 +191,25 @@ Task<MetaService::Result> MetaService::RunQuery(const proto::MetaRequest& reques
   }
   ++query_count_;
   const absl::Cleanup finish = [this] { --query_count_; };
-  CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
-  const auto query = [&, arrival_time = Clock::now()]() -> Result {
-    RETURN_IF_ERROR(CheckQueryDelay(arrival_time));
-    return metadata::RunQuery(*snapshot, request, is_from_gateway ? &lookup_observer_ : nullptr);
-  };
-  if (IsMethod<proto::SelectColdBlocksRequest>(request)) {
-    CO_ASSIGN_OR_RETURN(std::string page, co_await scan_pool_.Run(query));
-    co_return co_await reads_.AddReadRates(std::move(page), scan_pool_);
-  }
-  if (IsLongQuery(kind, request.body().size())) co_return co_await scan_pool_.Run(query);
-  if (query_count_ <= kMaxInlineQueryCount) co_return query();
   Result result;
-  co_await short_queries_.Run([&] { result = query(); });
+  const auto make_query = [&](const KeyValueReader& state) {
+    return [&, arrival_time = Clock::now()] {
+      const absl::Status status = CheckQueryDelay(arrival_time);
+      const auto* observer = is_from_gateway ? &lookup_observer_ : nullptr;
+      result = status.ok() ? metadata::RunQuery(state, request, observer) : status;
+    };
+  };
+  if (!IsLongQuery(kind, request.body().size())) {
+    CO_RETURN_IF_ERROR(co_await store_.RunLinearizableRead([&](const KeyValueReader& state) {
+      return short_queries_.Run(make_query(state), query_count_ <= kMaxInlineQueryCount);
+    }));
+    co_return result;
+  }
+  CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await store_.GetLinearizableSnapshot());
+  co_await scan_pool_.Run(make_query(*snapshot));
+  if (result.ok() && IsMethod<proto::SelectColdBlocksRequest>(request)) {
+    co_return co_await reads_.AddReadRates(*std::move(result), scan_pool_);
+  }
   co_return result;
 }
 
@@ -221,17 +227,22 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
                      metadata::RunTransaction(transaction, environment_, call->request));
     return absl::OkStatus();
   };
-  TransactionFunction dry_run;
+  const bool is_upload = IsMethod<proto::CommitAppendsRequest>(request) ||
+                         IsMethod<proto::CommitWriteRequest>(request);
   // ChangeDisks may scan a node's copy index.
-  if (IsMethod<proto::ChangeDisksRequest>(request) ||
-      request.body().size() > kMaxShortTransactionBytes) {
+  const bool is_bulk = IsMethod<proto::ChangeDisksRequest>(request) ||
+                       (!is_upload && request.body().size() > kMaxShortTransactionBytes);
+  TransactionFunction dry_run;
+  // The record of a random object is on the disk, which the event loop must not wait for.
+  if (is_bulk || is_upload || IsMethod<proto::DeleteObjectsRequest>(request)) {
     dry_run = [call](KeyValueTransaction& transaction) {
       return metadata::RunTransaction(transaction, {.now_unix_ms = GetUnixMilliseconds()},
                                       call->request)
           .status();
     };
   }
-  CO_RETURN_IF_ERROR(co_await store_.Execute(run, std::move(dry_run)));
+  CO_RETURN_IF_ERROR(
+      co_await store_.Execute(run, {.dry_run = std::move(dry_run), .is_bulk = is_bulk}));
   co_return std::move(call->response);
 }
 

@@ -36,7 +36,7 @@ class FakeStore final : public ReplicatedStore {
 
   Task<absl::Status> Run() override { co_return absl::OkStatus(); }
   Task<absl::Status> Execute(TransactionFunction /*function*/,
-                             TransactionFunction /*dry_run*/) override {
+                             TransactionOptions /*options*/) override {
     co_return absl::UnimplementedError("read-only");
   }
   Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override { co_return state_.store; }

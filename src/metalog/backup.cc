@@ -39,7 +39,8 @@ absl::StatusOr<pb::BackupRecord> VerifyDatabase(const fs::path& directory,
 }
 
 absl::StatusOr<pb::BackupRecord> FinishBackup(std::shared_ptr<Database> database,
-                                              const BackupSource& source, const fs::path& base_directory) {
+                                              const BackupSource& source,
+                                              const fs::path& base_directory) {
   pb::BackupRecord record = DescribeDatabase(*database);
   const fs::path directory = database->directory();
   database.reset();  // Its files change until it is closed.
@@ -89,7 +90,8 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
 
 }  // namespace
 
-absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters, const std::string& preferred_name) {
+absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters,
+                                                const std::string& preferred_name) {
   // A replaced writer claims the role until its next append fails.
   const auto writer = std::ranges::max_element(
       voters, {}, [](const pb::MemberStatus& voter) { return GetTenure(voter.local_writer()); });
@@ -114,7 +116,8 @@ absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStat
 }
 
 Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
-                                                    fs::path output_directory, fs::path base_directory) {
+                                                    fs::path output_directory,
+                                                    fs::path base_directory) {
   if (fs::exists(output_directory)) {
     co_return absl::AlreadyExistsError("backup directory exists: " + output_directory.string());
   }
@@ -143,7 +146,8 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
     co_return AddContext(database.status(), "the base may be damaged; back up without it");
   }
   CO_RETURN_IF_ERROR(database.status());
-  co_return co_await pool.Run([&] { return FinishBackup(*std::move(database), source, base_directory); });
+  co_return co_await pool.Run(
+      [&] { return FinishBackup(*std::move(database), source, base_directory); });
 }
 
 absl::StatusOr<pb::BackupRecord> RestoreBackup(const fs::path& backup_directory,

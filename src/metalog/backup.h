@@ -23,10 +23,11 @@ absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStat
 
 // Copies a voter's database into the new directory `output_directory` and verifies it. The copy
 // contains every transaction acknowledged before the call. It is complete once it has a file
-// BACKUP. With `base_directory`, an earlier backup on the same file system, the tables that have not
-// changed are hard links. Either backup restores without the other.
+// BACKUP. With `base_directory`, an earlier backup on the same file system, the tables that have
+// not changed are hard links. Either backup restores without the other.
 Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config, RpcClient& client,
-                                                    std::filesystem::path output_directory, std::filesystem::path base_directory = {});
+                                                    std::filesystem::path output_directory,
+                                                    std::filesystem::path base_directory = {});
 
 // Verifies the backup and copies it into the stopped replica `process`, whose database must be
 // empty and whose machine must not have served another cluster. The guard does not count a restored

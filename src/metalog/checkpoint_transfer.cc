@@ -123,9 +123,13 @@ struct Download {
 };
 
 Task<absl::Status> DownloadCheckpoint(RpcClient& client, Address address, fs::path directory,
-fs::path base_directory, BlockingPool& pool) {
+                                      fs::path base_directory, BlockingPool& pool) {
   CO_RETURN_IF_ERROR(CreateDirectories(directory));
-  Download download{.client = client, .pool = pool, .address = address, .directory = directory, .base_directory = std::move(base_directory)};
+  Download download{.client = client,
+                    .pool = pool,
+                    .address = address,
+                    .directory = directory,
+                    .base_directory = std::move(base_directory)};
   CO_ASSIGN_OR_RETURN(download.checkpoint,
                       co_await client.Call<pb::Checkpoint>(address, pb::CreateCheckpointRequest(),
                                                            {.timeout = kCreateTimeout}));
@@ -241,12 +245,11 @@ Task<void> CheckpointServer::RemoveExpired() {
   if (expired != expiry_times_.end()) (co_await Release(expired->first)).IgnoreError();
 }
 
-Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(RpcClient& client,
-                                                                        Address address,
-                                                                        fs::path directory,
-                                                                        MetalogOptions options,
-                                                                        BlockingPool& pool, fs::path base_directory) {
-  CO_RETURN_IF_ERROR(co_await DownloadCheckpoint(client, address, directory, std::move(base_directory), pool));
+Task<absl::StatusOr<std::shared_ptr<Database>>> FetchVerifiedCheckpoint(
+    RpcClient& client, Address address, fs::path directory, MetalogOptions options,
+    BlockingPool& pool, fs::path base_directory) {
+  CO_RETURN_IF_ERROR(
+      co_await DownloadCheckpoint(client, address, directory, std::move(base_directory), pool));
   auto database = co_await pool.Run([&]() -> absl::StatusOr<std::shared_ptr<Database>> {
     ASSIGN_OR_RETURN(auto opened,
                      Database::Open(directory, options, Database::OpenMode::kExisting));

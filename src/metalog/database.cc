@@ -436,9 +436,8 @@ absl::Status Database::TrimLog(uint64_t commit_index, uint64_t pinned_index) {
     pb::LogEntry entry;
     const uint64_t max_bytes =
         options_.log_retention_bytes + (middle >= pinned_index ? pinned_bytes : 0);
-    const bool is_retained =
-        bytes.has_value() && entry.ParseFromString(*bytes) &&
-        position_.log_bytes() - entry.previous().log_bytes() <= max_bytes;
+    const bool is_retained = bytes.has_value() && entry.ParseFromString(*bytes) &&
+                             position_.log_bytes() - entry.previous().log_bytes() <= max_bytes;
     if (is_retained) {
       high = middle;
     } else {

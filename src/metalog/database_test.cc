@@ -105,5 +105,26 @@ TEST_F(DatabaseTest, LosingAWriteAheadLogLeavesNoGapInTheState) {
   EXPECT_EQ(CountKeys(*recovered.snapshot), recovered.position.index());
 }
 
+TEST_F(DatabaseTest, TrimLogKeepsPinnedEntries) {
+  const auto database = Database::Open(root_ / "pinned", {.log_retention_bytes = 1},
+                                       Database::OpenMode::kCreateIfMissing)
+                            .value();
+  for (int index = 1; index <= 10; ++index) {
+    ASSERT_TRUE(database->Apply({EncodeEntry(database->GetSnapshot().position, 1, {})}).ok());
+  }
+  ASSERT_TRUE(database->TrimLog(/*commit_index=*/10, /*pinned_index=*/4).ok());
+  EXPECT_TRUE(database->ReadLog(3, kMiB).empty());
+  EXPECT_EQ(database->ReadLog(4, kMiB).size(), 7);
+  ASSERT_TRUE(database->TrimLog(/*commit_index=*/10).ok());
+  EXPECT_TRUE(database->ReadLog(9, kMiB).empty());
+}
+
+TEST(CompactionDebtTest, TheWriteDelayStartsAtTheLimitAndIsBounded) {
+  EXPECT_EQ(CompactionDebt{.ratio_to_limit = 1}.GetWriteDelay(kMiB), 0s);
+  EXPECT_EQ(CompactionDebt{.ratio_to_limit = 1.25}.GetWriteDelay(kMiB), 500ms);
+  EXPECT_EQ(CompactionDebt{.ratio_to_limit = 9}.GetWriteDelay(kMiB / 4), 500ms);
+  EXPECT_EQ(CompactionDebt{.ratio_to_limit = 9}.GetWriteDelay(12 * kMiB), 1s);
+}
+
 }  // namespace
 }  // namespace stripeline::metalog

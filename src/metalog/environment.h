@@ -59,6 +59,7 @@ struct Environment {
   const ProcessConfig& self;
   Executor executor;
   BlockingPool& pool;
+  BlockingPool& dry_run_pool;  // Apart, so that no append or sync queues behind their disk reads.
   Replica& replica;
   WriterTracker& tracker;
   Metrics& metrics;

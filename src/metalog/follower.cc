@@ -208,12 +208,15 @@ Task<void> Follower::PinLogsUntilCaughtUp() {
 }
 
 void Follower::SendLogPins(const pb::RetainLogRequest& request) {
+  static constexpr auto kSend = [](RpcClient& client, Address address,
+                                   pb::RetainLogRequest pin) -> Task<void> {
+    // The next renewal, or the pin's expiry, covers a failure.
+    (co_await client.Call<pb::RetainLogResponse>(std::move(address), std::move(pin))).IgnoreError();
+  };
   for (const ProcessConfig& meta : environment_.config.metas) {
     if (!meta.is_voter || meta.name == environment_.self.name) continue;
-    Spawn(environment_.executor, [this, &meta, request]() -> Task<void> {
-      // The next renewal, or the pin's expiry, covers a failure.
-      (co_await checkpoint_client_.Call<pb::RetainLogResponse>(meta.address, request)).IgnoreError();
-    });
+    // At once, so that it precedes the request for a checkpoint on the connection.
+    SpawnNow(environment_.executor, kSend(checkpoint_client_, meta.address, request));
   }
 }
 

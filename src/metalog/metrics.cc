@@ -39,8 +39,8 @@ Metrics::Metrics(const MetricFactory& factory)
                                            "Time that the writer has paused for compactions")),
       early_reads(factory.AddCounter("early_reads_total",
                                      "Lookups that did not wait for the entries in flight")),
-      read_conflicts(factory.AddCounter("read_conflicts_total",
-                                        "Lookups repeated because such an entry changes their keys")),
+      read_conflicts(factory.AddCounter(
+          "read_conflicts_total", "Lookups repeated because such an entry changes their keys")),
       appended_entries(factory.AddCounter("entries_total", "Log entries appended as the writer")),
       appended_bytes(factory.AddCounter("entry_bytes_total", "Log bytes appended as the writer")),
       takeovers(factory.AddCounter("takeovers_total", "Times this replica became the writer")),

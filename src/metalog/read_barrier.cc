@@ -142,10 +142,11 @@ Task<absl::StatusOr<pb::LogIndex>> ReadBarrier::QueryQuorum(pb::LogIndex minimum
 }
 
 Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessConfig* voter) {
-  const absl::StatusOr<pb::SyncedIndexResponse> synced = co_await (
-      voter->name == environment_.self.name
-          ? GetSyncedIndex(round->request)
-          : client_.Call<pb::SyncedIndexResponse>(voter->address, round->request, {.timeout = kRoundTimeout}));
+  const absl::StatusOr<pb::SyncedIndexResponse> synced =
+      co_await (voter->name == environment_.self.name
+                    ? GetSyncedIndex(round->request)
+                    : client_.Call<pb::SyncedIndexResponse>(voter->address, round->request,
+                                                            {.timeout = kRoundTimeout}));
   if (!synced.ok()) {
     ++round->failure_count;
     round->changed.NotifyAll();
@@ -157,7 +158,8 @@ Task<void> ReadBarrier::QueryVoter(std::shared_ptr<Round> round, const ProcessCo
   }
 }
 
-Task<absl::StatusOr<pb::SyncedIndexResponse>> ReadBarrier::GetSyncedIndex(pb::SyncedIndexRequest request) {
+Task<absl::StatusOr<pb::SyncedIndexResponse>> ReadBarrier::GetSyncedIndex(
+    pb::SyncedIndexRequest request) {
   Replica& replica = environment_.replica;
   const uint64_t generation = request.minimum().generation();
   if (replica.member_generation() == generation) {

@@ -24,8 +24,8 @@ class ReadBarrier {
  public:
   ReadBarrier(Environment& environment, const TlsContext& tls, RpcServer& server);
 
-  // Receives the committed snapshot and the keys of the entries that it may lack. Returns whether it
-  // needs no later snapshot.
+  // Receives the committed snapshot and the keys of the entries that it may lack. Returns whether
+  // it needs no later snapshot.
   using EarlyRead = std::function<Task<bool>(ReadSnapshot, std::vector<KeyHashes>)>;
 
   // Returns OK once the replica's committed snapshot contains every entry that was acknowledged

@@ -20,6 +20,7 @@ namespace stripeline::metalog {
 namespace {
 
 constexpr int kPoolThreadCount = 16;
+constexpr int kDryRunThreadCount = 16;
 constexpr Duration kSnapshotTimeout = 2s;
 constexpr Duration kHousekeepingInterval = 250ms;
 
@@ -36,6 +37,7 @@ class EtcdStore final : public ReplicatedStore {
                      .self = context.process,
                      .executor = context.executor,
                      .pool = *pool_,
+                     .dry_run_pool = *dry_run_pool_,
                      .replica = *replica_,
                      .tracker = tracker_,
                      .metrics = metrics_},
@@ -72,7 +74,10 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   // Functions on the pool use the other members, so they must finish first.
-  ~EtcdStore() override { pool_.reset(); }
+  ~EtcdStore() override {
+    pool_.reset();
+    dry_run_pool_.reset();
+  }
 
   Task<absl::Status> Run() override {
     Spawn(environment_.executor, follower_.Run());
@@ -89,11 +94,11 @@ class EtcdStore final : public ReplicatedStore {
     co_return environment_.failure;
   }
 
-  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) override {
+  Task<absl::Status> Execute(TransactionFunction function, TransactionOptions options) override {
     const std::shared_ptr<Writer> writer = guard_.GetLocalWriter();
     if (writer == nullptr) co_return MakeNotWriterError();
     const TimePoint start = Clock::now();
-    const absl::Status status = co_await writer->Execute(std::move(function), std::move(dry_run));
+    const absl::Status status = co_await writer->Execute(std::move(function), std::move(options));
     metrics_.transaction_seconds.Observe(ToSeconds(Clock::now() - start));
     co_return status;
   }
@@ -153,7 +158,7 @@ class EtcdStore final : public ReplicatedStore {
       }
       return absl::OkStatus();
     };
-    CO_RETURN_IF_ERROR(co_await Execute(record_loss, nullptr));
+    CO_RETURN_IF_ERROR(co_await Execute(record_loss, {}));
     co_return true;
   }
 
@@ -219,6 +224,7 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   std::unique_ptr<BlockingPool> pool_;
+  std::unique_ptr<BlockingPool> dry_run_pool_ = std::make_unique<BlockingPool>(kDryRunThreadCount);
   std::unique_ptr<Replica> replica_;
   RpcClient writer_client_;
   WriterTracker tracker_;

@@ -31,8 +31,16 @@ inline constexpr std::size_t kMaxTransactionBytes = std::size_t{12} << 20;
 // may be destroyed without having run.
 using TransactionFunction = std::function<absl::Status(KeyValueTransaction&)>;
 
-// Reads one state of the store, which is valid until the function finishes. It may pass the reader to
-// another thread.
+struct TransactionOptions {
+  // Unless empty, first runs on another thread against a recent state, and its writes are
+  // discarded. The keys that it reads then cost the transaction no database read on the event loop.
+  TransactionFunction dry_run;
+  // The transaction yields to others while several entries are in flight.
+  bool is_bulk = false;
+};
+
+// Reads one state of the store, which is valid until the function finishes. It may pass the reader
+// to another thread.
 using ReadFunction = std::function<Task<void>(const KeyValueReader&)>;
 
 // The member that accepts transactions, as last seen by this replica.
@@ -62,12 +70,9 @@ class ReplicatedStore {
   //                     is full. Retry, on the writer.
   //   DeadlineExceeded  unknown outcome: the writes may take effect, now or later.
   // A transaction that writes more than kMaxTransactionBytes fails with InvalidArgument.
-  //
-  // `dry_run`, unless empty, first runs on another thread against a recent state, and its writes
-  // are discarded. The keys that it reads then cost `function` no database read on the event loop.
-  virtual Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) = 0;
+  virtual Task<absl::Status> Execute(TransactionFunction function, TransactionOptions options) = 0;
   Task<absl::Status> Execute(TransactionFunction function) {
-    return Execute(std::move(function), nullptr);
+    return Execute(std::move(function), {});
   }
 
   // Returns a snapshot that contains every transaction acknowledged before the call and only
@@ -75,8 +80,8 @@ class ReplicatedStore {
   // Unavailable within about two seconds if the replica has no quorum or is catching up.
   virtual Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() = 0;
 
-  // Runs `read` once or more. The last run is linearizable, as on GetLinearizableSnapshot, but it may
-  // precede the entries in flight if they change no key that it gets.
+  // Runs `read` once or more. The last run is linearizable, as on GetLinearizableSnapshot, but it
+  // may precede the entries in flight if they change no key that it gets.
   virtual Task<absl::Status> RunLinearizableRead(ReadFunction read) {
     CO_ASSIGN_OR_RETURN(const ReadSnapshot snapshot, co_await GetLinearizableSnapshot());
     co_await read(*snapshot);

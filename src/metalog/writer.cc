@@ -32,7 +32,7 @@ constexpr Duration kMemberSilenceTimeout = 2s;
 
 // A batch accepts no further transaction beyond this size.
 constexpr uint64_t kFullBatchBytes = 512 * kKiB;
-// A transaction with a dry run waits sooner, so that small ones do not queue behind a bulk load.
+// A bulk transaction waits sooner, so that small ones do not queue behind a bulk load.
 constexpr size_t kMaxSealedBatchesForBulk = 2;
 constexpr uint64_t kBulkBatchBytes = 256 * kKiB;
 // A larger entry is encoded and hashed off the event loop.
@@ -98,7 +98,8 @@ Task<absl::Status> Writer::AppendUntilStopped() {
   spdlog::info("metadata writer from {}", FormatPosition(head_.position()));
   while (!is_stopped_) {
     TimePoint heartbeat_time = Clock::now() + kHeartbeatInterval;
-    if (Clock::now() < throttled_until_) heartbeat_time = std::min(heartbeat_time, throttled_until_);
+    if (Clock::now() < throttled_until_)
+      heartbeat_time = std::min(heartbeat_time, throttled_until_);
     while (!is_stopped_ && !CanAppendBatch() &&
            co_await work_available_.WaitUntil(heartbeat_time)) {
     }
@@ -162,13 +163,13 @@ bool Writer::CanAcceptTransaction(bool is_bulk) const {
                                                      open_batch_->run_time < kMaxBatchRunTime));
 }
 
-Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionFunction dry_run) {
+Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionOptions options) {
   std::optional<PrefetchingReader::Prefetch> prefetch;
-  if (dry_run) {
+  if (options.dry_run) {
     prefetch = reader_.CreatePrefetch();
-    co_await environment_.pool.Run([&] { prefetch->Load(dry_run); });
+    co_await environment_.dry_run_pool.Run([&] { prefetch->Load(options.dry_run); });
   }
-  const bool is_bulk = dry_run != nullptr;
+  const bool is_bulk = options.is_bulk;
   if (!CanAcceptTransaction(is_bulk)) {
     CO_RETURN_IF_ERROR(co_await WaitForCapacity(is_bulk, Clock::now() + kAdmissionTimeout));
   }

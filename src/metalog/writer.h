@@ -38,7 +38,7 @@ class Writer {
   Task<void> Drain(std::string proposer_name);
 
   // See ReplicatedStore::Execute.
-  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run);
+  Task<absl::Status> Execute(TransactionFunction function, TransactionOptions options);
 
   Task<absl::StatusOr<pb::FetchLogResponse>> ServeFetch(pb::FetchLogRequest request);
 
@@ -88,7 +88,7 @@ class Writer {
   int64_t revision_;
   TimePoint last_update_time_;
   TimePoint draining_until_;
-  TimePoint throttled_until_;  // While compactions are behind.
+  TimePoint throttled_until_;                          // While compactions are behind.
   std::map<std::string, TimePoint> next_drain_times_;  // By proposer.
   bool is_stopped_ = false;
   bool has_stalled_ = false;

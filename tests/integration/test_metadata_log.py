@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -109,6 +110,29 @@ def test_lagging_member_copies_a_checkpoint_only_if_the_log_is_trimmed(
         metas.start(VOTERS[-1])
         assert metas.has_key(VOTERS[-1], "last")
         assert metas.get_metric(VOTERS[-1], "checkpoints_installed_total") == checkpoint_count
+
+
+def test_empty_member_catches_up_while_writes_outrun_the_retention(
+    create_cluster: ClusterFactory,
+) -> None:
+    with run_metas(create_cluster, read_replica_count=1, settings=SHORT_LOG) as metas:
+        writer = metas.find_writer()
+        is_finished = threading.Event()
+
+        def write_until_finished() -> None:
+            while not is_finished.is_set():
+                metas.request(writer, "/commit/2/0.2/100")  # Each entry exceeds the retention.
+
+        for _ in range(3):
+            metas.request(writer, "/commit/2/0.2/100")
+        thread = threading.Thread(target=write_until_finished)
+        thread.start()
+        try:
+            metas.start(READ_REPLICA)
+        finally:
+            is_finished.set()
+            thread.join()
+        assert metas.has_key(READ_REPLICA, "first")
 
 
 def test_etcd_requires_a_certificate_and_dies_with_meta(create_cluster: ClusterFactory) -> None:

@@ -82,7 +82,7 @@ Task<absl::StatusOr<bool>> MetaServer::FreezeIfLost(const proto::HistoryMark& ma
     RecordLoss(transaction, index_, mark, RawId::Generate().ToBytes());
     return absl::OkStatus();
   };
-  CO_RETURN_IF_ERROR(co_await Execute(record_loss, nullptr));
+  CO_RETURN_IF_ERROR(co_await Execute(record_loss, {}));
   co_return true;
 }
 
@@ -121,7 +121,7 @@ Task<void> MetaServer::RunLateCommit(MetaService& service, proto::MetaRequest re
 }
 
 Task<absl::Status> MetaServer::Execute(TransactionFunction function,
-                                       TransactionFunction /*dry_run*/) {
+                                       TransactionOptions /*options*/) {
   const absl::Status status = ApplyTransaction(function);
   co_await SleepBetween(1ms, 10ms);  // A crash in this time leaves the outcome unknown.
   co_return status;

@@ -53,7 +53,7 @@ class MetaServer final : public Process, private ReplicatedStore {
   absl::Status ApplyTransaction(const TransactionFunction& function);
 
   Task<absl::Status> Run() override;
-  Task<absl::Status> Execute(TransactionFunction function, TransactionFunction dry_run) override;
+  Task<absl::Status> Execute(TransactionFunction function, TransactionOptions options) override;
   Task<absl::StatusOr<ReadSnapshot>> GetLinearizableSnapshot() override { co_return store_; }
   ReadSnapshot GetLocalSnapshot() override { return store_; }
   proto::HistoryMark GetHistoryMark() override;
