@@ -1,10 +1,10 @@
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <optional>
 #include <vector>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "gateway/storage/group_committer.h"
 #include "gateway/storage/lookup_batcher.h"
 #include "net/async.h"
@@ -15,27 +15,37 @@ namespace stripeline {
 // transfers no object bytes, so its blocks have no files. Used from one event loop.
 class StubGateway {
  public:
-  // `nodes` must be serving, and must outlive the gateway.
+  // `nodes` must be serving, and must outlive the gateway. Requests need the slot map of meta().
   StubGateway(const Executor& executor, const TlsContext& tls, const ClusterConfig& config,
-              const std::vector<proto::NodeRecord>& nodes)
-      : nodes_(nodes), meta_(executor, tls, config), committer_(executor, meta_) {}
+              const std::vector<proto::NodeRecord>& nodes);
 
   // Returns DataLoss unless the stored object has the key, size and ETag of `expected`.
   Task<absl::Status> GetObject(const proto::ObjectRecord& expected);
   Task<absl::Status> PutObject(const proto::ObjectRecord& object);
 
-  MetaClient& meta() { return meta_; }
+  MetaGroups& meta() { return meta_; }
 
  private:
-  Task<absl::StatusOr<proto::WrittenBlock>> OpenBlock();
-  Task<absl::StatusOr<proto::CommitAppendsRequest>> AppendObject(const proto::ObjectRecord& object);
+  // What a gateway has for each metadata group.
+  struct Group {
+    Group(const Executor& executor, MetaClient& client)
+        : meta(client), committer(executor, client) {}
+
+    MetaClient& meta;
+    gateway::LookupBatcher lookups;
+    gateway::GroupCommitter committer;
+    std::optional<proto::WrittenBlock> block;
+    Semaphore block_mutex{1};
+  };
+
+  Group& GetGroup(const std::string& key);
+  Task<absl::StatusOr<proto::WrittenBlock>> OpenBlock(MetaClient& meta);
+  Task<absl::StatusOr<proto::CommitAppendsRequest>> AppendObject(Group& group,
+                                                                 const proto::ObjectRecord& object);
 
   const std::vector<proto::NodeRecord>& nodes_;
-  MetaClient meta_;
-  gateway::LookupBatcher lookups_;
-  gateway::GroupCommitter committer_;
-  std::optional<proto::WrittenBlock> block_;
-  Semaphore block_mutex_{1};
+  MetaGroups meta_;
+  std::deque<Group> groups_;
 };
 
 }  // namespace stripeline

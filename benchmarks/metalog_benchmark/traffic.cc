@@ -79,6 +79,7 @@ class TrafficThread {
          index += options_.thread_count) {
       StubGateway& gateway =
           gateways_.emplace_back(loop_.executor(), shared_.tls, shared_.config, shared_.nodes);
+      RETURN_IF_ERROR(loop_.Run(gateway.meta().LoadSlotMap()));
       const auto add_clients = [&](const char* name, ClientOptions load, Operation operation) {
         for (uint64_t next = index; next < load.client_count; next += options_.gateway_count) {
           clients.push_back(RunClient(name, load, operation, gateway));
@@ -136,21 +137,19 @@ class TrafficThread {
   }
 
   Task<absl::Status> DeleteObjects(StubGateway& gateway) {
-    proto::DeleteObjectsRequest request;
-    request.set_bucket(kBenchmarkBucket);
-    request.set_allows_partial(true);
-    while (std::cmp_less(request.keys_size(), kMaxDeleteKeyCount)) {
-      request.add_keys(MakeObject((2 * (random_() % GetPairCount())) + 1).key());
-    }
+    MetaGroups& meta = gateway.meta();
+    std::vector<proto::DeleteObjectsRequest> parts(meta.group_count());
     proto::LookupObjectRequest lookup;
     lookup.set_bucket(kBenchmarkBucket);
-    lookup.set_key(request.keys(static_cast<int>(random_() % kMaxDeleteKeyCount)));
-    while (!request.keys().empty()) {
-      CO_ASSIGN_OR_RETURN(const auto response, co_await gateway.meta().Call(request));
-      request.mutable_keys()->DeleteSubrange(
-          0, request.keys_size() - static_cast<int>(response.remaining_key_count()));
+    for (uint32_t count = 0; count < kMaxDeleteKeyCount; ++count) {
+      lookup.set_key(MakeObject((2 * (random_() % GetPairCount())) + 1).key());
+      parts[meta.GetKeyGroup(kBenchmarkBucket, lookup.key())].add_keys(lookup.key());
     }
-    CO_ASSIGN_OR_RETURN(const auto found, co_await gateway.meta().Call(lookup));
+    for (proto::DeleteObjectsRequest& part : parts) {
+      part.set_bucket(kBenchmarkBucket);
+      if (!part.keys().empty()) CO_RETURN_IF_ERROR((co_await meta.Call(std::move(part))).status());
+    }
+    CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(lookup));
     if (found.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
     co_return absl::DataLossError("DeleteObjects: not deleted: key=" + lookup.key());
   }

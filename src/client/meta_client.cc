@@ -200,10 +200,10 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
       if (members_[index].is_suspect) {
         StartProbe(index);
       } else if (call.sent_count + 1 < members_.size() &&
-                 ((call.kind == MetaMethodKind::kScan && writer_ == index) ||
+                 ((!NeedsWriter(call.kind) && writer_ == index) ||
                   (call.IsShortQuery() && SkipIfSlow(members_[index])))) {
-        // Scans would delay the writer's transactions. But it, or a slow member, may be the only
-        // upgraded one.
+        // Queries and the writer's transactions would delay each other. But it, or a slow member,
+        // may be the only upgraded one.
         fallback = index;
       } else {
         return index;

@@ -22,9 +22,9 @@ inline constexpr Duration kDefaultMetaTimeout = 15s;
 //
 //   CO_ASSIGN_OR_RETURN(proto::LookupObjectResponse found, co_await meta.Call(request));
 //
-// Transactions go to the writer and queries are spread over all members. A member that is slow to
-// answer is bypassed by sending the same request to another, and gets no more queries until it
-// answers again. Retries are safe: a call takes effect at most once.
+// Transactions go to the writer and queries are spread over the other members. A member that is
+// slow to answer is bypassed by sending the same request to another, and gets no more queries until
+// it answers again. Retries are safe: a call takes effect at most once.
 //
 // Used from one event loop. It must outlive its pending calls.
 class MetaClient {
