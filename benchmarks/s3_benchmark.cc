@@ -1,4 +1,4 @@
-// Times PUT, GET, ranged GET and LIST against any S3 endpoint over HTTP, checks every byte and key,
+// Times PUT, GET, ranged GET and LIST against any S3 endpoint, checks every byte and key,
 // and prints one JSON line. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 //
 //   s3_benchmark create --host H --port P --bucket b
@@ -33,6 +33,7 @@ struct Options {
   std::string operation;
   Address address;
   Credentials credentials;
+  bool is_https = false;
   std::string bucket;
   uint64_t object_size = 4 * kKiB;
   uint64_t object_count = 1000;
@@ -137,7 +138,7 @@ void Measure(const Options& options, Operation operation, uint64_t count) {
   std::atomic<uint64_t> next_index = 0;
   std::atomic<uint64_t> byte_count = 0;
   const auto run_connection = [&] {
-    S3Connection connection(options.address, options.credentials);
+    S3Connection connection(options.address, options.credentials, options.is_https);
     for (uint64_t index = next_index++; index < count; index = next_index++) {
       const TimePoint start_time = Clock::now();
       byte_count += (workload.*operation)(connection, index);
@@ -151,10 +152,10 @@ void Measure(const Options& options, Operation operation, uint64_t count) {
   const double elapsed_s = ToSeconds(Clock::now() - start_time);
   std::ranges::sort(latencies_ms);
   std::cout << absl::StrFormat(
-      R"({"operation": "%s", "elapsed_s": %.3f, "requests_per_s": %.1f, "mb_per_s": %.1f, )"
-      R"("p50_ms": %.2f, "p99_ms": %.2f, "p999_ms": %.2f, "max_ms": %.2f})"
+      R"({"operation": "%s", "request_count": %d, "elapsed_s": %.3f, "requests_per_s": %.1f, )"
+      R"("mb_per_s": %.1f, "p50_ms": %.2f, "p99_ms": %.2f, "p999_ms": %.2f, "max_ms": %.2f})"
       "\n",
-      options.operation, elapsed_s, static_cast<double>(count) / elapsed_s,
+      options.operation, count, elapsed_s, static_cast<double>(count) / elapsed_s,
       static_cast<double>(byte_count) / elapsed_s / 1e6, latencies_ms[count / 2],
       latencies_ms[count * 99 / 100], latencies_ms[count * 999 / 1000], latencies_ms.back());
 }
@@ -162,7 +163,7 @@ void Measure(const Options& options, Operation operation, uint64_t count) {
 void Run(const Options& options) {
   if (options.range_size > options.object_size) throw std::runtime_error("--range exceeds --size");
   if (options.operation == "create") {
-    S3Connection(options.address, options.credentials)
+    S3Connection(options.address, options.credentials, options.is_https)
         .Send({.method = "PUT", .path = "/" + options.bucket});
   } else if (options.operation == "put") {
     Measure(options, &Workload::Put, options.object_count);
@@ -185,6 +186,7 @@ void DefineOptions(CLI::App& app, Options& options) {
   app.add_option("--secret-key", options.credentials.secret_key)
       ->envname("AWS_SECRET_ACCESS_KEY")
       ->required();
+  app.add_flag("--https", options.is_https, "Use TLS, without verifying the certificate");
   app.add_option("--bucket", options.bucket)->required();
   app.add_option("--size", options.object_size, "Object size")->transform(size);
   app.add_option("--objects", options.object_count)->check(CLI::PositiveNumber);

@@ -2,11 +2,13 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/read.hpp>
 #include <limits>
+#include <optional>
 #include <stdexcept>
 
 #include "gateway/http/date.h"
@@ -50,17 +52,22 @@ struct S3Connection::State {
                         "\r\n\r\n");
   }
 
-  void ReceiveResponse(const S3Request& request) {
+  void Exchange(auto& stream, const S3Request& request) {
+    asio::write(stream, asio::buffer(FormatHeader(request)));
+    for (uint64_t offset = 0; offset < request.body_size;) {
+      const std::string_view part = request.get_body(offset).substr(0, request.body_size - offset);
+      offset += asio::write(stream, asio::buffer(part));
+    }
     http::response_parser<http::buffer_body> parser;
     parser.body_limit(std::numeric_limits<uint64_t>::max());
-    http::read_header(socket, input, parser);
+    http::read_header(stream, input, parser);
     const bool is_success =
         http::to_status_class(parser.get().result()) == http::status_class::successful;
     std::string_view part;
     while (!parser.is_done()) {
       parser.get().body() = {.data = body.data(), .size = body.size()};
       boost::system::error_code error;
-      http::read(socket, input, parser, error);
+      http::read(stream, input, parser, error);
       if (error && error != http::error::need_buffer) throw boost::system::system_error(error);
       part = {body.data(), body.size() - parser.get().body().size};
       if (is_success) request.on_response_body(part);
@@ -76,27 +83,27 @@ struct S3Connection::State {
   std::string signing_key;
   asio::io_context context;
   asio::ip::tcp::socket socket{context};
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls;
   boost::beast::flat_buffer input;
   std::string body = std::string(kBufferBytes, '\0');
 };
 
-S3Connection::S3Connection(const Address& address, const Credentials& credentials)
+S3Connection::S3Connection(const Address& address, const Credentials& credentials, bool is_https)
     : state_(std::make_unique<State>(address.ToString(), credentials)) {
   asio::ip::tcp::resolver resolver(state_->context);
   asio::connect(state_->socket, resolver.resolve(address.host, std::to_string(address.port)));
   state_->socket.set_option(asio::ip::tcp::no_delay(true));
   state_->input.reserve(kBufferBytes);
+  if (!is_https) return;
+  static asio::ssl::context tls_context(asio::ssl::context::tls_client);
+  state_->tls.emplace(state_->socket, tls_context).handshake(asio::ssl::stream_base::client);
 }
 
 S3Connection::~S3Connection() = default;
 
 void S3Connection::Send(const S3Request& request) {
-  asio::write(state_->socket, asio::buffer(state_->FormatHeader(request)));
-  for (uint64_t offset = 0; offset < request.body_size;) {
-    const std::string_view part = request.get_body(offset).substr(0, request.body_size - offset);
-    offset += asio::write(state_->socket, asio::buffer(part));
-  }
-  state_->ReceiveResponse(request);
+  if (state_->tls) return state_->Exchange(*state_->tls, request);
+  state_->Exchange(state_->socket, request);
 }
 
 }  // namespace stripeline

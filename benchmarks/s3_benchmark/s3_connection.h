@@ -27,7 +27,8 @@ struct S3Request {
 // unsuccessful status included, is thrown as std::exception.
 class S3Connection {
  public:
-  S3Connection(const Address& address, const Credentials& credentials);
+  // With `is_https`, the server's certificate is not verified.
+  S3Connection(const Address& address, const Credentials& credentials, bool is_https = false);
   ~S3Connection();
 
   void Send(const S3Request& request);

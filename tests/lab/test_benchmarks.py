@@ -21,7 +21,9 @@ RUNS = {
     f"archiver_scale.sh c 160 100 restart --nodes 8 {STUB_OPTIONS}": '"reconcile_s"',
     "compaction.py --size-mib 12 --racks 5 --nodes-per-rack 4 --rounds 2 --max-block-size 64KiB "
     "--setting 'compaction_interval = \"100ms\"'": "every byte is exact",
-    "compare_s3.py --systems stripeline --runs 1 --scale 0.002": '"row": "get-empty"',
+    "compare_s3.py --systems stripeline-https --runs 1 --scale 0.002 --rows 4k$": (
+        '"row": "degraded-4k"'
+    ),
     f"compare_strategies.py scenario.toml --seed-count 1 --binary {BINARY_DIRECTORY}/stripeline": (
         r"\| scenario \|"
     ),
