@@ -26,6 +26,7 @@ void MergeRequest(proto::CommitAppendsRequest request, proto::CommitAppendsReque
   }
   for (auto& write : *request.mutable_writes()) *group.add_writes() = std::move(write);
   group.mutable_sealed_block_ids()->MergeFrom(request.sealed_block_ids());
+  group.mutable_sealed_lengths()->MergeFrom(request.sealed_lengths());
   group.mutable_abandoned_block_ids()->MergeFrom(request.abandoned_block_ids());
 }
 
