@@ -119,6 +119,11 @@ Task<absl::Status> SendWithBody(Call& call, HttpResponse response, ObjectReader 
   co_return absl::OkStatus();
 }
 
+// Most such requests are answered without a body.
+bool IsRevalidation(const FieldMap& headers) {
+  return headers.Contains("if-none-match") || headers.Contains("if-modified-since");
+}
+
 Task<absl::Status> LookUpAndSend(Call& call) {
   const bool needs_body = call.exchange.request().method == "GET";
   const std::optional<RangeSpec> range_spec = ParseRange(call.headers.Get("range"));
@@ -126,8 +131,13 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   request.set_max_block_count(needs_body ? kBlockLookupCount : 0);
   request.set_part_number(call.GetPartNumber().value_or(0));  // SelectBytes reports the error.
   LimitLookupToRange(range_spec, request);
+  SpeculativeRead speculative_read(call.backend, call.target.bucket, call.target.key);
+  if (needs_body && request.part_number() == 0 && !IsRevalidation(call.headers)) {
+    speculative_read.Start(range_spec);
+  }
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.LookUpObject(std::move(request)));
+  if (lookup.outcome() != proto::OBJECT_OK) speculative_read.EraseHint();
   CO_RETURN_IF_ERROR(call.CheckOutcome(lookup.outcome()));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();
@@ -144,9 +154,9 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   HttpResponse response = MakeResponse(call, lookup, selection);
   const ByteRange range = selection.range;
   if (!needs_body || range.length == 0) co_return co_await call.Send(std::move(response));
-  co_return co_await SendWithBody(
-      call, std::move(response),
-      ObjectReader(call.backend, lookup, range.offset, range.length, call.target.bucket));
+  co_return co_await SendWithBody(call, std::move(response),
+                                  ObjectReader(call.backend, lookup, range.offset, range.length,
+                                               call.target.bucket, &speculative_read));
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ class Backend {
   ReplicaChooser& replica_chooser() { return shared_.replica_chooser; }
   BlockingPool& digest_pool() { return shared_.digest_pool; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
+  LocationCache& location_cache() { return shared_.location_cache; }
   DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }
   InFlightLimiter& read_ahead_limiter() { return shared_.read_ahead_limiter; }
   InFlightLimiter& hedge_limiter() { return shared_.hedge_limiter; }

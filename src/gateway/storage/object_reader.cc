@@ -7,48 +7,27 @@
 #include "packing/object_page.h"
 
 namespace stripeline::gateway {
-namespace {
-
-// As ReadSlice, for an offset in the original block. Follows the bytes if compaction moves them.
-Task<absl::StatusOr<ByteBuffer>> ReadExtentSlice(Backend& backend,
-                                                 std::shared_ptr<const ExtentBlock> block,
-                                                 uint64_t offset, uint64_t length,
-                                                 InFlightLimiter::Permit permit) {
-  while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
-    auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length,
-                                    std::exchange(permit, nullptr));
-    if (!absl::IsNotFound(bytes.status())) co_return bytes;
-    proto::LookupBlocksRequest request;
-    request.add_block_ids(block->original_id);
-    request.set_follow_forwarding(true);
-    CO_ASSIGN_OR_RETURN(const auto found, co_await backend.meta().Call(std::move(request)));
-    if (found.blocks().empty() || found.blocks(0).block_id() == block->location->block.block_id())
-      break;
-    block = std::make_shared<ExtentBlock>(found.blocks(0), block->location->is_cached);
-  }
-  co_return absl::NotFoundError(absl::StrCat("ReadExtentSlice: the range is deleted: block_id=",
-                                             EncodeHex(block->original_id), " offset=", offset));
-}
-
-}  // namespace
-
-ExtentBlock::ExtentBlock(const proto::BlockRecord& block, bool is_cached)
-    : original_id(GetOriginalId(block)),
-      kept_ranges(GetKeptRanges(block)),
-      location(
-          std::make_shared<BlockLocation>(BlockLocation{.block = block, .is_cached = is_cached})) {}
 
 ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& lookup,
-                           uint64_t offset, uint64_t length, std::string bucket)
+                           uint64_t offset, uint64_t length, std::string bucket,
+                           SpeculativeRead* speculative_read)
     : backend_(backend),
       first_page_(lookup),
       bucket_(std::move(bucket)),
       is_cached_(lookup.archived() &&
                  backend.slice_cache().CountRequest(lookup.object().key(), Clock::now())),
+      speculative_read_(speculative_read),
       window_(backend.transfer_budget()),
       offset_in_object_(offset),
       unrequested_bytes_(length) {
   SeekInPage(lookup);
+  if (speculative_read == nullptr) return;
+  // A speculative read would bypass the slice cache.
+  if (is_cached_) {
+    speculative_read->EraseHint();
+  } else {
+    speculative_read->RecordLookup(lookup);
+  }
 }
 
 Task<absl::StatusOr<ByteBuffer>> ObjectReader::ReadNextSlice() {
@@ -106,17 +85,16 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot,
   const proto::Extent& extent = GetCurrentExtent();
   if (!locations_.contains(extent.block_id())) CO_RETURN_IF_ERROR(co_await LookUpBlocks());
   const uint64_t length = GetNextSliceLength();
-  CO_RETURN_IF_ERROR(
-      backend_.reporter().RecordRead(locations_.at(extent.block_id())->location->block, length));
-  const auto slice = slices_.emplace_back(std::make_shared<PendingSlice>());
+  const uint64_t offset = extent.offset() + offset_in_extent_;
+  const std::shared_ptr<ExtentBlock>& block = locations_.at(extent.block_id());
+  CO_RETURN_IF_ERROR(backend_.reporter().RecordRead(block->location->block, length));
+  std::shared_ptr<PendingSlice> slice;
+  if (SpeculativeRead* read = std::exchange(speculative_read_, nullptr)) {
+    slice = read->TakeSlice(block->location->block, offset, length);
+  }
+  if (slice == nullptr) slice = StartExtentRead(backend_, block, offset, length, std::move(permit));
   slice->slot = std::move(slot);
-  Spawn(backend_.executor(),
-        [slice, read = ReadExtentSlice(backend_, locations_.at(extent.block_id()),
-                                       extent.offset() + offset_in_extent_, length,
-                                       std::move(permit))]() mutable -> Task<void> {
-          slice->bytes = co_await std::move(read);
-          slice->finished.Set();
-        });
+  slices_.push_back(std::move(slice));
   backend_.metrics().read_bytes.Increment(static_cast<double>(length));
   offset_in_extent_ += length;
   offset_in_object_ += length;

@@ -9,23 +9,13 @@
 #include <string>
 
 #include "gateway/storage/backend.h"
-#include "gateway/storage/slice_reader.h"
-#include "gateway/storage/transfer_window.h"
-#include "packing/byte_ranges.h"
+#include "gateway/storage/extent_reader.h"
+#include "gateway/storage/speculative_read.h"
 
 namespace stripeline::gateway {
 
 // How many block records a reader looks up at a time.
 inline constexpr int kBlockLookupCount = 16;
-
-// The block that holds the extents which name `original_id`.
-struct ExtentBlock {
-  ExtentBlock(const proto::BlockRecord& block, bool is_cached);
-
-  std::string original_id;
-  ByteRanges kept_ranges;
-  std::shared_ptr<BlockLocation> location;
-};
 
 // Streams a range of an object, reading ahead within a TransferWindow and the gateway's limit
 // on bytes in flight. It may be destroyed at any time between calls.
@@ -33,9 +23,10 @@ class ObjectReader {
  public:
   // `lookup` must outlive the reader, and the range must lie within its object. Blocks that
   // `lookup` lacks are looked up when they are needed. So are extents, in `bucket`, if it is a
-  // page.
+  // page. `speculative_read`, if any, may supply the first slice, and must outlive the reader.
   ObjectReader(Backend& backend, const proto::LookupObjectResponse& lookup, uint64_t offset,
-               uint64_t length, std::string bucket = {});
+               uint64_t length, std::string bucket = {},
+               SpeculativeRead* speculative_read = nullptr);
 
   bool is_finished() const { return unrequested_bytes_ == 0 && slices_.empty(); }
 
@@ -44,12 +35,6 @@ class ObjectReader {
   Task<absl::StatusOr<ByteBuffer>> ReadNextSlice();
 
  private:
-  struct PendingSlice {
-    TransferWindow::Slot slot;
-    absl::StatusOr<ByteBuffer> bytes;
-    Event finished;
-  };
-
   bool HasCurrentExtent() const { return extent_index_ < extents_->size(); }
   const proto::Extent& GetCurrentExtent() const { return extents_->Get(extent_index_); }
   uint64_t GetNextSliceLength() const;
@@ -66,6 +51,7 @@ class ObjectReader {
   std::unique_ptr<const proto::LookupObjectResponse> later_page_;
   const google::protobuf::RepeatedPtrField<proto::Extent>* extents_ = nullptr;  // Of either page.
   bool is_cached_;
+  SpeculativeRead* speculative_read_;  // Null after the first slice.
   TransferWindow window_;
   // The position of the next slice to request.
   int extent_index_ = 0;

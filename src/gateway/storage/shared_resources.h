@@ -10,6 +10,7 @@
 #include "gateway/storage/cluster_monitor.h"
 #include "gateway/storage/decode_limiter.h"
 #include "gateway/storage/in_flight_limiter.h"
+#include "gateway/storage/location_cache.h"
 #include "gateway/storage/lookup_batcher.h"
 #include "gateway/storage/node_pool.h"
 #include "gateway/storage/read_cost_model.h"
@@ -41,6 +42,7 @@ struct SharedResources {
   ReplicaChooser replica_chooser{cluster, placement};
   ReadReporter reporter{main_executor, meta.root()};
   LookupBatcher lookup_batcher;
+  LocationCache location_cache;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;
   InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};

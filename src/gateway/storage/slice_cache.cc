@@ -15,6 +15,7 @@ constexpr int kPopularRequestCount = 8;
 }  // namespace
 
 bool SliceCache::CountRequest(std::string_view key, TimePoint now) {
+  if (capacity_bytes_ == 0) return false;
   const size_t hash = std::hash<std::string_view>()(key);
   const std::scoped_lock lock(mutex_);
   if (now >= next_decay_time_) {

@@ -30,7 +30,7 @@ TEST(SliceCacheTest, JoinsOverlappingRangesAndMissesOnAGap) {
 }
 
 TEST(SliceCacheTest, OnlyFrequentRequestsMakeAnObjectPopular) {
-  SliceCache cache(0);
+  SliceCache cache(/*capacity_bytes=*/1);
   for (int second = 0; second < 60; ++second) {
     const TimePoint now = TimePoint() + std::chrono::seconds(second);
     cache.CountRequest("popular", now);

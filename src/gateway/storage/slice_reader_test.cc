@@ -20,7 +20,9 @@ namespace {
 
 using testing::Contains;
 using testing::ElementsAre;
+using testing::IsEmpty;
 using testing::Not;
+using testing::Pair;
 using testing::SizeIs;
 
 // So low that no request becomes late: one piece takes minutes on its declared link.
@@ -100,6 +102,31 @@ class SliceReaderTest : public testing::Test {
     }
     EXPECT_EQ(bytes, payloads_[0] + payloads_[1]);
     return absl::OkStatus();
+  }
+
+  // GETs a key whose lookup finds the piece `index` on `node`. Returns the nodes that were asked
+  // before the lookup's result was known, and then the others.
+  std::pair<std::vector<int>, std::vector<int>> ReadKey(int index, int node) {
+    StartBackend();
+    proto::LookupObjectResponse lookup = MakePage(index);
+    lookup.clear_page();
+    lookup.mutable_object()->set_size(kChunkBytes);
+    *lookup.mutable_blocks(0)->mutable_copies(0) = stripe_.pieces(node).copies(0);
+    SpeculativeRead speculative_read(*backend_, "bucket", "key");
+    speculative_read.Start(/*range_spec=*/std::nullopt);
+    loop_.Run(Sleep(1ms));  // The request is queued once the loop has run.
+    // It has arrived once a later request on the same connection is answered.
+    for (const int other : {0, 1}) {
+      const proto::BlockRecord& piece = stripe_.pieces(other);
+      auto read =
+          backend_->copy_reader().StartRead(piece.block_id(), piece.copies(0), 0, kChunkBytes, 1h);
+      EXPECT_TRUE(loop_.Run(std::move(read)).ok());
+      requested_indexes_.erase(std::ranges::find(requested_indexes_, other));
+    }
+    const std::vector<int> early_indexes = std::exchange(requested_indexes_, {});
+    ObjectReader reader(*backend_, lookup, 0, kChunkBytes, "bucket", &speculative_read);
+    EXPECT_EQ(loop_.Run(reader.ReadNextSlice()).value().view(), payloads_[index]);
+    return {early_indexes, std::exchange(requested_indexes_, {})};
   }
 
   void ExhaustDecodeLimit() {
@@ -206,6 +233,23 @@ TEST_F(SliceReaderTest, TheDecodeLimitDoesNotApplyWithoutAUsableCopy) {
   SetPieceSeconds(0.01);
   StopNode(0);
   EXPECT_THAT(ReadFirstPiece(/*slowdown=*/1), SizeIs(testing::Ge(kDataPieceCount)));
+}
+
+TEST_F(SliceReaderTest, ARepeatedGetReadsItsNodeOnceAndBeforeTheLookupEnds) {
+  EXPECT_THAT(ReadKey(/*index=*/0, /*node=*/0), Pair(IsEmpty(), ElementsAre(0)));
+  EXPECT_THAT(ReadKey(/*index=*/0, /*node=*/0), Pair(ElementsAre(0), IsEmpty()));
+}
+
+TEST_F(SliceReaderTest, TheSpeculativeReadOfAnOverwrittenObjectIsDiscarded) {
+  ReadKey(/*index=*/0, /*node=*/0);
+  EXPECT_THAT(ReadKey(/*index=*/1, /*node=*/0), Pair(ElementsAre(0), ElementsAre(0)));
+  EXPECT_THAT(ReadKey(/*index=*/1, /*node=*/0), Pair(ElementsAre(0), IsEmpty()));
+}
+
+TEST_F(SliceReaderTest, TheHintFollowsACopyThatHasMoved) {
+  ReadKey(/*index=*/0, /*node=*/0);
+  ReadKey(/*index=*/0, /*node=*/1);
+  EXPECT_THAT(ReadKey(/*index=*/0, /*node=*/1), Pair(ElementsAre(1), IsEmpty()));
 }
 
 TEST_F(SliceReaderTest, ObjectReaderAcceptsPagesAndWholeRecordsOfTheSameData) {
