@@ -4,11 +4,11 @@ namespace stripeline {
 
 Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
                                                  std::set<std::string> access_keys,
-                                                 bool ignores_suspension) {
+                                                 bool ignores_suspension, Duration timeout) {
   proto::ListAccessKeysRequest request;
   request.set_ignores_suspension(ignores_suspension);
   request.mutable_access_keys()->Add(access_keys.begin(), access_keys.end());
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.JoinPages(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await meta.JoinPages(std::move(request), timeout));
   AccessKeys keys;
   proto::AccessKeyRecord& initial_key = keys[initial.access_key];
   initial_key.set_access_key(initial.access_key);

@@ -15,6 +15,7 @@ using AccessKeys = std::map<std::string, proto::AccessKeyRecord, std::less<>>;
 // Returns FailedPrecondition while the keys are suspended, unless `ignores_suspension`.
 Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
                                                  std::set<std::string> access_keys = {},
-                                                 bool ignores_suspension = false);
+                                                 bool ignores_suspension = false,
+                                                 Duration timeout = kDefaultMetaTimeout);
 
 }  // namespace stripeline

@@ -44,11 +44,11 @@ asio::ip::tcp GetProtocol(int descriptor) {
 // Serves client connections on an event loop with a thread of its own, until the process exits.
 class Worker {
  public:
-  Worker(EventLoop& loop, SharedResources& shared, size_t index, const Credentials& credentials,
+  Worker(EventLoop& loop, SharedResources& shared, size_t index, KeyCache& keys,
          const TlsContext& https, ConnectionTable& connections)
       : loop_(loop),
         backend_(shared, index),
-        service_(backend_, credentials),
+        service_(backend_, keys),
         server_(GetWorkerLimits(shared.options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
         backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this),
@@ -81,17 +81,6 @@ class Worker {
 Task<absl::Status> ProbeMeta(MetaGroups& meta) {
   CO_RETURN_IF_ERROR(co_await meta.LoadSlotMap());
   co_return (co_await meta.Call(proto::GetLeaseRequest())).status();
-}
-
-// Queries can succeed without a writer, so a late cluster view is not yet a failure.
-Task<void> MonitorMeta(MetaGroups& meta, const ClusterViewWatcher& watcher,
-                       TimePoint& answer_time) {
-  while (true) {
-    co_await Sleep(kMetaProbeInterval);
-    answer_time = std::max(answer_time, watcher.view_time());
-    if (Clock::now() - answer_time < kMetaProbeInterval) continue;
-    if ((co_await ProbeMeta(meta)).ok()) answer_time = Clock::now();
-  }
 }
 
 // Logs an error and adds a line to /health while `chain` is outside its validity period. The
@@ -151,19 +140,20 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     spdlog::warn("cannot serve yet: {}", ToStd(status.message()));
     co_await Sleep(kMetaProbeInterval);
   }
+  shared.group_monitor.Start();
+  KeyCache keys(shared, credentials);
+  Spawn(context.executor, keys.PollForever());
   Packer packer(shared);
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (EventLoop& loop : loops) {
-    workers.emplace_back(loop, shared, workers.size(), credentials, https, connections);
+    workers.emplace_back(loop, shared, workers.size(), keys, https, connections);
   }
-  TimePoint meta_answer_time = Clock::now();
-  Spawn(context.executor, MonitorMeta(shared.meta, shared.cluster.watcher(), meta_answer_time));
   Spawn(context.executor,
         ExpireUploadsForever(shared.meta, options.upload_expiry, context.config.gateways.size()));
 
   context.check_health = [&] {
-    const Duration silence = Clock::now() - meta_answer_time;
+    const Duration silence = Clock::now() - shared.group_monitor.answer_time();
     if (silence <= kMaxMetaSilence) return absl::OkStatus();
     return absl::UnavailableError("has had no answer from the metadata for " +
                                   FormatDuration(silence));

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "gateway/storage/run_on_executor.h"
 #include "metadata/limits.h"
 
 namespace stripeline::gateway {
@@ -12,6 +13,8 @@ constexpr Duration kMaxKeyAge = 3s;
 constexpr Duration kPollInterval = 1s;
 // Bounds the queries that requests with unknown keys can cause.
 constexpr Duration kMinPollInterval = 20ms;
+// After this time, a poll goes on to the next metadata group.
+constexpr Duration kGroupTimeout = 1s;
 constexpr Duration kIdleKeyTimeout = 1min;
 // Few enough that the query does not count as a scan, which would queue behind listings.
 constexpr size_t kKeysPerQuery = 64;
@@ -24,17 +27,8 @@ Task<void> KeyCache::PollForever() {
   while (true) {
     is_requested_.Reset();
     const TimePoint start_time = Clock::now();
-    std::erase_if(entries_, [&](const auto& item) {
-      const Entry& entry = *item.second;
-      if (entry.key != nullptr) return start_time - entry.last_use_time > kIdleKeyTimeout;
-      return item.second.use_count() == 1;  // No request waits for it.
-    });
     std::vector<Task<void>> refreshes;
-    for (auto next = entries_.begin(); next != entries_.end();) {
-      std::set<std::string> access_keys;
-      for (; next != entries_.end() && access_keys.size() < kKeysPerQuery; ++next) {
-        access_keys.insert(next->first);
-      }
+    for (auto& access_keys : PrepareQueries(start_time)) {
       refreshes.push_back(RefreshKeys(std::move(access_keys)));
     }
     co_await WhenAll(std::move(refreshes));
@@ -43,15 +37,46 @@ Task<void> KeyCache::PollForever() {
   }
 }
 
+std::vector<std::set<std::string>> KeyCache::PrepareQueries(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(entries_, [&](const auto& item) {
+    const Entry& entry = *item.second;
+    if (entry.key != nullptr) return now - entry.last_use_time > kIdleKeyTimeout;
+    return item.second.use_count() == 1;  // No request waits for it.
+  });
+  std::vector<std::set<std::string>> queries;
+  for (const auto& [access_key, entry] : entries_) {
+    if (queries.empty() || queries.back().size() == kKeysPerQuery) queries.emplace_back();
+    queries.back().insert(access_key);
+  }
+  return queries;
+}
+
+// Every group has the root's keys, and a change of a key waits until all have it.
+Task<absl::StatusOr<AccessKeys>> KeyCache::FetchFromAnyGroup(
+    const std::set<std::string>& access_keys) {
+  MetaGroups& meta = shared_.meta;
+  const Duration timeout = meta.group_count() == 1 ? kDefaultMetaTimeout : kGroupTimeout;
+  absl::StatusOr<AccessKeys> keys = absl::UnavailableError("every metadata group is down");
+  for (GroupId group = kRootGroup; group < meta.group_count(); ++group) {
+    if (shared_.group_monitor.IsDown(group)) continue;
+    keys = co_await FetchAccessKeys(meta.group(group), initial_, access_keys,
+                                    /*ignores_suspension=*/false, timeout);
+    if (!absl::IsDeadlineExceeded(keys.status())) break;
+  }
+  co_return keys;
+}
+
 Task<void> KeyCache::RefreshKeys(std::set<std::string> access_keys) {
   const TimePoint request_time = Clock::now();
-  auto keys = co_await FetchAccessKeys(meta_, initial_, access_keys);
+  auto keys = co_await FetchFromAnyGroup(access_keys);
   absl::Status refusal;
   if (absl::IsFailedPrecondition(keys.status())) {
     refusal = absl::UnavailableError(keys.status().message());
     keys = AccessKeys();
   }
   if (!keys.ok()) co_return;
+  const std::scoped_lock lock(mutex_);
   for (const std::string& access_key : access_keys) {
     Entry& entry = *entries_.at(access_key);
     const auto found = keys->find(access_key);
@@ -65,6 +90,7 @@ Task<void> KeyCache::RefreshKeys(std::set<std::string> access_keys) {
 }
 
 KeyCache::Key KeyCache::FindKey(std::string_view access_key) {
+  const std::scoped_lock lock(mutex_);
   const auto item = entries_.find(access_key);
   if (item == entries_.end()) return nullptr;
   Entry& entry = *item->second;
@@ -73,13 +99,19 @@ KeyCache::Key KeyCache::FindKey(std::string_view access_key) {
 }
 
 Task<absl::StatusOr<KeyCache::Key>> KeyCache::FetchKey(std::string access_key) {
+  return RunOnExecutor(shared_.main_executor, WaitForKey(std::move(access_key)));
+}
+
+Task<absl::StatusOr<KeyCache::Key>> KeyCache::WaitForKey(std::string access_key) {
   if (access_key.size() > kMaxCreatedAccessKeyBytes && access_key != initial_.access_key) {
     co_return nullptr;
   }
   const TimePoint call_time = Clock::now();
+  std::unique_lock lock(mutex_);
   const std::shared_ptr<Entry> entry =
       entries_.try_emplace(std::move(access_key), std::make_shared<Entry>()).first->second;
   entry->last_use_time = call_time;
+  lock.unlock();
   // An unknown key may have been created since the last poll.
   while (entry->request_time < (entry->key == nullptr ? call_time : call_time - kMaxKeyAge)) {
     is_requested_.Set();

@@ -48,6 +48,12 @@ Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
   CO_ASSIGN_OR_RETURN(const Route* route, FindRoute(request.method, call.target, call.headers));
   operation = route->operation;
   CO_RETURN_IF_ERROR(co_await Authenticate(call, signed_target));
+  std::optional<GroupId> group;
+  if (route->scope == Scope::kObject) {
+    group = backend_.meta().GetKeyGroup(call.target.bucket, call.target.key);
+  }
+  CO_ASSIGN_OR_RETURN(const GroupMonitor::Ticket ticket,
+                      backend_.group_monitor().AdmitRequest(group));
   if (!co_await call.exchange.Admit(call.key->access_key())) co_return absl::OkStatus();
   if (call.key->read_only() && !route->IsRead()) {
     co_return MakeS3Error(kAccessDenied, "the access key is read-only");

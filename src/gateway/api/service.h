@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <utility>
 
 #include "gateway/api/call.h"
 #include "gateway/api/key_cache.h"
@@ -12,10 +11,7 @@ namespace stripeline::gateway {
 // of `backend`.
 class S3Service {
  public:
-  S3Service(Backend& backend, Credentials credentials)
-      : backend_(backend), keys_(backend.meta().root(), std::move(credentials)) {
-    Spawn(backend.executor(), keys_.PollForever());
-  }
+  S3Service(Backend& backend, KeyCache& keys) : backend_(backend), keys_(keys) {}
 
   Task<void> Handle(HttpExchange& exchange);
 
@@ -26,7 +22,7 @@ class S3Service {
   Task<absl::Status> Authenticate(Call& call, const Target& signed_target);
 
   Backend& backend_;
-  KeyCache keys_;
+  KeyCache& keys_;
   Authenticator authenticator_;
   RawId last_request_id_ = RawId::Generate();
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/api/attributes.h"
 #include "gateway/api/digest_pipeline.h"
 #include "gateway/api/handlers.h"
 #include "gateway/s3/error.h"
@@ -19,6 +20,15 @@ absl::Status ValidateSize(const ObjectWriter& writer, uint64_t size) {
   if (size <= max_size) return absl::OkStatus();
   return MakeS3Error(kEntityTooLarge, absl::StrCat("size=", size, " exceeds ", max_size,
                                                    " bytes; use a multipart upload"));
+}
+
+// As Call::CheckBucketExists, but needs only the key's metadata group.
+Task<absl::Status> CheckBucketOfKey(Call& call) {
+  auto request = call.MakeRequest<proto::LookupObjectRequest>();
+  LimitLookupToRange(RangeSpec{.first = 0, .last = 0}, request);
+  CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.LookUpObject(std::move(request)));
+  if (lookup.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
+  co_return call.CheckOutcome(lookup.outcome());
 }
 
 Task<absl::Status> TransferSlices(ByteSource& source, bool has_size, ObjectWriter& writer,
@@ -64,7 +74,7 @@ Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& 
   ObjectWriter writer(call.backend, std::move(upload.destination), spec.size);
   CO_RETURN_IF_ERROR(ValidateSize(writer, spec.size.value_or(0)));
   // The commit checks this too, but a large body should be refused before it is sent.
-  if (!is_part && spec.size > kSliceBytes) CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  if (!is_part && spec.size > kSliceBytes) CO_RETURN_IF_ERROR(co_await CheckBucketOfKey(call));
   if (spec.checksum_algorithm == nullptr) spec.checksum_algorithm = upload.checksum_algorithm;
 
   DigestPipeline pipeline(call.backend.executor(), call.backend.digest_pool(),

@@ -22,13 +22,13 @@ Backend::Backend(SharedResources& shared, size_t worker_index)
       transfer_budget_(GetBudgetBytes(shared)),
       decode_budget_(GetBudgetBytes(shared)) {
   meta_.ShareState(shared.meta);
-  write_pool_.Start();
 }
 
 Task<absl::StatusOr<proto::LookupObjectResponse>> Backend::LookUpObject(
     proto::LookupObjectRequest request) {
   if (cluster().GetClusterVersion() < kBatchedLookupVersion) return meta_.Call(std::move(request));
-  return shared_.lookup_batcher.LookUp(meta_.root(), std::move(request));
+  const GroupId group = meta_.GetKeyGroup(request.bucket(), request.key());
+  return shared_.lookup_batchers[group].LookUp(meta_.group(group), std::move(request));
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {
@@ -37,8 +37,10 @@ bool Backend::CanStore(NodeId node, uint64_t length) const {
 }
 
 BlockSizes Backend::ChooseBlockSizes(uint64_t added_bytes) const {
-  return stripeline::ChooseBlockSizes(cluster().GetStoredBytes() + added_bytes,
-                                      config().max_block_size, config().pack_objects);
+  // A stripe takes its blocks from one group.
+  return stripeline::ChooseBlockSizes(
+      (cluster().GetStoredBytes() + added_bytes) / meta_.group_count(), config().max_block_size,
+      config().pack_objects);
 }
 
 }  // namespace stripeline::gateway

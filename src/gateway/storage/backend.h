@@ -5,7 +5,6 @@
 
 #include "gateway/storage/copy_reader.h"
 #include "gateway/storage/shared_resources.h"
-#include "gateway/storage/write_pool.h"
 #include "packing/block_sizes.h"
 
 namespace stripeline::gateway {
@@ -22,7 +21,6 @@ class Backend {
   const ClusterState& cluster() const { return shared_.cluster.GetState(worker_index_); }
   MetaGroups& meta() { return meta_; }
   CopyReader& copy_reader() { return copy_reader_; }
-  WritePool& write_pool() { return write_pool_; }
   Semaphore& transfer_budget() { return transfer_budget_; }
   Semaphore& decode_budget() { return decode_budget_; }
   // Admits one decode at a time that needs a piece which is believed to be unreadable.
@@ -32,6 +30,8 @@ class Backend {
   const ReadOptions& read_options() const { return shared_.options.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   ClusterMonitor& cluster_monitor() { return shared_.cluster; }
+  GroupMonitor& group_monitor() { return shared_.group_monitor; }
+  WritePool& write_pool() { return shared_.write_pool; }
   ReadReporter& reporter() { return shared_.reporter; }
   Packer& packer() { return *shared_.packer; }
   std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }
@@ -60,7 +60,6 @@ class Backend {
   const Executor executor_;
   MetaGroups meta_;
   CopyReader copy_reader_{shared_, worker_index_};
-  WritePool write_pool_{*this};
   Semaphore transfer_budget_;
   Semaphore decode_budget_;
   Semaphore speculative_decode_lock_{1};

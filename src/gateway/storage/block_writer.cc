@@ -107,7 +107,8 @@ Task<absl::Status> BlockWriter::OpenAppender(const std::set<NodeId>& failed_node
     CO_ASSIGN_OR_RETURN(opened_, co_await OpenBlock(backend_, opened_.write_id,
                                                     opened_.placement_seed, length_, failed_nodes));
   }
-  appender_ = std::make_unique<BlockAppender>(backend_, BlockId::Generate(), opened_, length_);
+  appender_ = std::make_unique<BlockAppender>(
+      backend_, BlockId::Generate(opened_.write_id.GetOwnerGroup()), opened_, length_);
   for (const auto& copy : opened_.copies) listed_copy_ids_.push_back(copy.copy_id());
   // The next appender gets other copies.
   opened_.copies.clear();

@@ -8,9 +8,10 @@
 
 namespace stripeline::gateway {
 
-// Sends the object lookups of a gateway process in batches. Those that arrive while one batch is in
-// flight share the next, which starts after their arrival, so each stays linearizable. An idle
-// gateway sends a lookup at once, from the caller's thread. See journal/batched-lookups.md.
+// Sends a gateway process's object lookups to one metadata group in batches. Those that arrive
+// while one batch is in flight share the next, which starts after their arrival, so each stays
+// linearizable. An idle gateway sends a lookup at once, from the caller's thread. See
+// journal/batched-lookups.md.
 //
 // Thread-safe. It must outlive the callers' event loops.
 class LookupBatcher {

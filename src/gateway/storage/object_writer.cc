@@ -35,6 +35,7 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
                            std::optional<uint64_t> size)
     : backend_(backend),
       commit_(std::move(destination)),
+      group_(backend.meta().GetKeyGroup(commit_.bucket(), commit_.key())),
       size_(size),
       counted_bytes_(size > kSliceBytes ? std::min(*size, kMaxCountedBytes) : 0),
       window_(backend.transfer_budget()) {
@@ -134,9 +135,10 @@ void ObjectWriter::StartBlock() {
   const uint64_t length =
       std::min(sizes_.dedicated_bytes, size_.value_or(UINT64_MAX) - written_bytes_);
   std::optional<OpenedBlock> opened;
-  if (!write_ && !backend_.config().placement_seed) opened = backend_.write_pool().Take(length);
+  if (!write_ && !backend_.config().placement_seed)
+    opened = backend_.write_pool().Take(backend_, group_, length);
   if (!opened) {
-    opened = {.write_id = write_ ? write_->write_id() : WriteId::Generate(),
+    opened = {.write_id = write_ ? write_->write_id() : WriteId::Generate(group_),
               .placement_seed = GetPlacementSeed()};
   }
   if (!write_) write_ = OpenWrite::Start(backend_, opened->write_id);
@@ -152,7 +154,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.packer().Write(commit_, std::move(header), remainder_.bytes);
+  return backend_.packer().Write(group_, commit_, std::move(header), remainder_.bytes);
 }
 
 }  // namespace stripeline::gateway

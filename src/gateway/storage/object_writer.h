@@ -58,6 +58,7 @@ class ObjectWriter {
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
+  const GroupId group_;  // The key's, which also owns the blocks.
   std::optional<uint64_t> size_;
   const uint64_t counted_bytes_;  // In SharedResources::uploading_bytes.
   BlockSizes sizes_;

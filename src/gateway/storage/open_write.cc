@@ -69,7 +69,7 @@ void OpenWrite::Abort() {
   if (is_closed_.is_set()) return;
   is_closed_.Set();
   status_->Update(absl::CancelledError("the write was aborted"));
-  StartAbort(backend_, write_id_);
+  StartAbort(backend_.executor(), backend_.meta(), write_id_);
 }
 
 Task<void> OpenWrite::RenewUntilClosed(std::shared_ptr<OpenWrite> self) {

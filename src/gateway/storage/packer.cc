@@ -30,6 +30,7 @@ constexpr uint64_t kMaxDeferredWriteCount = 16;
 }  // namespace
 
 struct Packer::PendingWrite {
+  QueueKey queue_key;
   proto::CommitWriteRequest commit;
   FrameHeader header;
   ByteBuffer payload;
@@ -82,29 +83,36 @@ struct Packer::Batch {
 
 Packer::Packer(SharedResources& shared)
     : backend_(shared, shared.worker_executors.size()),
-      max_batch_count_(shared.worker_executors.size()),
-      committer_(backend_.executor(), backend_.meta().root()),
-      deferred_write_limit_(kMaxDeferredWriteCount) {
+      max_batch_count_(shared.worker_executors.size()) {
+  for (GroupId group = 0; group < backend_.meta().group_count(); ++group) {
+    groups_.push_back({.committer = {backend_.executor(), backend_.meta().group(group)},
+                       .deferred_write_limit = Semaphore(kMaxDeferredWriteCount)});
+  }
   shared.packer = this;
   Spawn(backend_.executor(), RemoveIdleQueues());
 }
 
-Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(proto::CommitWriteRequest commit,
+Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(GroupId group,
+                                                                proto::CommitWriteRequest commit,
                                                                 FrameHeader header,
                                                                 ByteBuffer payload) {
   return RunOnExecutor(backend_.executor(),
-                       RunWrite(std::move(commit), std::move(header), std::move(payload)));
+                       RunWrite(group, std::move(commit), std::move(header), std::move(payload)));
 }
 
-Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(proto::CommitWriteRequest commit,
+Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(GroupId group,
+                                                                   proto::CommitWriteRequest commit,
                                                                    FrameHeader header,
                                                                    ByteBuffer payload) {
-  PendingWrite write{
-      .commit = std::move(commit), .header = std::move(header), .payload = std::move(payload)};
+  PendingWrite write{.queue_key = {group, commit.bucket(), commit.upload_id()},
+                     .commit = std::move(commit),
+                     .header = std::move(header),
+                     .payload = std::move(payload)};
   co_await EnqueueAndWait(write);
   for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
     const TimePoint wait_start_time = Clock::now();
-    const Semaphore::Permit permit = co_await deferred_write_limit_.Acquire(permit_count);
+    const Semaphore::Permit permit =
+        co_await groups_[group].deferred_write_limit.Acquire(permit_count);
     write.start_time += Clock::now() - wait_start_time;
     co_await EnqueueAndWait(write);
   }
@@ -116,7 +124,7 @@ Task<void> Packer::EnqueueAndWait(PendingWrite& write) {
   Enqueue(write);
   while (!write.result && !write.is_deferred) {
     if (!co_await write.changed.WaitFor(kMaxQueueTime) && write.is_queued) {
-      StartBatchIfDue(GetQueue({write.commit.bucket(), write.commit.upload_id()}));
+      StartBatchIfDue(GetQueue(write.queue_key));
     }
   }
 }
@@ -128,7 +136,7 @@ Packer::Queue& Packer::GetQueue(const QueueKey& key) {
 }
 
 void Packer::Enqueue(PendingWrite& write) {
-  Queue& queue = GetQueue({write.commit.bucket(), write.commit.upload_id()});
+  Queue& queue = GetQueue(write.queue_key);
   queue.writes.insert(write.failure_count > 0 ? queue.writes.begin() : queue.writes.end(), &write);
   queue.queued_bytes += write.payload.size();
   write.is_queued = true;
@@ -169,7 +177,7 @@ Task<void> Packer::RunBatch(Queue& queue) {
   StartBatchIfDue(queue);
   co_await AppendBatch(*batch);
   RecordFailedNodes(*batch, queue);
-  CommitBatch(queue.key.first, batch);
+  CommitBatch(queue.key, batch);
   if (batch->block != nullptr) ReleaseBlock(queue, std::move(batch->block));
   queue.append_start_times.erase(start_time);
   queue.last_use_time = Clock::now();
@@ -198,7 +206,7 @@ Task<absl::Status> Packer::AddFrames(Queue& queue, PendingWrite& write, Batch& b
 // Gives `batch` a block that has room.
 Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
   if (batch.block != nullptr) batch.sealed_blocks.push_back(std::move(batch.block));
-  if (queue.idle_blocks.empty() && !queue.key.second.empty()) AdoptBlocksOfIdleUpload(queue);
+  if (queue.idle_blocks.empty() && !queue.key.upload_id.empty()) AdoptBlocksOfIdleUpload(queue);
   queue.idle_blocks.RemoveFinishedBlocks(backend_.cluster(), batch.sealed_blocks);
   // After a second failure, the placement of a new block avoids the failed racks.
   if (batch.failure_count < 2) {
@@ -208,11 +216,15 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
   if (batch.block == nullptr) {
     const uint64_t capacity = backend_.ChooseBlockSizes(0).packed_bytes;
     std::optional<OpenedBlock> opened;
-    if (queue.failed_nodes.empty()) opened = backend_.write_pool().Take(capacity);
+    if (queue.failed_nodes.empty()) {
+      const uint64_t batch_bytes = std::min(queue.queued_bytes, kMaxBatchBytes);
+      opened = backend_.write_pool().Take(backend_, queue.key.group, capacity,
+                                          /*expected_count=*/batch_bytes / capacity);
+    }
     if (!opened) {
-      CO_ASSIGN_OR_RETURN(
-          opened, co_await OpenBlock(backend_, WriteId::Generate(), RawId::Generate().low, capacity,
-                                     queue.failed_nodes));
+      CO_ASSIGN_OR_RETURN(opened,
+                          co_await OpenBlock(backend_, WriteId::Generate(queue.key.group),
+                                             RawId::Generate().low, capacity, queue.failed_nodes));
     }
     batch.block = std::make_shared<OpenPackedBlock>(backend_, *opened, capacity);
   }
@@ -221,9 +233,10 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
 }
 
 void Packer::AdoptBlocksOfIdleUpload(Queue& queue) {
-  const std::string& bucket = queue.key.first;
-  for (auto other = queues_.upper_bound({bucket, ""});
-       queue.idle_blocks.empty() && other != queues_.end() && other->first.first == bucket;
+  const QueueKey& key = queue.key;
+  for (auto other = queues_.upper_bound({key.group, key.bucket, ""});
+       queue.idle_blocks.empty() && other != queues_.end() && other->first.group == key.group &&
+       other->first.bucket == key.bucket;
        ++other) {
     Queue& idle = other->second;
     if (idle.IsIdle() && Clock::now() - idle.last_use_time > kUploadIdleTime) {
@@ -279,12 +292,12 @@ Task<void> Packer::ResumeLaggingBlock(QueueKey key, std::shared_ptr<OpenPackedBl
   if (!block->is_abandoned) {
     const auto batch = std::make_shared<Batch>();
     batch->appends.push_back({.block = block, .previous_length = previous_length});
-    CommitBatch(key.first, batch);
+    CommitBatch(key, batch);
   }
   GetQueue(key).idle_blocks.AddBlock(std::move(block));
 }
 
-void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch) {
+void Packer::CommitBatch(const QueueKey& key, const std::shared_ptr<Batch>& batch) {
   proto::CommitAppendsRequest request;
   for (const auto& block : batch->sealed_blocks) {
     request.add_sealed_lengths(block->appender.synced().length());
@@ -298,7 +311,7 @@ void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>
     proto::BlockAppend& entry = *request.add_appends();
     *entry.mutable_block() = append.block->appender.synced();
     entry.set_previous_length(append.previous_length);
-    entry.set_bucket(bucket);
+    entry.set_bucket(key.bucket);
   }
   for (PendingWrite* write : std::exchange(batch->writes, {})) {
     if (const absl::Status status = batch->GetAppendStatus(*write); status.ok()) {
@@ -309,8 +322,8 @@ void Packer::CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>
     }
   }
   if (request.appends().empty() && request.sealed_block_ids().empty()) return;
-  committer_.Submit(std::move(request),
-                    [this, batch](const auto& response) { FinishBatch(*batch, response); });
+  groups_[key.group].committer.Submit(
+      std::move(request), [this, batch](const auto& response) { FinishBatch(*batch, response); });
 }
 
 void Packer::FinishBatch(const Batch& batch,
@@ -364,7 +377,7 @@ Task<void> Packer::RemoveIdleQueues() {
     for (auto& [key, queue] : queues_) {
       const auto batch = std::make_shared<Batch>();
       queue.idle_blocks.RemoveFinishedBlocks(backend_.cluster(), batch->sealed_blocks);
-      if (!batch->sealed_blocks.empty()) CommitBatch(key.first, batch);
+      if (!batch->sealed_blocks.empty()) CommitBatch(key, batch);
     }
     std::erase_if(queues_, [](const auto& entry) {
       return entry.second.IsIdle() && entry.second.idle_blocks.empty();

@@ -29,16 +29,24 @@ class Packer {
   explicit Packer(SharedResources& shared);
 
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
-  // or part as CommitWrite would. For any event loop.
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(proto::CommitWriteRequest commit,
+  // or part as CommitWrite would in `group`. For any event loop.
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(GroupId group,
+                                                          proto::CommitWriteRequest commit,
                                                           FrameHeader header, ByteBuffer payload);
 
  private:
   struct PendingWrite;
   struct Batch;
 
-  // The writes that fill the same blocks: the objects of a bucket, or the parts of one upload.
-  using QueueKey = std::pair<std::string, std::string>;  // Bucket and upload ID.
+  // The writes that fill the same blocks: a metadata group's objects of a bucket, or the parts of
+  // one upload.
+  struct QueueKey {
+    GroupId group = kRootGroup;
+    std::string bucket;
+    std::string upload_id;
+
+    auto operator<=>(const QueueKey&) const = default;
+  };
   struct Queue {
     QueueKey key;
     std::deque<PendingWrite*> writes;
@@ -52,7 +60,14 @@ class Packer {
     bool IsIdle() const { return !is_filling_batch && append_start_times.empty(); }
   };
 
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> RunWrite(proto::CommitWriteRequest commit,
+  // No write waits for another metadata group.
+  struct Group {
+    GroupCommitter committer;
+    Semaphore deferred_write_limit;
+  };
+
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> RunWrite(GroupId group,
+                                                             proto::CommitWriteRequest commit,
                                                              FrameHeader header,
                                                              ByteBuffer payload);
   Task<void> EnqueueAndWait(PendingWrite& write);
@@ -68,7 +83,7 @@ class Packer {
   static void RecordFailedNodes(const Batch& batch, Queue& queue);
   void ReleaseBlock(Queue& queue, std::shared_ptr<OpenPackedBlock> block);
   Task<void> ResumeLaggingBlock(QueueKey key, std::shared_ptr<OpenPackedBlock> block);
-  void CommitBatch(const std::string& bucket, const std::shared_ptr<Batch>& batch);
+  void CommitBatch(const QueueKey& key, const std::shared_ptr<Batch>& batch);
   void FinishBatch(const Batch& batch,
                    const absl::StatusOr<proto::CommitAppendsResponse>& response);
   void RetryWrite(PendingWrite& write, const absl::Status& cause);
@@ -76,8 +91,7 @@ class Packer {
 
   Backend backend_;
   const size_t max_batch_count_;  // That one queue appends at a time.
-  GroupCommitter committer_;
-  Semaphore deferred_write_limit_;
+  std::deque<Group> groups_;
   std::map<QueueKey, Queue> queues_;
 };
 

@@ -20,16 +20,20 @@ void LogFailure(const absl::Status& status) {
 
 }  // namespace
 
-ReadReporter::ReadReporter(Executor executor, MetaClient& meta)
+ReadReporter::ReadReporter(Executor executor, MetaGroups& meta)
     : executor_(std::move(executor)), meta_(meta) {
-  Spawn(executor_, SendReads());
-  Spawn(executor_, SendBadCopies());
+  for (GroupId index = 0; index < meta.group_count(); ++index) {
+    Group& group = groups_.emplace_back(meta.group(index));
+    Spawn(executor_, SendReads(group));
+    Spawn(executor_, SendBadCopies(group));
+  }
 }
 
 absl::Status ReadReporter::RecordRead(const proto::BlockRecord& block, uint64_t byte_count) {
+  ASSIGN_OR_RETURN(const GroupId group, meta_.FindIdGroup(block.block_id()));
   const std::scoped_lock lock(close_mutex_);
   if (is_closed_) return absl::UnavailableError("the gateway is stopping");
-  reads_.AddRead(block, byte_count, GetUnixMilliseconds());
+  groups_[group].reads.AddRead(block, byte_count, GetUnixMilliseconds());
   return absl::OkStatus();
 }
 
@@ -38,40 +42,46 @@ void ReadReporter::RecordBadCopy(proto::CopyLocation copy, const absl::Status& c
 }
 
 void ReadReporter::AddBadCopy(proto::CopyLocation copy, const absl::Status& cause) {
-  const auto& copies = bad_copies_.copies();
+  const absl::StatusOr<GroupId> owner = meta_.FindIdGroup(copy.copy_id());
+  if (!owner.ok()) return LogFailure(owner.status());
+  Group& group = groups_[*owner];
+  const auto& copies = group.bad_copies.copies();
   if (copies.size() >= kMaxReportedCopyCount ||
       std::ranges::find(copies, copy.copy_id(), &proto::CopyLocation::copy_id) != copies.end()) {
     return;
   }
-  *bad_copies_.add_copies() = std::move(copy);
-  bad_copies_.set_cause(absl::StrCat("a customer read failed: ", cause.message()));
-  has_bad_copies_.Set();
+  *group.bad_copies.add_copies() = std::move(copy);
+  group.bad_copies.set_cause(absl::StrCat("a customer read failed: ", cause.message()));
+  group.has_bad_copies.Set();
 }
 
-Task<void> ReadReporter::SendReads() {
+Task<void> ReadReporter::SendReads(Group& group) {
   while (true) {
     co_await Sleep(kReadReportInterval);
-    co_await FlushReads();
+    co_await FlushReads(group);
   }
 }
 
 Task<void> ReadReporter::Close() {
   const std::scoped_lock lock(close_mutex_);
   is_closed_ = true;
-  return FlushReads();
+  std::vector<Task<void>> flushes;
+  flushes.reserve(groups_.size());
+  for (Group& group : groups_) flushes.push_back(FlushReads(group));
+  return WhenAll(std::move(flushes));
 }
 
-Task<void> ReadReporter::FlushReads() {
-  return reads_.Flush([this](proto::ReportReadsRequest report) -> Task<absl::Status> {
-    co_return (co_await meta_.Call(std::move(report))).status();
+Task<void> ReadReporter::FlushReads(Group& group) {
+  return group.reads.Flush([&group](proto::ReportReadsRequest report) -> Task<absl::Status> {
+    co_return (co_await group.meta.Call(std::move(report))).status();
   });
 }
 
-Task<void> ReadReporter::SendBadCopies() {
+Task<void> ReadReporter::SendBadCopies(Group& group) {
   while (true) {
-    co_await has_bad_copies_.Wait();
-    has_bad_copies_.Reset();
-    LogFailure((co_await meta_.Call(std::exchange(bad_copies_, {}))).status());
+    co_await group.has_bad_copies.Wait();
+    group.has_bad_copies.Reset();
+    LogFailure((co_await group.meta.Call(std::exchange(group.bad_copies, {}))).status());
     co_await Sleep(kBadCopyReportInterval);
   }
 }

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <mutex>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "client/pending_reads.h"
 #include "net/async.h"
 
@@ -11,11 +12,11 @@ namespace stripeline::gateway {
 
 // Tells `meta` in the background which blocks are read, for the cold rule and the choice of kept
 // replicas, and which copies are bad, for repair. Reports are batched and bounded. Those of
-// reads are repeated until `meta` answers.
+// reads are repeated until `meta` answers. Each metadata group has its own queues.
 class ReadReporter {
  public:
   // It runs on the event loop of `executor` and `meta`, which it must outlive.
-  ReadReporter(Executor executor, MetaClient& meta);
+  ReadReporter(Executor executor, MetaGroups& meta);
 
   // Returns Unavailable after Close. The read must then not be answered. Both are thread-safe.
   absl::Status RecordRead(const proto::BlockRecord& block, uint64_t byte_count);
@@ -25,19 +26,26 @@ class ReadReporter {
   Task<void> Close();
 
  private:
+  struct Group {
+    explicit Group(MetaClient& client) : meta(client) {}
+
+    MetaClient& meta;
+    PendingReads reads;
+    proto::ReportBadCopiesRequest bad_copies;
+    Event has_bad_copies;
+  };
+
   // Returns once the reads that were recorded before the call are reported.
-  Task<void> FlushReads();
-  Task<void> SendReads();
+  static Task<void> FlushReads(Group& group);
+  static Task<void> SendReads(Group& group);
   void AddBadCopy(proto::CopyLocation copy, const absl::Status& cause);
-  Task<void> SendBadCopies();
+  static Task<void> SendBadCopies(Group& group);
 
   const Executor executor_;
-  MetaClient& meta_;
-  PendingReads reads_;
+  const MetaGroups& meta_;
+  std::deque<Group> groups_;
   std::mutex close_mutex_;  // A read that finds `is_closed_` false is in the last flush.
   bool is_closed_ = false;
-  proto::ReportBadCopiesRequest bad_copies_;
-  Event has_bad_copies_;
 };
 
 }  // namespace stripeline::gateway

@@ -9,6 +9,7 @@
 #include "gateway/options.h"
 #include "gateway/storage/cluster_monitor.h"
 #include "gateway/storage/decode_limiter.h"
+#include "gateway/storage/group_monitor.h"
 #include "gateway/storage/in_flight_limiter.h"
 #include "gateway/storage/location_cache.h"
 #include "gateway/storage/lookup_batcher.h"
@@ -17,6 +18,7 @@
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/replica_chooser.h"
 #include "gateway/storage/slice_cache.h"
+#include "gateway/storage/write_pool.h"
 
 namespace stripeline::gateway {
 
@@ -40,8 +42,10 @@ struct SharedResources {
   ClusterMonitor cluster{main_executor, meta.root(), worker_executors};
   NodePool nodes{cluster, worker_executors, cluster_tls};
   ReplicaChooser replica_chooser{cluster, placement};
-  ReadReporter reporter{main_executor, meta.root()};
-  LookupBatcher lookup_batcher;
+  GroupMonitor group_monitor{main_executor, meta, cluster.watcher()};
+  ReadReporter reporter{main_executor, meta};
+  std::vector<LookupBatcher> lookup_batchers = std::vector<LookupBatcher>(meta.group_count());
+  WritePool write_pool{main_executor, meta};
   LocationCache location_cache;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;

@@ -42,13 +42,13 @@ Task<absl::Status> AbortIfIdle(MetaGroups& meta, const std::string& bucket,
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ExpireUploadsOfBucket(MetaGroups& meta, const std::string& bucket,
+Task<absl::Status> ExpireUploadsOfBucket(MetaGroups& meta, GroupId group, const std::string& bucket,
                                          int64_t cutoff_unix_ms) {
   proto::ListUploadsRequest request;
   request.set_bucket(bucket);
   request.set_max_uploads(kMaxListEntryCount);
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(request));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await meta.group(group).Call(request));
     for (const proto::UploadRecord& upload : page.uploads()) {
       CO_RETURN_IF_ERROR(co_await AbortIfIdle(meta, bucket, upload, cutoff_unix_ms));
     }
@@ -58,10 +58,10 @@ Task<absl::Status> ExpireUploadsOfBucket(MetaGroups& meta, const std::string& bu
   }
 }
 
-Task<absl::Status> ExpireUploads(MetaGroups& meta, int64_t cutoff_unix_ms) {
+Task<absl::Status> ExpireUploads(MetaGroups& meta, GroupId group, int64_t cutoff_unix_ms) {
   CO_ASSIGN_OR_RETURN(const auto listed, co_await FetchBuckets(meta.root()));
   for (const proto::BucketRecord& bucket : listed.buckets()) {
-    CO_RETURN_IF_ERROR(co_await ExpireUploadsOfBucket(meta, bucket.name(), cutoff_unix_ms));
+    CO_RETURN_IF_ERROR(co_await ExpireUploadsOfBucket(meta, group, bucket.name(), cutoff_unix_ms));
   }
   co_return absl::OkStatus();
 }
@@ -80,9 +80,12 @@ Task<void> ExpireUploadsForever(MetaGroups& meta, Duration expiry, size_t gatewa
   while (true) {
     co_await Sleep(std::min(expiry, kMaxScanInterval));
     if (absl::Uniform<size_t>(absl::BitGen(), 0, gateway_count) >= kScansPerInterval) continue;
-    const absl::Status status =
-        co_await ExpireUploads(meta, GetUnixMilliseconds() - ToMilliseconds(expiry));
-    if (!status.ok()) spdlog::warn("cannot expire uploads: {}", ToStd(status.message()));
+    for (GroupId group = 0; group < meta.group_count(); ++group) {
+      const absl::Status status =
+          co_await ExpireUploads(meta, group, GetUnixMilliseconds() - ToMilliseconds(expiry));
+      if (status.ok()) continue;
+      spdlog::warn("cannot expire uploads: group={}: {}", group, ToStd(status.message()));
+    }
   }
 }
 

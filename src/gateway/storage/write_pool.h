@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "client/meta_groups.h"
 #include "net/task.h"
 #include "proto/meta.pb.h"
 
@@ -33,34 +35,43 @@ Task<absl::StatusOr<OpenedBlock>> OpenBlock(Backend& backend, WriteId write_id,
                                             std::set<NodeId> failed_nodes);
 
 // Aborts a write in the background. If that fails, the write expires.
-void StartAbort(Backend& backend, WriteId write_id);
+// `meta` belongs to the loop of `executor`.
+void StartAbort(const Executor& executor, MetaGroups& meta, WriteId write_id);
 
 // Opens writes ahead of time, with random placement, so that a PUT waits for one transaction of
-// `meta` instead of two (journal/write-path.md). Its size follows the number of concurrent PUTs.
+// `meta` instead of two. It opens several at once, which then share an entry of the metadata's log.
+// Each metadata group's part follows its recent demand. See journal/write-path.md.
 class WritePool {
  public:
-  explicit WritePool(Backend& backend) : backend_(backend) {}
+  // `meta` belongs to the loop of `executor`. The pool must outlive all event loops.
+  WritePool(Executor executor, MetaGroups& meta);
 
-  // The pool must outlive the event loop.
-  void Start();
-
-  // Returns an open write whose nodes can store `length` bytes, if there is one. The caller must
-  // commit or abort it.
-  std::optional<OpenedBlock> Take(uint64_t length);
+  // Returns an open write of `group` whose nodes can store `length` bytes, if there is one. The
+  // caller must commit or abort it, and expects to take `expected_count` more at once. For any
+  // loop.
+  std::optional<OpenedBlock> Take(Backend& backend, GroupId group, uint64_t length,
+                                  size_t expected_count = 0);
 
  private:
   struct Entry {
     OpenedBlock block;
     TimePoint open_time;
   };
+  struct Group {
+    std::deque<Entry> entries;  // Oldest first.
+    size_t opening_count = 0;
+    std::deque<TimePoint> take_times;  // The last one, and those that count as demand.
+  };
 
-  Task<void> Refill(uint64_t length);
+  // Records one take, and returns how many writes to open. Requires `mutex_`.
+  static size_t RecordDemand(Group& group, size_t expected_count, TimePoint now);
+  Task<void> Refill(Backend& backend, GroupId group, uint64_t length);
   Task<void> AbortUnusedWrites();
 
-  Backend& backend_;
-  std::deque<Entry> entries_;  // Oldest first.
-  size_t opening_count_ = 0;
-  TimePoint last_take_time_;
+  const Executor executor_;
+  MetaGroups& meta_;
+  std::mutex mutex_;
+  std::vector<Group> groups_;
 };
 
 }  // namespace stripeline::gateway
