@@ -142,6 +142,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
                : absl::UnavailableError("has no quorum or is catching up, or its disk is stalled");
   };
   Spawn(context.executor, service.CollectGarbageForever());
+  Spawn(context.executor, service.MigrateDigestsForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, service.ReportLookupsForever());
   Spawn(context.executor, forwarder.WatchWriterForever());

@@ -10,6 +10,7 @@
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
+#include "metadata/digest_index.h"
 #include "metadata/history.h"
 #include "metadata/state_machine.h"
 
@@ -41,6 +42,16 @@ void LogBadCopies(const proto::MetaRequest& envelope) {
     spdlog::warn("bad copy: copy_id={} node_id={} cause={:?}", EncodeHex(copy.copy_id()),
                  copy.node_id(), request->cause());
   }
+}
+
+// For a method without parameters that the writer runs by itself.
+template <typename Request>
+proto::MetaRequest MakeOwnRequest() {
+  proto::MetaRequest request;
+  request.set_method(Request::descriptor()->name());
+  request.set_request_id(RawId::Generate().ToBytes());
+  request.set_issued_at_unix_ms(GetUnixMilliseconds());
+  return request;
 }
 
 }  // namespace
@@ -229,8 +240,9 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   };
   const bool is_upload = IsMethod<proto::CommitAppendsRequest>(request) ||
                          IsMethod<proto::CommitWriteRequest>(request);
-  // ChangeDisks may scan a node's copy index.
+  // The first two scan the copy index.
   const bool is_bulk = IsMethod<proto::ChangeDisksRequest>(request) ||
+                       IsMethod<proto::MigrateCopyDigestsRequest>(request) ||
                        (!is_upload && request.body().size() > kMaxShortTransactionBytes);
   TransactionFunction dry_run;
   // The record of a random object is on the disk, which the event loop must not wait for.
@@ -278,10 +290,7 @@ Task<void> MetaService::CollectGarbageForever() {
     proto::CollectGarbageResponse response;
     response.set_finished(true);
     if (IsClusterTimeSynchronized() && UpdateWriterState()) {
-      proto::MetaRequest request;
-      request.set_method(proto::CollectGarbageRequest::descriptor()->name());
-      request.set_request_id(RawId::Generate().ToBytes());
-      request.set_issued_at_unix_ms(GetUnixMilliseconds());
+      const proto::MetaRequest request = MakeOwnRequest<proto::CollectGarbageRequest>();
       if (const Result result = co_await RunTransaction(request); result.ok()) {
         STRIPELINE_CHECK(response.ParseFromString(*result));
       } else {
@@ -289,6 +298,20 @@ Task<void> MetaService::CollectGarbageForever() {
       }
     }
     if (response.finished()) co_await Sleep(kGarbageInterval);
+  }
+}
+
+// One step at a time, each with a dry run, so customers' transactions go first.
+Task<void> MetaService::MigrateDigestsForever() {
+  while (true) {
+    if (IsClusterTimeSynchronized() && UpdateWriterState() &&
+        metadata::IsDigestMigrationDue(metadata::Reader(*store_.GetLocalSnapshot()))) {
+      const proto::MetaRequest request = MakeOwnRequest<proto::MigrateCopyDigestsRequest>();
+      const Result result = co_await RunTransaction(request);
+      if (result.ok()) continue;
+      spdlog::warn("migration of the copy digests: {}", result.status().ToString());
+    }
+    co_await Sleep(kGarbageInterval);
   }
 }
 

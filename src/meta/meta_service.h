@@ -39,6 +39,7 @@ class MetaService {
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
   Task<void> AdvanceTimeForever();
+  Task<void> MigrateDigestsForever();
   Task<void> ReportLookupsForever() { return reads_.ReportLookupsForever(); }
 
  private:

@@ -31,6 +31,9 @@ absl::Status AuthorizeNodeRequest(const KeyValueReader& store, const std::string
   if (IsMethod<proto::ListNodeCopiesRequest>(request)) {
     return CheckNodeId<proto::ListNodeCopiesRequest>(store, node_name, request);
   }
+  if (IsMethod<proto::GetCopyDigestsRequest>(request)) {
+    return CheckNodeId<proto::GetCopyDigestsRequest>(store, node_name, request);
+  }
   if (IsMethod<proto::ReconcileNodeRequest>(request)) {
     return CheckNodeId<proto::ReconcileNodeRequest>(store, node_name, request);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/block_copies.h"
+#include "metadata/digest_index.h"
 #include "metadata/handlers.h"
 #include "metadata/quarantine.h"
 
@@ -43,11 +44,12 @@ absl::StatusOr<proto::LookupStripesResponse> LookupStripes(
 absl::StatusOr<proto::ListBlocksResponse> ListBlocks(const Reader& state,
                                                      const proto::ListBlocksRequest& request) {
   proto::ListBlocksResponse response;
-  response.set_next_page_token(
-      state.ScanPage(MakeKey(Table::kBlock), request.page_token(), request.limit(),
-                     [&](std::string_view, std::string_view value) {
-                       *response.add_blocks() = ParseRecord<proto::BlockRecord>(value);
-                     }));
+  response.set_next_page_token(state.ScanPage(
+      MakeKey(Table::kBlock), request.page_token(), request.limit(),
+      [&](std::string_view, std::string_view value) {
+        *response.add_blocks() = ParseRecord<proto::BlockRecord>(value);
+      },
+      request.end_token()));
   return response;
 }
 
@@ -67,16 +69,17 @@ absl::StatusOr<proto::ListStripesResponse> ListStripes(const Reader& state,
   uint32_t limit = ClampPageLimit(request.limit());
   if (request.with_pieces()) limit = std::min(limit, kMaxStripeDetailsPerPage);
   proto::ListStripesResponse response;
-  response.set_next_page_token(
-      state.ScanPage(MakeKey(Table::kStripe), request.page_token(), limit,
-                     [&](std::string_view, std::string_view value) {
-                       auto stripe = ParseRecord<proto::StripeRecord>(value);
-                       if (request.with_pieces()) {
-                         *response.add_stripes() = state.GetStripeDetail(std::move(stripe));
-                       } else {
-                         *response.add_stripes()->mutable_stripe() = std::move(stripe);
-                       }
-                     }));
+  response.set_next_page_token(state.ScanPage(
+      MakeKey(Table::kStripe), request.page_token(), limit,
+      [&](std::string_view, std::string_view value) {
+        auto stripe = ParseRecord<proto::StripeRecord>(value);
+        if (request.with_pieces()) {
+          *response.add_stripes() = state.GetStripeDetail(std::move(stripe));
+        } else {
+          *response.add_stripes()->mutable_stripe() = std::move(stripe);
+        }
+      },
+      request.end_token()));
   return response;
 }
 
@@ -94,28 +97,36 @@ absl::StatusOr<proto::ListStripesResponse> ListSparseStripes(
 
 absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
                                                        const proto::IsCopyKnownRequest& request) {
-  proto::IsCopyKnownResponse response;
-  const auto copy = state.FindCopy(request.node_id(), request.copy_id());
-  response.set_was_committed(copy && !copy->block_id().empty());
-  response.set_known(copy || state.Contains(MakeKey(Table::kReservation, request.copy_id())) ||
-                     FindQuarantineEntry(state, request.node_id(), request.copy_id()));
+  RETURN_IF_ERROR(CheckCount("further_copy_ids", request.further_copy_ids_size(), kMaxPageEntries));
+  const auto look_up = [&](const std::string& copy_id) {
+    proto::IsCopyKnownResponse result;
+    const auto copy = state.FindCopy(request.node_id(), copy_id);
+    result.set_was_committed(copy && !copy->block_id().empty());
+    result.set_known(copy || state.Contains(MakeKey(Table::kReservation, copy_id)) ||
+                     FindQuarantineEntry(state, request.node_id(), copy_id));
+    return result;
+  };
+  proto::IsCopyKnownResponse response = look_up(request.copy_id());
+  for (const std::string& copy_id : request.further_copy_ids()) {
+    *response.add_further_results() = look_up(copy_id);
+  }
   return response;
 }
 
 absl::StatusOr<proto::ListCopiesResponse> ListNodeCopies(
     const Reader& state, const proto::ListNodeCopiesRequest& request) {
+  const bool is_migrated = HasCopyDigests(state, request.node_id());
   proto::ListCopiesResponse response;
-  response.set_next_page_token(
-      state.ScanPage(MakeKey(Table::kCopy, request.node_id()), request.page_token(),
-                     request.limit(), [&](std::string_view, std::string_view value) {
-                       proto::CopyRecord& copy = *response.add_copies();
-                       copy = ParseRecord<proto::CopyRecord>(value);
-                       // An append advances only the block's record.
-                       if (!BelongsToBlock(copy)) return;
-                       if (const auto block = state.FindBlock(copy.block_id())) {
-                         copy.set_length(block->length());
-                       }
-                     }));
+  const auto add_copy = [&](std::string_view, std::string_view value) {
+    proto::CopyRecord& copy = *response.add_copies();
+    copy = ParseRecord<proto::CopyRecord>(value);
+    // An append advances only the block's record.
+    if (!BelongsToBlock(copy) || (is_migrated && !copy.is_open())) return;
+    if (const auto block = state.FindBlock(copy.block_id())) copy.set_length(block->length());
+  };
+  response.set_next_page_token(state.ScanPage(MakeKey(Table::kCopy, request.node_id()),
+                                              request.page_token(), request.limit(), add_copy,
+                                              request.end_token()));
   return response;
 }
 

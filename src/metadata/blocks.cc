@@ -7,6 +7,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/colocated_blocks.h"
 #include "metadata/deletion_rule.h"
+#include "metadata/digest_index.h"
 #include "metadata/holes.h"
 #include "packing/block_origin.h"
 
@@ -45,6 +46,7 @@ proto::CopyRecord MakeCopyRecord(const proto::BlockRecord& block, const proto::B
   record.set_state(copy.state());
   record.set_block_id(block.block_id());
   record.set_length(block.length());
+  record.set_is_open(block.is_open());
   record.set_job_id(copy.job_id());
   return record;
 }
@@ -127,6 +129,7 @@ bool NeedsRepair(const proto::BlockRecord& block) {
 void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                    proto::TombstoneCause cause) {
   UpdateCopyIndex(state, before, after, cause);
+  UpdateCopyDigests(state, before, after);
   UpdateUnarchivedIndex(state, before, after);
   UpdateColocatedIndex(state, before, after);
   UpdateSparseIndex(state, before, after);

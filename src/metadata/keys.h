@@ -34,6 +34,8 @@ enum class Table : char {
   kTailBlock = 'T',        // block ID -> nothing
   kColocated = 'l',        // live copies in one rack, block ID -> nothing
   kCopy = 'c',             // node ID, copy ID -> CopyRecord
+  kCopyDigest = 'j',       // node ID, first byte of a copy ID -> CopyDigest
+  kScanProgress = 'F',     // name -> a message of proto/scans.proto
   kTombstone = 't',        // node ID, copy ID -> CopyRecord
   kStripe = 's',           // stripe ID -> StripeRecord
   kSpareStripe = 'q',      // stripe ID -> nothing

@@ -33,6 +33,7 @@ MetadataTest::MetadataTest() {
   lease.set_holder_id(MakeId());
   lease.set_duration_ms(4000);
   Call(lease);
+  Call(proto::MigrateCopyDigestsRequest());
 }
 
 absl::StatusOr<std::string> MetadataTest::Run(const proto::MetaRequest& request) {

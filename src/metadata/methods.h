@@ -59,6 +59,11 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReportBadCopies,   MetaAck,                  kTransaction) \
   X(RegisterNode,      RegisterNodeResponse,     kRecorded)    \
   X(ListNodeCopies,    ListCopiesResponse,       kScan)        \
+  X(GetCopyDigests,    GetCopyDigestsResponse,   kScan)        \
+  X(MigrateCopyDigests, MetaAck,                 kTransaction) \
+  X(SkipPage,          SkipPageResponse,         kScan)        \
+  X(PutScanProgress,   MetaAck,                  kTransaction) \
+  X(GetScanProgress,   GetScanProgressResponse,  kScan)        \
   X(IsCopyKnown,       IsCopyKnownResponse,      kQuery)       \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(OfferFiles,        OfferFilesResponse,       kTransaction) \

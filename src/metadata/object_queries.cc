@@ -332,15 +332,4 @@ absl::StatusOr<proto::ListPartsResponse> ListParts(const Reader& state,
   return response;
 }
 
-absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
-                                                       const proto::DumpObjectsRequest& request) {
-  proto::DumpObjectsResponse response;
-  response.set_next_page_token(state.ScanPage(MakeObjectKey(request.bucket(), ""),
-                                              request.page_token(), request.limit(),
-                                              [&](std::string_view key, std::string_view value) {
-                                                *response.add_objects() = DecodeObject(key, value);
-                                              }));
-  return response;
-}
-
 }  // namespace stripeline::metadata

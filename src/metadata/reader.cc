@@ -17,11 +17,13 @@ std::vector<std::string> Reader::ListKeys(std::string_view begin, std::string_vi
 
 std::string Reader::ScanPage(
     const std::string& prefix, const std::string& page_token, uint32_t limit,
-    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const {
+    absl::FunctionRef<void(std::string_view key, std::string_view value)> visit,
+    const std::string& end_token) const {
   std::string next_page_token;
+  if (!end_token.empty() && page_token >= end_token) return next_page_token;
   uint32_t remaining_count = ClampPageLimit(limit);
   size_t value_bytes = 0;
-  store_.Scan(prefix + page_token, GetPrefixEnd(prefix),
+  store_.Scan(prefix + page_token, end_token.empty() ? GetPrefixEnd(prefix) : prefix + end_token,
               [&](std::string_view key, std::string_view value) {
                 if (remaining_count == 0 || value_bytes >= kMaxPageValueBytes) {
                   next_page_token = key.substr(prefix.size());

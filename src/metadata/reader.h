@@ -86,10 +86,11 @@ class Reader {
                                     size_t max_count) const;
 
   // Visits one page of the entries under `prefix` and returns the next page's token. A page ends
-  // at `limit` entries or, to bound the response, at a few MiB of values.
-  std::string ScanPage(
-      const std::string& prefix, const std::string& page_token, uint32_t limit,
-      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const;
+  // at `limit` entries or, to bound the response, at a few MiB of values. The last page ends
+  // before `end_token`, if that is not empty.
+  std::string ScanPage(const std::string& prefix, const std::string& page_token, uint32_t limit,
+                       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit,
+                       const std::string& end_token = {}) const;
 
   // Adds the records under `prefix` to `records`: one page if request.is_paged(), and otherwise
   // all. Returns the next page's token.

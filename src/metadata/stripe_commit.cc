@@ -13,6 +13,7 @@
 #include "metadata/handlers.h"
 #include "metadata/maintenance.h"
 #include "metadata/operations.h"
+#include "packing/parity_manifest.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -102,6 +103,7 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
     piece->set_piece_index(index);
     pieces.push_back(*std::move(piece));
   }
+  SetManifestLengths(pieces);
   return pieces;
 }
 

@@ -31,4 +31,12 @@ inline uint64_t GetDataLength(const proto::BlockRecord& block) {
 // unless it holds all of it.
 std::optional<uint64_t> FindStoredOffset(const ByteRanges& kept, uint64_t offset, uint64_t length);
 
+// Returns whether `ranges` of the original block hold `extent` with its frame's header. Compaction
+// would remove a frame that overlaps a hole.
+inline bool ContainsExtent(const ByteRanges& ranges, const proto::Extent& extent) {
+  return FindStoredOffset(ranges, extent.offset() - extent.header_length(),
+                          extent.header_length() + extent.length())
+      .has_value();
+}
+
 }  // namespace stripeline

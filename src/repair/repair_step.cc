@@ -1,6 +1,7 @@
 #include "repair/repair_step.h"
 
 #include "metadata/copy_messages.h"
+#include "packing/parity_manifest.h"
 #include "repair/step_chooser.h"
 
 namespace stripeline {
@@ -94,15 +95,7 @@ ExpectedCopy MakeExpectedCopy(const proto::BlockRecord& block, const std::string
 
 proto::ParityManifest MakeParityManifest(const ProtectionGroup& group,
                                          const proto::BlockRecord& parity) {
-  proto::ParityManifest manifest;
-  manifest.set_row(parity.piece_index() - kDataPieceCount);
-  for (const proto::BlockRecord& record : std::span(group.blocks).first(kDataPieceCount)) {
-    proto::ParityManifest::Block& block = *manifest.add_blocks();
-    block.set_block_id(record.block_id());
-    block.set_length(record.length());
-    block.set_crc32c(record.crc32c());
-  }
-  return manifest;
+  return MakeParityManifest(group.blocks, parity.piece_index());
 }
 
 }  // namespace stripeline

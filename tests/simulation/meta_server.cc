@@ -98,6 +98,7 @@ Task<absl::Status> MetaServer::Run() {
   for (const ProcessConfig& voter : world_.config.metas)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
+  Spawn(service.MigrateDigestsForever());
   co_await service.AdvanceTimeForever();
   co_return absl::OkStatus();
 }

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "metadata/block_copies.h"
+#include "metadata/copy_digest.h"
 #include "metadata/holes.h"
 #include "metadata/object_codec.h"
 #include "metadata/reader.h"
@@ -40,6 +41,7 @@ class ConsistencyChecker {
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
              "wrong entries in table " + prefix);
     }
+    CheckDigests();
     CheckPins();
     CheckCounters();
     return inconsistency_;
@@ -210,6 +212,32 @@ class ConsistencyChecker {
       Count("damaged_copy_count", 1);
       ExpectKey(Table::kDamaged, copy.block_id());
     }
+  }
+
+  // Only for the entries of the copy index that the migration has passed.
+  void CheckDigests() {
+    const auto migration = state_.GetOrDefault<proto::CursorRecord>(kCursorKey).copy_digests();
+    std::map<std::string, proto::CopyDigest> digests;
+    state_.store().ScanPrefix(MakeKey(Table::kCopy), [&](auto key, std::string_view value) {
+      if (!migration.is_finished() && key >= migration.end_key()) return false;
+      const auto copy = ParseRecord<proto::CopyRecord>(value);
+      if (!BelongsToBlock(copy)) return true;
+      const auto block = state_.FindBlock(copy.block_id()).value_or(proto::BlockRecord());
+      Expect(
+          copy.is_open() == block.is_open() && (copy.is_open() || copy.length() == block.length()),
+          "the copy index has a stale length");
+      if (copy.state() == proto::COPY_DAMAGED) return true;
+      AddToDigest(digests[MakeKey(Table::kCopyDigest, copy.node_id(), copy.copy_id().substr(0, 1))],
+                  *CopyId::FromBytes(copy.copy_id()), copy.disk_index(),
+                  block.is_open() ? kUnknownFileLength : block.length() + block.manifest_length());
+      return true;
+    });
+    state_.store().ScanPrefix(MakeKey(Table::kCopyDigest), [&](auto key, std::string_view value) {
+      const auto expected = digests.extract(std::string(key));
+      Expect(expected && expected.mapped().SerializeAsString() == value, "a digest is wrong");
+      return true;
+    });
+    Expect(digests.empty(), "a digest is absent");
   }
 
   void CheckPins() {
