@@ -1,6 +1,7 @@
 // What fsck and the scrub need to run in parallel and to resume.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <utility>
@@ -21,8 +22,10 @@ constexpr size_t kMaxBlockLookupsPerPage = 10'000;
 // Decides from the records alone that an object can be read.
 class ObjectFilter {
  public:
-  ObjectFilter(const Reader& state, const std::string& readable_node_bitmap)
-      : state_(state), bitmap_(readable_node_bitmap) {}
+  ObjectFilter(const Reader& state, const proto::DumpObjectsRequest& request)
+      : state_(state),
+        bitmap_(request.readable_node_bitmap()),
+        unreadable_disks_(request.unreadable_disks().begin(), request.unreadable_disks().end()) {}
 
   bool IsReadable(const proto::ObjectRecord& object) {
     return !bitmap_.empty() && std::ranges::all_of(object.extents(), [&](const auto& extent) {
@@ -34,7 +37,8 @@ class ObjectFilter {
   bool IsCopyReadable(const proto::BlockCopy& copy) const {
     const size_t index = copy.node_id() / 8;
     return copy.state() != proto::COPY_DAMAGED && index < bitmap_.size() &&
-           (static_cast<uint8_t>(bitmap_[index]) & (1U << (copy.node_id() % 8))) != 0;
+           (static_cast<uint8_t>(bitmap_[index]) & (1U << (copy.node_id() % 8))) != 0 &&
+           !unreadable_disks_.contains((copy.node_id() * 256) + copy.disk_index());
   }
 
   // By the offsets of extents.
@@ -51,6 +55,7 @@ class ObjectFilter {
 
   const Reader& state_;
   const std::string& bitmap_;
+  const absl::flat_hash_set<uint32_t> unreadable_disks_;
   absl::flat_hash_map<std::string, ByteRanges> ranges_;  // By block ID.
 };
 
@@ -58,7 +63,7 @@ class ObjectFilter {
 
 absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
                                                        const proto::DumpObjectsRequest& request) {
-  ObjectFilter filter(state, request.readable_node_bitmap());
+  ObjectFilter filter(state, request);
   proto::DumpObjectsResponse response;
   const auto add_object = [&](std::string_view key, std::string_view value) {
     proto::ObjectRecord object = DecodeObject(key, value);

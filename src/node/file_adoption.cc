@@ -130,21 +130,24 @@ Task<absl::StatusOr<AdoptionResult>> AdoptFiles(NodeContext& context, MetaClient
 }
 
 Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& context,
-                                                                MetaClient& meta,
+                                                                MetaGroups& groups,
                                                                 proto::AdoptFilesRequest request) {
-  std::vector<CopyId> copy_ids;
+  std::map<GroupId, std::vector<CopyId>> ids_by_group;
   for (const std::string& id_bytes : request.copy_ids()) {
-    CO_ASSIGN_OR_RETURN(copy_ids.emplace_back(), CopyId::FromBytes(id_bytes));
+    CO_ASSIGN_OR_RETURN(const GroupId group, groups.FindIdGroup(id_bytes));
+    CO_ASSIGN_OR_RETURN(ids_by_group[group].emplace_back(), CopyId::FromBytes(id_bytes));
   }
   proto::AdoptFilesResponse response;
-  for (const IndexedDisk& disk : context.disks.ListDisks()) {
-    if (!IsWorking(*disk.disk)) continue;
-    CO_ASSIGN_OR_RETURN(
-        const AdoptionResult result,
-        co_await AbandonIfUnavailable(disk.disk, AdoptFiles(context, meta, disk, copy_ids)));
-    CO_RETURN_IF_ERROR(result.read_status);
-    response.set_adopted_count(response.adopted_count() + result.adopted_count);
-    response.mutable_files()->Add(result.files.begin(), result.files.end());
+  for (const auto& [group, copy_ids] : ids_by_group) {
+    for (const IndexedDisk& disk : context.disks.ListDisks()) {
+      if (!IsWorking(*disk.disk)) continue;
+      CO_ASSIGN_OR_RETURN(const AdoptionResult result,
+                          co_await AbandonIfUnavailable(
+                              disk.disk, AdoptFiles(context, groups.group(group), disk, copy_ids)));
+      CO_RETURN_IF_ERROR(result.read_status);
+      response.set_adopted_count(response.adopted_count() + result.adopted_count);
+      response.mutable_files()->Add(result.files.begin(), result.files.end());
+    }
   }
   co_return response;
 }

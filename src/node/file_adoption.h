@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "node/node_context.h"
 #include "proto/node.pb.h"
 
@@ -18,14 +18,14 @@ struct AdoptionResult {
   absl::Status read_status;                            // Why some other file could not be examined.
 };
 
-// Offers at most 1,000 files of `disk` to `meta` by their block IDs, and verifies those that it
-// needs.
+// Offers at most 1,000 files of `disk` to `meta`, which owns them, by their block IDs, and verifies
+// those that it needs.
 Task<absl::StatusOr<AdoptionResult>> AdoptFiles(NodeContext& context, MetaClient& meta,
                                                 IndexedDisk disk, std::vector<CopyId> copy_ids);
 
 // Serves AdoptFilesRequest.
 Task<absl::StatusOr<proto::AdoptFilesResponse>> ServeAdoptFiles(NodeContext& context,
-                                                                MetaClient& meta,
+                                                                MetaGroups& groups,
                                                                 proto::AdoptFilesRequest request);
 
 }  // namespace stripeline

@@ -11,7 +11,6 @@
 #include "leases/lease_timing.h"
 #include "net/rpc_status.h"
 #include "node/history_file.h"
-#include "node/reconciler.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -20,8 +19,6 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 // A change of a disk's state is reported at once.
 constexpr Duration kMinHeartbeatInterval = 100ms;
-// Disks that open within this time share one reconcile.
-constexpr Duration kDiskOpenTimeout = 5s;
 constexpr Duration kHeartbeatTimeout = 3s;
 constexpr Duration kRetryDelay = 1s;
 
@@ -40,12 +37,17 @@ NodeAgent::NodeAgent(RoleContext& role, NodeContext& context, TaskService& tasks
     : role_(role),
       context_(context),
       tasks_(tasks),
-      meta_(role.executor, role.tls, role.config),
+      groups_(role.executor, role.tls, role.config),
       archiver_client_(role.executor, role.tls),
       disks_(role.process, MakeDiskOptions(role.config, role.process, context.options), context,
              meta_,
              {.on_state_change = [this] { is_heartbeat_due_.Set(); },
-              .request_reconcile = [this] { ScheduleReconcile(0s); }}),
+              .request_reconcile = [this] { reconciler_.Schedule(0s); }}),
+      reconciler_(
+          context, groups_, disks_,
+          // So that a node that counts as reconciled is also known to have its disks.
+          {.on_disks_serving = [this]() -> Task<void> { (co_await SendHeartbeat()).IgnoreError(); },
+           .on_reconciled = [this] { renewal_possible_.NotifyAll(); }}),
       last_traffic_{.time = Clock::now()} {}
 
 Task<absl::Status> NodeAgent::TryToRegister() {
@@ -73,13 +75,13 @@ Task<absl::Status> NodeAgent::Register() {
   CO_RETURN_IF_ERROR(status);
   spdlog::info("registered: node_id={} incarnation={}", context_.node_id.load(),
                context_.incarnation.load());
-  ScheduleReconcile(0s);
+  reconciler_.Schedule(0s);
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> NodeAgent::Run() {
   Spawn(role_.executor, disks_.RunForever());
-  Spawn(role_.executor, ReconcileRepeatedly());
+  Spawn(role_.executor, reconciler_.RunForever());
   Spawn(role_.executor, RenewLeaseRepeatedly());
   Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, context_.disks));
   while (true) {
@@ -95,7 +97,7 @@ Task<absl::Status> NodeAgent::Run() {
 
 absl::Status NodeAgent::CheckHealth() const {
   if (context_.incarnation == 0) return absl::UnavailableError("registering with meta");
-  if (reconciled_incarnation_ != context_.incarnation) return absl::UnavailableError("reconciling");
+  if (!reconciler_.IsReconciled()) return absl::UnavailableError("reconciling");
   return disks_.CheckHealth();
 }
 
@@ -129,12 +131,12 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   disks_.NoteRecordChecksum(response.record_checksum());
   const uint32_t request_count = response.reconcile_request_count();
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {
-    ScheduleReconcile(AddJitter(kRequestedReconcileDelay));
+    reconciler_.Schedule(kRequestedReconcileDelay);
   }
   const proto::LeaseRecord& leader = response.archiver();
   context_.latest_epoch = leader.epoch();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();
-  if (archiver_epoch_ != 0) ScheduleReconcile(AddJitter(kReconcileDelayAfterFailover));
+  if (archiver_epoch_ != 0) reconciler_.Schedule(kReconcileDelayAfterFailover);
   archiver_epoch_ = leader.epoch();
   // Ends a renewal that waits for the previous leader.
   if (archiver_address_) archiver_client_.Disconnect(*archiver_address_);
@@ -142,40 +144,6 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
       .host = leader.host(), .port = static_cast<uint16_t>(leader.port()), .name = leader.name()};
   renewal_possible_.NotifyAll();
   co_return absl::OkStatus();
-}
-
-void NodeAgent::ScheduleReconcile(Duration delay) {
-  next_reconcile_at_ = std::min(next_reconcile_at_, Clock::now() + delay);
-  reconcile_scheduled_.NotifyAll();
-}
-
-Task<void> NodeAgent::ReportComparedDisks(std::vector<IndexedDisk> disks) {
-  for (const IndexedDisk& disk : disks) disks_.MarkReconciled(disk);
-  // So that a node that counts as reconciled is also known to have its disks.
-  (co_await SendHeartbeat()).IgnoreError();
-}
-
-Task<void> NodeAgent::ReconcileRepeatedly() {
-  while (true) {
-    while (Clock::now() < next_reconcile_at_) {
-      co_await reconcile_scheduled_.WaitUntil(next_reconcile_at_);
-    }
-    co_await disks_.WaitUntilOpen(kDiskOpenTimeout);
-    next_reconcile_at_ = TimePoint::max();
-    const uint64_t incarnation = context_.incarnation;
-    const absl::Status status = co_await ReconcileWithMeta(
-        context_, meta_,
-        {.record = disks_.record(),
-         .checks_lengths = [this](DiskIndex index) { return disks_.IsOpening(index); },
-         .on_compared = std::bind_front(&NodeAgent::ReportComparedDisks, this),
-         .on_reconciled =
-             [&] {
-               reconciled_incarnation_ = incarnation;
-               renewal_possible_.NotifyAll();
-             }});
-    if (!status.ok()) spdlog::warn("{}", ToStd(status.message()));
-    ScheduleReconcile(AddJitter(status.ok() ? context_.options.reconcile_interval : kRetryDelay));
-  }
 }
 
 Task<void> NodeAgent::RenewLeaseRepeatedly() {
@@ -186,7 +154,7 @@ Task<void> NodeAgent::RenewLeaseRepeatedly() {
     const TimePoint expiry = context_.grants.expiry();
     bool is_new_session = false;
     // Without a lease the node gets no tasks, which is right until it is reconciled.
-    if (archiver_address_ && reconciled_incarnation_ == context_.incarnation &&
+    if (archiver_address_ && reconciler_.IsReconciled() &&
         started_at < last_heartbeat_at_ + kMaxHeartbeatAgeForRenewal) {
       is_new_session = co_await RenewLease(*archiver_address_);
     }

@@ -5,11 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "net/role.h"
 #include "net/rpc.h"
 #include "node/disk_manager.h"
 #include "node/node_context.h"
+#include "node/reconciler.h"
 #include "node/task_service.h"
 
 namespace stripeline {
@@ -30,7 +31,7 @@ class NodeAgent {
   // Returns OK once the current incarnation is reconciled and its disks are open.
   absl::Status CheckHealth() const;
 
-  MetaClient& meta() { return meta_; }
+  MetaGroups& groups() { return groups_; }
   const DiskManager& disks() const { return disks_; }
 
  private:
@@ -42,10 +43,7 @@ class NodeAgent {
 
   Task<absl::Status> TryToRegister();
   void MeasureTraffic();
-  Task<void> ReportComparedDisks(std::vector<IndexedDisk> disks);
   Task<absl::Status> SendHeartbeat();
-  Task<void> ReconcileRepeatedly();
-  void ScheduleReconcile(Duration delay);
   Task<void> RenewLeaseRepeatedly();
   // Returns whether the reply started a new session.
   Task<bool> RenewLease(Address archiver);
@@ -53,9 +51,11 @@ class NodeAgent {
   RoleContext& role_;
   NodeContext& context_;
   TaskService& tasks_;
-  MetaClient meta_;
+  MetaGroups groups_;
+  MetaClient& meta_ = groups_.root();
   RpcClient archiver_client_;
   DiskManager disks_;
+  Reconciler reconciler_;
 
   TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
   double disk_share_ = 0;        // Of the latest lease.
@@ -65,10 +65,7 @@ class NodeAgent {
   Event is_heartbeat_due_;
   std::optional<Address> archiver_address_;
   uint64_t archiver_epoch_ = 0;
-  uint64_t reconciled_incarnation_ = 0;
   uint32_t reconcile_request_count_ = 0;
-  TimePoint next_reconcile_at_ = TimePoint::max();
-  Condition reconcile_scheduled_;
   Condition renewal_possible_;
 };
 

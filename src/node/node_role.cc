@@ -42,7 +42,7 @@ struct Node {
         server(context),
         agent(role, context, server.tasks()) {
     server.customer_server().Register<proto::AdoptFilesRequest>(
-        std::bind_front(ServeAdoptFiles, std::ref(context), std::ref(agent.meta())));
+        std::bind_front(ServeAdoptFiles, std::ref(context), std::ref(agent.groups())));
   }
 
   EventLoop task_loop;

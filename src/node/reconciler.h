@@ -1,27 +1,60 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <vector>
 
-#include "client/meta_client.h"
-#include "node/node_context.h"
+#include "client/meta_groups.h"
+#include "node/disk_manager.h"
+#include "node/reconcile_pass.h"
 
 namespace stripeline {
 
-struct ReconcileOptions {
-  proto::NodeRecord record;
-  // Whether to look for files that are shorter than their records, as after a rollback of a disk.
-  std::function<bool(DiskIndex)> checks_lengths;
-  // Gets the disks that were compared, just before the incarnation counts toward durability.
-  std::function<Task<void>(std::vector<IndexedDisk>)> on_compared;
-  // Called before the unknown files are examined, which may mean reading them in full.
-  std::function<void()> on_reconciled;
-};
+// Lists the node's files periodically and on request, and reconciles them with each metadata group
+// independently, so a group that is down delays no other. Used from the customer loop; it and its
+// arguments live until the process ends.
+class Reconciler {
+ public:
+  // These concern the root group, whose pass makes the node usable.
+  struct Callbacks {
+    std::function<Task<void>()> on_disks_serving;
+    std::function<void()> on_reconciled;
+  };
 
-// Compares the files of the node's working disks with its copy index in `meta` and reports the
-// differences. A disk that hangs or fails is left out. It deletes nothing: `meta` tombstones the
-// files that it does not know. Safe while the node serves writes and deletes.
-Task<absl::Status> ReconcileWithMeta(NodeContext& context, MetaClient& meta,
-                                     ReconcileOptions options);
+  Reconciler(NodeContext& context, MetaGroups& meta, DiskManager& disks, Callbacks callbacks);
+
+  Task<void> RunForever();
+  // Lists the files after a random time around `delay`, unless that is due sooner.
+  void Schedule(Duration delay);
+  // Returns whether the root group counts the current incarnation as reconciled.
+  bool IsReconciled() const;
+
+ private:
+  struct Group {
+    GroupId id = kRootGroup;
+    MetaClient* meta = nullptr;
+    std::shared_ptr<const FileInventory>
+        next_inventory;  // Not for the root. Null once it is in use.
+    // The disks whose file lengths the group has compared since they were opened.
+    std::map<DiskIndex, std::weak_ptr<Disk>> compared_disks;
+
+    bool HasCompared(const IndexedDisk& disk) const;
+  };
+
+  bool NeedsLengths() const;
+  Task<void> ReconcileGroupForever(Group& group);
+  Task<absl::Status> RunPass(Group& group, std::shared_ptr<const FileInventory> inventory);
+  void HandleFailure(const absl::Status& status);
+
+  NodeContext& context_;
+  DiskManager& disks_;
+  const Callbacks callbacks_;
+  std::vector<Group> groups_;
+  uint64_t reconciled_incarnation_ = 0;
+  TimePoint next_listing_time_ = TimePoint::max();
+  Condition scheduled_;
+  Condition listed_;
+};
 
 }  // namespace stripeline
