@@ -19,7 +19,9 @@ import pytest
 from support import archival
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
+from support.disks import restart_and_reconcile
 from support.metalog_cluster import VOTERS, MetalogCluster
+from support.monitoring import list_names
 from support.objects import verify_objects
 from support.restore import restore_metadata
 from support.s3 import delete_objects
@@ -160,6 +162,22 @@ def test_released_data_is_repaired_archived_and_compacted(cluster: Cluster, s3) 
     cluster.run("fsck")
     cluster.stop("r1n0", "r1n1", "r1n2", "r1n3")
     verify_objects(s3, "fixture", objects)
+
+
+def test_released_copies_get_their_digests(create_cluster) -> None:
+    cluster = start_fixture(create_cluster, "format-2-manifests")
+    wait_until_settled(cluster)
+    nodes = list_names(cluster, "node")
+
+    def are_few_copies_listed() -> bool:
+        passes = restart_and_reconcile(cluster, *nodes)
+        assert not any(counts["missing_count"] for counts in passes)
+        # Only the files of open blocks differ.
+        return 10 * sum(counts["listed_count"] for counts in passes) < len(
+            list_piece_files(cluster)
+        )
+
+    wait_until(are_few_copies_listed, "the migration of the digests")
 
 
 def test_voter_of_an_earlier_release_with_another_state_stops(create_cluster) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -49,6 +50,17 @@ def wait_for_reconcile(cluster: Cluster, *nodes: str) -> Iterator[None]:
     yield
     for node in nodes:
         wait_until(lambda: count_passes(node) > pass_counts[node], f"a reconcile of {node}")
+
+
+def restart_and_reconcile(cluster: Cluster, *nodes: str) -> list[dict[str, int]]:
+    """Returns the counts that each node has logged for its latest reconcile."""
+    cluster.stop(*nodes)
+    with wait_for_reconcile(cluster, *nodes):
+        cluster.start(*nodes)
+    lines = [cluster.read_log(node).rsplit("reconciled: ", 1)[1].split("\n")[0] for node in nodes]
+    return [
+        {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", line)} for line in lines
+    ]
 
 
 def list_disk_files(*paths: Path, min_bytes: int = 0) -> list[Path]:
