@@ -63,6 +63,14 @@ void PrintSummary(const nlohmann::json& report) {
   }
   std::cout << "Limited by: " << absl::StrJoin(causes, ", ") << '\n';
   if (!report.value("window_met", true)) PrintWindowMiss(report);
+  if (report.contains("rebuild_s")) {
+    std::cout << absl::StrFormat(
+        "Rebuilt %s in %s (bound %s), %.2f bytes between racks per rebuilt byte\n",
+        FormatByteSize(report["rebuilt_bytes"].get<double>()),
+        FormatDuration(FromSeconds(report["rebuild_s"].get<double>())),
+        FormatDuration(FromSeconds(report["rebuild_bound_s"].get<double>())),
+        report["repair_crossings_per_byte"].get<double>());
+  }
 }
 
 absl::Status WritePlacement(const Scenario& scenario, const std::string& path) {

@@ -1,19 +1,17 @@
 #include "planning/repair_planner.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 #include <vector>
 
-#include "planning/chain_builder.h"
-#include "planning/destination_chooser.h"
+#include "planning/decode_chain.h"
 #include "planning/plan_validator.h"
-#include "planning/stripe_problem.h"
+#include "planning/replacement_placer.h"
 
 namespace stripeline {
 namespace {
-
-bool IsParity(size_t piece_index) { return piece_index >= kStripeBlockCount; }
 
 absl::Status CheckRequest(const StripePieces& pieces, std::span<const uint8_t> targets,
                           const PlanningContext& context) {
@@ -33,54 +31,26 @@ absl::Status CheckRequest(const StripePieces& pieces, std::span<const uint8_t> t
   return absl::OkStatus();
 }
 
-// Returns the ten pieces to read, in piece order. A rack's pieces share the cost of its uplink,
-// since a chain folds them before it leaves the rack.
-absl::StatusOr<std::vector<uint8_t>> ChooseInputPieces(const StripePieces& pieces,
-                                                       const CostModel& costs) {
-  const Topology& topology = costs.topology();
-  PieceOccupancy readable(topology);
-  std::vector<uint8_t> indexes;
-  for (size_t index = 0; index < pieces.size(); ++index) {
-    if (!pieces[index].is_source || !IsLiveHolder(topology, pieces[index].node)) continue;
-    readable.AddPiece(pieces[index].node, false);
-    indexes.push_back(static_cast<uint8_t>(index));
-  }
-  if (indexes.size() < kStripeBlockCount) {
-    return absl::UnavailableError(
-        absl::StrFormat("a repair needs %d pieces on live nodes: live_pieces=%d", kStripeBlockCount,
-                        indexes.size()));
-  }
-  std::ranges::sort(indexes, {}, [&](uint8_t index) {
-    const NodeId node = pieces[index].node;
-    const RackId rack = topology.rack_of(node);
-    const double price = costs.GetPriceWithPeak(GetNodeOutLink(node)) +
-                         (costs.GetPriceWithPeak(GetUplinkOut(rack)) / readable.CountPieces(rack));
-    return std::pair(price * static_cast<double>(pieces[index].length), index);
-  });
-  indexes.resize(kStripeBlockCount);
-  std::ranges::sort(indexes);
-  return indexes;
+// Repairs run many at a time, so the prices alone decide.
+PlanningContext RemovePeakTerm(PlanningContext context) {
+  context.peak_weight = 0;
+  return context;
 }
 
-// Makes the fastest holders hops. A slower one sends a feed, which spares its incoming link.
-Chain BuildDecodeChain(const Plan& plan, const PlanningContext& context, uint64_t seed) {
-  StripeBlocks blocks;
-  ChainRequest request{.rows = static_cast<RowMask>((1U << plan.outputs.size()) - 1),
-                       .end = std::ranges::max(plan.outputs, {}, &PlanOutput::length).length,
-                       .hop_inputs = 0};
-  double max_rate = 0;
-  for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    blocks[input] = {.length = static_cast<uint32_t>(plan.inputs[input].length),
-                     .holders = plan.inputs[input].holders};
-    request.sources[input] = blocks[input].holders.front();
-    max_rate = std::max(max_rate, context.topology->GetReadRate(request.sources[input]));
+Plan MakeDecodePlan(const DecodeChain& decode, const StripePieces& pieces,
+                    std::span<const uint8_t> targets, std::span<const NodeId> nodes) {
+  Plan plan{.kind = PlanKind::kDecode};
+  for (const DecodeSource& input : decode.inputs) {
+    plan.inputs.push_back({.piece_index = input.piece_index,
+                           .length = input.length,
+                           .holders = {input.node, kNoNode, kNoNode}});
   }
-  for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    if (2 * context.topology->GetReadRate(request.sources[input]) >= max_rate) {
-      request.hop_inputs |= 1U << input;
-    }
+  for (size_t row = 0; row < targets.size(); ++row) {
+    plan.outputs.push_back(
+        {.piece_index = targets[row], .length = pieces[targets[row]].length, .node = nodes[row]});
   }
-  return BuildChain(StripeProblem(blocks, context, true, seed), request).chain;
+  AppendChain(decode.chain, plan);
+  return plan;
 }
 
 }  // namespace
@@ -88,54 +58,58 @@ Chain BuildDecodeChain(const Plan& plan, const PlanningContext& context, uint64_
 absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece_index,
                                        std::span<const NodeId> excluded,
                                        const PlanningContext& context, uint64_t seed) {
-  RETURN_IF_ERROR(CheckRequest(pieces, std::span(&piece_index, 1), context));
-  const Topology& topology = *context.topology;
-  PieceOccupancy occupancy(topology);
-  for (size_t index = 0; index < pieces.size(); ++index) {
-    if (index == piece_index || pieces[index].node == kNoNode) continue;
-    occupancy.AddPiece(pieces[index].node, IsParity(index));
-  }
-  const CostModel costs(context, true, 0);
-  DestinationChooser destinations(costs, seed);
+  const std::span targets(&piece_index, 1);
+  RETURN_IF_ERROR(CheckRequest(pieces, targets, context));
   std::vector<NodeId> avoided(excluded.begin(), excluded.end());
   avoided.push_back(pieces[piece_index].node);
-  destinations.SetExcluded(avoided);
-  const uint64_t length = pieces[piece_index].length;
-  NodeId node = destinations.Choose(length, IsParity(piece_index), occupancy);
-  // Two parities in one rack are as safe as any two pieces there, and safer than a missing one.
-  if (node == kNoNode) node = destinations.Choose(length, /*is_parity=*/false, occupancy);
-  if (node == kNoNode) return destinations.MakeNoDestinationError(length);
-  return node;
+  const PlanningContext planning = RemovePeakTerm(context);
+  const CostModel costs(planning, true, 0);
+  ASSIGN_OR_RETURN(const auto placement,
+                   ReplacementPlacer(pieces, targets, avoided, costs, seed).PlaceTargets(kNoRack));
+  return placement.nodes.front();
 }
 
+// Tries each rack as the last one of the chain, where a target can be stored without a crossing.
 absl::StatusOr<Plan> PlanPieceRepair(const StripePieces& pieces, std::span<const uint8_t> targets,
                                      std::span<const NodeId> excluded,
                                      const PlanningContext& context, uint64_t seed) {
   RETURN_IF_ERROR(CheckRequest(pieces, targets, context));
-  StripePieces placed = pieces;
-  for (const uint8_t target : targets) placed[target].node = kNoNode;
-  Plan plan{.kind = PlanKind::kDecode};
-  ASSIGN_OR_RETURN(const std::vector<uint8_t> input_pieces,
-                   ChooseInputPieces(placed, CostModel(context, true, 0)));
-  for (const uint8_t index : input_pieces) {
-    plan.inputs.push_back({.piece_index = index,
-                           .length = pieces[index].length,
-                           .holders = {pieces[index].node, kNoNode, kNoNode}});
-  }
-  plan.outputs.resize(targets.size());
-  // Parities go first: they have fewer racks to choose from.
-  for (const bool is_parity : {true, false}) {
-    for (size_t row = 0; row < targets.size(); ++row) {
-      const uint8_t target = targets[row];
-      if (IsParity(target) != is_parity) continue;
-      ASSIGN_OR_RETURN(const NodeId node,
-                       ChoosePieceNode(placed, target, excluded, context, seed + row));
-      placed[target].node = node;
-      plan.outputs[row] = {.piece_index = target, .length = pieces[target].length, .node = node};
+  const Topology& topology = *context.topology;
+  std::vector<DecodeSource> sources;
+  StripeLayout source_layout(topology);
+  uint64_t length = 0;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    const StripePiece& piece = pieces[index];
+    if (std::ranges::count(targets, index) > 0) {
+      length = std::max(length, piece.length);
+    } else if (piece.is_source && IsLiveHolder(topology, piece.node)) {
+      sources.push_back(
+          {.piece_index = static_cast<uint8_t>(index), .node = piece.node, .length = piece.length});
+      source_layout.AddPiece(topology.rack_of(piece.node));
     }
   }
-  AppendChain(BuildDecodeChain(plan, context, seed), plan);
-  return plan;
+  if (sources.size() < kStripeBlockCount) {
+    return absl::UnavailableError(
+        absl::StrFormat("a repair needs %d pieces on live nodes: live_pieces=%d", kStripeBlockCount,
+                        sources.size()));
+  }
+  const PlanningContext planning = RemovePeakTerm(context);
+  const CostModel costs(planning, true, 0);
+  ReplacementPlacer placer(pieces, targets, excluded, costs, seed);
+  std::optional<std::pair<DecodeChain, ReplacementPlacer::Placement>> best;
+  absl::Status failure;
+  for (const auto& [rack, count] : source_layout.racks()) {
+    auto placement = placer.PlaceTargets(rack);
+    failure.Update(placement.status());
+    if (!placement.ok()) continue;
+    DecodeChain decode =
+        BuildDecodeChain(sources, targets.size(), length, rack, costs, placer.crossing_price());
+    if (!best || decode.cost + placement->cost < best->first.cost + best->second.cost) {
+      best.emplace(std::move(decode), *std::move(placement));
+    }
+  }
+  if (!best) return failure;
+  return MakeDecodePlan(best->first, pieces, targets, best->second.nodes);
 }
 
 absl::StatusOr<Plan> PlanCopy(const Block& block, std::span<const NodeId> destinations,

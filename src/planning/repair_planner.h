@@ -20,14 +20,15 @@ struct StripePiece {
 using StripePieces = std::array<StripePiece, kStripePieceCount>;
 
 // Returns a node outside `excluded` for piece `piece_index` that keeps the stripe's placement valid
-// among the other pieces of `pieces`, or ResourceExhausted with the cause. A parity shares a rack
-// with another only if no other rack has room.
+// among the other pieces of `pieces`, or ResourceExhausted with the cause. Keeps the stripe in few
+// racks. A parity shares a rack with another only if no other rack has room.
 absl::StatusOr<NodeId> ChoosePieceNode(const StripePieces& pieces, uint8_t piece_index,
                                        std::span<const NodeId> excluded,
                                        const PlanningContext& context, uint64_t seed);
 
-// Returns a kDecode plan that rebuilds the pieces `targets` (one to four) from the ten cheapest
-// pieces on live nodes, and stores them outside `excluded` with a valid placement.
+// Returns a kDecode plan that rebuilds the pieces `targets` (one to four) from ten pieces on
+// live nodes, and stores them outside `excluded` as ChoosePieceNode() would. Chooses sources and
+// destinations together, for the fewest crossings unless an uplink is several times as expensive.
 //
 // Returns InvalidArgument for a bad or repeated target, Unavailable if fewer than ten other pieces
 // are on live nodes, or ResourceExhausted if no node can store a target.

@@ -44,6 +44,14 @@ double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_s
   return std::min(std::pow(kGrowthFactor, static_cast<double>(timeout_count)), kMaxFactor);
 }
 
+bool IsImplicated(NodeId node, std::span<const SuspectSet> suspect_sets,
+                  const SlowNodeTable* slow_nodes) {
+  return (slow_nodes != nullptr && slow_nodes->GetPenalty(node) > 0) ||
+         std::ranges::any_of(suspect_sets, [&](const SuspectSet& suspects) {
+           return absl::c_linear_search(suspects, node);
+         });
+}
+
 // Tries every selection: a decode has at most 286, and a copy one for each holder.
 std::vector<NodeId> SelectSources(std::vector<NodeId> nodes, size_t count,
                                   std::span<const SuspectSet> suspect_sets, uint64_t seed,

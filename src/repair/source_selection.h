@@ -28,6 +28,10 @@ SuspectSet ListDestinations(const Plan& plan);
 double ComputeTimeoutFactor(const Plan& plan, std::span<const SuspectSet> slow_sender_sets,
                             std::span<const SuspectSet> destination_sets = {});
 
+// Returns whether `node` is in one of `suspect_sets` or has a penalty in `slow_nodes`.
+bool IsImplicated(NodeId node, std::span<const SuspectSet> suspect_sets,
+                  const SlowNodeTable* slow_nodes);
+
 // Returns `count` of the `nodes`, such that the omitted ones are in as many of `suspect_sets` as
 // possible. Ties are broken by the penalties in `slow_nodes`, and then by `seed`. Returns all
 // `nodes` if there are no `suspect_sets` and none has a penalty.

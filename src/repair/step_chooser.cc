@@ -11,6 +11,7 @@
 #include "metadata/copy_messages.h"
 #include "packing/trailer.h"
 #include "placement/random.h"
+#include "planning/stripe_layout.h"
 #include "repair/compaction_policy.h"
 
 namespace stripeline {
@@ -201,12 +202,20 @@ bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
       if (node != source) peers.push_back(node);
     }
   }
-  if (CountNodesInRack(topology_, peers, topology_.rack_of(destination)) >
-      CountNodesInRack(topology_, peers, topology_.rack_of(source))) {
+  const RackId source_rack = topology_.rack_of(source);
+  const RackId rack = topology_.rack_of(destination);
+  if ((!group_.stripe || IsParity(block)) &&
+      CountNodesInRack(topology_, peers, rack) > CountNodesInRack(topology_, peers, source_rack)) {
     return false;
   }
   if (group_.stripe) {
-    return FitsInStripe(block.piece_index(), destination, context_.planning.max_pieces_per_rack);
+    const auto index = static_cast<uint8_t>(block.piece_index());
+    StripeLayout layout(topology_);
+    for (const StripePiece& piece : GetStripePieces({&index, 1})) {
+      if (piece.node != kNoNode) layout.AddPiece(topology_.rack_of(piece.node));
+    }
+    return layout.IsAsGoodAs(rack, source_rack) &&
+           FitsInStripe(index, destination, context_.planning.max_pieces_per_rack);
   }
   // A replica behind a slower link would slow down reads and archival.
   return topology_.GetReadRate(destination) >= topology_.GetReadRate(source);
@@ -527,7 +536,11 @@ absl::StatusOr<RepairStep> StepChooser::DecodePieces(std::span<const uint8_t> pi
   }
   sources = SelectSources(std::move(sources), kDataPieceCount, context_.suspect_sets, DrawSeed(),
                           context_.slow_nodes);
-  for (StripePiece& piece : pieces) piece.is_source = absl::c_linear_search(sources, piece.node);
+  // Any other piece that is not implicated may replace one of those, if that saves a crossing.
+  for (StripePiece& piece : pieces) {
+    piece.is_source &= absl::c_linear_search(sources, piece.node) ||
+                       !IsImplicated(piece.node, context_.suspect_sets, context_.slow_nodes);
+  }
   const auto plan_decode = [&](const PlanningContext& planning) {
     return PlanPieceRepair(pieces, piece_indexes, context_.excluded_nodes, planning, DrawSeed());
   };

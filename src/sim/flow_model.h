@@ -71,6 +71,11 @@ class FlowModel {
   // attempts in flight, which a sample of a batch does not reach.
   void SetMaxCommitDelay(Duration delay) { max_commit_delay_ = delay; }
 
+  // Calls `observer` with the plan of each stripe that commits.
+  void SetCommitObserver(std::function<void(const Plan&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
+
   // Calls `action` at `time`, unless the batch has ended. An action may use the calls below.
   void Schedule(Duration time, std::function<void()> action);
 
@@ -172,6 +177,7 @@ class FlowModel {
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
   std::queue<std::pair<Duration, RateChange>> confirmations_;  // Of rate decreases.
   std::multimap<Duration, std::function<void()>> actions_;
+  std::function<void(const Plan&)> commit_observer_;
   Duration now_{};
   Duration planning_time_{};
   Duration archiver_ready_time_{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <numeric>
 
 #include "placement/random.h"
@@ -30,6 +31,12 @@ std::vector<uint32_t> ChooseTargets(const ScenarioFault& fault, const FlowModel&
   return targets;
 }
 
+std::vector<NodeId> ListTargetNodes(const ScenarioFault& fault, uint32_t target,
+                                    const FlowModel& model) {
+  return fault.target_type == FaultTargetType::kRack ? model.topology().nodes_in_rack(target)
+                                                     : std::vector{target};
+}
+
 // Applies `fault` to one node or rack, or undoes it.
 void SetFaultActive(const ScenarioFault& fault, uint32_t target, bool is_active, FlowModel& model) {
   const bool is_rack = fault.target_type == FaultTargetType::kRack;
@@ -41,7 +48,7 @@ void SetFaultActive(const ScenarioFault& fault, uint32_t target, bool is_active,
   }
   // Corruption costs an attempt or two, which the model ignores.
   if (fault.kind == FaultKind::kCorrupt) return;
-  for (const NodeId node : is_rack ? model.topology().nodes_in_rack(target) : std::vector{target}) {
+  for (const NodeId node : ListTargetNodes(fault, target, model)) {
     if (fault.kind == FaultKind::kDiskFull) {
       model.SetDiskFull(node, is_active);
     } else if (fault.kind == FaultKind::kThrottle) {
@@ -69,6 +76,9 @@ FiredFault FireFault(const Scenario& scenario, const ScenarioFault& fault, uint6
     fired.targets.push_back(fault.target_type == FaultTargetType::kRack
                                 ? model.topology().rack(target).name
                                 : model.topology().node(target).name);
+    if (IsPermanentLoss(fault)) {
+      std::ranges::copy(ListTargetNodes(fault, target, model), std::back_inserter(fired.lost_nodes));
+    }
     std::function<void()> undo = [&fault, target, &model] {
       SetFaultActive(fault, target, false, model);
     };
@@ -149,6 +159,23 @@ absl::Status ScheduleScenarioEvents(const Scenario& scenario, const std::vector<
   ScheduleNextDelete(scenario.writes.deletes_per_second + scenario.writes.overwrites_per_second,
                      model.block_count(), random, model);
   return absl::OkStatus();
+}
+
+bool IsPermanentLoss(const ScenarioFault& fault) {
+  return fault.kind == FaultKind::kKill && !fault.duration &&
+         (fault.target_type == FaultTargetType::kNode ||
+          fault.target_type == FaultTargetType::kRack);
+}
+
+void FireRemainingLosses(const Scenario& scenario, FlowModel& model,
+                         std::vector<FiredFault>& fired_faults) {
+  SeededRandom random(scenario.seed);
+  for (const ScenarioFault& fault : scenario.faults) {
+    const uint64_t seed = random.DrawBits();
+    if (IsPermanentLoss(fault) && fault.start > model.now()) {
+      fired_faults.push_back(FireFault(scenario, fault, seed, model));
+    }
+  }
 }
 
 }  // namespace stripeline

@@ -13,6 +13,7 @@ struct FiredFault {
   Duration time{};
   FaultKind kind = FaultKind::kKill;
   std::vector<std::string> targets;
+  std::vector<NodeId> lost_nodes;  // Of a permanent loss.
 };
 
 // Schedules the scenario's faults, read bursts and deletes in `model`. The rates are those of
@@ -23,5 +24,12 @@ struct FiredFault {
 absl::Status ScheduleScenarioEvents(const Scenario& scenario, const std::vector<double>& read_rates,
                                     const std::vector<double>& write_rates, FlowModel& model,
                                     std::vector<FiredFault>& fired_faults);
+
+// Returns whether `fault` kills nodes or racks for good.
+bool IsPermanentLoss(const ScenarioFault& fault);
+
+// Call after the model's run. Fires the permanent losses that are due later.
+void FireRemainingLosses(const Scenario& scenario, FlowModel& model,
+                         std::vector<FiredFault>& fired_faults);
 
 }  // namespace stripeline

@@ -1,6 +1,7 @@
 #include "sim/simulation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -8,6 +9,8 @@
 #include "planning/bounds.h"
 #include "sim/batch_bounds.h"
 #include "sim/forecast.h"
+#include "sim/layout_summary.h"
+#include "sim/rebuild_model.h"
 #include "sim/scenario_events.h"
 #include "sim/workload.h"
 
@@ -101,6 +104,36 @@ json FormatFaults(const std::vector<FiredFault>& fired_faults) {
   return faults;
 }
 
+// The hot blocks are placed like the cold ones, so those stand for them.
+absl::Status AddRebuildFields(const Scenario& scenario, std::span<const FiredFault> fired_faults,
+                              std::span<const Block> blocks, RebuildRequest request, json& report) {
+  Topology& topology = request.topology;
+  for (const FiredFault& fault : fired_faults) {
+    for (const NodeId node : fault.lost_nodes) topology.SetNodeState(node, {.alive = false});
+  }
+  const auto is_lost = [&](NodeId node) {
+    return node != kNoNode && !topology.node_state(node).alive;
+  };
+  std::erase_if(request.stripes, [&](const StripePieces& pieces) {
+    return std::ranges::none_of(pieces, is_lost, &StripePiece::node);
+  });
+  for (const Block& block : blocks) {
+    if (std::ranges::any_of(block.holders, is_lost)) request.replicated_blocks.push_back(block);
+  }
+  request.replicated_block_weight =
+      static_cast<double>(scenario.data.hot_bytes) /
+      static_cast<double>(std::max<uint64_t>(scenario.data.cold_bytes, 1));
+  ASSIGN_OR_RETURN(request.placement, GetPlacementOptions(scenario));
+  ASSIGN_OR_RETURN(const RebuildResult result, ModelRebuild(std::move(request)));
+  const double rebuilt_bytes = result.piece_bytes + result.replica_bytes;
+  report["rebuild_s"] = ToSeconds(result.elapsed);
+  report["rebuild_bound_s"] = result.bound_s;
+  report["rebuilt_bytes"] = std::llround(rebuilt_bytes);
+  report["unrepaired_bytes"] = std::llround(result.unrepaired_bytes);
+  report["repair_crossings_per_byte"] = result.cross_rack_bytes / std::max(rebuilt_bytes, 1.0);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy) {
@@ -127,7 +160,22 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   std::vector<FiredFault> fired_faults;
   RETURN_IF_ERROR(ScheduleScenarioEvents(scenario, workload.read_rates, workload.write_rates,
                                          *model, fired_faults));
+  const bool has_loss = std::ranges::any_of(scenario.faults, IsPermanentLoss);
+  LayoutSummary layouts;
+  RebuildRequest rebuild{.topology = initial_topology,
+                         .customer_rates = customer_rates,
+                         .max_pieces_per_rack = striping.max_pieces_per_rack,
+                         .seed = scenario.seed};
+  model->SetCommitObserver([&](const Plan& plan) {
+    layouts.AddPlan(plan, initial_topology);
+    if (has_loss) rebuild.stripes.push_back(GetPlannedPieces(plan));
+  });
   ASSIGN_OR_RETURN(const ModelResult result, model->Run(scenario.archive.window));
+  if (has_loss) {
+    FireRemainingLosses(scenario, *model, fired_faults);
+    RETURN_IF_ERROR(
+        AddRebuildFields(scenario, fired_faults, model->blocks(), std::move(rebuild), report));
+  }
 
   const Forecast forecast = SummarizeRun(result, model->topology(), scenario.archive.window);
   report["scenario"] = scenario.name;
@@ -136,6 +184,7 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   report["bottleneck_links"] = forecast.bottleneck_links;
   report["faults_fired"] = FormatFaults(fired_faults);
   report["time_breakdown"] = MakeTimeBreakdown(result, bounds, scenario.archive.window);
+  report["layouts"] = layouts.ConvertToJson();
   AddRunFields(result, report);
   AddUplinkUse(result, model->topology(), report);
   if (initial_topology.total_cap(LinkKind::kDisk) > 0)

@@ -143,12 +143,8 @@ absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
       lengths.empty() ? std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes
                       : std::ranges::max(lengths);
   RETURN_IF_ERROR(CheckModelBlockCount(data.cold_bytes / max_size));
-  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(data.placement));
-  const ReplicaPlacer placer(topology,
-                             {.policy = policy,
-                              .copysets_per_node = static_cast<int>(data.copysets_per_node),
-                              .copyset_seed = scenario.seed,
-                              .is_link_aware = data.is_link_aware});
+  ASSIGN_OR_RETURN(const PlacementOptions placement, GetPlacementOptions(scenario));
+  const ReplicaPlacer placer(topology, placement);
   std::vector<Block> blocks;
   blocks.reserve((data.cold_bytes / max_size) + 1);
   for (uint64_t bytes = 0; bytes < data.cold_bytes;) {
@@ -233,6 +229,14 @@ void AssignDiskSpace(const Scenario& scenario, Workload& workload) {
 }
 
 }  // namespace
+
+absl::StatusOr<PlacementOptions> GetPlacementOptions(const Scenario& scenario) {
+  ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(scenario.data.placement));
+  return PlacementOptions{.policy = policy,
+                          .copysets_per_node = static_cast<int>(scenario.data.copysets_per_node),
+                          .copyset_seed = scenario.seed,
+                          .is_link_aware = scenario.data.is_link_aware};
+}
 
 absl::StatusOr<Workload> GenerateWorkload(const Scenario& scenario) {
   Workload workload;

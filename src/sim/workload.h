@@ -18,6 +18,8 @@ struct Workload {
   std::vector<double> write_rates;  // The same for new blocks.
 };
 
+absl::StatusOr<PlacementOptions> GetPlacementOptions(const Scenario& scenario);
+
 // Places the scenario's cold blocks with the product's placement policy. Deterministic in the seed.
 //
 // Returns InvalidArgument if there are more blocks than a batch can index, or the errors of

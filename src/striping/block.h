@@ -14,6 +14,8 @@ namespace stripeline {
 inline constexpr size_t kStripeBlockCount = kDataPieceCount;
 inline constexpr size_t kStripeParityCount = kParityPieceCount;
 inline constexpr int kMaxPiecesPerRack = 4;
+// With at most this many pieces in a rack, a stripe survives one more loss after that of a rack.
+inline constexpr int kPreferredPiecesPerRack = 3;
 
 // What stripe policies and planners know of a block: 20 bytes. The caller keeps its own IDs in a
 // parallel array.

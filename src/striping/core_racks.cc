@@ -5,12 +5,6 @@
 #include <algorithm>
 
 namespace stripeline {
-namespace {
-
-// A rack below this fraction of another's read rate is slower for reads.
-constexpr double kSimilarReadRateFraction = 0.6;
-
-}  // namespace
 
 CoreBlock DescribeBlock(const LocalityInput& input, const CoreRacks& cores, BlockIndex index) {
   const Topology& topology = input.topology();

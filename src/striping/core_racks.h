@@ -7,6 +7,9 @@
 
 namespace stripeline {
 
+// A rack below this fraction of another's read rate is slower for reads.
+inline constexpr double kSimilarReadRateFraction = 0.6;
+
 // The racks that hold every block of a stripe.
 struct CoreRacks {
   RackId source = kNoRack;
