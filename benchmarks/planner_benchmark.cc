@@ -84,6 +84,7 @@ absl::Status PrintPlanSample(const Workload& workload, const Batch& batch,
                                 .prices = batch.solution.prices,
                                 .peak_weight = batch.solution.peak_weight,
                                 .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                                .keeps_rack_margin = batch.keeps_rack_margin,
                                 .makespan_s = batch.solution.makespan_s};
   PlanTotals totals;
   double plan_s = 0;

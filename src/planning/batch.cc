@@ -10,6 +10,7 @@
 #include "planning/plan_flows.h"
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
+#include "planning/stripe_layout.h"
 #include "planning/stripe_sample.h"
 #include "pricing/price_solver.h"
 #include "striping/refinement.h"
@@ -38,8 +39,16 @@ constexpr double kMinRefinedMakespanRatio = 1.03;
 // Solved makespans that differ by less than this do not predict which grouping ends first.
 constexpr double kMaxOneCoreMakespanRatio = 0.9;
 
+// A batch keeps a margin after the loss of a rack if that costs no more than the solver's error.
+constexpr double kMaxMarginMakespanRatio = 1.03;
+constexpr double kMaxMarginCrossingRatio = 1.03;
+constexpr double kMaxMarginSlowedBlockCount = 0.04;
+
 StripingOptions ApplyStrategy(const BatchOptions& options) {
   StripingOptions striping = options.striping;
+  if (options.keeps_rack_margin.value_or(false)) {
+    striping.max_pieces_per_rack = std::min(striping.max_pieces_per_rack, kPreferredPiecesPerRack);
+  }
   if (striping.policy != StripePolicy::kLocality || options.strategy == Strategy::kAuto) {
     return striping;
   }
@@ -136,6 +145,14 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
   stripes = std::move(ordered);
 }
 
+double SumCrossRackBytes(const Topology& topology, const Batch& batch) {
+  double bytes = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    bytes += batch.solution.link_bytes[GetUplinkOut(rack)];
+  }
+  return bytes;
+}
+
 // Returns whether `batch` has stripes with two core racks, but its plans mostly miss their saving.
 bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> blocks,
                                const Batch& batch) {
@@ -147,11 +164,7 @@ bool HasIneffectiveSecondCores(const Topology& topology, std::span<const Block> 
   for (const StripeGroup& stripe : batch.stripes) {
     parity_length_sum += std::ranges::max(GatherBlocks(stripe, blocks), {}, &Block::length).length;
   }
-  double cross_rack_bytes = 0;
-  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    cross_rack_bytes += batch.solution.link_bytes[GetUplinkOut(rack)];
-  }
-  return cross_rack_bytes > kMaxTwoCoreCrossings * parity_length_sum;
+  return SumCrossRackBytes(topology, batch) > kMaxTwoCoreCrossings * parity_length_sum;
 }
 
 // Returns the time of two crossings for each stripe if all uplinks are busy.
@@ -166,23 +179,74 @@ double ComputeMinMakespan(const Topology& topology, std::span<const double> link
   return 2 * total_bytes / kStripeBlockCount / total_rate;
 }
 
+// Returns the mean of the links' times, weighted by their prices. BatchSolution::makespan_s, their
+// maximum over a sample, is too noisy to compare two similar solutions.
+double ComputeMeanMakespan(const Topology& topology, std::span<const double> link_rates,
+                           const Batch& batch) {
+  double bytes = 0;
+  double rate = 0;
+  for (const LinkId link : topology.links()) {
+    if (const double price = batch.solution.prices[link]; price > 0) {
+      bytes += price * batch.solution.link_bytes[link];
+      rate += price * GetPricedRate(link_rates, link);
+    }
+  }
+  return bytes / rate;
+}
+
+Batch SolveStriping(const Topology& topology, std::span<const double> link_rates,
+                    std::span<const Block> blocks, const BatchOptions& options, Striping striping) {
+  Batch batch{.stripes = std::move(striping.stripes),
+              .skipped = std::move(striping.skipped),
+              .keeps_rack_margin = options.keeps_rack_margin.value_or(false)};
+  OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed, batch.stripes);
+  batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
+  return batch;
+}
+
+absl::StatusOr<Batch> GroupAndSolve(const Topology& topology, std::span<const double> link_rates,
+                                    std::span<const Block> blocks, const BatchOptions& options) {
+  ASSIGN_OR_RETURN(Striping striping,
+                   BuildStripes(topology, link_rates, blocks, ApplyStrategy(options)));
+  return SolveStriping(topology, link_rates, blocks, options, std::move(striping));
+}
+
+// Returns the batch with a margin after the loss of a rack, unless the one without is better.
+absl::StatusOr<Batch> ChooseRackMargin(const Topology& topology, std::span<const double> link_rates,
+                                       std::span<const Block> blocks, BatchOptions options) {
+  if (options.keeps_rack_margin || options.strategy != Strategy::kAuto ||
+      options.striping.max_pieces_per_rack <= kPreferredPiecesPerRack ||
+      !CheckClusterFitsStripe(topology, kPreferredPiecesPerRack).ok()) {
+    return GroupAndSolve(topology, link_rates, blocks, options);
+  }
+  options.keeps_rack_margin = true;
+  ASSIGN_OR_RETURN(Batch safer, GroupAndSolve(topology, link_rates, blocks, options));
+  const double makespan_s = ComputeMeanMakespan(topology, link_rates, safer);
+  if (makespan_s <= kMaxMarginMakespanRatio * ComputeMinMakespan(topology, link_rates, blocks) &&
+      safer.solution.slowed_block_count <= kMaxMarginSlowedBlockCount) {
+    return safer;
+  }
+  options.keeps_rack_margin = false;
+  ASSIGN_OR_RETURN(Batch denser, GroupAndSolve(topology, link_rates, blocks, options));
+  const bool is_free =
+      makespan_s <= kMaxMarginMakespanRatio * ComputeMeanMakespan(topology, link_rates, denser) &&
+      SumCrossRackBytes(topology, safer) <=
+          kMaxMarginCrossingRatio * SumCrossRackBytes(topology, denser) &&
+      safer.solution.slowed_block_count <=
+          denser.solution.slowed_block_count + kMaxMarginSlowedBlockCount;
+  return is_free ? std::move(safer) : std::move(denser);
+}
+
 }  // namespace
 
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
-                                   std::span<const Block> blocks, const BatchOptions& options) {
+                                   std::span<const Block> blocks, BatchOptions options) {
   RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
-  const auto solve = [&](Striping striping) {
-    Batch batch{.stripes = std::move(striping.stripes), .skipped = std::move(striping.skipped)};
-    OrderStripes(SourceEstimator(topology, link_rates, blocks), options.striping.seed,
-                 batch.stripes);
-    batch.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options);
-    return batch;
-  };
+  ASSIGN_OR_RETURN(Batch best, ChooseRackMargin(topology, link_rates, blocks, options));
+  options.keeps_rack_margin = best.keeps_rack_margin;
   StripingOptions striping_options = ApplyStrategy(options);
-  ASSIGN_OR_RETURN(Striping initial, BuildStripes(topology, link_rates, blocks, striping_options));
-  Batch best = solve(std::move(initial));
   const auto try_striping = [&](Striping striping, double max_makespan_ratio) {
-    Batch batch = solve(std::move(striping));
+    Batch batch = SolveStriping(topology, link_rates, blocks, options, std::move(striping));
     if (batch.solution.makespan_s < max_makespan_ratio * best.solution.makespan_s)
       best = std::move(batch);
   };
@@ -222,7 +286,8 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
   PlanningContext context{.topology = &topology,
                           .prices = solver.prices(),
                           .peak_weight = solution.peak_weight,
-                          .max_pieces_per_rack = options.striping.max_pieces_per_rack};
+                          .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                          .keeps_rack_margin = options.keeps_rack_margin.value_or(false)};
   const size_t warm_up_count = steps.size() / kWarmUpDivisor;
   const double warm_up_factor =
       static_cast<double>(steps.size()) /
@@ -236,7 +301,10 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
     const std::vector<LinkBytes> loads =
         plan.ok() ? ComputeLinkBytes(*plan, topology) : std::vector<LinkBytes>();
     solver.AddLoad(loads, steps[step].weight);
-    if (step < warm_up_count) continue;
+    if (step < warm_up_count || !plan.ok()) continue;
+    solution.slowed_block_count += warm_up_factor * steps[step].weight *
+                                   CountSlowedBlocks(*plan, topology) /
+                                   static_cast<double>(stripes.size());
     for (const LinkBytes& load : loads) {
       solution.link_bytes[load.link] +=
           warm_up_factor * steps[step].weight * static_cast<double>(load.bytes);

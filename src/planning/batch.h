@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct BatchOptions {
   Strategy strategy = Strategy::kAuto;
   // The strategy overrides the parts that it defines: `central` turns kLocality into kSequential.
   StripingOptions striping;
+  // See PlanningContext. If absent, PrepareBatch() keeps the margin unless that has a cost.
+  std::optional<bool> keeps_rack_margin;
 };
 
 // The assignment at which the bottleneck links finish together.
@@ -26,6 +29,8 @@ struct BatchSolution {
   std::vector<double> link_bytes;
   // The largest link_bytes / link_rates.
   double makespan_s = 0;
+  // The mean of CountSlowedBlocks() over the stripes.
+  double slowed_block_count = 0;
 };
 
 struct Batch {
@@ -33,6 +38,7 @@ struct Batch {
   std::vector<StripeGroup> stripes;
   std::vector<SkippedBlock> skipped;
   BatchSolution solution;
+  bool keeps_rack_margin = false;
 };
 
 // Groups `blocks` into stripes and solves for the batch's prices. `link_rates` holds the payload
@@ -41,7 +47,7 @@ struct Batch {
 //
 // Returns the errors of CheckClusterFitsStripe() and BuildStripes().
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
-                                   std::span<const Block> blocks, const BatchOptions& options);
+                                   std::span<const Block> blocks, BatchOptions options);
 
 // Solves again for the `stripes` that are left, after link rates or node states have changed.
 // Plans a bounded sample of them, so the time does not grow with the batch.

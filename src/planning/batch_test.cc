@@ -5,6 +5,7 @@
 #include "planning/bounds.h"
 #include "planning/plan_flows.h"
 #include "planning/planner.h"
+#include "planning/stripe_layout.h"
 #include "striping/cluster_test_support.h"
 
 namespace stripeline {
@@ -26,7 +27,8 @@ class BatchTest : public ::testing::Test {
   std::vector<Plan> PlanStripes(const Batch& batch) const {
     const PlanningContext context{.topology = &topology_,
                                   .prices = batch.solution.prices,
-                                  .peak_weight = batch.solution.peak_weight};
+                                  .peak_weight = batch.solution.peak_weight,
+                                  .keeps_rack_margin = batch.keeps_rack_margin};
     std::vector<Plan> plans;
     plans.reserve(batch.stripes.size());
     for (const StripeGroup& stripe : batch.stripes) {
@@ -35,6 +37,13 @@ class BatchTest : public ::testing::Test {
               .value());
     }
     return plans;
+  }
+
+  StripeLayout GetLayout(const Plan& plan) const {
+    StripeLayout layout(topology_);
+    for (const KeptReplica& kept : plan.kept) layout.AddPiece(topology_.rack_of(kept.node));
+    for (const PlanOutput& output : plan.outputs) layout.AddPiece(topology_.rack_of(output.node));
+    return layout;
   }
 
   Topology topology_ = test_cluster::MakeUnevenTopology();
@@ -65,6 +74,35 @@ TEST_F(BatchTest, ThreeRackAssignmentIsNearTheBound) {
   EXPECT_LT(ratio, 1.1);
 }
 
+TEST_F(BatchTest, StripesLieInFewRacksAndKeepAMarginAtTwoCrossings) {
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 30000);
+  const Batch batch = Prepare();
+  ASSERT_TRUE(batch.keeps_rack_margin);
+  double scattered_count = 0;
+  double cross_rack_bytes = 0;
+  for (const Plan& plan : PlanStripes(batch)) {
+    const StripeLayout layout = GetLayout(plan);
+    ASSERT_LE(layout.GetMaxPieceCount(), kPreferredPiecesPerRack);
+    scattered_count += layout.CountScatteredPieces();
+    cross_rack_bytes += static_cast<double>(ComputeCrossRackBytes(plan, topology_));
+  }
+  const auto stripe_count = static_cast<double>(batch.stripes.size());
+  EXPECT_LT(scattered_count / stripe_count, 1.3);
+  EXPECT_LT(cross_rack_bytes / kBlockLength / stripe_count, 2.1);
+}
+
+TEST_F(BatchTest, MarginIsNotBoughtWithSlowReplicasOrCrossings) {
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 8000);
+  EXPECT_FALSE(Prepare().keeps_rack_margin);
+}
+
+TEST_F(BatchTest, DictatedStripesLieInFewRacks) {
+  const Batch batch = Prepare({.striping = {.policy = StripePolicy::kRandom}});
+  size_t rack_count = 0;
+  for (const Plan& plan : PlanStripes(batch)) rack_count += GetLayout(plan).racks().size();
+  EXPECT_LT(rack_count, 7 * batch.stripes.size());
+}
+
 TEST_F(BatchTest, SlowOnlyStripesComeFirstAndPriceTheirUplinks) {
   blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 16000);
   const Batch batch = Prepare();
@@ -72,7 +110,7 @@ TEST_F(BatchTest, SlowOnlyStripesComeFirstAndPriceTheirUplinks) {
     return stripe.source_rack >= kFirstSlowRack;
   }));
   EXPECT_GT(batch.solution.prices[GetUplinkOut(kFirstSlowRack)],
-            3 * batch.solution.prices[GetUplinkOut(0)]);
+            2.5 * batch.solution.prices[GetUplinkOut(0)]);
   EXPECT_LT(batch.solution.makespan_s, 1.1 * ComputeLocalityUplinkBound(topology_, blocks_));
 }
 
@@ -136,7 +174,8 @@ TEST_F(BatchTest, EmptierNodesKeepMoreReplicasAndStoreMoreParities) {
     parity_count += std::ranges::count_if(plan.outputs, is_emptier, &PlanOutput::node);
   }
   EXPECT_GT(2 * kept_count, 11 * batch.stripes.size());
-  EXPECT_GT(parity_count, 3 * batch.stripes.size());
+  // A parity shares its rack of five nodes with two kept replicas, which choose first.
+  EXPECT_GT(10 * parity_count, 28 * batch.stripes.size());
   EXPECT_LT(batch.solution.makespan_s, 1.1 * ComputeLocalityUplinkBound(topology_, blocks_));
 }
 

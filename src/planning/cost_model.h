@@ -22,6 +22,7 @@ class CostModel {
   bool link_aware() const { return link_aware_; }
   double peak_weight() const { return context_->peak_weight; }
   int max_pieces_per_rack() const { return context_->max_pieces_per_rack; }
+  bool keeps_rack_margin() const { return context_->keeps_rack_margin; }
 
   double GetPrice(LinkId link) const {
     if (link_aware_) return context_->prices[link];

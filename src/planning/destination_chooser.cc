@@ -74,18 +74,20 @@ double DestinationChooser::GetNodePrice(NodeId node, uint64_t length) const {
 // Sample i is every `sample_count_`-th rack from an offset that depends on i and the seed.
 void DestinationChooser::AddRackSample() {
   const Topology& topology = costs_->topology();
-  SeededRandom random(seed_ + added_sample_count_);
   const size_t offset = ((seed_ % sample_count_) + added_sample_count_++) % sample_count_;
   for (auto rack = static_cast<RackId>(offset); rack < topology.rack_count();
        rack += sample_count_) {
-    const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
-    if (nodes.empty()) continue;
-    // One random node stands for the rack.
-    const double fraction = random.DrawFraction();
-    const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
-    const double price = costs_->GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
-    rack_prices_.push_back({.price = price * (1 + (kTieFraction * fraction)), .rack = rack});
+    if (!topology.nodes_in_rack(rack).empty()) rack_prices_.push_back(PriceRack(rack));
   }
+}
+
+// One random node stands for the rack.
+PricedRack DestinationChooser::PriceRack(RackId rack) const {
+  const std::vector<NodeId>& nodes = costs_->topology().nodes_in_rack(rack);
+  const double fraction = SeededRandom(MixBits(~seed_ + rack)).DrawFraction();
+  const NodeId node = nodes[static_cast<size_t>(fraction * static_cast<double>(nodes.size()))];
+  const double price = costs_->GetPriceWithPeak(GetUplinkIn(rack)) + GetNodePrice(node, 0);
+  return {.price = price * (1 + (kTieFraction * fraction)), .rack = rack};
 }
 
 RackId DestinationChooser::GetRankedRack(size_t rank) {

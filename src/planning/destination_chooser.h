@@ -26,6 +26,7 @@ class PieceOccupancy {
   int CountPieces(RackId rack) const;
 
   const Topology& topology() const { return *topology_; }
+  std::span<const NodeId> nodes() const { return nodes_; }
 
  private:
   const Topology* topology_;
@@ -65,6 +66,9 @@ class DestinationChooser {
   // Returns the cheapest racks that can store `length` bytes, in order: enough for four parities,
   // wherever the kept replicas are, if the cluster has that many.
   PricedRacks ListRacks(uint64_t length);
+
+  // `rack` must have a node.
+  PricedRack PriceRack(RackId rack) const;
 
   // Sets the bytes that nodes receive as hops, which count in the peak term.
   void SetSteps(const Plan& plan);

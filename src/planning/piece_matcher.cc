@@ -51,7 +51,8 @@ void PieceMatcher::TryOption(const Step& step, Search& search) const {
     }
   }
   const int rack_piece_count = std::popcount(rack_pieces) + fixed_->CountPieces(option.rack);
-  const int64_t end_cost = step.cost + (rack_piece_count * crowding_cost_);
+  const int64_t end_cost =
+      step.cost + (rack_piece_count < kPreferredPiecesPerRack ? 0 : crowding_cost_);
   if (conflicting_pieces == 0 &&
       rack_piece_count < CountRackSlots(fixed_->topology(), option.rack, max_pieces_per_rack_) &&
       end_cost < search.end.cost) {

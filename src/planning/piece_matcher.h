@@ -29,8 +29,8 @@ class PieceMatcher {
   static constexpr size_t kUsualOptionCount = 14;
   using Options = absl::InlinedVector<PieceOption, kUsualOptionCount>;
 
-  // The pieces in `fixed`, which must outlive the matcher, take rack slots. Each piece in a rack
-  // costs `crowding_cost` more than the one before it.
+  // The pieces in `fixed`, which must outlive the matcher, take rack slots. A piece beyond
+  // kPreferredPiecesPerRack in a rack costs `crowding_cost`.
   PieceMatcher(const PieceOccupancy& fixed, int max_pieces_per_rack, int64_t crowding_cost)
       : fixed_(&fixed), max_pieces_per_rack_(max_pieces_per_rack), crowding_cost_(crowding_cost) {
     chosen_racks_.fill(kNoRack);

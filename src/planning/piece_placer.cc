@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "planning/main_racks.h"
 #include "planning/piece_matcher.h"
 #include "planning/read_weights.h"
 
@@ -16,9 +17,18 @@ constexpr double kSlowReadCost = 1000;
 constexpr double kFullDiskCost = 100;
 // Verifying a kept replica that no fold reads, however idle its disk is.
 constexpr double kMinSecondReadCost = 90;
-constexpr int64_t kCrowdingCost = 20;
+// A piece outside the main racks. A parity must outweigh the differences between uplinks' prices.
+constexpr int64_t kScatteredBlockCost = 200;
+constexpr int64_t kScatteredParityCost = 600;
+constexpr int64_t kFreeScatteredParityCost = 100;
+// A fourth piece in a rack: below any transfer or slow read, or above a crossing between two
+// bottleneck uplinks if the batch keeps a margin after the loss of a rack.
+constexpr int64_t kCrowdingCost = 300;
+constexpr int64_t kLostMarginCost = 8000;
+constexpr int64_t kRemoteMoveCost = 80;
 constexpr int64_t kTieCost = 8;
 // However cheap the links are, only read speed is worth a transfer, never the preferences above.
+// A transfer also costs kScatteredBlockCost, as the slow replica that it avoids does.
 constexpr double kMinRemoteParityCost = 350;
 constexpr double kMinMoveCost = 400;
 // However expensive the links are, read speed is worth sending a parity to a neighbor in the rack.
@@ -121,16 +131,32 @@ class PiecePlacer {
         nodes, [&](NodeId node) { return node != kNoNode && topology().rack_of(node) == rack; });
   }
 
+  int64_t GetScatteringCost(RackId rack, int64_t cost) const {
+    return main_racks_.Contains(rack) ? 0 : cost;
+  }
+
+  void AddMainDestinations() {
+    for (const RackId rack : main_racks_.racks) {
+      if (std::ranges::count(destination_racks_, rack, &PricedRack::rack) == 0 &&
+          problem_.CanStoreParity(rack)) {
+        destination_racks_.push_back(problem_.destinations().PriceRack(rack));
+      }
+    }
+  }
+
   // Assigns the kept replicas and the parities that stay in their chain's rack. Returns the rack
   // that the matching reserved for each piece, if any.
   PieceRacks MatchPieces() {
     const PieceOccupancy fixed = occupancy_;
-    PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(), kCrowdingCost);
+    const std::array last_hops = FindLocalRows();
+    main_racks_ = ChooseMainRacks(problem_, last_hops);
+    AddMainDestinations();
+    PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(),
+                         costs_.keeps_rack_margin() ? kLostMarginCost : kCrowdingCost);
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
       matcher.AddPiece(ListKeptOptions(input));
     }
     const bool are_parities_placed = plan_.outputs[0].node != kNoNode;
-    const std::array last_hops = FindLocalRows();
     for (size_t row = 0; row < kStripeParityCount && !are_parities_placed; ++row) {
       PieceMatcher::Options options = ListRemoteParityOptions(last_hops, row);
       if (last_hops[row] != kNoNode) AddLocalParityOptions(last_hops[row], options);
@@ -157,14 +183,23 @@ class PiecePlacer {
       const double price = costs_.GetPrice(GetNodeOutLink(hop)) +
                            costs_.GetPrice(GetUplinkOut(topology().rack_of(hop)));
       send_cost =
+          kScatteredBlockCost +
           std::max(ConvertPrice(price, length),
                    kMinRemoteParityCost - ConvertPrice(destination_racks_.front().price, length));
+    }
+    int64_t scattering_cost = kScatteredParityCost;
+    if (last_hops[row] != kNoNode) {
+      scattering_cost = kScatteredBlockCost;
+    } else if (main_racks_.can_hold_all_pieces &&
+               std::ranges::count(last_hops.first(row), kNoNode) == 0) {
+      scattering_cost = kFreeScatteredParityCost;
     }
     PieceMatcher::Options options;
     for (const auto& [price, rack] : destination_racks_) {
       if (HasNodeInRack(last_hops, rack)) continue;
       options.push_back({.rack = rack,
-                         .cost = static_cast<int64_t>(send_cost + ConvertPrice(price, length)),
+                         .cost = static_cast<int64_t>(send_cost + ConvertPrice(price, length)) +
+                                 GetScatteringCost(rack, scattering_cost),
                          .is_exclusive = true});
     }
     options.push_back({.cost = kUnplacedCost});
@@ -219,9 +254,11 @@ class PiecePlacer {
     };
     PieceMatcher::Options options;
     const auto add_move = [&](RackId rack, NodeId typical_node, double price, double extra_cost) {
-      const double cost =
-          kMinMoveCost + extra_cost + get_read_cost(typical_node) + ConvertPrice(price, length);
-      options.push_back({.rack = rack, .cost = static_cast<int64_t>(cost)});
+      const double cost = kMinMoveCost + kScatteredBlockCost + extra_cost +
+                          get_read_cost(typical_node) + ConvertPrice(price, length);
+      options.push_back(
+          {.rack = rack,
+           .cost = static_cast<int64_t>(cost) + GetScatteringCost(rack, kScatteredBlockCost)});
     };
     double exit_price = kUnlimitedRate;
     for (const Holder* holder : problem_.holders_of(input)) {
@@ -234,11 +271,11 @@ class PiecePlacer {
       options.push_back({.node = node,
                          .rack = holder->rack,
                          .cost = static_cast<int64_t>(cost) +
+                                 GetScatteringCost(holder->rack, kScatteredBlockCost) +
                                  static_cast<int64_t>(problem_.random().DrawIndex(kTieCost))});
     }
     for (const auto& [price, rack] : destination_racks_) {
-      add_move(rack, topology().nodes_in_rack(rack).front(), exit_price + price,
-               kMaxPiecesPerRack * kCrowdingCost);
+      add_move(rack, topology().nodes_in_rack(rack).front(), exit_price + price, kRemoteMoveCost);
     }
     options.push_back({.cost = kUnplacedCost});
     return options;
@@ -279,6 +316,7 @@ class PiecePlacer {
   PieceOccupancy occupancy_;
   ReadWeights read_weights_;
   DestinationChooser::PricedRacks destination_racks_;
+  MainRacks main_racks_;
   double cost_unit_;  // The price x bytes of one unit of the matching's costs.
 };
 

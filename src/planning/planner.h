@@ -30,6 +30,9 @@ struct PlanningContext {
   // stripe.
   double peak_weight = 1.0;
   int max_pieces_per_rack = kMaxPiecesPerRack;
+  // Whether a crossing or a slower replica is preferred to more than kPreferredPiecesPerRack in a
+  // rack. Batch::keeps_rack_margin goes with the batch's stripes.
+  bool keeps_rack_margin = false;
   // The duration of the whole batch: BatchSolution::makespan_s of its first solution. Keeps a plan
   // from holding a slow link for a large part of that time.
   double makespan_s = std::numeric_limits<double>::infinity();

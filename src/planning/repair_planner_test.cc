@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "planning/planner_test_support.h"
+#include "planning/stripe_layout.h"
 
 namespace stripeline {
 namespace {
@@ -29,6 +30,37 @@ class RepairPlannerTest : public PlannerFixture {
 
   absl::StatusOr<Plan> Repair(const std::vector<uint8_t>& targets, uint64_t seed = 1) const {
     return PlanPieceRepair(pieces_, targets, {}, context_, seed);
+  }
+
+  // The parities are in the first four racks.
+  void SetLayout(const std::vector<size_t>& piece_counts) {
+    size_t data_index = 0;
+    for (RackId rack = 0; rack < piece_counts.size(); ++rack) {
+      for (size_t position = 0; position < piece_counts[rack]; ++position) {
+        const bool is_parity = position == 0 && rack < kStripeParityCount;
+        pieces_[is_parity ? kStripeBlockCount + rack : data_index++].node = GetNode(rack, position);
+      }
+    }
+  }
+
+  StripeLayout ApplyPlan(const Plan& plan) {
+    ExpectValid(plan);
+    for (const PlanOutput& output : plan.outputs) pieces_[output.piece_index].node = output.node;
+    std::vector<NodeId> nodes;
+    for (const StripePiece& piece : pieces_) nodes.push_back(piece.node);
+    EXPECT_EQ(ValidateStripePlacement(nodes, topology_, kPreferredPiecesPerRack), absl::OkStatus());
+    return StripeLayout(topology_, nodes);
+  }
+
+  std::vector<uint8_t> KillRack(RackId rack) {
+    for (const NodeId node : topology_.nodes_in_rack(rack)) {
+      topology_.SetNodeState(node, {.alive = false});
+    }
+    std::vector<uint8_t> targets;
+    for (size_t index = 0; index < pieces_.size(); ++index) {
+      if (topology_.rack_of(pieces_[index].node) == rack) targets.push_back(index);
+    }
+    return targets;
   }
 
   StripePieces pieces_;
@@ -55,6 +87,45 @@ TEST_F(RepairPlannerTest, OneRowFoldsInsideRacksAndAvoidsSlowOnes) {
   const Plan plan = Repair({0}).value();
   EXPECT_LE(CountCrossings(plan), 3);
   EXPECT_EQ(GetLinkLoad(plan, GetUplinkOut(kFirstSlowRack)), 0);
+}
+
+TEST_F(RepairPlannerTest, RepeatedLossesOfNodesCostThreeCrossingsAndKeepTheLayout) {
+  for (const std::vector<size_t>& layout :
+       {std::vector<size_t>{3, 3, 3, 3, 2}, {3, 3, 3, 3, 1, 1}, {3, 3, 3, 2, 2, 1}}) {
+    SetLayout(layout);
+    SeededRandom random(layout.size());
+    for (uint64_t seed = 0; seed < 200; ++seed) {
+      const Plan plan =
+          Repair({static_cast<uint8_t>(random.DrawIndex(kStripePieceCount))}, seed).value();
+      ASSERT_EQ(CountCrossings(plan), 3) << FormatPlan(plan, topology_);
+      ASSERT_LE(ApplyPlan(plan).CountScatteredPieces(), kFreeScatteredPieceCount);
+    }
+  }
+}
+
+TEST_F(RepairPlannerTest, LostRackIsDecodedOnceAndKeepsTheLayout) {
+  for (const auto& [rack, crossing_count] : {std::pair<RackId, int>(4, 7), {0, 10}}) {
+    SetTopology(test_cluster::MakeUnevenTopology());
+    SetLayout({3, 3, 3, 3, 2});
+    const Plan plan = Repair(KillRack(rack)).value();
+    EXPECT_EQ(CountCrossings(plan), crossing_count) << FormatPlan(plan, topology_);
+    EXPECT_LE(ApplyPlan(plan).CountScatteredPieces(), kFreeScatteredPieceCount);
+  }
+}
+
+TEST_F(RepairPlannerTest, PieceMovesToTheRackOfTwoWithoutTheBusyUplink) {
+  SetLayout({3, 3, 3, 3, 2});
+  prices_[GetUplinkIn(0)] *= 2;
+  prices_[GetUplinkOut(0)] *= 2;
+  const Plan plan = Repair({0}).value();
+  EXPECT_EQ(topology_.rack_of(plan.outputs[0].node), 4);
+  EXPECT_EQ(GetLinkLoad(plan, GetUplinkOut(0)), 0);
+}
+
+TEST_F(RepairPlannerTest, ScatteredStripeIsReadFromItsFullestRacks) {
+  SetLayout({1, 2, 1, 2, 1, 1, 3, 1, 1, 1});
+  const Plan plan = Repair({kStripeBlockCount}).value();
+  EXPECT_EQ(CountCrossings(plan), 5) << FormatPlan(plan, topology_);
 }
 
 TEST_F(RepairPlannerTest, RejectsBadTargetsAndTooFewPieces) {

@@ -21,9 +21,14 @@ int CountSlowedBlocks(const Plan& plan, const Topology& topology) {
   int count = 0;
   for (size_t input = 0; input < plan.kept.size(); ++input) {
     const double kept_rate = topology.GetReadRate(plan.kept[input].node);
-    count += std::ranges::any_of(plan.inputs[input].holders, [&](NodeId holder) {
-      return holder != kNoNode && kept_rate < kSimilarReadRateFraction * topology.GetReadRate(holder);
-    }) ? 1 : 0;
+    count += std::ranges::any_of(plan.inputs[input].holders,
+                                 [&](NodeId holder) {
+                                   return holder != kNoNode &&
+                                          kept_rate < kSimilarReadRateFraction *
+                                                          topology.GetReadRate(holder);
+                                 })
+                 ? 1
+                 : 0;
   }
   return count;
 }

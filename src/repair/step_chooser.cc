@@ -684,7 +684,7 @@ bool StepChooser::FitsInStripe(uint8_t piece_index, NodeId node, int rack_limit)
 
 RepairStep StepChooser::MakeStep(RepairStep::Kind kind) const {
   RepairStep step{.kind = kind};
-  step.commit.set_attempt_id(context_.generate_id().ToBytes());
+  step.commit.set_attempt_id(GenerateId().ToBytes());
   step.commit.set_max_pieces_per_rack(GetRackLimit());
   return step;
 }
@@ -706,7 +706,7 @@ void StepChooser::AddRepair(const proto::BlockRecord& block, size_t max_replaced
 }
 
 OutputBinding StepChooser::BindOutput(const proto::BlockRecord& block) const {
-  const RawId copy_id = context_.generate_id();
+  const RawId copy_id = GenerateId();
   return {.block_id = *BlockId::FromBytes(block.block_id()),
           .copy_id = CopyId(copy_id.high, copy_id.low),
           .trailer = MakeTrailer(group_, block)};

@@ -94,6 +94,9 @@ class StepChooser {
   void AddRepair(const proto::BlockRecord& block, size_t max_replaced_count,
                  RepairStep& step) const;
   OutputBinding BindOutput(const proto::BlockRecord& block) const;
+  RawId GenerateId() const {
+    return context_.generate_id().WithOwnerGroup(GetOwnerGroup(group_.id()));
+  }
   uint64_t DrawSeed() const { return context_.generate_id().low; }
 
   const ProtectionGroup& group_;

@@ -60,6 +60,7 @@ absl::StatusOr<std::unique_ptr<BatchEngine>> BatchEngine::Create(Topology topolo
   for (const NodeId node : options.returning_nodes) nodes.ExpectReturn(node);
   ASSIGN_OR_RETURN(Batch batch,
                    PrepareBatch(nodes.GetExpectedTopology(), rates, blocks, options.batch));
+  options.batch.keeps_rack_margin = batch.keeps_rack_margin;
   return std::unique_ptr<BatchEngine>(
       new BatchEngine(std::move(topology), std::move(blocks), std::move(batch), options));
 }

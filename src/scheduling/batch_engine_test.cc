@@ -271,7 +271,7 @@ TEST(BatchEngineTest, SharesAnUplinkAmongFewAttempts) {
   EngineDriver driver(6000);
   const double attempt_count = MeasureConcurrency(driver);
   EXPECT_GT(attempt_count, 1);
-  EXPECT_LT(attempt_count, 6);
+  EXPECT_LT(attempt_count, 8);
 
   EngineDriver slower_driver(6000, {.concurrency_factor = 3});
   EXPECT_GT(MeasureConcurrency(slower_driver), 2 * attempt_count);

@@ -155,6 +155,7 @@ absl::StatusOr<Plan> CandidatePool::PlanWithoutNodes(StripeIndex stripe,
                                     .prices = context_.pricer->GetPrices(),
                                     .peak_weight = context_.pricer->peak_weight(),
                                     .max_pieces_per_rack = options.striping.max_pieces_per_rack,
+                                    .keeps_rack_margin = options.keeps_rack_margin.value_or(false),
                                     .makespan_s = context_.pricer->makespan_s(),
                                     .node_slowdowns = context_.slowdowns->node_slowdowns()};
   return context_.nodes->PlanWithoutNodes(nodes, [&] {

@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "planning/destination_chooser.h"
+#include "planning/stripe_layout.h"
 
 namespace stripeline {
 namespace {
 
 constexpr size_t kMaxRackSampleCount = 12;
 constexpr size_t kNodeSampleCount = 3;
+// In mean prices, for a parity that makes its stripe's repairs more expensive. Forbidding that
+// costs a job 1% of its time and doubles its rate changes. See journal/repair-layouts.md.
+constexpr double kScatteringSurcharge = 1;
 
 // Returns the pieces of the stripe with the reroutes so far, except the parity that `flow`
 // delivers.
@@ -165,16 +169,32 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
   const PathCost to_switch = ExtendPath(empty, GetNodeOutLink(flow.source));
   const PathCost to_core = ExtendPath(to_switch, GetUplinkOut(source_rack));
   if (!is_cheaper(to_switch)) return best;
+  const RackId planned_rack = topology.rack_of(flow.destination);
   std::optional<PieceOccupancy> occupancy;
+  std::optional<StripeLayout> layout;
+  // The racks of the kept replicas come first: there the parity does not scatter the stripe.
+  absl::InlinedVector<RackId, kStripeBlockCount + kMaxRackSampleCount> racks;
+  for (const KeptReplica& kept : candidate.plan.kept) {
+    const RackId rack = topology.rack_of(kept.node);
+    if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
+  }
   for (size_t count = 0; count < std::min(open_racks_.size(), kMaxRackSampleCount); ++count) {
-    const RackId rack = open_racks_[(offset + count) % open_racks_.size()];
-    const PathCost to_rack =
-        rack == source_rack ? to_switch : ExtendPath(to_core, GetUplinkIn(rack));
+    racks.push_back(open_racks_[(offset + count) % open_racks_.size()]);
+  }
+  for (const RackId rack : racks) {
+    PathCost to_rack = rack == source_rack ? to_switch : ExtendPath(to_core, GetUplinkIn(rack));
     if (!is_cheaper(to_rack)) continue;
-    if (!occupancy) occupancy = GetOtherPieces(topology, candidate, flow, fit);
+    if (!occupancy) {
+      occupancy = GetOtherPieces(topology, candidate, flow, fit);
+      layout.emplace(topology, occupancy->nodes());
+    }
     if (occupancy->HasParity(rack) ||
         occupancy->CountPieces(rack) >= context_.options->striping.max_pieces_per_rack) {
       continue;
+    }
+    if (!layout->IsAsGoodAs(rack, planned_rack)) {
+      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack) continue;
+      to_rack.surcharge += kScatteringSurcharge * empty.rate * context_.pricer->mean_price();
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
     for (size_t step = 0; step < std::min(nodes.size(), kNodeSampleCount); ++step) {

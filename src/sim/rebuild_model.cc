@@ -83,8 +83,9 @@ class RebuildModel {
   double DrawSample() {
     const size_t stripe_count = request_.stripes.size();
     const size_t block_count = request_.replicated_blocks.size();
-    const double total_count = static_cast<double>(stripe_count) +
-                               (request_.replicated_block_weight * static_cast<double>(block_count));
+    const double total_count =
+        static_cast<double>(stripe_count) +
+        (request_.replicated_block_weight * static_cast<double>(block_count));
     const double factor = std::max(1.0, total_count / kMaxSampleSize);
     double due_count = 0.5;
     for (size_t index = 0; index < stripe_count + block_count; ++index) {

@@ -77,7 +77,8 @@ FiredFault FireFault(const Scenario& scenario, const ScenarioFault& fault, uint6
                                 ? model.topology().rack(target).name
                                 : model.topology().node(target).name);
     if (IsPermanentLoss(fault)) {
-      std::ranges::copy(ListTargetNodes(fault, target, model), std::back_inserter(fired.lost_nodes));
+      std::ranges::copy(ListTargetNodes(fault, target, model),
+                        std::back_inserter(fired.lost_nodes));
     }
     std::function<void()> undo = [&fault, target, &model] {
       SetFaultActive(fault, target, false, model);

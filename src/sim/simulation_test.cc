@@ -104,6 +104,22 @@ TEST(SimulationTest, ArchivesEverythingDespiteDiskFaults) {
   }
 }
 
+TEST(SimulationTest, RebuildsWhatAPermanentLossAfterTheJobTakes) {
+  const std::string fault = "[[faults]]\nat_s=9000\nkind='kill'\ntarget='rack:r2'\n";
+  Scenario scenario = MakeScenario(fault);
+  const json report = Simulate(scenario);
+  EXPECT_EQ(report["faults_fired"].size(), 1);
+  EXPECT_GT(report["rebuilt_bytes"], 1.4 * report["cold_bytes"].get<double>() / 13);
+  EXPECT_EQ(report["unrepaired_bytes"], 0);
+  EXPECT_GT(report["rebuild_s"], 0.8 * report["rebuild_bound_s"].get<double>());
+  EXPECT_NEAR(report["repair_crossings_per_byte"], 3.1, 0.5);
+
+  // A replica costs one crossing.
+  scenario.data.hot_bytes = 10 * scenario.data.cold_bytes;
+  EXPECT_NEAR(Simulate(scenario)["repair_crossings_per_byte"], 1.1, 0.1);
+  EXPECT_FALSE(Simulate(MakeScenario(fault + "duration_s=5")).contains("rebuild_s"));
+}
+
 TEST(SimulationTest, PacksSmallObjectsAsTheGatewayDoes) {
   const std::string text = absl::StrReplaceAll(
       kScenario, {{"block_sizes = [[\"1MiB\"", "object_sizes = [[\"4KiB..64KiB\""}});

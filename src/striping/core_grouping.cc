@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <optional>
 #include <tuple>
+#include <utility>
 
 #include "striping/core_racks.h"
 #include "striping/stripe_forming.h"
@@ -24,6 +26,9 @@ constexpr std::array kRounds = {Round{.has_two_cores = true, .max_length_ratio =
 // The bands of GroupByRackPairs(). A wider one adds parity space and saves hardly any time.
 constexpr std::array kPairLengthRatios = {1.1, 1.2};
 
+// What two core racks keep of a stripe in the layout 3+3+3+3+2.
+constexpr size_t kUnpairedBlockCount = 4;
+
 constexpr size_t DivideRoundingUp(size_t count, size_t divisor) {
   return (count + divisor - 1) / divisor;
 }
@@ -43,6 +48,7 @@ class PartnerAssignment {
         source_(source),
         partner_blocks_(input.topology().rack_count()),
         is_finished_(input.topology().rack_count()),
+        unpaired_blocks_(input.topology().rack_count()),
         is_grouped_(is_grouped) {
     for (const BlockIndex index : band) {
       const BlockRacks racks = input.GetRacks(index);
@@ -93,23 +99,61 @@ class PartnerAssignment {
     return partners;
   }
 
-  UngroupedBlocks ClassifyBlocks(const CoreRacks& cores) const {
+  UngroupedBlocks ClassifyBlocks(const CoreRacks& cores) {
     UngroupedBlocks ungrouped;
-    std::vector<BlockIndex> half_share;
-    for (const auto& [index, other_partner] : partner_blocks_[cores.partner]) {
-      if (is_grouped_[index]) continue;
-      const bool is_groupable_later = !is_finished_[other_partner];
-      if (is_groupable_later && IsSlowerForReads(input_, cores.partner, other_partner)) {
-        ungrouped.fillers.push_back(index);
-      } else if (is_groupable_later && half_share.size() > ungrouped.optional.size()) {
-        ungrouped.optional.push_back(index);
+    std::vector<PartnerBlock> shared;
+    std::vector<PartnerBlock> pairable;
+    for (const PartnerBlock& block : partner_blocks_[cores.partner]) {
+      if (is_grouped_[block.index]) continue;
+      if (is_finished_[block.other_partner]) {
+        ungrouped.required.push_back(block.index);
+        if (IsCoreBound(input_, cores, block.other_partner)) {
+          ++ungrouped.core_bound_count;
+        } else {
+          pairable.push_back(block);
+        }
+      } else if (IsSlowerForReads(input_, cores.partner, block.other_partner)) {
+        ungrouped.fillers.push_back(block.index);
       } else {
-        (is_groupable_later ? half_share : ungrouped.required).push_back(index);
-        if (IsCoreBound(input_, cores, other_partner)) ++ungrouped.core_bound_count;
+        shared.push_back(block);
       }
     }
-    AppendBlocks(half_share, ungrouped.required);
+    const size_t half_count = (shared.size() + 1) / 2;
+    // The core racks keep the blocks that are in no pair.
+    const size_t paired_count =
+        DivideRoundingUp(ungrouped.required.size() + half_count, kStripeBlockCount) *
+        (kStripeBlockCount - kUnpairedBlockCount);
+    MovePairsToFront(shared, paired_count - std::min(paired_count, MovePairsToFront(pairable, 0)));
+    for (size_t position = 0; position < shared.size(); ++position) {
+      const auto& [index, other_partner] = shared[position];
+      (position < half_count ? ungrouped.required : ungrouped.optional).push_back(index);
+      if (position < half_count && IsCoreBound(input_, cores, other_partner)) {
+        ++ungrouped.core_bound_count;
+      }
+    }
     return ungrouped;
+  }
+
+  // Orders `blocks` as pairs for `front_count` positions, then single blocks, then the other pairs.
+  // Returns the number of paired blocks.
+  size_t MovePairsToFront(std::vector<PartnerBlock>& blocks, size_t front_count) {
+    std::vector<PartnerBlock> ordered;
+    ordered.reserve(blocks.size());
+    for (const PartnerBlock& block : blocks) {
+      std::optional<PartnerBlock>& first = unpaired_blocks_[block.other_partner];
+      if (first) ordered.insert(ordered.end(), {*first, block});
+      first = first ? std::nullopt : std::optional(block);
+    }
+    const size_t paired_count = ordered.size();
+    for (const PartnerBlock& block : blocks) {
+      if (const auto single = std::exchange(unpaired_blocks_[block.other_partner], std::nullopt)) {
+        ordered.push_back(*single);
+      }
+    }
+    const std::span rest = std::span(ordered).subspan(std::min(front_count, paired_count));
+    std::ranges::rotate(rest, rest.end() - static_cast<ptrdiff_t>(ordered.size() - paired_count));
+    blocks = std::move(ordered);
+    return paired_count;
   }
 
   std::vector<StripeGroup> FormStripes(const CoreRacks& cores, UngroupedBlocks ungrouped) const {
@@ -144,7 +188,9 @@ class PartnerAssignment {
   RackId source_;
   std::vector<std::vector<PartnerBlock>> partner_blocks_;  // By RackId.
   std::vector<bool> is_finished_;                          // By RackId.
-  std::vector<bool>& is_grouped_;                          // By BlockIndex.
+  // By the other partner. Scratch space of MovePairsToFront().
+  std::vector<std::optional<PartnerBlock>> unpaired_blocks_;
+  std::vector<bool>& is_grouped_;  // By BlockIndex.
 };
 
 // Returns as many stripes with one core rack as `band` fills.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "striping/block_pairs.h"
 #include "striping/core_grouping.h"
 #include "striping/slot_shortage.h"
 
@@ -33,23 +34,25 @@ constexpr double kMaxOneCoreFraction = 0.05;
 class SourceAssignment {
  public:
   // `loads` holds the bytes that each rack sends for other blocks.
-  SourceAssignment(const LocalityInput& input, std::span<const BlockIndex> indexes,
+  SourceAssignment(const LocalityInput& input, const PairedBlocks& paired,
                    std::vector<double> loads)
       : input_(input),
         loads_(std::move(loads)),
         rack_blocks_(input.topology().rack_count()),
         is_closed_(input.topology().rack_count()),
         is_sparse_(input.topology().rack_count()) {
+    const std::vector<BlockIndex>& indexes = paired.indexes;
     std::vector<RackId> sources(indexes.size(), kNoRack);
     for (int pass = 0; pass < kBalancingPassCount; ++pass) {
       for (size_t position = 0; position < indexes.size(); ++position) {
         const BlockRacks racks = input.GetRacks(indexes[position]);
         RackId& source = sources[position];
         if (source != kNoRack) loads_[source] -= GetLoad(indexes[position], racks, source);
-        source = FindLeastLoadedRack(indexes[position], racks);
+        source = paired.is_second[position] ? sources[position - 1]
+                                            : FindLeastLoadedRack(indexes[position], racks);
         loads_[source] += GetLoad(indexes[position], racks, source);
       }
-      if (pass == 0) MarkSparseRacks(sources);
+      if (pass == 0) MarkSparseRacks(indexes, sources);
     }
     for (size_t position = 0; position < indexes.size(); ++position) {
       rack_blocks_[sources[position]].push_back(indexes[position]);
@@ -97,19 +100,35 @@ class SourceAssignment {
 
   size_t GetRemainder(RackId rack) const { return rack_blocks_[rack].size() % kStripeBlockCount; }
 
-  void MarkSparseRacks(std::span<const RackId> sources) {
+  // A stripe with a slow second core keeps only two blocks whose racks are both slow, if it keeps a
+  // margin. A slow rack with enough of those stripes to fill its uplink needs none of its own.
+  void MarkSparseRacks(std::span<const BlockIndex> indexes, std::span<const RackId> sources) {
     std::vector<size_t> counts(is_sparse_.size());
     for (const RackId source : sources) ++counts[source];
-    for (RackId rack = 0; rack < counts.size(); ++rack) {
-      is_sparse_[rack] = counts[rack] < kMinBlocksPerPartner * counts.size();
+    std::vector<size_t> core_bound_counts(is_sparse_.size());
+    if (input_.options().max_pieces_per_rack <= kPreferredPiecesPerRack) {
+      for (const BlockIndex index : indexes) {
+        const BlockRacks racks = input_.GetRacks(index);
+        for (const RackId rack : racks) {
+          const auto is_faster = [&](RackId other) { return IsFarFaster(other, rack); };
+          if (std::ranges::count_if(racks, is_faster) == 1) ++core_bound_counts[rack];
+        }
+      }
     }
+    for (RackId rack = 0; rack < counts.size(); ++rack) {
+      is_sparse_[rack] = counts[rack] < kMinBlocksPerPartner * counts.size() ||
+                         counts[rack] <= core_bound_counts[rack];
+    }
+  }
+
+  bool IsFarFaster(RackId rack, RackId reference_rack) const {
+    return input_.source_rate(rack) >= kMinFasterSourceRatio * input_.source_rate(reference_rack);
   }
 
   bool HasFasterSource(RackId rack, const BlockRacks& racks) const {
     return is_sparse_[rack] && std::ranges::any_of(racks, [&](RackId other) {
              return !is_sparse_[other] && !is_closed_[other] &&
-                    input_.AllowsTwoCores(racks, other) &&
-                    input_.source_rate(other) >= kMinFasterSourceRatio * input_.source_rate(rack);
+                    input_.AllowsTwoCores(racks, other) && IsFarFaster(other, rack);
            });
   }
 
@@ -232,7 +251,8 @@ std::vector<double> BalanceSourceRacks(const LocalityInput& input, std::span<Str
 std::vector<BlockIndex> GroupBySource(const LocalityInput& input,
                                       std::span<const BlockIndex> indexes,
                                       std::vector<StripeGroup>& stripes) {
-  SourceAssignment assignment(input, indexes, BalanceSourceRacks(input, stripes));
+  SourceAssignment assignment(input, PairBlocks(input, indexes),
+                              BalanceSourceRacks(input, stripes));
   std::vector<BlockIndex> ungrouped;
   for (const RackId rack : assignment.ListOpenRacks()) {
     GroupSourceRack(input, rack, assignment.CloseRack(rack, ungrouped), stripes);

@@ -8,6 +8,10 @@ constexpr double kNodeBytesPerUplinkByte = 2;
 // Below this ratio of all node links to all uplinks, CostModel::ComputeTransferPrice() keeps plans
 // from using a second core rack, even one with node links to spare.
 constexpr double kMinClusterRatioForTwoCores = 3;
+// Of the blocks in a slow rack, this fraction is in stripes that have it as their second core.
+constexpr double kSlowPartnerBlockFraction = 0.75;
+// The part of the rack's node links that their chains may fill in order to form pairs.
+constexpr double kMaxPartnerLinkUse = 0.6;
 
 }  // namespace
 
@@ -20,8 +24,16 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
       receive_rates_(topology.rack_count(), 1.0),
       read_rates_(topology.rack_count(), 1.0),
       is_node_bound_(topology.rack_count()),
-      has_slow_nodes_(topology.rack_count()) {
+      has_slow_nodes_(topology.rack_count()),
+      max_partner_node_counts_(topology.rack_count()) {
   if (!options.link_aware) return;
+  double total_uplink_rate = 0;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    total_uplink_rate += link_rates[GetUplinkOut(rack)];
+  }
+  // What one more node in each of a slow partner's chains would send, at two crossings a stripe.
+  const double hop_rate = kSlowPartnerBlockFraction * kReplicaCount * total_uplink_rate / 2 /
+                          static_cast<double>(topology.rack_count());
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     double node_rate_sum = 0;
     for (const NodeId node : topology.nodes_in_rack(rack)) {
@@ -35,6 +47,8 @@ LocalityInput::LocalityInput(const Topology& topology, std::span<const double> l
     receive_rates_[rack] = std::max(receive_rates_[rack], link_rates[GetUplinkIn(rack)]);
     is_node_bound_[rack] = node_rate_sum < kNodeBoundRatio * uplink_rate;
     has_slow_nodes_[rack] = encoding_rate < node_count * uplink_rate;
+    max_partner_node_counts_[rack] = static_cast<size_t>(std::min<double>(
+        kStripeBlockCount, 1 + (kMaxPartnerLinkUse * node_rate_sum / std::max(hop_rate, 1.0))));
   }
   if (topology.total_cap(LinkKind::kNodeOut) <
       kMinClusterRatioForTwoCores * topology.total_cap(LinkKind::kUplinkOut)) {

@@ -65,6 +65,9 @@ class LocalityInput {
   // time that the uplink needs for its parities.
   bool has_slow_nodes(RackId rack) const { return has_slow_nodes_[rack]; }
 
+  // The nodes that a stripe's chain can use if the rack is its slow second core.
+  size_t max_partner_node_count(RackId rack) const { return max_partner_node_counts_[rack]; }
+
   // Returns whether a block on `racks` can be in a stripe with two core racks, which needs a third
   // rack to keep replicas in, and node links with slack.
   bool AllowsTwoCores(const BlockRacks& racks, RackId source) const {
@@ -89,6 +92,7 @@ class LocalityInput {
   std::vector<double> read_rates_;
   std::vector<bool> is_node_bound_;
   std::vector<bool> has_slow_nodes_;
+  std::vector<size_t> max_partner_node_counts_;
 };
 
 }  // namespace stripeline

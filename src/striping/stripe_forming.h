@@ -12,14 +12,14 @@ namespace stripeline {
 
 // Two ways to form stripes from blocks that all have replicas in `cores`.
 
-// Distributes `indexes`, a multiple of ten, round-robin so that blocks that would be kept on the
-// same node or rack are in different stripes.
+// Distributes `indexes`, a multiple of ten, round-robin so that a stripe keeps a pair of blocks,
+// on two nodes, in each of its other racks.
 std::vector<StripeGroup> FormRoundRobinStripes(const LocalityInput& input, const CoreRacks& cores,
                                                std::span<const BlockIndex> indexes);
 
 // Forms `stripe_count` stripes that each lie on few nodes of the colocation rack, which spares its
 // node links. Spreads all of `required` evenly over the stripes, and completes them with some of
-// `fillers`, of which there must be enough.
+// `fillers`, of which there must be enough. Forms pairs as far as those node links allow.
 std::vector<StripeGroup> FormColocatedStripes(const LocalityInput& input, const CoreRacks& cores,
                                               size_t stripe_count,
                                               std::span<const BlockIndex> required,
