@@ -56,6 +56,10 @@ class ClusterAdmin:
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self._binary), *arguments, "--config", self.description["config"]]
 
+    def build_stop_command(self, host: str, names: Iterable[str]) -> list[str]:
+        options = ["--dir", str(Path(self.description["config"]).parent), "--host", host]
+        return [str(self._binary), "cluster", "down", *options, "--only", *names]
+
     def run_json_command(self, *arguments: str, timeout_s: float = _COMMAND_TIMEOUT_S) -> Any:
         return json.loads(
             run_command(["timeout", str(timeout_s), *self.build_command(*arguments, "--json")])

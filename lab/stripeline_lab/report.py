@@ -32,6 +32,7 @@ from .faults import FiredFault
 from .file_events import CREATED, INITIAL, FileLog
 from .history import Operation
 from .job import Job
+from .rebuild import REBUILD_PHASE
 from .resource_bound import compute_resource_bound
 from .scenario import Scenario
 from .time_breakdown import JobTimeline, build_time_breakdown
@@ -255,6 +256,8 @@ def _list_requests(run: Observations, kind: str, phase: str) -> list[Operation]:
 
 def _summarize_reads(run: Observations) -> dict[str, Any]:
     reads = {phase: _list_requests(run, "get", phase) for phase in _PHASES}
+    if rebuild_reads := _list_requests(run, "get", REBUILD_PHASE):
+        reads[REBUILD_PHASE] = rebuild_reads
     details = {phase: summarize_latency(operations) for phase, operations in reads.items()}
     for phase, operations in reads.items():
         if not operations or not run.scenario.reads:

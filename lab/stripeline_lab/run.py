@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import os
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -29,6 +30,7 @@ from .linux import raise_priority, run_command
 from .network import Network, get_tap_point
 from .periodic import collect_periodically
 from .processes import ClusterProcesses
+from .rebuild import REBUILD_PHASE, Loss, list_target_nodes, summarize_rebuild, wait_for_rebuild
 from .records import write_records
 from .report import Observations, build_report, get_node_racks, list_link_caps
 from .scenario import Scenario
@@ -60,6 +62,7 @@ class RunOptions:
     config_overrides: Sequence[str]
     omitted_keys: Sequence[str]
     share_schedule: Sequence[tuple[float, float]]
+    lost_target: str | None  # A rack or node to kill after the job.
     job_timeout_s: float
     settle_timeout_s: float
 
@@ -70,6 +73,9 @@ class LabRun:
     def __init__(self, scenario: Scenario, options: RunOptions) -> None:
         self._scenario = scenario
         self._options = options
+        if options.lost_target and not list_target_nodes(scenario, [options.lost_target]):
+            raise LabError(f"--lose {options.lost_target} is not a rack or a node of the scenario")
+        self._loss: Loss | None = None
         self._dataset = create_dataset(scenario)
         self._hosts = list_hosts(scenario)
         self._job_arguments = list_job_arguments(scenario, options.strategy)
@@ -181,6 +187,11 @@ class LabRun:
                     {_MACHINE_NAME: cpu_samples},
                     {rack.name: _MACHINE_NAME for rack in self._scenario.racks},
                 )
+            )
+            | (
+                summarize_rebuild(self._scenario, file_log, traffic, self._loss)
+                if self._loss
+                else {}
             )
             | {"resources": resources, "forecast": forecast}
         )
@@ -296,8 +307,32 @@ class LabRun:
             )
             clients.call(Phase("between"))
             injector.finish_schedule()
+            self._run_rebuild_phase(clients, injector)
             self._run_reference_phase(clients, "after")
         return job, clients.call(None)
+
+    def _run_rebuild_phase(self, clients: Worker, injector: FaultInjector) -> None:
+        """Waits for the rebuild of the racks and nodes that were killed for good."""
+        losses = [
+            (fault.start_time, target)
+            for fault in injector.fired_faults
+            if fault.kind == "kill" and fault.end_time is None
+            for target in fault.targets
+            if list_target_nodes(self._scenario, [target])
+        ]
+        if target := self._options.lost_target:
+            losses.append((time.time(), target))
+            for node in list_target_nodes(self._scenario, [target]):
+                self._processes.kill_host(node)
+        if not losses:
+            return
+        targets = [target for _, target in losses]
+        _LOGGER.info("waiting for the rebuild of %s", " ".join(targets))
+        clients.call(Phase(REBUILD_PHASE))
+        self._loss = wait_for_rebuild(
+            self._admin, targets, min(losses)[0], self._options.settle_timeout_s
+        )
+        clients.call(Phase("between"))
 
     def _run_reference_phase(self, clients: Worker, name: str) -> None:
         """Measures reads without archival, for long enough to include every burst."""

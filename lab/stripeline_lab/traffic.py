@@ -36,6 +36,7 @@ class Traffic:
     start_time: float
     wire_bytes: npt.NDArray[np.uint32]  # Indexed by interval, traffic class and link.
     archival_payload_bytes: npt.NDArray[np.int64]  # Indexed by link.
+    repair_payload_bytes: npt.NDArray[np.uint32]  # Indexed by interval and link.
 
     def get_interval(self, unix_time: float) -> int:
         return max(int((unix_time - self.start_time) / INTERVAL_S), 0)
@@ -78,6 +79,7 @@ class TrafficRecorder:
         for port in node_ports:
             self._class_of_port[port : port + _CLASS_COUNT] = range(_CLASS_COUNT)
         self._intervals: list[npt.NDArray[np.uint32]] = []
+        self._repair_intervals: list[npt.NDArray[np.uint32]] = []
         self._payload_bytes = np.zeros(len(links), np.int64)
         self._start_time = time.time()
         self._capture = PacketCapture(
@@ -100,12 +102,17 @@ class TrafficRecorder:
         self.count_packets()
         self._extend_intervals(int((time.time() - self._start_time) / INTERVAL_S))
         return Traffic(
-            self._links, self._start_time, np.stack(self._intervals), self._payload_bytes
+            self._links,
+            self._start_time,
+            np.stack(self._intervals),
+            self._payload_bytes,
+            np.stack(self._repair_intervals),
         )
 
     def _extend_intervals(self, last_interval: int) -> None:
         while len(self._intervals) <= last_interval:
             self._intervals.append(np.zeros((_CLASS_COUNT, len(self._links)), np.uint32))
+            self._repair_intervals.append(np.zeros(len(self._links), np.uint32))
 
     def _count_frames(self, frames: npt.NDArray[np.void]) -> None:
         is_transmitted = (frames["packet_type"] == socket.PACKET_OUTGOING).astype(int)
@@ -128,6 +135,9 @@ class TrafficRecorder:
             selected = intervals == interval
             totals = np.bincount(cells[selected], wire_bytes[selected], _CLASS_COUNT * link_count)
             self._intervals[interval] += totals.astype(np.uint32).reshape(_CLASS_COUNT, -1)
+            selected &= classes == REPAIR
+            totals = np.bincount(links[selected], payload_bytes[selected], link_count)
+            self._repair_intervals[interval] += totals.astype(np.uint32)
         self._payload_bytes += np.bincount(
             links, payload_bytes * (classes == ARCHIVAL), link_count
         ).astype(np.int64)

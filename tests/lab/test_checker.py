@@ -259,7 +259,13 @@ def create_traffic(interval_bytes: list[int], link_share: float | None = None) -
     wire_bytes = np.zeros((len(interval_bytes), 3, 1), np.uint32)
     wire_bytes[:, ARCHIVAL, 0] = interval_bytes
     wire_bytes[:, CUSTOMER, 0] = 700
-    return Traffic([Link("r0", True, "out", 10_000, link_share)], 0, wire_bytes, np.zeros(1, int))
+    return Traffic(
+        [Link("r0", True, "out", 10_000, link_share)],
+        0,
+        wire_bytes,
+        np.zeros(1, int),
+        wire_bytes[:, 0],
+    )
 
 
 def test_traffic_at_the_cap_passes() -> None:

@@ -1,6 +1,7 @@
 """`stripeline-lab machine`: the main job on one machine for each rack."""
 
 import argparse
+import json
 import signal
 import threading
 from pathlib import Path
@@ -9,8 +10,8 @@ from ..admin import ClusterAdmin
 from ..errors import LabError
 from ..machines.machine import Machine
 from ..machines.recorder import record_machine
-from ..machines.steps import inspect_machine, load_machine, run_job
-from ..machines.summary import build_machines_report
+from ..machines.steps import inspect_machine, load_machine, lose_nodes, run_job
+from ..machines.summary import build_machines_report, build_rebuild_reports
 from ..report import write_report
 from ..time_table import format_time_table
 from .arguments import (
@@ -33,7 +34,8 @@ def define_commands(subparsers: Subparsers) -> None:
     record = add_command(steps, "record", record_observations)
     archive = add_command(steps, "archive", archive_objects)
     inspect = add_command(steps, "inspect", inspect_disks)
-    for parser in (load, record, archive, inspect):
+    lose = add_command(steps, "lose", lose_target)
+    for parser in (load, record, archive, inspect, lose):
         add_scenario_arguments(parser)
         add_binary_argument(parser)
         parser.add_argument("--cluster", type=Path, required=True, help="cluster.json")
@@ -44,10 +46,13 @@ def define_commands(subparsers: Subparsers) -> None:
     archive.add_argument("--strategy", choices=STRATEGIES, default="auto")
     archive.add_argument("--job-timeout", type=parse_positive_number, default=1800.0)
     inspect.add_argument("--quick", action="store_true", help="does not read the objects back")
-    report = add_command(steps, "report", report_run)
-    add_scenario_arguments(report)
-    report.add_argument("directories", type=Path, nargs="+", help="the --output of each machine")
-    report.add_argument("--report", type=Path, required=True, help="JSON file to write")
+    lose.add_argument("--target", required=True, help="this machine's rack, or one of its nodes")
+    lose.add_argument("--timeout", type=parse_positive_number, default=1800.0)
+    for name, function in (("report", report_run), ("rebuild-report", report_rebuilds)):
+        report = add_command(steps, name, function)
+        add_scenario_arguments(report)
+        report.add_argument("directories", type=Path, nargs="+", help="each machine's --output")
+        report.add_argument("--report", type=Path, required=True, help="JSON file to write")
 
 
 def _create_machine(arguments: argparse.Namespace) -> Machine:
@@ -88,6 +93,22 @@ def archive_objects(arguments: argparse.Namespace) -> int:
 def inspect_disks(arguments: argparse.Namespace) -> int:
     """Verifies this machine's pieces, and reads its share of the objects back."""
     inspect_machine(_create_machine(arguments), arguments.quick)
+    return 0
+
+
+def lose_target(arguments: argparse.Namespace) -> int:
+    """Kills a rack or node of this machine for good, and waits until its copies are rebuilt."""
+    lose_nodes(_create_machine(arguments), arguments.target, arguments.timeout)
+    return 0
+
+
+def report_rebuilds(arguments: argparse.Namespace) -> int:
+    """Measures the rebuild of each `lose` step in the files of all machines."""
+    reports = build_rebuild_reports(get_scenario(arguments), arguments.directories)
+    write_report(arguments.report, reports[-1] | {"earlier_rebuilds": reports[:-1]})
+    print(*map(json.dumps, reports), sep="\n")
+    if reports[-1]["wrong_reads"]:
+        raise LabError(f"wrong_reads={reports[-1]['wrong_reads']}")
     return 0
 
 

@@ -12,6 +12,7 @@ from ..disks import STORAGE_KINDS
 from ..emulated_disk import DISK_PROGRAM_NAME
 from ..errors import LabError
 from ..network import QUEUE_DISCIPLINES
+from ..rebuild import REBUILD_KEYS
 from ..report import write_report
 from ..run import LabRun, RunOptions
 from ..sandbox import run_in_sandbox
@@ -43,6 +44,7 @@ _SUMMARY_KEYS = (
     "disk_read_ratio",
     "disk_accesses_per_read",
     "footprint_ratio",
+    *REBUILD_KEYS,
     "max_stripes_in_flight",
     "aborted_attempts",
     "cpu_s_per_gb",
@@ -112,6 +114,11 @@ def define_commands(subparsers: Subparsers) -> None:
         help="changes the share mid-run; repeatable",
     )
     parser.add_argument(
+        "--lose",
+        metavar="NAME",
+        help="kills this rack or node for good after the job, and measures the rebuild",
+    )
+    parser.add_argument(
         "--job-timeout",
         type=parse_positive_number,
         default=4 * 3600,
@@ -170,6 +177,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
             config_overrides=arguments.config_overrides,
             omitted_keys=arguments.omitted_keys,
             share_schedule=arguments.set_share,
+            lost_target=arguments.lose,
             job_timeout_s=arguments.job_timeout,
             settle_timeout_s=arguments.settle_timeout,
         ),

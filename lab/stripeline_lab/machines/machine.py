@@ -20,6 +20,7 @@ FILE_EVENTS_FILE = "file_events.jsonl.gz"
 SEEN_FILES_FILE = "seen_files.jsonl.gz"
 INVENTORY_FILE = "inventory.jsonl.gz"
 JOB_FILE = "job.jsonl.gz"
+LOSSES_FILE = "losses.jsonl.gz"
 STATUS_FILE = "status.jsonl.gz"
 STRIPES_FILE = "stripes.jsonl.gz"
 

@@ -93,6 +93,7 @@ def _record_rack(machine: Machine, rack: Rack) -> Iterator[None]:
         start_time=traffic.start_time,
         wire_bytes=traffic.wire_bytes,
         archival_payload_bytes=traffic.archival_payload_bytes,
+        repair_payload_bytes=traffic.repair_payload_bytes,
     )
 
 

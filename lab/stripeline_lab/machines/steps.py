@@ -7,13 +7,16 @@ from typing import Any, NamedTuple
 from ..errors import LabError
 from ..inventory import InventoryScanner
 from ..job import JobRunner, list_job_arguments
+from ..linux import run_command
 from ..periodic import collect_periodically
-from ..records import write_records
+from ..rebuild import Loss, list_target_nodes, wait_for_rebuild
+from ..records import read_records, write_records
 from .customers import read_values, upload_values
 from .machine import (
     FINAL_READS_FILE,
     INVENTORY_FILE,
     JOB_FILE,
+    LOSSES_FILE,
     STATUS_FILE,
     STRIPES_FILE,
     UPLOADS_FILE,
@@ -58,6 +61,20 @@ def run_job(machine: Machine, strategy: str, timeout_s: float) -> None:
     write_records(directory / JOB_FILE, [job])
     if job.failure:
         raise LabError(f"the job failed: {job.failure}")
+
+
+def lose_nodes(machine: Machine, target: str, timeout_s: float) -> None:
+    """Kills a rack or a node of this machine, and waits until its copies are rebuilt."""
+    nodes = list_target_nodes(machine.scenario, [target])
+    if not nodes or nodes - {process["name"] for process in machine.list_processes("node")}:
+        raise LabError(f"target={target} is not a rack or a node of host={machine.host}")
+    start_time = time.time()
+    run_command(machine.admin.build_stop_command(machine.host, sorted(nodes)))
+    loss = wait_for_rebuild(machine.admin, [target], start_time, timeout_s)
+    path = machine.output_directory / LOSSES_FILE
+    write_records(path, [*(read_records(path, Loss) if path.exists() else []), loss])
+    if loss.failure:
+        raise LabError(f"the rebuild failed: {loss.failure}")
 
 
 def inspect_machine(machine: Machine, is_quick: bool) -> None:

@@ -18,6 +18,7 @@ from ..errors import LabError
 from ..file_events import DELETED, INITIAL, FileEvent, FileLog
 from ..inventory import parse_stored_file
 from ..job import Job
+from ..rebuild import REBUILD_PHASE, Loss, summarize_rebuild
 from ..records import read_records
 from ..report import Observations, build_report, get_node_racks
 from ..scenario import Scenario
@@ -37,10 +38,7 @@ _CLOCK_TOLERANCE_S = 0.25
 
 def build_machines_report(scenario: Scenario, directories: Sequence[Path]) -> dict[str, Any]:
     """`directories` has the output directory of every machine."""
-    machines = {path: json.loads((path / files.MACHINE_FILE).read_text()) for path in directories}
-    racks = {item["rack"]: path for path, item in machines.items() if item["rack"]}
-    if absent_racks := [rack.name for rack in scenario.racks if rack.name not in racks]:
-        raise LabError(f"no directory has the recording of racks={absent_racks}")
+    machines, racks = _read_machines(scenario, directories)
     if len(jobs := _read_optional(directories, files.JOB_FILE, Job)) != 1:
         raise LabError(f"expected one {files.JOB_FILE} in the directories: count={len(jobs)}")
     job, dataset, node_racks = jobs[0], create_dataset(scenario), get_node_racks(scenario)
@@ -96,6 +94,43 @@ def build_machines_report(scenario: Scenario, directories: Sequence[Path]) -> di
     }
 
 
+def build_rebuild_reports(scenario: Scenario, directories: Sequence[Path]) -> list[dict[str, Any]]:
+    """Returns one report for each `lose` step of a recording, in order of time."""
+    machines, racks = _read_machines(scenario, directories)
+    losses = _read_optional(directories, files.LOSSES_FILE, Loss)
+    losses.sort(key=lambda loss: loss.start_time)
+    if not losses:
+        raise LabError(f"no directory has {files.LOSSES_FILE}")
+    if max(item["start_time"] for item in machines.values()) > losses[0].start_time:
+        raise LabError("nodes were lost before every machine recorded")
+    file_log, traffic = _merge_file_logs(racks.values()), _merge_traffic(scenario, racks)
+    reads = _read_optional(directories, files.READS_FILE, Result)
+    reports = []
+    for index, loss in enumerate(losses):
+        report = summarize_rebuild(scenario, file_log, traffic, loss, losses[:index])
+        start_time = report["rebuild"].get("start_time", loss.start_time)
+        periods = {
+            "before": (losses[0].start_time - _REFERENCE_PERIOD_S, losses[0].start_time),
+            REBUILD_PHASE: (start_time, start_time + (report["rebuild_s"] or 0)),
+        }
+        report["reads"] = _summarize_periods(reads, periods)
+        report["wrong_reads"] = sum(read.outcome == WRONG for read in reads)
+        report["read_errors"] = sum(read.outcome == FAILED for read in reads)
+        reports.append(report)
+    return reports
+
+
+def _read_machines(
+    scenario: Scenario, directories: Sequence[Path]
+) -> tuple[dict[Path, Any], dict[str, Path]]:
+    """Returns the description in each directory, and the directory of each rack."""
+    machines = {path: json.loads((path / files.MACHINE_FILE).read_text()) for path in directories}
+    racks = {item["rack"]: path for path, item in machines.items() if item["rack"]}
+    if absent_racks := [rack.name for rack in scenario.racks if rack.name not in racks]:
+        raise LabError(f"no directory has the recording of racks={absent_racks}")
+    return machines, racks
+
+
 def _read_all(directories: Iterable[Path], name: str, record_type: Callable[..., T]) -> list[T]:
     return [record for path in directories for record in read_records(path / name, record_type)]
 
@@ -121,15 +156,20 @@ def _merge_traffic(scenario: Scenario, directories: dict[str, Path]) -> Traffic:
     start_time = min(float(part["start_time"]) for part in parts)
     offsets = [round((float(part["start_time"]) - start_time) / INTERVAL_S) for part in parts]
     length = max(offset + len(part["wire_bytes"]) for offset, part in zip(offsets, parts))
-    series = [
-        np.pad(wire_bytes, ((offset, length - offset - len(wire_bytes)), (0, 0), (0, 0)))
-        for offset, wire_bytes in zip(offsets, (part["wire_bytes"] for part in parts))
-    ]
+
+    def join_series(name: str) -> Any:
+        arrays = []
+        for offset, part in zip(offsets, parts):
+            arrays.append(np.zeros((length, *part[name].shape[1:]), part[name].dtype))
+            arrays[-1][offset : offset + len(part[name])] = part[name]
+        return np.concatenate(arrays, axis=-1)
+
     return Traffic(
         [link for link in list_links(scenario.racks) if link.is_uplink],
         start_time,
-        np.concatenate(series, axis=2),
+        join_series("wire_bytes"),
         np.concatenate([part["archival_payload_bytes"] for part in parts]),
+        join_series("repair_payload_bytes"),
     )
 
 
@@ -161,6 +201,12 @@ def _summarize_reads(reads: Sequence[Result], job: Job) -> dict[str, Any]:
         "during": (job.start_time, job.end_time),
         "after": (job.end_time, math.inf),
     }
+    return _summarize_periods(reads, periods)
+
+
+def _summarize_periods(
+    reads: Sequence[Result], periods: dict[str, tuple[float, float]]
+) -> dict[str, Any]:
     return {
         phase: _summarize_results([read for read in reads if start <= read.due_time < end])
         for phase, (start, end) in periods.items()
