@@ -23,6 +23,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} blocks or stripes are unreadable. Bring back the nodes that `stripeline status` names."
+      - alert: StripelineDataWithoutMargin
+        expr: >
+          stripeline_archiver_impaired_blocks{state="without_margin"}
+          + stripeline_archiver_impaired_stripes{state="without_margin"} > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more loss may make {{ $value }} blocks or stripes unreadable. See `stripeline status`."
+      - alert: StripelineRedundancyUnknown
+        expr: stripeline_archiver_redundancy_is_complete == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The counts of impaired data may be too low. `stripeline status` gives the cause.
       - alert: StripelineRepairBacklog
         expr: stripeline_archiver_repair_backlog_bytes > 0
         for: 6h

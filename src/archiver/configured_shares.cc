@@ -30,6 +30,7 @@ ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
   const ClusterConfig& config = status.ok() ? *loaded : startup_config;
   ConfiguredShares shares{.link_share = config.link_share,
                           .repair_share = config.repair_share,
+                          .urgent_repair_share = config.urgent_repair_share,
                           .disk_share = config.disk_share};
   for (const RackConfig& rack : config.racks) {
     shares.rack_shares[rack.name] = rack.link_share.value_or(config.link_share);
@@ -38,7 +39,8 @@ ConfiguredShares LoadConfiguredShares(const ClusterConfig& startup_config) {
   for (const ProcessConfig& node : config.nodes) {
     shares.max_node_link_rates[node.name] = node.link_bytes_per_s;
   }
-  spdlog::info("Shares: link_share={} repair_share={}", shares.link_share, shares.repair_share);
+  spdlog::info("Shares: link_share={} repair_share={} urgent_repair_share={}", shares.link_share,
+               shares.repair_share, shares.urgent_repair_share);
   return shares;
 }
 

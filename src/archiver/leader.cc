@@ -29,20 +29,18 @@ ArchiverLocation LocateArchiver(const ClusterConfig& config, const ProcessConfig
   return {.rack_name = node.rack, .node_name = node.name};
 }
 
-// `run` is null if no stripes are being archived.
-std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory, const BatchRun* run) {
+std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
+                                        const PlanRunner::GetLinkRate& get_archival_rate) {
   const Topology& topology = directory.topology();
   std::vector<UplinkLoad> loads;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    const bool is_scheduled = run != nullptr && rack < run->engine().topology().rack_count();
     for (const LinkId link : {GetUplinkOut(rack), GetUplinkIn(rack)}) {
-      loads.push_back(
-          {.rack = topology.rack(rack).name,
-           .direction = link == GetUplinkOut(rack) ? "out" : "in",
-           .rate = topology.link_rate(link),
-           .cap = topology.link_cap(link),
-           .customer_rate = directory.customer_rates()[link],
-           .archival_rate = is_scheduled ? run->engine().GetLinkUsage(link).granted_rate : 0});
+      loads.push_back({.rack = topology.rack(rack).name,
+                       .direction = link == GetUplinkOut(rack) ? "out" : "in",
+                       .rate = topology.link_rate(link),
+                       .cap = topology.link_cap(link),
+                       .customer_rate = directory.customer_rates()[link],
+                       .archival_rate = get_archival_rate(link)});
     }
   }
   // "r2" precedes "r10".
@@ -66,9 +64,10 @@ Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& wat
       archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset,
                         {.archiver = location_}),
       repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
-                      {.share_override = shares_.repair_share, .archiver = location_}),
+                      {.share_override = shares_.urgent_repair_share, .archiver = location_}),
       repair_runner_(repair_channel_,
-                     {.share_override = shares_.repair_share, .archiver = location_}),
+                     {.share_override = shares_.urgent_repair_share, .archiver = location_},
+                     shares_.repair_share, std::bind_front(&Leader::GetArchivalRate, this)),
       reclaimer_(meta_, archival_channel_, repair_channel_),
       attempts_(context.executor, meta_, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
@@ -105,10 +104,13 @@ Task<absl::Status> Leader::Start() {
   RefreshDirectory();
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
-  Spawn(context_.executor, redundancy_.RunForever());
   reclaimer_.Start();
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
                       ParseMaintenanceOptions(context_.config));
+  damage_.emplace(context_.executor, groups_, watcher_, directory_, maintenance.repair_delays);
+  damage_->Start();
+  redundancy_.emplace(*damage_, rebalancing_, watcher_, maintenance.placement);
+  Spawn(context_.executor, redundancy_->RunForever());
   const auto is_job_running = [this] {
     return jobs_.latest_job() != nullptr && !jobs_.latest_job()->has_ended();
   };
@@ -118,6 +120,8 @@ Task<absl::Status> Leader::Start() {
                                            .groups = groups_,
                                            .meta = meta_,
                                            .cluster = watcher_,
+                                           .damage = *damage_,
+                                           .rebalancing = rebalancing_,
                                            .runner = repair_runner_,
                                            .metrics = context_.metrics,
                                            .is_job_running = is_job_running,
@@ -200,23 +204,23 @@ Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobReque
 
 Task<absl::StatusOr<proto::RedundancyReport>> Leader::GetRedundancy(
     proto::GetRedundancyRequest /*request*/) {
-  co_await redundancy_.Refresh();
-  co_return redundancy_.GetReport();
+  co_return co_await redundancy_->FetchReport();
 }
 
 StatusSnapshot Leader::GetSnapshot() const {
   const Topology& topology = directory_.topology();
   const ArchiveJob* job = jobs_.latest_job();
   const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
-  StatusSnapshot snapshot{.redundancy = redundancy_.GetReport(),
-                          .now_unix_ms = GetUnixMilliseconds(),
-                          .uplinks = ListUplinkLoads(directory_, run),
-                          .read_p99_s = read_latency_.GetP99Seconds(),
-                          .queued_delete_count = reclaimer_.queued_copy_count(),
-                          .deleted_copy_count = reclaimer_.deleted_copy_count(),
-                          .control_request_count = archival_channel_.request_count(),
-                          .control_wait_s = ToSeconds(archival_channel_.urgent_wait_time()),
-                          .topology = &topology};
+  StatusSnapshot snapshot{
+      .redundancy = redundancy_->GetReport(),
+      .now_unix_ms = GetUnixMilliseconds(),
+      .uplinks = ListUplinkLoads(directory_, std::bind_front(&Leader::GetArchivalRate, this)),
+      .read_p99_s = read_latency_.GetP99Seconds(),
+      .queued_delete_count = reclaimer_.queued_copy_count(),
+      .deleted_copy_count = reclaimer_.deleted_copy_count(),
+      .control_request_count = archival_channel_.request_count(),
+      .control_wait_s = ToSeconds(archival_channel_.urgent_wait_time()),
+      .topology = &topology};
   if (job != nullptr) snapshot.job = job->GetStatus();
   if (run != nullptr) snapshot.latest_plan = run->latest_plan();
   AddLeaderFields(snapshot.job);
@@ -230,6 +234,13 @@ StatusSnapshot Leader::GetSnapshot() const {
     if (topology.node_state(node).alive) ++snapshot.live_node_count;
   }
   return snapshot;
+}
+
+double Leader::GetArchivalRate(LinkId link) const {
+  const ArchiveJob* job = jobs_.latest_job();
+  const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
+  if (run == nullptr || link >= run->engine().ledger().link_id_limit()) return 0;
+  return run->engine().GetLinkUsage(link).granted_rate;
 }
 
 void Leader::RefreshDirectory() {

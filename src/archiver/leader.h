@@ -9,7 +9,6 @@
 #include "archiver/lease_service.h"
 #include "archiver/reclaimer.h"
 #include "client/cluster_view.h"
-#include "client/placement_options.h"
 #include "dispatch/plan_runner.h"
 #include "monitoring/read_latency.h"
 #include "monitoring/redundancy_monitor.h"
@@ -51,6 +50,8 @@ class Leader {
   Task<absl::Status> StorePendingShare();
   // Carries out the requests that have reached the lease port.
   void ApplyAnnouncedShares();
+  // As granted.
+  double GetArchivalRate(LinkId link) const;
   void RefreshDirectory();
   Task<void> RunDirectoryRefresh();
 
@@ -77,8 +78,10 @@ class Leader {
   LeaderServices services_;
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
-  RedundancyMonitor redundancy_{meta_, watcher_,
-                                GetPlacementOptions(context_.config).value_or(PlacementOptions())};
+  RebalanceProgress rebalancing_;
+  // Both exist once the leader has started.
+  std::optional<DamageMonitor> damage_;
+  std::optional<RedundancyMonitor> redundancy_;
   Semaphore share_lock_{1};
   ForecastService forecasts_{services_};
   bool is_started_ = false;

@@ -12,7 +12,7 @@
 #include "cli/metadata_output.h"
 #include "client/archiver_client.h"
 #include "metadata/disk_state.h"
-#include "monitoring/redundancy_monitor.h"
+#include "monitoring/redundancy_format.h"
 
 namespace stripeline {
 namespace {
@@ -20,6 +20,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kMetaTimeout = 5s;
+// Above the time for which the leader waits for a complete count.
+constexpr Duration kRedundancyTimeout = 7s;
 
 json DescribeProcesses(const std::vector<ProcessHealth>& processes) {
   json entries = json::array();
@@ -60,15 +62,29 @@ json DescribeNodes(const std::vector<ProcessHealth>& health, const ClusterConfig
   return nodes;
 }
 
+json DescribeEta(double eta_s) { return eta_s > 0 ? json(eta_s) : json(); }
+
+json DescribeProgressCounts(const proto::RedundancyReport::Progress& progress) {
+  return {{"remaining_bytes", progress.remaining_bytes()},
+          {"bytes_per_s", progress.bytes_per_second()},
+          {"eta_s", DescribeEta(progress.eta_s())}};
+}
+
 json DescribeRedundancyCounts(const proto::RedundancyReport& report) {
   if (!report.is_counted()) return nullptr;
   return {{"degraded_blocks", report.degraded().blocks()},
           {"degraded_stripes", report.degraded().stripes()},
           {"unreadable_blocks", report.unreadable().blocks()},
           {"unreadable_stripes", report.unreadable().stripes()},
+          {"blocks_without_margin", report.without_margin().blocks()},
+          {"stripes_without_margin", report.without_margin().stripes()},
           {"misplaced_blocks", report.misplaced_blocks()},
           {"repair_backlog_bytes", report.degraded().missing_bytes()},
-          {"repair_eta_s", report.repair_eta_s() > 0 ? json(report.repair_eta_s()) : json()},
+          {"repair_bytes_per_s", report.repair_bytes_per_second()},
+          {"repair_eta_s", DescribeEta(report.repair_eta_s())},
+          {"drain", DescribeProgressCounts(report.drain())},
+          {"rebalance", DescribeProgressCounts(report.rebalance())},
+          {"is_complete", report.incomplete_cause().empty()},
           {"age_s", report.age_s()}};
 }
 
@@ -97,7 +113,7 @@ bool HasLeader(const RoleHealth& role) {
 Task<proto::RedundancyReport> FetchRedundancy(ClientContext& context) {
   ArchiverClient client(context.executor, context.tls, context.config);
   const auto report = co_await client.Call<proto::RedundancyReport>(
-      proto::GetRedundancyRequest(), {.total_timeout = kMetaTimeout});
+      proto::GetRedundancyRequest(), {.total_timeout = kRedundancyTimeout});
   co_return report.value_or(proto::RedundancyReport());
 }
 
@@ -119,8 +135,9 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
           ? "; S3 and archival wait for `stripeline metadata confirm`"
           : "",
       status["deletes_frozen"].get<bool>() ? "; deletes are frozen until fsck passes" : "");
-  absl::PrintF("Redundancy %s\nRepair     %s\n", DescribeRedundancy(redundancy),
-               DescribeRepairBacklog(redundancy));
+  absl::PrintF("Redundancy %s\n", DescribeRedundancy(redundancy));
+  for (const auto& [title, text] : DescribeBacklogs(redundancy))
+    absl::PrintF("%-11s%s\n", title, text);
   for (const RoleHealth& role : roles)
     absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
   absl::PrintF("Versions   %s\n", SummarizeVersions(roles));

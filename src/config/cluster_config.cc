@@ -67,7 +67,9 @@ void ReadClusterTable(const TomlTable& table, ClusterConfig& config) {
 
 void ReadArchiveTable(const TomlTable& table, ClusterConfig& config) {
   if (auto value = table.Find("link_share")) config.link_share = value->AsShare();
-  if (auto value = table.Find("repair_share")) config.repair_share = value->AsShare();
+  if (auto value = table.Find("repair_share")) {
+    config.urgent_repair_share = config.repair_share = value->AsShare();
+  }
   if (auto value = table.Find("disk_share")) config.disk_share = value->AsShare();
   if (auto value = table.Find("max_pieces_per_rack")) {
     config.max_pieces_per_rack = static_cast<int>(value->AsInteger(1, 4));

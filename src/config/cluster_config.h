@@ -73,6 +73,8 @@ struct ClusterConfig {
   // [archive]
   double link_share = 0.3;
   double repair_share = 0.2;
+  // For data that lacks redundancy. A `repair_share` in the file sets both.
+  double urgent_repair_share = 0.5;
   double disk_share = 0.5;
   int max_pieces_per_rack = 4;
   std::string stripe_policy = "locality";

@@ -2,9 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "archival/plan_compiler.h"
 #include "dispatch/control_channel.h"
@@ -16,19 +19,30 @@
 
 namespace stripeline {
 
+struct PlanPriority {
+  // A plan of a lower rank does not wait for the others, and gets most of each link.
+  int rank = std::numeric_limits<int>::max();
+  bool is_urgent = false;  // It restores redundancy.
+};
+
 // Drives a TransferScheduler for plans that arrive one at a time: those of repair, drain and
-// compaction.
+// compaction. Each link offers them a base share. While an urgent plan needs a link, it offers what
+// customers and archival leave, between that and the share of the ledger. See
+// journal/urgent-repair.md.
 //
 // Used from one event loop. It lives as long as `channel`.
 class PlanRunner {
  public:
-  // `ledger_options` are those of `channel`.
-  PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options);
+  using GetLinkRate = std::function<double(LinkId)>;
 
-  // Waits up to `timeout` for capacity on the plan's links. A plan of a lower `rank` is more
-  // urgent, and does not wait for the others. The caller bounds the number of concurrent calls, and
-  // ends the grant with ReleaseGrant().
-  Task<std::optional<TransferId>> AcquireGrant(const Plan& plan, int rank, Duration timeout);
+  // `ledger_options` are those of `channel`.
+  PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, double base_share,
+             GetLinkRate get_archival_rate);
+
+  // Waits up to `timeout` for capacity on the plan's links. The caller bounds the number of
+  // concurrent calls, and ends the grant with ReleaseGrant().
+  Task<std::optional<TransferId>> AcquireGrant(const Plan& plan, PlanPriority priority,
+                                               Duration timeout);
   void ReleaseGrant(TransferId grant);
 
   // `plan` must be valid, and its new copies must be listed by OpenAttempts. `grant` must be held
@@ -52,9 +66,18 @@ class PlanRunner {
   Task<void> RunScheduler();
   void AdmitWaitingPlans();
   void PublishRates();
+  void CountUrgentPlan(const std::vector<LinkId>& links, int count);
+  void UpdateBudgets(TimePoint now);
 
   ControlChannel& channel_;
   TransferScheduler scheduler_;
+  double base_share_;
+  GetLinkRate get_archival_rate_;
+  // By LinkId.
+  std::vector<int> urgent_plan_counts_;  // Running or waiting.
+  std::vector<double> urgent_shares_;
+  TimePoint next_share_update_time_;
+  absl::flat_hash_map<TransferId, std::vector<LinkId>> urgent_links_;
   std::multimap<int, WaitingPlan*> waiting_plans_;  // By rank, then in order of arrival.
   absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
   bool is_scheduler_running_ = false;

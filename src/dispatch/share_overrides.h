@@ -13,6 +13,7 @@ namespace stripeline {
 struct ConfiguredShares {
   double link_share = 1;
   double repair_share = 1;
+  double urgent_repair_share = 1;
   double disk_share = kDefaultDiskShare;
   std::map<std::string, double> rack_shares;  // Of every rack in the file.
   // By rack or node name. A node registers the rates of its own file, which may be outdated.

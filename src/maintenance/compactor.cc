@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -63,11 +62,11 @@ Task<absl::Status> Compactor::RunPass() {
   due_stripe_ids_.clear();
   window_status_ = absl::OkStatus();
   new_stripe_count_ = 0;
-  CO_RETURN_IF_ERROR(co_await services_.meta.VisitPages(
-      proto::ListSparseBlocksRequest(), std::bind_front(&Compactor::CompactBlocks, this)));
+  CO_RETURN_IF_ERROR(co_await meta_.VisitPages(proto::ListSparseBlocksRequest(),
+                                               std::bind_front(&Compactor::CompactBlocks, this)));
   const auto is_idle = [this] { return running_windows_.empty(); };
-  absl::Status status = co_await services_.meta.VisitPages(
-      proto::ListSparseStripesRequest(), std::bind_front(&Compactor::AddDueStripes, this));
+  absl::Status status = co_await meta_.VisitPages(proto::ListSparseStripesRequest(),
+                                                  std::bind_front(&Compactor::AddDueStripes, this));
   co_await WaitForWindows(is_idle);
   if (status.ok()) status = co_await StartWindow(due_stripe_ids_.size());
   co_await WaitForWindows(is_idle);
@@ -122,8 +121,8 @@ Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& pa
 
 Task<absl::Status> Compactor::StartWindow(size_t max_leftover_count) {
   if (due_stripe_ids_.empty()) co_return absl::OkStatus();
-  CO_ASSIGN_OR_RETURN(Window window, co_await LookupStripeGroups(
-                                         services_.meta, std::exchange(due_stripe_ids_, {})));
+  CO_ASSIGN_OR_RETURN(Window window,
+                      co_await LookupStripeGroups(meta_, std::exchange(due_stripe_ids_, {})));
   co_await WaitForWindows([&] { return CanStartWindow(window); });
   const auto entry = running_windows_.insert(running_windows_.end(), std::move(window));
   spdlog::info("compaction window started: stripe_count={} running_window_count={}", entry->size(),
@@ -152,7 +151,7 @@ Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_
     new_stripe_count_ += committed_count;
     std::vector<std::string> stripe_ids;
     for (const ProtectionGroup& stripe : window) stripe_ids.push_back(stripe.id());
-    CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(services_.meta, std::move(stripe_ids)));
+    CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(meta_, std::move(stripe_ids)));
   }
   for (const ProtectionGroup& stripe : window | std::views::take(max_leftover_count)) {
     due_stripe_ids_.push_back(stripe.id());
@@ -167,13 +166,12 @@ Task<void> Compactor::WaitForWindows(std::function<bool()> is_ready) {
 }
 
 Task<absl::Status> Compactor::ReplicateDueStripes() {
-  CO_ASSIGN_OR_RETURN(const auto groups,
-                      co_await LookupStripeGroups(services_.meta, due_stripe_ids_));
+  CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupStripeGroups(meta_, due_stripe_ids_));
   size_t stripe_count = 0;
   for (const ProtectionGroup& group : groups) {
     if (!group.stripe || !policy().ShouldReplicate(*group.stripe, GetUnixMilliseconds())) continue;
     CO_RETURN_IF_ERROR(
-        (co_await services_.meta.Call(MakeCompactingRequest(epoch(), group.id(), true))).status());
+        (co_await meta_.Call(MakeCompactingRequest(epoch(), group.id(), true))).status());
     repairer_.EnqueueCompaction(group.id());
     if (++stripe_count == kMaxLeftoverStripeCount) break;
   }
@@ -208,18 +206,18 @@ Task<size_t> Compactor::CompactGroups(Groups groups) {
 Task<absl::Status> Compactor::CompactGroup(const std::vector<std::string>& block_ids) {
   proto::LookupLiveRangesRequest request;
   request.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
-  CO_ASSIGN_OR_RETURN(const auto blocks,
-                      co_await FetchLiveRanges(services_.meta, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto blocks, co_await FetchLiveRanges(meta_, std::move(request)));
+  const auto generate_id = [this] { return RawId::Generate().WithOwnerGroup(meta_group_); };
   CO_ASSIGN_OR_RETURN(
       CompactionAttempt attempt,
-      CompactionAttempt::Create(blocks, repairer_.GetPlanningContext(), RawId::Generate));
+      CompactionAttempt::Create(blocks, repairer_.GetPlanningContext(), generate_id));
   const absl::Status status = co_await RunAttempt(attempt);
   if (!status.ok()) co_await repairer_.AbortAttempt(attempt.id());
   co_return status;
 }
 
 Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
-  CO_RETURN_IF_ERROR((co_await services_.meta.Call(attempt.MakeOpenRequest(epoch()))).status());
+  CO_RETURN_IF_ERROR((co_await meta_.Call(attempt.MakeOpenRequest(epoch()))).status());
   std::vector<Task<absl::Status>> shortenings;
   for (const auto& shortening : attempt.shortenings()) {
     shortenings.push_back(ShortenCopy(attempt, shortening));
@@ -232,7 +230,7 @@ Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
     CO_ASSIGN_OR_RETURN(result, co_await EncodeStripe(*attempt.stripe()));
   }
   CO_ASSIGN_OR_RETURN(const auto commit,
-                      co_await services_.meta.Call(attempt.MakeCommit(epoch(), std::move(result))));
+                      co_await meta_.Call(attempt.MakeCommit(epoch(), std::move(result))));
   services_.add_tombstones(commit.tombstones());
   if (commit.state() != proto::OPERATION_COMMITTED) co_return absl::AbortedError(commit.cause());
   metrics_.compacted_bytes.Increment(static_cast<double>(attempt.rewritten_bytes()));
@@ -240,8 +238,8 @@ Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
 }
 
 Task<absl::StatusOr<PlanResult>> Compactor::EncodeStripe(const StripeAttempt& stripe) {
-  const std::optional<TransferId> grant = co_await services_.runner.AcquireGrant(
-      stripe.plan(), /*rank=*/std::numeric_limits<int>::max(), kGrantTimeout);
+  const std::optional<TransferId> grant =
+      co_await services_.runner.AcquireGrant(stripe.plan(), PlanPriority(), kGrantTimeout);
   if (!grant) co_return absl::DeadlineExceededError("the links of the plan had no capacity");
   for (const Flow& flow : ListFlows(stripe.plan())) {
     if (topology().rack_of(flow.source) == topology().rack_of(flow.destination)) continue;
@@ -265,7 +263,7 @@ Task<absl::Status> Compactor::ShortenCopy(CompactionAttempt& attempt,
                       co_await services_.runner.channel().Call<proto::ShortenCopyResponse>(
                           shortening.node, shortening.request, options));
   if (response.failure().has_bad_copy_id()) {
-    CO_RETURN_IF_ERROR(co_await ReportBadCopy(services_.meta, shortening.node, source.copy_id(),
+    CO_RETURN_IF_ERROR(co_await ReportBadCopy(meta_, shortening.node, source.copy_id(),
                                               response.failure().message()));
   }
   if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());

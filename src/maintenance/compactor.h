@@ -11,12 +11,14 @@
 
 namespace stripeline {
 
-// Finds the replicated blocks and the stripes that are due, and replaces their blocks by shortened
-// ones. Used from one event loop; it and its arguments live until the process ends.
+// Finds the replicated blocks and the stripes of one metadata group that are due, and replaces
+// their blocks by shortened ones. Used from one event loop; it and its arguments live until the
+// process ends.
 class Compactor {
  public:
-  Compactor(const MaintenanceServices& services, MaintenanceMetrics& metrics, Repairer& repairer)
-      : services_(services), metrics_(metrics), repairer_(repairer) {}
+  Compactor(const MaintenanceServices& services, MaintenanceMetrics& metrics, Repairer& repairer,
+            GroupId meta_group)
+      : services_(services), metrics_(metrics), repairer_(repairer), meta_group_(meta_group) {}
 
   Task<void> RunForever();
 
@@ -29,7 +31,10 @@ class Compactor {
   const Topology& topology() const { return *repairer_.GetPlanningContext().topology; }
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
   const CompactionPolicy& policy() const { return services_.options.compaction; }
-  int64_t stripe_count() const { return services_.cluster.view().space().stripe_count(); }
+  // Assumes that the metadata groups are even.
+  int64_t stripe_count() const {
+    return services_.cluster.view().space().stripe_count() / services_.groups.group_count();
+  }
   size_t GetConcurrency() const;
   int64_t GetWindowSize() const;
 
@@ -55,6 +60,8 @@ class Compactor {
   const MaintenanceServices& services_;
   MaintenanceMetrics& metrics_;
   Repairer& repairer_;
+  GroupId meta_group_;
+  MetaClient& meta_ = services_.groups.group(meta_group_);
   std::list<Window> running_windows_;
   Condition has_progressed_;  // An attempt or a window has ended.
   // Of the current pass.

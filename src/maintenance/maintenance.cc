@@ -1,8 +1,11 @@
 #include "maintenance/maintenance.h"
 
+#include <deque>
+
 #include "maintenance/compactor.h"
+#include "maintenance/drain_finisher.h"
+#include "maintenance/misplacement_finder.h"
 #include "maintenance/rebalancer.h"
-#include "maintenance/repair_finder.h"
 #include "maintenance/repairer.h"
 #include "maintenance/scrubber.h"
 
@@ -12,13 +15,18 @@ Task<void> RunMaintenance(MaintenanceServices services) {
   MaintenanceMetrics metrics(services.metrics);
   Repairer repairer(services, metrics);
   Scrubber scrubber(services, metrics);
-  RepairFinder finder(services, repairer, scrubber);
+  services.damage.ObserveDamagedCopies([&](NodeId node) { scrubber.ExpediteNode(node); });
+  DrainFinisher drains(services);
   Rebalancer rebalancer(services, repairer, metrics);
-  finder.Start();
+  Spawn(services.executor, drains.RunForever());
   Spawn(services.executor, rebalancer.RunForever());
   Spawn(services.executor, scrubber.RunForever());
-  Compactor compactor(services, metrics, repairer);
-  Spawn(services.executor, compactor.RunForever());
+  std::deque<Compactor> compactors;
+  for (GroupId meta_group = 0; meta_group < services.groups.group_count(); ++meta_group) {
+    Spawn(services.executor, FindMisplacedBlocks(services, repairer, meta_group));
+    Spawn(services.executor,
+          compactors.emplace_back(services, metrics, repairer, meta_group).RunForever());
+  }
   co_await repairer.RunForever();
 }
 

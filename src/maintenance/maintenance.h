@@ -7,9 +7,15 @@
 #include "client/cluster_view.h"
 #include "client/meta_groups.h"
 #include "dispatch/plan_runner.h"
+#include "maintenance/damage_monitor.h"
 #include "maintenance/options.h"
 
 namespace stripeline {
+
+struct RebalanceProgress {
+  uint64_t remaining_bytes = 0;
+  uint64_t moved_bytes = 0;  // Only grows.
+};
 
 // What maintenance uses of the archiver leader. Everything in it lives until the process ends.
 struct MaintenanceServices {
@@ -18,6 +24,8 @@ struct MaintenanceServices {
   MetaGroups& groups;
   MetaClient& meta;  // The root.
   const ClusterViewWatcher& cluster;
+  DamageMonitor& damage;
+  RebalanceProgress& rebalancing;
   PlanRunner& runner;  // On the repair port and share.
   prometheus::Registry& metrics;
   std::function<bool()> is_job_running;

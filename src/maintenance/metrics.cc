@@ -10,6 +10,8 @@ MaintenanceMetrics::MaintenanceMetrics(const MetricFactory& factory)
                                      "Steps of repair, drain and compaction, by kind and result")),
       written_bytes(factory.AddCounter("repair_written_bytes_total",
                                        "Payload of the copies that those steps have committed")),
+      cross_rack_bytes(factory.AddCounter("repair_cross_rack_bytes_total",
+                                          "Payload between racks in those committed steps")),
       compacted_bytes(factory.AddCounter("compaction_rewritten_bytes_total",
                                          "Length of the shortened blocks that were committed")),
       compaction_cross_rack_bytes(

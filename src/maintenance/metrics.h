@@ -9,6 +9,7 @@ struct MaintenanceMetrics {
 
   prometheus::Family<prometheus::Counter>& steps;  // By "step" and "result".
   prometheus::Counter& written_bytes;
+  prometheus::Counter& cross_rack_bytes;
   prometheus::Counter& compacted_bytes;
   prometheus::Counter& compaction_cross_rack_bytes;
   prometheus::Counter& compaction_passes;

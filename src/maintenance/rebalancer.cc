@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
 #include "maintenance/group_lookup.h"
 
 namespace stripeline {
@@ -14,8 +15,9 @@ constexpr Duration kRoundInterval = 3s;
 constexpr int kMovesPerDestination = 2;
 constexpr size_t kMaxDestinationCount = 256;
 constexpr uint32_t kSampleCopyCount = 32;
-// A destination waits for the next round after this many samples without a move.
-constexpr int kMaxUselessSampleCount = 4;
+// A destination waits for the next round after this many samples of each metadata group without a
+// move.
+constexpr size_t kMaxUselessSampleCount = 4;
 
 uint64_t GetCopyLength(const ProtectionGroup& group, NodeId node) {
   for (const proto::BlockRecord& block : group.blocks) {
@@ -70,17 +72,21 @@ std::vector<NodeId> Rebalancer::ListDestinations(const FillBalance& balance) {
     }
   }
   metrics_.rebalance_bytes.Set(backlog_bytes);
+  services_.rebalancing.remaining_bytes = static_cast<uint64_t>(backlog_bytes);
   return destinations;
 }
 
 Task<absl::StatusOr<std::vector<ProtectionGroup>>> Rebalancer::SampleGroups(NodeId source) {
+  const GroupId meta_group = RawId::Generate().high % services_.groups.group_count();
+  if (!services_.damage.IsReachable(meta_group)) co_return std::vector<ProtectionGroup>();
+  MetaClient& meta = services_.groups.group(meta_group);
   proto::ListNodeCopiesRequest request;
   request.set_node_id(source);
   request.set_limit(kSampleCopyCount);
   request.set_page_token(RawId::Generate().ToBytes());
-  CO_ASSIGN_OR_RETURN(const auto page, co_await services_.meta.Call(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(std::move(request)));
   CO_ASSIGN_OR_RETURN(std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(services_.meta, ListBlockIds(page)));
+                      co_await LookupBlockGroups(meta, ListBlockIds(page)));
   // Compaction is about to replace their pieces.
   std::erase_if(groups, [this](const ProtectionGroup& group) {
     return group.stripe && services_.options.compaction.IsDue(*group.stripe, GetUnixMilliseconds());
@@ -99,7 +105,8 @@ Task<void> Rebalancer::FillNode(FillBalance& balance, NodeId destination, TimePo
     return Clock::now() < deadline && !services_.is_job_running() &&
            balance.GetMissingBytes(destination, kMaxRebalanceThreshold) > 0;
   };
-  for (int useless_count = 0; useless_count < kMaxUselessSampleCount && should_continue();) {
+  const size_t max_useless_count = kMaxUselessSampleCount * services_.groups.group_count();
+  for (size_t useless_count = 0; useless_count < max_useless_count && should_continue();) {
     const std::optional<NodeId> source = balance.DrawSource(RawId::Generate().low);
     if (!source) co_return;
     const auto groups = co_await SampleGroups(*source);
@@ -112,6 +119,9 @@ Task<void> Rebalancer::FillNode(FillBalance& balance, NodeId destination, TimePo
       if (co_await repairer_.MoveCopy(group, *source, destination)) {
         useless_count = 0;
         has_moved_copy_ = true;
+        RebalanceProgress& progress = services_.rebalancing;
+        progress.moved_bytes += length;
+        progress.remaining_bytes = SubtractSaturating(progress.remaining_bytes, length);
       } else {
         balance.RecordMove(destination, *source, length);
       }

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
-#include "maintenance/group_lookup.h"
+#include "coding/reed_solomon.h"
 #include "maintenance/verification.h"
+#include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
 #include "metadata/disk_state.h"
 #include "planning/plan_flows.h"
@@ -16,7 +16,7 @@
 namespace stripeline {
 namespace {
 
-constexpr size_t kQueueCapacity = 200'000;
+constexpr size_t kMaxFailureHistoryCount = 200'000;
 // Enough to keep the links busy, and few enough that an urgent group soon gets a turn.
 constexpr size_t kRepairsPerNode = 2;
 constexpr size_t kMinConcurrentRepairs = 8;
@@ -35,41 +35,37 @@ void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets
   suspect_sets.push_back(std::move(suspects));
 }
 
-bool AreBlocksUnchanged(const proto::CommitRepairRequest& commit,
-                        const proto::LookupBlocksResponse& found) {
-  return std::ranges::all_of(commit.repairs(), [&](const proto::BlockRepair& repair) {
-    return std::ranges::any_of(found.blocks(), [&](const proto::BlockRecord& block) {
-      return block.block_id() == repair.block_id() && block.version() == repair.block_version();
-    });
-  });
+PlanPriority GetPriority(const ProtectionGroup& group, const Topology& topology) {
+  const int loss_margin = GetLossMargin(group, topology);
+  return {.rank = loss_margin,
+          .is_urgent = loss_margin < (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1)};
 }
 
 }  // namespace
 
 Repairer::Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics)
-    : services_(services),
-      metrics_(metrics),
-      queue_(kQueueCapacity),
-      outages_(services.options.repair_delays) {}
-
-void Repairer::Enqueue(const ProtectionGroup& group) {
-  queue_.Add({.loss_margin = GetLossMargin(group, topology()),
-              .is_stripe = group.stripe.has_value(),
-              .id = group.id()},
-             Clock::now());
-  queue_changed_.NotifyAll();
+    : services_(services), metrics_(metrics) {
+  for (GroupId meta_group = 0; meta_group < services.groups.group_count(); ++meta_group) {
+    stores_.emplace_back(services.executor, services.groups.group(meta_group));
+  }
 }
 
 void Repairer::EnqueueIfRepairable(const ProtectionGroup& group) {
   const auto step = ChooseStep(group, {});
-  if (step.ok() && step->has_value()) Enqueue(group);
+  if (!step.ok() || !step->has_value()) return;
+  services_.damage.table(GetMetaGroup(group.id()))
+      .RequestTurn({.rank = static_cast<int8_t>(GetLossMargin(group, topology())),
+                    .is_stripe = group.stripe.has_value(),
+                    .id = GetGroupId(group)});
+  services_.damage.has_progressed().NotifyAll();
 }
 
 void Repairer::EnqueueCompaction(const std::string& stripe_id) {
-  queue_.AddIfAbsent(
-      {.loss_margin = std::numeric_limits<int>::max(), .is_stripe = true, .id = stripe_id},
-      Clock::now());
-  queue_changed_.NotifyAll();
+  services_.damage.table(GetMetaGroup(stripe_id))
+      .RequestTurn({.rank = DamageTable::kLowestPriorityRank,
+                    .is_stripe = true,
+                    .id = *RawId::FromBytes(stripe_id)});
+  services_.damage.has_progressed().NotifyAll();
 }
 
 Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination) {
@@ -77,8 +73,7 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
   const std::optional<RepairStep> step = StepChooser(group, context).MoveCopy(source, destination);
   if (!step) co_return false;
   FailureHistory failures;
-  const std::optional<absl::Status> status =
-      co_await RunTransfer(*step, std::numeric_limits<int>::max(), failures);
+  const std::optional<absl::Status> status = co_await RunTransfer(*step, PlanPriority(), failures);
   if (!status) co_return false;
   metrics_.steps.Add({{"step", "rebalance"}, {"result", status->ok() ? "done" : "failed"}})
       .Increment();
@@ -86,12 +81,6 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
                group.stripe ? "stripe" : "block", EncodeHex(group.id()), source, destination,
                status->ToString());
   co_return status->ok();
-}
-
-void Repairer::UpdateOutages() {
-  outages_.Update(services_.cluster.view(), topology(), Clock::now());
-  slow_nodes_.RemoveExpired(Clock::now());
-  metrics_.lost_nodes.Set(static_cast<double>(outages_.CountLostNodes()));
 }
 
 size_t Repairer::GetConcurrencyLimit() const {
@@ -102,43 +91,80 @@ size_t Repairer::GetConcurrencyLimit() const {
 }
 
 Task<void> Repairer::RunForever() {
-  while (true) {
-    while (queue_.running_count() < GetConcurrencyLimit()) {
-      std::optional<RepairQueue::Entry> entry = queue_.TakeNext(GetUnreadableLimit());
-      if (!entry) break;
-      Spawn(services_.executor, ProcessEntry(*std::move(entry)));
+  DamageMonitor& damage = services_.damage;
+  for (TimePoint next_update_time;;) {
+    while (StartNextTurn()) {
     }
-    metrics_.queued_groups.Set(static_cast<double>(queue_.queued_count() + queue_.running_count()));
-    co_await queue_changed_.WaitFor(kRetryInterval);
+    if (const TimePoint now = Clock::now(); now >= next_update_time) {
+      next_update_time = now + kRetryInterval;
+      slow_nodes_.RemoveExpired(now);
+      metrics_.lost_nodes.Set(static_cast<double>(damage.outages().CountLostNodes()));
+    }
+    size_t turn_count = 0;
+    for (GroupId meta_group = 0; meta_group < damage.meta_group_count(); ++meta_group) {
+      turn_count +=
+          damage.table(meta_group).queued_count() + damage.table(meta_group).running_count();
+    }
+    metrics_.queued_groups.Set(static_cast<double>(turn_count));
+    co_await damage.has_progressed().WaitFor(kRetryInterval);
   }
 }
 
-Task<void> Repairer::ProcessEntry(RepairQueue::Entry entry) {
+bool Repairer::StartNextTurn() {
+  size_t running_count = 0;
+  DamageTable* next_table = nullptr;
+  Turn next_turn;
+  for (GroupId meta_group = 0; meta_group < services_.damage.meta_group_count(); ++meta_group) {
+    // Its running turns only wait for it, so they take no slots from the others.
+    if (!services_.damage.IsReachable(meta_group)) continue;
+    DamageTable& table = services_.damage.table(meta_group);
+    running_count += table.running_count();
+    const std::optional<Turn> turn = table.FindNextTurn(HasUnreadableSlot(), Clock::now());
+    if (turn && (next_table == nullptr || *turn < next_turn)) {
+      next_table = &table;
+      next_turn = *turn;
+    }
+  }
+  if (next_table == nullptr || running_count >= GetConcurrencyLimit()) return false;
+  next_table->StartTurn(next_turn);
+  if (next_turn.rank < 0) unreadable_ids_.insert(next_turn.id.ToBytes());
+  Spawn(services_.executor, RunTurn(*next_table, next_turn));
+  return true;
+}
+
+Task<void> Repairer::RunTurn(DamageTable& table, Turn turn) {
+  const std::string id = turn.id.ToBytes();
   FailureHistory failures;
-  if (auto saved = failure_histories_.extract(entry.id)) failures = std::move(saved.mapped());
-  const absl::Status status = co_await RepairGroup(entry, failures);
+  if (auto saved = failure_histories_.extract(id)) failures = std::move(saved.mapped());
+  const absl::Status status = co_await RepairGroup(table, turn, failures);
   if (!status.ok() && !failures.suspect_sets.empty()) {
-    if (failure_histories_.size() >= kQueueCapacity) failure_histories_.clear();
-    failure_histories_[entry.id] = {.suspect_sets = std::move(failures.suspect_sets),
-                                    .slow_sender_sets = std::move(failures.slow_sender_sets),
-                                    .destination_sets = std::move(failures.destination_sets)};
+    if (failure_histories_.size() >= kMaxFailureHistoryCount) failure_histories_.clear();
+    failure_histories_[id] = {.suspect_sets = std::move(failures.suspect_sets),
+                              .slow_sender_sets = std::move(failures.slow_sender_sets),
+                              .destination_sets = std::move(failures.destination_sets)};
   }
   if (!status.ok()) {
-    spdlog::warn("cannot repair {}_id={}: {}", entry.is_stripe ? "stripe" : "block",
-                 EncodeHex(entry.id), status.ToString());
+    spdlog::warn("cannot repair {}_id={}: {}", turn.is_stripe ? "stripe" : "block", EncodeHex(id),
+                 status.ToString());
   }
-  queue_.Finish(entry.id, status.ok(), Clock::now());
-  queue_changed_.NotifyAll();
+  unreadable_ids_.erase(id);
+  table.FinishTurn(turn.id, status.ok(), Clock::now());
+  services_.damage.has_progressed().NotifyAll();
 }
 
-Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
+Task<absl::Status> Repairer::RepairGroup(DamageTable& table, const Turn& turn,
                                          FailureHistory& failures) {
-  const auto lookup_groups = entry.is_stripe ? LookupStripeGroups : LookupBlockGroups;
+  const std::string id = turn.id.ToBytes();
   for (int failure_count = 0;;) {
-    CO_ASSIGN_OR_RETURN(const auto groups, co_await lookup_groups(services_.meta, {entry.id}));
-    // A block that has joined a stripe is found again under the stripe's ID.
-    if (groups.empty() || groups.front().id() != entry.id) co_return absl::OkStatus();
-    const ProtectionGroup& group = groups.front();
+    CO_ASSIGN_OR_RETURN(const std::optional<ProtectionGroup> found,
+                        co_await GetStore(id).LookupGroup(id, turn.is_stripe));
+    if (found) table.UpdateGroup(*found);
+    // A block that has joined a stripe is repaired under the stripe's ID.
+    if (!found || found->id() != id) {
+      table.RemoveGroup(turn.id);
+      co_return absl::OkStatus();
+    }
+    const ProtectionGroup& group = *found;
     failures.intact_ranges.merge(scan_cache_.FindResults(group, Clock::now()));
     const auto step = ChooseStep(group, failures);
     if (!step.ok() && !failures.excluded_nodes.empty()) {
@@ -158,7 +184,8 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
 
     const char* name = GetStepName((*step)->kind);
     const int loss_margin = GetLossMargin(group, topology());
-    if (loss_margin < 0 && !queue_.MarkUnreadable(entry.id, GetUnreadableLimit())) {
+    if (loss_margin < 0 && HasUnreadableSlot()) unreadable_ids_.insert(id);
+    if (loss_margin < 0 && !unreadable_ids_.contains(id)) {
       co_return absl::UnavailableError("it has become unreadable, and waits for a repair slot");
     }
     const size_t scanned_count = failures.intact_ranges.size();
@@ -167,7 +194,7 @@ Task<absl::Status> Repairer::RepairGroup(const RepairQueue::Entry& entry,
     const absl::Status& status = *result;
     metrics_.steps.Add({{"step", name}, {"result", status.ok() ? "done" : "failed"}}).Increment();
     spdlog::info("repair step={} {}_id={} loss_margin={}: {}", name,
-                 entry.is_stripe ? "stripe" : "block", EncodeHex(entry.id), loss_margin,
+                 turn.is_stripe ? "stripe" : "block", EncodeHex(id), loss_margin,
                  status.ToString());
     // A salvage needs all damaged copies to be scanned in one turn.
     if (failures.intact_ranges.size() > scanned_count) continue;
@@ -191,7 +218,7 @@ PlanningContext Repairer::GetPlanningContext() {
   if (state_revision_ != directory.state_revision()) {
     state_revision_ = directory.state_revision();
     // Otherwise a node that has returned counts as lost, and as a destination.
-    UpdateOutages();
+    services_.damage.UpdateNodes();
     space_.UpdateStates(topology(), services_.cluster.view(), Clock::now());
   }
   return {.topology = &space_.compaction_topology(),
@@ -210,7 +237,7 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
   if (!is_compaction) planning.topology = &space_.repair_topology();
   return {.planning = planning,
           .placer = is_compaction ? compaction_placer_.get() : placer_.get(),
-          .lost_nodes = outages_.ListLeavingNodes(group, topology()),
+          .lost_nodes = services_.damage.outages().ListLeavingNodes(group, topology()),
           .excluded_nodes = failures.excluded_nodes,
           .suspect_sets = failures.suspect_sets,
           .slow_nodes = &slow_nodes_,
@@ -240,7 +267,7 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode:
     case RepairStep::Kind::kSalvage:
-      co_return co_await RunTransfer(step, GetLossMargin(group, topology()), failures);
+      co_return co_await RunTransfer(step, GetPriority(group, topology()), failures);
     case RepairStep::Kind::kScan:
     case RepairStep::Kind::kAdopt:
       co_return co_await AdoptCopy(step, failures.intact_ranges);
@@ -251,10 +278,11 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
     case RepairStep::Kind::kRetireStripe:
       break;
   }
-  co_return (co_await services_.meta.Call(MakeRetireRequest(epoch(), group.id()))).status();
+  co_return (co_await services_.groups.Call(MakeRetireRequest(epoch(), group.id()))).status();
 }
 
-Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, int loss_margin,
+Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step,
+                                                        PlanPriority priority,
                                                         FailureHistory& failures) {
   std::vector<NodeId> fast_senders;
   for (const Flow& flow : ListFlows(step.plan)) {
@@ -263,7 +291,7 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
   CountPlan(step.plan, 1);
   space_.ReserveOutputs(step.plan);
   const std::optional<TransferId> grant =
-      co_await services_.runner.AcquireGrant(step.plan, loss_margin, kRecheckInterval);
+      co_await services_.runner.AcquireGrant(step.plan, priority, kRecheckInterval);
   if (!grant) {
     CountPlan(step.plan, -1);
     space_.ReleaseOutputs(step.plan, /*are_written=*/false, Clock::now());
@@ -291,7 +319,8 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step, 
 Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, TransferId grant,
                                                    double timeout_factor,
                                                    std::vector<NodeId> fast_senders) {
-  CO_RETURN_IF_ERROR((co_await services_.meta.Call(step.MakeOpenRequest(epoch()))).status());
+  RepairStore& store = GetStore(step.commit.attempt_id());
+  CO_RETURN_IF_ERROR((co_await store.OpenAttempt(step.MakeOpenRequest(epoch()))).status());
   const auto execution = services_.runner.CreateExecution(step.plan, step.bindings, grant);
   execution->UseCumulativeTimeout(timeout_factor);
   Spawn(services_.executor, CancelWhenStale(execution, step.commit, std::move(fast_senders)));
@@ -301,9 +330,6 @@ Task<absl::StatusOr<PlanResult>> Repairer::RunPlan(const RepairStep& step, Trans
 Task<void> Repairer::CancelWhenStale(std::weak_ptr<PlanExecution> execution,
                                      proto::CommitRepairRequest commit,
                                      std::vector<NodeId> fast_senders) {
-  proto::LookupBlocksRequest request;
-  for (const proto::BlockRepair& repair : commit.repairs())
-    request.add_block_ids(repair.block_id());
   const auto is_slow = [this](NodeId node) { return slow_nodes_.IsSlowSender(node); };
   const char* cause = nullptr;
   while (cause == nullptr) {
@@ -313,9 +339,11 @@ Task<void> Repairer::CancelWhenStale(std::weak_ptr<PlanExecution> execution,
       cause = "another transfer has found one of the senders to be slow";
       break;
     }
-    const auto found = co_await services_.meta.Call(request);
-    if (found.ok() && !AreBlocksUnchanged(commit, *found)) {
-      cause = "a block changed or was deleted during the transfer";
+    for (const proto::BlockRepair& repair : commit.repairs()) {
+      const auto block = co_await GetStore(repair.block_id()).LookupBlock(repair.block_id());
+      if (block.ok() && (!*block || (*block)->version() != repair.block_version())) {
+        cause = "a block changed or was deleted during the transfer";
+      }
     }
   }
   if (const auto running = execution.lock()) running->Cancel(absl::AbortedError(cause));
@@ -327,7 +355,8 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
     const std::string cause(result.failure->status.message());
     for (const proto::CopyLocation& copy : result.bad_copies) {
       CO_RETURN_IF_ERROR(
-          co_await ReportBadCopy(services_.meta, copy.node_id(), copy.copy_id(), cause));
+          co_await ReportBadCopy(services_.groups.group(GetMetaGroup(copy.copy_id())),
+                                 copy.node_id(), copy.copy_id(), cause));
       failures.intact_ranges.erase(copy.copy_id());
       scan_cache_.Remove(copy.copy_id());
     }
@@ -337,6 +366,10 @@ Task<absl::Status> Repairer::FinishPlan(const RepairStep& step, PlanResult resul
   CO_RETURN_IF_ERROR(co_await Commit(step, std::move(result.copies)));
   for (const PlanOutput& output : step.plan.outputs) {
     metrics_.written_bytes.Increment(static_cast<double>(output.length));
+  }
+  for (const Flow& flow : ListFlows(step.plan)) {
+    if (topology().rack_of(flow.source) == topology().rack_of(flow.destination)) continue;
+    metrics_.cross_rack_bytes.Increment(static_cast<double>(flow.bytes));
   }
   co_return absl::OkStatus();
 }
@@ -384,7 +417,8 @@ Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step, IntactRanges& int
   if (!bad_copies.empty()) {
     const std::string& cause = bad_copies.front().cause;
     CO_RETURN_IF_ERROR(
-        co_await ReportBadCopy(services_.meta, step.adopted_node, source.copy_id(), cause));
+        co_await ReportBadCopy(services_.groups.group(GetMetaGroup(source.copy_id())),
+                               step.adopted_node, source.copy_id(), cause));
     co_return absl::DataLossError(cause);
   }
   co_return co_await Commit(step,
@@ -395,22 +429,20 @@ Task<absl::Status> Repairer::AdoptCopy(const RepairStep& step, IntactRanges& int
 // The metadata service compares the reports with the checksums recorded at write time.
 Task<absl::Status> Repairer::Commit(const RepairStep& step,
                                     std::vector<proto::VerifiedCopy> reports) {
-  CO_ASSIGN_OR_RETURN(const proto::AttemptResult result,
-                      co_await services_.meta.Call(step.MakeCommit(epoch(), reports)));
+  CO_ASSIGN_OR_RETURN(
+      const proto::AttemptResult result,
+      co_await GetStore(step.commit.attempt_id()).Commit(step.MakeCommit(epoch(), reports)));
   if (result.state() == proto::OPERATION_COMMITTED) co_return absl::OkStatus();
   co_return absl::AbortedError(result.cause());
 }
 
-// Only the recorded abort frees the attempt's files, so it is repeated until it is answered.
 Task<void> Repairer::AbortAttempt(std::string attempt_id) {
-  proto::AbortAttemptsRequest request;
-  request.add_attempt_ids(std::move(attempt_id));
-  while (!(co_await services_.meta.Call(request)).ok()) co_await Sleep(kRetryInterval);
+  return GetStore(attempt_id).AbortAttempt(attempt_id);
 }
 
 Task<absl::Status> Repairer::SetCompacting(std::string stripe_id, bool is_compacting) {
   const auto request = MakeCompactingRequest(epoch(), stripe_id, is_compacting);
-  co_return (co_await services_.meta.Call(request)).status();
+  co_return (co_await services_.groups.Call(request)).status();
 }
 
 }  // namespace stripeline

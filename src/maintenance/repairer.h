@@ -1,32 +1,31 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
+#include "maintenance/repair_store.h"
 #include "pricing/link_prices.h"
-#include "repair/outage_table.h"
-#include "repair/repair_queue.h"
 #include "repair/repair_step.h"
 #include "repair/scan_cache.h"
 #include "repair/space_budget.h"
 
 namespace stripeline {
 
-// Takes groups from the repair queue and runs their steps, a bounded number at a time. Used from
-// one event loop; it and its arguments live until the process ends.
+// Takes the most urgent groups from the damage tables and runs their steps, a bounded number at a
+// time. Used from one event loop; it and its arguments live until the process ends.
 class Repairer {
  public:
   Repairer(const MaintenanceServices& services, MaintenanceMetrics& metrics);
 
   Task<void> RunForever();
 
-  // Queues `group`. It is looked up again when its turn comes.
-  void Enqueue(const ProtectionGroup& group);
   // For groups that may have to wait for long: queues `group` only if it has a next step now.
   void EnqueueIfRepairable(const ProtectionGroup& group);
   void EnqueueCompaction(const std::string& stripe_id);
@@ -37,10 +36,9 @@ class Repairer {
   // Moves the copy of `group` on `source`, at the lowest priority. Returns whether it did.
   Task<bool> MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination);
 
-  void UpdateOutages();
-  const OutageTable& outages() const { return outages_; }
-
  private:
+  using Turn = DamageTable::Turn;
+
   // What the failed steps of a group have shown. See RepairContext.
   struct FailureHistory {
     std::vector<NodeId> excluded_nodes;  // Lasts for one turn.
@@ -53,11 +51,19 @@ class Repairer {
   const Topology& topology() const { return services_.runner.directory().topology(); }
   uint64_t epoch() const { return services_.runner.directory().epoch(); }
 
+  // With one metadata group, an ID's marker does not count.
+  GroupId GetMetaGroup(std::string_view id) const {
+    return services_.groups.FindIdGroup(id).value_or(kRootGroup);
+  }
+  RepairStore& GetStore(std::string_view id) { return stores_[GetMetaGroup(id)]; }
+
   size_t GetConcurrencyLimit() const;
   // The scans of unreadable groups can take minutes, and may repair nothing.
-  size_t GetUnreadableLimit() const { return GetConcurrencyLimit() / 2; }
-  Task<void> ProcessEntry(RepairQueue::Entry entry);
-  Task<absl::Status> RepairGroup(const RepairQueue::Entry& entry, FailureHistory& failures);
+  bool HasUnreadableSlot() const { return unreadable_ids_.size() < GetConcurrencyLimit() / 2; }
+  // Starts the most urgent turn of the metadata groups that answer, if there is a slot for it.
+  bool StartNextTurn();
+  Task<void> RunTurn(DamageTable& table, Turn turn);
+  Task<absl::Status> RepairGroup(DamageTable& table, const Turn& turn, FailureHistory& failures);
   RepairContext MakeContext(const ProtectionGroup& group, const FailureHistory& failures);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const FailureHistory& failures);
@@ -67,7 +73,7 @@ class Repairer {
   // start because its links had no capacity.
   Task<std::optional<absl::Status>> RunStep(const ProtectionGroup& group, const RepairStep& step,
                                             FailureHistory& failures);
-  Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, int loss_margin,
+  Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, PlanPriority priority,
                                                 FailureHistory& failures);
   Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant,
                                            double timeout_factor, std::vector<NodeId> fast_senders);
@@ -85,13 +91,13 @@ class Repairer {
 
   const MaintenanceServices& services_;
   MaintenanceMetrics& metrics_;
-  RepairQueue queue_;
-  Condition queue_changed_;
+  std::deque<RepairStore> stores_;  // By GroupId.
+  absl::flat_hash_set<std::string>
+      unreadable_ids_;  // Of the running groups with a negative margin.
   // By group ID, for the next turn of the groups whose last turn failed.
   absl::flat_hash_map<std::string, FailureHistory> failure_histories_;
   ScanCache scan_cache_;
   SlowNodeTable slow_nodes_;
-  OutageTable outages_;
   // Derived from the topology of this revision.
   std::optional<uint64_t> topology_revision_;
   std::optional<uint64_t> state_revision_;

@@ -15,8 +15,6 @@
 namespace stripeline::metadata {
 namespace {
 
-constexpr size_t kMaxAttemptsPerBatch = 1000;
-
 absl::StatusOr<proto::OperationRecord> LoadAttempt(const Reader& state, uint64_t epoch,
                                                    const std::string& attempt_id) {
   ASSIGN_OR_RETURN(proto::OperationRecord attempt, LoadOperation(state, attempt_id));

@@ -12,6 +12,8 @@
 
 namespace stripeline::metadata {
 
+inline constexpr size_t kMaxAttemptsPerBatch = 1000;
+
 // Ends an attempt. `publish` must change nothing if it returns an error: the attempt is then
 // aborted with that cause. It is not called for an attempt that has already ended.
 absl::StatusOr<proto::AttemptResult> CommitAttempt(

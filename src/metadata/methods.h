@@ -96,9 +96,11 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(PurgeCopies,       MetaAck,                  kTransaction) \
   X(UnfreezeDeletes,   MetaAck,                  kTransaction) \
   X(ListDamagedBlocks, ListBlocksResponse,       kScan)        \
+  X(ScanPlacements,    PlacementPage,            kScan)        \
   X(ListColocatedBlocks, ListBlocksResponse,     kScan)        \
   X(IndexColocatedBlocks, MetaAck,               kTransaction) \
   X(CommitRepair,      AttemptResult,            kTransaction) \
+  X(CommitRepairs,     AttemptResults,           kTransaction) \
   X(ListSparseStripes, ListStripesResponse,      kScan)        \
   X(ListSparseBlocks,  ListBlocksResponse,       kScan)        \
   X(LookupLiveRanges,  LookupLiveRangesResponse, kScan)        \

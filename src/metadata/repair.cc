@@ -187,6 +187,16 @@ absl::StatusOr<proto::AttemptResult> CommitRepair(Transaction& state,
       [&](proto::AttemptResult& result) { return PublishRepairs(state, request, result); });
 }
 
+absl::StatusOr<proto::AttemptResults> CommitRepairs(Transaction& state,
+                                                    const proto::CommitRepairsRequest& request) {
+  RETURN_IF_ERROR(CheckCount("commits", request.commits_size(), kMaxAttemptsPerBatch));
+  proto::AttemptResults response;
+  for (const proto::CommitRepairRequest& commit : request.commits()) {
+    ASSIGN_OR_RETURN(*response.add_results(), CommitRepair(state, commit));
+  }
+  return response;
+}
+
 absl::StatusOr<proto::MetaAck> SetCompacting(Transaction& state,
                                              const proto::SetCompactingRequest& request) {
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));

@@ -61,9 +61,13 @@ void ExportJobMetrics(const proto::JobStatus& job, MetricWriter& writer) {
 }
 
 void ExportRedundancyMetrics(const proto::RedundancyReport& report, MetricWriter& writer) {
+  writer.SetGauge("redundancy_is_complete",
+                  "1 if the counts of impaired data are complete and current",
+                  report.incomplete_cause().empty());
   if (!report.is_counted()) return;
-  for (const auto& [state, counts] :
-       {std::pair("degraded", &report.degraded()), std::pair("unreadable", &report.unreadable())}) {
+  for (const auto& [state, counts] : {std::pair("degraded", &report.degraded()),
+                                      std::pair("without_margin", &report.without_margin()),
+                                      std::pair("unreadable", &report.unreadable())}) {
     writer.SetGauge("impaired_blocks", "Replicated blocks that lack copies", counts->blocks(),
                     {{"state", state}});
     writer.SetGauge("impaired_stripes", "Stripes that lack pieces", counts->stripes(),
@@ -75,6 +79,8 @@ void ExportRedundancyMetrics(const proto::RedundancyReport& report, MetricWriter
                   report.degraded().missing_bytes());
   writer.SetGauge("repair_eta_seconds", "Expected time to rebuild them, or 0",
                   report.repair_eta_s());
+  writer.SetGauge("drain_backlog_bytes", "Bytes that must leave draining nodes and disks",
+                  report.drain().remaining_bytes());
 }
 
 }  // namespace

@@ -1,167 +1,92 @@
 #include "monitoring/redundancy_monitor.h"
 
-#include <absl/hash/hash.h>
-#include <absl/strings/str_join.h>
-
-#include <algorithm>
-#include <utility>
-
-#include "base/saturating.h"
-#include "base/units.h"
-#include "maintenance/group_lookup.h"
-#include "metadata/disk_state.h"
-#include "placement/placement.h"
+#include "monitoring/redundancy_format.h"
 
 namespace stripeline {
 namespace {
 
-constexpr Duration kCountInterval = 1s;
-// A count is followed by a pause of this many times its duration.
-constexpr int kIdleFactor = 4;
-constexpr Duration kRefreshTimeout = 2s;
-// The text of an older count states its age.
-constexpr double kMaxCurrentAgeS = 5;
+constexpr Duration kSampleInterval = 1s;
+constexpr Duration kMaxCurrentAge = 10s;
+// A request waits longer for a complete count if it would otherwise have nothing to report.
+constexpr Duration kPartialCountTimeout = 2s;
+constexpr Duration kEmptyCountTimeout = 4s;
 
-uint64_t GetMissingBytes(const ProtectionGroup& group, const Topology& topology) {
-  const uint64_t expected_count = group.stripe ? 1 : kReplicaCount;
-  uint64_t bytes = 0;
-  for (const proto::BlockRecord& block : group.blocks) {
-    const uint64_t count = std::ranges::count_if(block.copies(), [&](const proto::BlockCopy& copy) {
-      return copy.state() == proto::COPY_LIVE && IsReadable(copy, topology);
-    });
-    bytes += block.length() * SubtractSaturating(expected_count, count);
-  }
-  return bytes;
-}
-
-void AddGroup(const ProtectionGroup& group, const Topology& topology,
-              proto::RedundancyReport& report) {
-  const uint64_t missing_bytes = GetMissingBytes(group, topology);
-  if (missing_bytes == 0) return;
-  proto::RedundancyReport::Counts& counts = GetLossMargin(group, topology) < 0
-                                                ? *report.mutable_unreadable()
-                                                : *report.mutable_degraded();
-  if (group.stripe) {
-    counts.set_stripes(counts.stripes() + 1);
-  } else {
-    counts.set_blocks(counts.blocks() + 1);
-  }
-  counts.set_missing_bytes(counts.missing_bytes() + missing_bytes);
-}
-
-std::string DescribeAge(const proto::RedundancyReport& report) {
-  if (report.age_s() < kMaxCurrentAgeS) return "";
-  return ", counted " + FormatDuration(FromSeconds(report.age_s())) + " ago";
+void SetCounts(const DamageCounts::Category& category, proto::RedundancyReport::Counts& counts) {
+  counts.set_blocks(category.block_count);
+  counts.set_stripes(category.stripe_count);
+  counts.set_missing_bytes(category.missing_bytes);
 }
 
 }  // namespace
 
+void RedundancyMonitor::BacklogMeter::AddSample(TimePoint time, uint64_t remaining_bytes,
+                                                uint64_t finished_bytes) {
+  if (remaining_bytes == 0) {
+    meter_ = {};
+    initial_bytes_ = finished_bytes;
+  }
+  meter_.AddSample(time, finished_bytes - initial_bytes_);
+}
+
+proto::RedundancyReport::Progress RedundancyMonitor::BacklogMeter::GetProgress(
+    uint64_t remaining_bytes) const {
+  proto::RedundancyReport::Progress progress;
+  if (remaining_bytes == 0) return progress;
+  progress.set_remaining_bytes(remaining_bytes);
+  progress.set_bytes_per_second(meter_.GetRate());
+  progress.set_eta_s(ToSeconds(meter_.EstimateRemainingTime(remaining_bytes, Duration::zero())));
+  return progress;
+}
+
 Task<void> RedundancyMonitor::RunForever() {
   while (true) {
-    is_requested_.Reset();
-    Count count;
-    const TimePoint request_time = Clock::now();
-    const absl::Status view_status = co_await cluster_.Refresh();
-    const TimePoint start_time = Clock::now();
-    // After a failure, the age of the report shows that it is stale.
-    if (view_status.ok() && (co_await CountGroups(count)).ok()) {
-      Publish(std::move(count.report), request_time);
-      co_await Sleep(kIdleFactor * (Clock::now() - start_time));
-    }
-    co_await is_requested_.WaitFor(kCountInterval);
+    const DamageCounts counts = damage_.SumCounts();
+    const TimePoint now = Clock::now();
+    repair_meter_.AddSample(now, counts.degraded.missing_bytes, counts.rebuilt_bytes);
+    drain_meter_.AddSample(now, counts.draining_bytes, counts.drained_bytes);
+    rebalance_meter_.AddSample(now, rebalancing_.remaining_bytes, rebalancing_.moved_bytes);
+    co_await Sleep(kSampleInterval);
   }
 }
 
-Task<void> RedundancyMonitor::Refresh() {
+Task<proto::RedundancyReport> RedundancyMonitor::FetchReport() {
   const TimePoint call_time = Clock::now();
-  is_requested_.Set();
-  while (count_start_time_ < call_time) {
-    if (!co_await report_changed_.WaitUntil(call_time + kRefreshTimeout)) break;
+  damage_.RequestCheck();
+  while (true) {
+    proto::RedundancyReport report = MakeReport(call_time);
+    const TimePoint deadline =
+        call_time + (HasMissingCopies(report) ? kPartialCountTimeout : kEmptyCountTimeout);
+    if (report.incomplete_cause().empty() || Clock::now() >= deadline) co_return report;
+    co_await damage_.has_progressed().WaitUntil(deadline);
   }
 }
 
 proto::RedundancyReport RedundancyMonitor::GetReport() const {
-  proto::RedundancyReport report = report_;
-  if (report.is_counted()) report.set_age_s(ToSeconds(Clock::now() - count_start_time_));
-  return report;
+  return MakeReport(Clock::now() - kMaxCurrentAge);
 }
 
-Task<absl::Status> RedundancyMonitor::CountGroups(Count& count) {
+proto::RedundancyReport RedundancyMonitor::MakeReport(TimePoint min_check_time) const {
+  const DamageCounts counts = damage_.SumCounts();
+  proto::RedundancyReport report;
+  SetCounts(counts.degraded, *report.mutable_degraded());
+  SetCounts(counts.without_margin, *report.mutable_without_margin());
+  SetCounts(counts.unreadable, *report.mutable_unreadable());
+  report.set_incomplete_cause(damage_.FindIncompleteCause(min_check_time));
+  // A client of version 0.2.1 ignores the cause.
+  report.set_is_counted(report.incomplete_cause().empty() || HasMissingCopies(report));
+  report.set_age_s(ToSeconds(Clock::now() - damage_.GetCheckTime().value_or(Clock::now())));
+
   const size_t rack_limit = GetReplicasPerRack(cluster_.topology(), placement_);
   const proto::SpaceCounters& space = cluster_.view().space();
-  count.report.set_misplaced_blocks((rack_limit < 2 ? space.two_in_rack_block_count() : 0) +
-                                    (rack_limit < 3 ? space.three_in_rack_block_count() : 0));
-  proto::ListDamagedBlocksRequest damaged;
-  damaged.set_limit(kGroupPageSize);
-  CO_RETURN_IF_ERROR(co_await meta_.VisitPages(damaged, [&](const auto& page) {
-    std::vector<std::string> block_ids;
-    for (const proto::BlockRecord& block : page.blocks()) block_ids.push_back(block.block_id());
-    return AddBlocks(std::move(block_ids), count);
-  }));
-  for (NodeId node = 0; node < cluster_.topology().node_count(); ++node) {
-    const proto::NodeRecord& record = cluster_.node(node);
-    DiskMask disks;
-    // After a reconcile, the copies of a retired disk are in the index of damaged blocks.
-    for (int index = 0; index < record.disks_size(); ++index) {
-      disks[index] =
-          MayHoldLiveCopies(record.disks(index)) && !cluster_.topology().CanRead(node, index);
-    }
-    if (!cluster_.topology().node_state(node).alive) disks.set();
-    if (disks.none() || record.mode() == proto::NODE_DRAINED) continue;
-    CO_RETURN_IF_ERROR(co_await VisitNodeGroups(
-        meta_, node, disks, [&](const ProtectionGroup& group) { CountGroup(group, count); }));
-  }
-  co_return absl::OkStatus();
-}
+  report.set_misplaced_blocks((rack_limit < 2 ? space.two_in_rack_block_count() : 0) +
+                              (rack_limit < 3 ? space.three_in_rack_block_count() : 0));
 
-Task<absl::Status> RedundancyMonitor::AddBlocks(std::vector<std::string> block_ids, Count& count) {
-  CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(meta_, std::move(block_ids)));
-  for (const ProtectionGroup& group : groups) CountGroup(group, count);
-  co_return absl::OkStatus();
-}
-
-void RedundancyMonitor::CountGroup(const ProtectionGroup& group, Count& count) const {
-  if (!count.group_hashes.insert(absl::HashOf(group.id())).second) return;
-  AddGroup(group, cluster_.topology(), count.report);
-}
-
-void RedundancyMonitor::Publish(proto::RedundancyReport report, TimePoint start_time) {
-  const uint64_t backlog_bytes = report.degraded().missing_bytes();
-  repaired_bytes_ += SubtractSaturating(report_.degraded().missing_bytes(), backlog_bytes);
-  if (backlog_bytes == 0) {
-    repaired_bytes_ = 0;
-    meter_ = {};
-  }
-  meter_.AddSample(start_time, repaired_bytes_);
-  report.set_repair_eta_s(ToSeconds(meter_.EstimateRemainingTime(backlog_bytes, Duration::zero())));
-  report.set_is_counted(true);
-  report_ = std::move(report);
-  count_start_time_ = start_time;
-  report_changed_.NotifyAll();
-}
-
-std::string DescribeRedundancy(const proto::RedundancyReport& report) {
-  if (!report.is_counted()) return "unknown: no archiver leader has counted it";
-  std::vector<std::string> parts;
-  for (const auto& [counts, label] :
-       {std::pair(&report.unreadable(), "UNREADABLE"), std::pair(&report.degraded(), "degraded")}) {
-    if (counts->missing_bytes() == 0) continue;
-    parts.push_back(
-        absl::StrFormat("%d blocks and %d stripes %s", counts->blocks(), counts->stripes(), label));
-  }
-  if (report.misplaced_blocks() > 0) {
-    parts.push_back(absl::StrFormat("%d blocks in too few racks", report.misplaced_blocks()));
-  }
-  return (parts.empty() ? "full" : absl::StrJoin(parts, "; ")) + DescribeAge(report);
-}
-
-std::string DescribeRepairBacklog(const proto::RedundancyReport& report) {
-  if (!report.is_counted()) return "unknown";
-  if (report.degraded().missing_bytes() == 0) return "no backlog";
-  return FormatByteSize(report.degraded().missing_bytes()) + " to rebuild, " +
-         (report.repair_eta_s() > 0 ? "about " + FormatDuration(FromSeconds(report.repair_eta_s()))
-                                    : "no progress to estimate from yet");
+  const auto repair = repair_meter_.GetProgress(counts.degraded.missing_bytes);
+  report.set_repair_bytes_per_second(repair.bytes_per_second());
+  report.set_repair_eta_s(repair.eta_s());
+  *report.mutable_drain() = drain_meter_.GetProgress(counts.draining_bytes);
+  *report.mutable_rebalance() = rebalance_meter_.GetProgress(rebalancing_.remaining_bytes);
+  return report;
 }
 
 }  // namespace stripeline

@@ -1,62 +1,51 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <string>
-#include <vector>
-
 #include "client/cluster_view.h"
-#include "client/meta_client.h"
+#include "maintenance/maintenance.h"
 #include "monitoring/progress_meter.h"
 #include "placement/placement.h"
 #include "proto/archiver.pb.h"
-#include "repair/protection_group.h"
 
 namespace stripeline {
 
-// Counts the blocks and stripes that lack redundancy, from the indexes of the damaged blocks and of
-// the copies on unavailable nodes and disks. Used from one event loop; it and its arguments live
-// until the process ends.
+// Reports the counts of the damage tables, with the rates of repair, drains and rebalancing. Used
+// from one event loop; it and its arguments live until the process ends.
 class RedundancyMonitor {
  public:
-  RedundancyMonitor(MetaClient& meta, ClusterViewWatcher& cluster,
-                    const PlacementOptions& placement)
-      : meta_(meta), cluster_(cluster), placement_(placement) {}
+  RedundancyMonitor(DamageMonitor& damage, const RebalanceProgress& rebalancing,
+                    const ClusterViewWatcher& cluster, const PlacementOptions& placement)
+      : damage_(damage), rebalancing_(rebalancing), cluster_(cluster), placement_(placement) {}
 
-  // Counts repeatedly, for a bounded fraction of the time.
+  // Samples the progress.
   Task<void> RunForever();
 
-  // Returns once a count that started after this call has finished, or after a timeout.
-  Task<void> Refresh();
-
-  // Returns the latest finished count.
+  // Returns a report that covers every failure before the call or, after a few seconds, one that
+  // says why it may not.
+  Task<proto::RedundancyReport> FetchReport();
+  // Returns at once. A report that is some seconds old counts as complete.
   proto::RedundancyReport GetReport() const;
 
  private:
-  struct Count {
-    proto::RedundancyReport report;
-    absl::flat_hash_set<size_t> group_hashes;
+  // The rate of one kind of work, since its backlog was last empty.
+  class BacklogMeter {
+   public:
+    void AddSample(TimePoint time, uint64_t remaining_bytes, uint64_t finished_bytes);
+    proto::RedundancyReport::Progress GetProgress(uint64_t remaining_bytes) const;
+
+   private:
+    ProgressMeter meter_;
+    uint64_t initial_bytes_ = 0;
   };
 
-  Task<absl::Status> CountGroups(Count& count);
-  Task<absl::Status> AddBlocks(std::vector<std::string> block_ids, Count& count);
-  void CountGroup(const ProtectionGroup& group, Count& count) const;
-  void Publish(proto::RedundancyReport report, TimePoint start_time);
+  proto::RedundancyReport MakeReport(TimePoint min_check_time) const;
 
-  MetaClient& meta_;
-  ClusterViewWatcher& cluster_;
+  DamageMonitor& damage_;
+  const RebalanceProgress& rebalancing_;
+  const ClusterViewWatcher& cluster_;
   PlacementOptions placement_;
-  proto::RedundancyReport report_;
-  TimePoint count_start_time_;  // Of `report_`.
-  Condition report_changed_;
-  Event is_requested_;
-  // The sum of the decreases of the backlog since it was last empty.
-  uint64_t repaired_bytes_ = 0;
-  ProgressMeter meter_;
+  BacklogMeter repair_meter_;
+  BacklogMeter drain_meter_;
+  BacklogMeter rebalance_meter_;
 };
-
-// Return texts such as "12 blocks and 3 stripes degraded" and "1.2 GiB to rebuild, about 4m".
-std::string DescribeRedundancy(const proto::RedundancyReport& report);
-std::string DescribeRepairBacklog(const proto::RedundancyReport& report);
 
 }  // namespace stripeline

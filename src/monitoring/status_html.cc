@@ -12,7 +12,7 @@
 #include "monitoring/job_report_format.h"
 #include "monitoring/job_summary.h"
 #include "monitoring/plan_drawing.h"
-#include "monitoring/redundancy_monitor.h"
+#include "monitoring/redundancy_format.h"
 #include "monitoring/report_html.h"
 
 namespace stripeline {
@@ -163,11 +163,11 @@ std::string RenderHealthRow(const std::string& title, const std::string& text, b
 std::string RenderHealth(const ClusterReport& report, const proto::RedundancyReport* redundancy) {
   std::string html = R"(<h2>Health</h2><table id="health">)";
   if (redundancy != nullptr && report.metadata_error.empty()) {
-    const bool is_full =
-        redundancy->degraded().missing_bytes() + redundancy->unreadable().missing_bytes() == 0 &&
-        redundancy->misplaced_blocks() == 0;
-    html += RenderHealthRow("Redundancy", DescribeRedundancy(*redundancy), is_full);
-    html += RenderHealthRow("Repair", DescribeRepairBacklog(*redundancy), true);
+    html += RenderHealthRow("Redundancy", DescribeRedundancy(*redundancy),
+                            IsRedundancyFull(*redundancy));
+    for (const auto& [title, text] : DescribeBacklogs(*redundancy)) {
+      html += RenderHealthRow(title, text, true);
+    }
   }
   for (const RoleHealth& role : report.roles) {
     html += RenderHealthRow(role.title, SummarizeStates(role.processes),

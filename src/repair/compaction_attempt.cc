@@ -86,7 +86,8 @@ absl::Status CompactionAttempt::PlanNewStripe(const PlanningContext& context,
   // rack.
   PlanningContext byte_context = context;
   byte_context.peak_weight = 0;
-  ASSIGN_OR_RETURN(Plan plan, PlanStripe(Strategy::kAuto, blocks, byte_context, generate_id().low));
+  ASSIGN_OR_RETURN(Plan plan,
+                   PlanStripe(Strategy::kAuto, blocks, byte_context, generate_id().high));
   stripe_.emplace(ids_, JobId(), std::move(plan), std::move(inputs));
   return absl::OkStatus();
 }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "repair/protection_group.h"
+#include "repair/group_placement.h"
 
 namespace stripeline {
 
@@ -20,34 +20,51 @@ class OutageTable {
   explicit OutageTable(std::vector<Duration> repair_delays)
       : repair_delays_(std::move(repair_delays)) {}
 
-  // `view` is complete. In `topology`, a node is alive if it can run tasks.
-  void Update(const proto::ClusterView& view, const Topology& topology, TimePoint now);
+  // `view` is complete. In `topology`, a node is alive if it can run tasks. Returns the nodes
+  // whose change may affect a loss margin or the results below.
+  std::vector<NodeId> Update(const proto::ClusterView& view, const Topology& topology,
+                             TimePoint now);
 
   // Returns the nodes whose live copies of `group` are to be replaced now: they are on a draining
   // or failed disk, or have been unavailable for the delay of the group's loss margin. Nodes in
-  // maintenance are exempt, except for those without which the margin would stay at 0.
+  // maintenance are exempt, except for those without which the margin would stay at 0. The nodes
+  // of a rack are not noticed or drained at the same instant, so one decode replaces all pieces
+  // that are down in the rack of a lost one.
   std::set<NodeId> ListLeavingNodes(const ProtectionGroup& group, const Topology& topology) const;
+  std::set<NodeId> ListLeavingNodes(const GroupPlacement& group, int loss_margin) const;
 
-  // Returns the disks of `node` that may hold such copies.
-  DiskMask GetLeavingDisks(NodeId node) const;
+  // Returns the disks of `node` that have been unavailable for the shortest delay.
+  DiskMask GetLostDisks(NodeId node) const;
+  DiskMask GetDrainingDisks(NodeId node) const;
 
   // Returns the number of nodes that have been down for the shortest delay, outside maintenance.
   size_t CountLostNodes() const;
 
  private:
-  struct NodeOutage {
-    Duration duration{};
+  // Outages are measured in the number of `repair_delays_` that have passed.
+  struct NodeCondition {
+    bool is_down = false;
+    bool is_retiring = false;
+    RackId rack = kNoRack;
+    size_t passed_delay_count = 0;
     bool is_in_maintenance = false;
-    std::map<DiskIndex, Duration> disk_durations;
+    std::map<DiskIndex, size_t> passed_disk_delay_counts;  // Of the unavailable disks.
     DiskMask draining_disks;
+
+    bool operator==(const NodeCondition&) const = default;
+  };
+  struct NodeOutage {
+    NodeCondition condition;
     // Since when it has sent no heartbeat, been unable to run tasks, and been without each disk.
     std::optional<TimePoint> silent_since;
     std::optional<TimePoint> unusable_since;
     std::map<DiskIndex, std::optional<TimePoint>> disks_unavailable_since;
   };
 
-  static void UpdateDisks(const proto::NodeRecord& node, const proto::NodeStatus& status,
-                          TimePoint now, NodeOutage& outage);
+  void AddRackNeighbors(const GroupPlacement& stripe, std::set<NodeId>& leaving_nodes) const;
+  size_t CountPassedDelays(Duration duration) const;
+  void UpdateDisks(const proto::NodeRecord& node, const proto::NodeStatus& status, TimePoint now,
+                   NodeOutage& outage) const;
 
   std::vector<Duration> repair_delays_;
   std::vector<NodeOutage> nodes_;

@@ -65,7 +65,7 @@ TEST_F(OutageTableTest, OnlyTheCopiesOfAFailedDiskLeave) {
   SetDiskState(0, 0, proto::DISK_FAILED);
   SetDiskState(1, 1, proto::DISK_FAILED);
   EXPECT_THAT(ListLeavingNodesAfter(0s), ElementsAre(1));
-  EXPECT_EQ(table_.GetLeavingDisks(0), DiskMask().set(0));
+  EXPECT_EQ(table_.GetLostDisks(0), DiskMask().set(0));
 }
 
 TEST_F(OutageTableTest, TheCopiesOfARetiredDiskLeaveBeforeItsNodeReportsThem) {

@@ -1,10 +1,9 @@
 #include "repair/protection_group.h"
 
-#include <algorithm>
 #include <utility>
 
-#include "coding/reed_solomon.h"
 #include "placement/placement.h"
+#include "repair/group_placement.h"
 
 namespace stripeline {
 
@@ -34,21 +33,9 @@ size_t CountMaxCopiesInRack(const proto::BlockRecord& block, const Topology& top
 }
 
 int GetLossMargin(const ProtectionGroup& group, const Topology& topology) {
-  const auto is_readable = [&](const proto::BlockCopy& copy) { return IsReadable(copy, topology); };
-  if (!group.stripe) {
-    return static_cast<int>(std::ranges::count_if(group.blocks.front().copies(), is_readable)) - 1;
-  }
-  const auto readable_count = std::ranges::count_if(group.blocks, [&](const auto& piece) {
-    return std::ranges::any_of(piece.copies(), is_readable);
+  return GetLossMargin(GroupPlacement::FromGroup(group), [&](const CopyPlacement& copy) {
+    return copy.node < topology.node_count() && topology.CanRead(copy.node, copy.disk_index);
   });
-  if (readable_count < kDataPieceCount) return static_cast<int>(readable_count) - kDataPieceCount;
-  // A spare may share its node with other pieces, so it makes no further loss safe.
-  const auto live_count = std::ranges::count_if(group.blocks, [&](const auto& piece) {
-    return std::ranges::any_of(piece.copies(), [&](const proto::BlockCopy& copy) {
-      return copy.state() == proto::COPY_LIVE && is_readable(copy);
-    });
-  });
-  return std::max(0, static_cast<int>(live_count) - kDataPieceCount);
 }
 
 }  // namespace stripeline

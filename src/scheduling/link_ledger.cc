@@ -29,6 +29,7 @@ void LinkLedger::RefreshBudgets() {
   const size_t limit = topology_->link_id_limit();
   links_.resize(limit);
   customer_rates_.resize(limit);
+  budget_fractions_.resize(limit, 1);
   slowdowns_.resize(limit, 1);
   links_with_old_peak_.Resize(limit);
   for (const LinkId link : topology_->links()) RefreshBudget(link);
@@ -41,6 +42,11 @@ void LinkLedger::SetMeanBlockBytes(double bytes) {
 
 void LinkLedger::SetCustomerLoad(LinkId link, double rate) {
   customer_rates_[link] = rate;
+  RefreshBudget(link);
+}
+
+void LinkLedger::SetBudgetFraction(LinkId link, double fraction) {
+  budget_fractions_[link] = fraction;
   RefreshBudget(link);
 }
 
@@ -192,8 +198,9 @@ void LinkLedger::RefreshBudget(LinkId link) {
   // A share above the headroom fraction is honored on a link without customers.
   const double headroom =
       std::max(options_.headroom_fraction * topology_->link_rate(link), cap_budget);
-  links_[link].budget =
-      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget);
+  links_[link].budget = std::min(
+      std::clamp(headroom - customer_rates_[link], kMinBudgetFraction * cap_budget, cap_budget),
+      budget_fractions_[link] * cap_budget);
 }
 
 void LinkLedger::SetChargedRate(FlowGrant& flow, double rate) {

@@ -81,6 +81,8 @@ class LinkLedger {
   void SetMeanBlockBytes(double bytes);
   // Sets the bytes per second that other traffic uses on `link`.
   void SetCustomerLoad(LinkId link, double rate);
+  // Limits the budget of `link` to `fraction` of its budget without customer load.
+  void SetBudgetFraction(LinkId link, double fraction);
   // For a link whose flows take `slowdown` times as long as their rates imply. No budget changes.
   void SetSlowdown(LinkId link, double slowdown) { slowdowns_[link] = slowdown; }
   // Frees the allowances of flows that ended more than a second ago. Call about once a second.
@@ -124,6 +126,7 @@ class LinkLedger {
   double GetCharge(LinkId link) const { return links_[link].rate + links_[link].peak_allowance; }
   double GetFreeRate(LinkId link) const { return GetBudget(link) - GetCharge(link); }
   double GetPeakAllowance(LinkId link) const { return links_[link].peak_allowance; }
+  double GetBudgetFraction(LinkId link) const { return budget_fractions_[link]; }
   double GetCustomerLoad(LinkId link) const { return customer_rates_[link]; }
   // Returns whether other traffic takes over half of an incoming link that the data or the
   // acknowledgements of a flow cross. A queue there is then not of the flow's making.
@@ -177,6 +180,7 @@ class LinkLedger {
   NodeId archiver_node_ = kNoNode;
   std::vector<LinkState> links_;
   std::vector<double> customer_rates_;
+  std::vector<double> budget_fractions_;
   std::vector<double> slowdowns_;
   std::vector<LinkDemand> demand_;  // Scratch space.
   LinkSet links_with_old_peak_;

@@ -102,6 +102,11 @@ void TransferScheduler::SetCustomerLoad(LinkId link, double rate) {
   ++budget_revision_;
 }
 
+void TransferScheduler::SetBudgetFraction(LinkId link, double fraction) {
+  ledger_.SetBudgetFraction(link, fraction);
+  ++budget_revision_;
+}
+
 Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
   Transfer transfer{.flows = ListFlows(plan)};
   transfer.grant = ledger_.CreateGrant(transfer.flows);

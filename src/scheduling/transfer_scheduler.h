@@ -35,7 +35,8 @@ class TransferScheduler {
   // Call after links were added or shares changed.
   void RefreshBudgets();
   void SetCustomerLoad(LinkId link, double rate);
-  // Above zero, and raised by both calls above.
+  void SetBudgetFraction(LinkId link, double fraction);
+  // Above zero, and raised by the calls above.
   uint64_t budget_revision() const { return budget_revision_; }
   void SetSlowdown(LinkId link, double slowdown) { ledger_.SetSlowdown(link, slowdown); }
 

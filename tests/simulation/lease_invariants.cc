@@ -66,7 +66,8 @@ void LeaseInvariants::CheckLinkCaps() {
       const bool is_archival = flow.traffic_class == TrafficClass::kArchival;
       topology.VisitPath(node, flow.destination, [&](LinkId link) {
         const double rate = (is_archival ? archival_rates : repair_rates)[link] += flow.rate;
-        const double share = is_archival ? topology.link_share(link) : world_.config.repair_share;
+        const double share =
+            is_archival ? topology.link_share(link) : world_.config.urgent_repair_share;
         if (rate > share * topology.link_rate(link)) {
           world_.Fail("link cap exceeded: link=" + topology.GetLinkName(link));
         }
