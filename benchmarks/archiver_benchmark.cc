@@ -1,8 +1,10 @@
 // Drives real archiver and meta processes with stub nodes, and prints one JSON object. See
 // archiver_scale.sh for the sequence of commands.
 //
-// The archiver must run on this machine. A load serves for one measurement, and the cluster is of
-// no other use afterwards.
+// The archiver must run on this machine. The cluster is of no other use afterwards. rack_loss.py
+// uses `load` and `stubs`.
+
+#include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -19,8 +21,7 @@ namespace stripeline::benchmarks {
 namespace {
 
 struct Options {
-  uint32_t node_count = 10'000;
-  uint32_t block_count = 1'500'000;
+  LoadOptions load;
   uint32_t restarted_node_count = 1000;
   double writes_per_s = 1000;
   double lookups_per_s = 2000;
@@ -88,8 +89,17 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
   app.add_option("--config", config_path, "The cluster's stripeline.toml")->required();
   CLI::App* load = app.add_subcommand("load", "Write nodes and cold blocks to the stopped metas");
-  load->add_option("--nodes", options.node_count)->check(CLI::Range(160, 60'000));
-  load->add_option("--blocks", options.block_count)->check(CLI::PositiveNumber);
+  load->add_option("--nodes", options.load.racks.node_count)->check(CLI::Range(160, 60'000));
+  load->add_option("--blocks", options.load.block_count);
+  load->add_option("--stripes", options.load.stripe_count, "Each has pieces in rack r1");
+  load->add_option("--layout", options.load.layout, "Pieces by rack, r1 first")->delimiter('+');
+  load->add_flag("--fill-first-node", options.load.fills_first_node, "Like a node of r1");
+  load->add_option("--uplink-mbit-s", options.load.racks.uplink_mbit_s);
+  load->add_option("--slow-racks", options.load.racks.slow_rack_count, "The last, with 1 Gb/s");
+  benchmarks::StubOptions stub_options{.process_count = 1};
+  CLI::App* stubs = app.add_subcommand("stubs", "Run a range of stub nodes until killed");
+  stubs->add_option("--begin", stub_options.begin_node);
+  stubs->add_option("--end", stub_options.end_node);
   CLI::App* job = app.add_subcommand("job", "Archive the cold blocks");
   job->add_option("--seconds", options.max_job_s, "Stop measuring after this time");
   CLI::App* restart = app.add_subcommand("restart", "Restart many nodes at once");
@@ -104,9 +114,14 @@ int main(int argument_count, char** arguments) {
 
   const auto config = stripeline::LoadClusterConfig(config_path);
   if (!config.ok()) benchmarks::ExitWith(config.status());
+  if (stubs->parsed()) {
+    const absl::Status status = benchmarks::StartStubNodes(*config, stub_options);
+    // The stubs' process ends only on an error.
+    benchmarks::ExitWith(status.ok() && wait(nullptr) > 0 ? absl::AbortedError("stubs ended")
+                                                          : status);
+  }
   stripeline::EventLoop loop;
-  benchmarks::ExitWith(
-      load->parsed()
-          ? benchmarks::LoadMetadata(*config, options.node_count, options.block_count)
-          : loop.Run(RunMeasurement(loop.executor(), *config, options, restart->parsed())));
+  benchmarks::ExitWith(load->parsed() ? benchmarks::LoadMetadata(*config, options.load)
+                                      : loop.Run(RunMeasurement(loop.executor(), *config, options,
+                                                                restart->parsed())));
 }

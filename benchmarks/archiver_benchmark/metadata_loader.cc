@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
+#include "coding/reed_solomon.h"
 #include "metadata/state_machine.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
@@ -26,15 +27,21 @@ constexpr size_t kWritesPerEntry = 5000;
 
 class Loader {
  public:
-  Loader(metalog::Database& database, uint32_t block_count)
-      : database_(database), writes_(database), holders_(block_count), write_order_(block_count) {}
+  Loader(metalog::Database& database, LoadOptions options)
+      : database_(database),
+        writes_(database),
+        options_(std::move(options)),
+        holders_(options_.block_count),
+        write_order_(options_.block_count) {}
 
-  absl::Status Load(const ClusterConfig& config, uint32_t node_count) {
-    RETURN_IF_ERROR(WriteNodesAndBuckets(config, node_count));
+  absl::Status Load(const ClusterConfig& config) {
+    RETURN_IF_ERROR(WriteNodesAndBuckets(config));
     RETURN_IF_ERROR(PlaceBlocks());
+    PlacePieces();
     RETURN_IF_ERROR(WriteBlocks());
-    RETURN_IF_ERROR(WriteCopyIndex(node_count));
+    RETURN_IF_ERROR(WriteCopyIndex());
     RETURN_IF_ERROR(WriteObjects());
+    RETURN_IF_ERROR(WriteStripes());
     RETURN_IF_ERROR(WriteUnarchivedIndex());
     WriteCounters();
     return Flush();
@@ -50,10 +57,10 @@ class Loader {
     return metadata::RunTransaction(writes_, {.now_unix_ms = now_unix_ms_}, envelope).status();
   }
 
-  absl::Status WriteNodesAndBuckets(const ClusterConfig& config, uint32_t node_count) {
-    for (NodeId node = 0; node < node_count; ++node) {
+  absl::Status WriteNodesAndBuckets(const ClusterConfig& config) {
+    for (NodeId node = 0; node < options_.racks.node_count; ++node) {
       proto::RegisterNodeRequest request;
-      *request.mutable_declaration() = DeclareStub(config, node);
+      *request.mutable_declaration() = DeclareStub(config, options_.racks, node);
       RETURN_IF_ERROR(RunTransaction(request));
     }
     for (const char* bucket : {kColdBucket, kHotBucket}) {
@@ -71,7 +78,7 @@ class Loader {
       view.add_statuses()->set_alive(true);
     }
     ASSIGN_OR_RETURN(const Topology topology, BuildTopology(view));
-    const ReplicaPlacer placer(topology, {});
+    const ReplicaPlacer placer(topology, {.is_link_aware = options_.racks.slow_rack_count > 0});
     for (uint32_t block = 0; block < holders_.size(); ++block) {
       ASSIGN_OR_RETURN(holders_[block], placer.ChooseReplicas(block, kBlockBytes));
     }
@@ -80,30 +87,80 @@ class Loader {
     return absl::OkStatus();
   }
 
-  // The IDs grow with `block` and span the whole key range, as random ones do.
-  std::string MakeId(uint32_t block, uint64_t salt) const {
+  void PlacePieces() {
+    std::mt19937_64 random(options_.stripe_count);
+    const StubRacks& racks = options_.racks;
+    for (uint32_t stripe = 0; stripe < options_.stripe_count; ++stripe) {
+      const bool has_first_node =
+          options_.fills_first_node && random() % kStubsPerRack < options_.layout.front();
+      std::vector<RackId> chosen = {1};
+      if (has_first_node) chosen.push_back(0);
+      while (chosen.size() < options_.layout.size()) {
+        const bool is_slow = racks.slow_rack_count > 0 && options_.layout.back() == 1 &&
+                             chosen.size() + 1 == options_.layout.size();
+        const RackId rack = is_slow ? racks.GetFastRackCount() + (random() % racks.slow_rack_count)
+                                    : random() % racks.GetFastRackCount();
+        if (std::ranges::count(chosen, rack) == 0) chosen.push_back(rack);
+      }
+      for (size_t index = 0; index < chosen.size(); ++index) {
+        const NodeId first = has_first_node && index == 1 ? 0 : random() % kStubsPerRack;
+        for (NodeId offset = 0; offset < options_.layout[index]; ++offset) {
+          piece_holders_.push_back((chosen[index] * kStubsPerRack) +
+                                   ((first + offset) % kStubsPerRack));
+        }
+      }
+      std::shuffle(piece_holders_.end() - kStripePieceCount, piece_holders_.end(), random);
+    }
+    id_order_.resize(holders_.size() + piece_holders_.size());
+    std::iota(id_order_.begin(), id_order_.end(), 0);
+    std::ranges::shuffle(id_order_, random);
+    id_ranks_.resize(id_order_.size());
+    for (uint32_t rank = 0; const uint32_t block : id_order_) id_ranks_[block] = rank++;
+  }
+
+  // Blocks are numbered: first the replicated ones, then the pieces of each stripe.
+  std::span<const NodeId> GetHolders(uint32_t block) const {
+    if (block < holders_.size()) return holders_[block];
+    return {&piece_holders_[block - holders_.size()], 1};
+  }
+
+  // The IDs grow with `number` and span the whole key range, as random ones do.
+  static std::string MakeId(uint64_t number, uint64_t count, uint64_t salt) {
     constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
-    const uint64_t high = block * (UINT64_MAX / holders_.size());
+    const uint64_t high = number * (UINT64_MAX / count);
     return RawId{.high = high, .low = (high + salt) * kOddMultiplier}.ToBytes();
   }
-  std::string MakeBlockId(uint32_t block) const { return MakeId(block, 1); }
-  std::string MakeCopyId(uint32_t block, NodeId node) const { return MakeId(block, 2 + node); }
+  // A node's copies and their blocks are in unrelated orders.
+  std::string MakeBlockId(uint32_t block) const {
+    return MakeId(id_ranks_[block], id_ranks_.size(), 1);
+  }
+  std::string MakeCopyId(uint32_t block, NodeId node) const {
+    return MakeId(block, id_ranks_.size(), 3 + node);
+  }
+  std::string MakeStripeId(uint32_t stripe) const {
+    return MakeId(stripe, options_.stripe_count, 2);
+  }
 
   absl::Status WriteBlocks() {
     std::vector<uint32_t> positions(write_order_.size());
     for (uint32_t position = 0; const uint32_t block : write_order_) positions[block] = position++;
     proto::BlockRecord record;
-    record.set_length(kBlockBytes);
-    record.set_fingerprint(GetStubFingerprint());
-    record.set_version(1);
-    record.set_written_at_unix_ms(now_unix_ms_);
-    record.set_bucket(kColdBucket);
-    for (uint32_t block = 0; block < holders_.size(); ++block) {
+    for (const uint32_t block : id_order_) {
+      record.Clear();
       record.set_block_id(MakeBlockId(block));
-      record.set_write_sequence(positions[block] + 1);
-      record.set_key(GetColdObjectKey(positions[block] / kBlocksPerColdObject));
-      record.clear_copies();
-      for (const NodeId node : holders_[block]) {
+      record.set_length(kBlockBytes);
+      record.set_fingerprint(GetStubFingerprint());
+      record.set_version(1);
+      record.set_written_at_unix_ms(now_unix_ms_);
+      record.set_bucket(kColdBucket);
+      if (block < holders_.size()) {
+        record.set_write_sequence(positions[block] + 1);
+        record.set_key(GetColdObjectKey(positions[block] / kBlocksPerColdObject));
+      } else {
+        record.set_stripe_id(MakeStripeId((block - holders_.size()) / kStripePieceCount));
+        record.set_piece_index((block - holders_.size()) % kStripePieceCount);
+      }
+      for (const NodeId node : GetHolders(block)) {
         proto::BlockCopy& copy = *record.add_copies();
         copy.set_copy_id(MakeCopyId(block, node));
         copy.set_node_id(node);
@@ -114,21 +171,36 @@ class Loader {
     return absl::OkStatus();
   }
 
-  absl::Status WriteCopyIndex(uint32_t node_count) {
-    std::vector<std::vector<uint32_t>> blocks_by_node(node_count);
-    for (uint32_t block = 0; block < holders_.size(); ++block) {
-      for (const NodeId node : holders_[block]) blocks_by_node[node].push_back(block);
+  absl::Status WriteCopyIndex() {
+    std::vector<std::vector<uint32_t>> blocks_by_node(options_.racks.node_count);
+    for (uint32_t block = 0; block < id_order_.size(); ++block) {
+      for (const NodeId node : GetHolders(block)) blocks_by_node[node].push_back(block);
     }
     proto::CopyRecord record;
     record.set_state(proto::COPY_LIVE);
     record.set_length(kBlockBytes);
-    for (NodeId node = 0; node < node_count; ++node) {
+    for (NodeId node = 0; node < blocks_by_node.size(); ++node) {
       record.set_node_id(node);
       for (const uint32_t block : blocks_by_node[node]) {
         record.set_copy_id(MakeCopyId(block, node));
         record.set_block_id(MakeBlockId(block));
         RETURN_IF_ERROR(Put(MakeKey(Table::kCopy, node, record.copy_id()), record));
       }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WriteStripes() {
+    proto::StripeRecord record;
+    record.set_committed_at_unix_ms(now_unix_ms_);
+    record.set_data_bytes(kDataPieceCount * kBlockBytes);
+    record.set_parity_length(kBlockBytes);
+    for (uint32_t stripe = 0, block = holders_.size(); stripe < options_.stripe_count; ++stripe) {
+      record.set_stripe_id(MakeStripeId(stripe));
+      record.clear_block_ids();
+      while (record.block_ids_size() < kStripePieceCount)
+        record.add_block_ids(MakeBlockId(block++));
+      RETURN_IF_ERROR(Put(MakeKey(Table::kStripe, record.stripe_id()), record));
     }
     return absl::OkStatus();
   }
@@ -170,7 +242,12 @@ class Loader {
     state.AddSpace(Space::kObjectBytesFieldNumber, bytes);
     state.AddSpace(Space::kReplicatedBlockCountFieldNumber, block_count);
     state.AddSpace(Space::kReplicatedBytesFieldNumber, bytes);
-    state.AddSpace(Space::kLiveCopyBytesFieldNumber, bytes * std::ssize(holders_.front()));
+    const auto piece_bytes = static_cast<int64_t>(options_.stripe_count * kBlockBytes);
+    state.AddSpace(Space::kStripeCountFieldNumber, options_.stripe_count);
+    state.AddSpace(Space::kArchivedBytesFieldNumber, kDataPieceCount * piece_bytes);
+    state.AddSpace(Space::kParityBytesFieldNumber, kParityPieceCount * piece_bytes);
+    state.AddSpace(Space::kLiveCopyBytesFieldNumber,
+                   (bytes * std::ssize(ReplicaNodes())) + (kStripePieceCount * piece_bytes));
     state.Finish();
   }
 
@@ -188,9 +265,13 @@ class Loader {
 
   metalog::Database& database_;
   BufferedTransaction writes_;
+  LoadOptions options_;
   int64_t now_unix_ms_ = GetUnixMilliseconds();
   std::vector<ReplicaNodes> holders_;  // By block.
   std::vector<uint32_t> write_order_;  // The block of each write sequence.
+  std::vector<NodeId> piece_holders_;
+  std::vector<uint32_t> id_order_;  // The blocks in the order of their IDs.
+  std::vector<uint32_t> id_ranks_;  // Its inverse.
 };
 
 absl::StatusOr<std::filesystem::path> FindDatabasePath(const ProcessConfig& meta) {
@@ -206,10 +287,16 @@ std::string GetColdObjectKey(uint64_t object_index) {
   return absl::StrFormat("video/%010d.mp4", object_index);
 }
 
-absl::Status LoadMetadata(const ClusterConfig& config, uint32_t node_count, uint32_t block_count) {
-  if (block_count % kBlocksPerColdObject != 0) {
+absl::Status LoadMetadata(const ClusterConfig& config, const LoadOptions& options) {
+  if (options.block_count % kBlocksPerColdObject != 0) {
     return absl::InvalidArgumentError(absl::StrFormat("block_count=%d is not a multiple of %d",
-                                                      block_count, kBlocksPerColdObject));
+                                                      options.block_count, kBlocksPerColdObject));
+  }
+  const std::vector<uint32_t>& layout = options.layout;
+  if (options.stripe_count > 0 &&
+      (std::reduce(layout.begin(), layout.end()) != kStripePieceCount ||
+       layout.size() + options.racks.slow_rack_count > options.racks.node_count / kStubsPerRack)) {
+    return absl::InvalidArgumentError("layout needs 14 pieces, and a fast rack for each entry");
   }
   ASSIGN_OR_RETURN(const std::filesystem::path path, FindDatabasePath(config.metas.front()));
   ASSIGN_OR_RETURN(const auto database,
@@ -218,7 +305,7 @@ absl::Status LoadMetadata(const ClusterConfig& config, uint32_t node_count, uint
   if (metadata::ReadClusterView(*database, 0).cluster().node_count() > 0) {
     return absl::FailedPreconditionError("nodes have registered; the load needs a new cluster");
   }
-  RETURN_IF_ERROR(Loader(*database, block_count).Load(config, node_count));
+  RETURN_IF_ERROR(Loader(*database, options).Load(config));
   for (const ProcessConfig& meta : std::span(config.metas).subspan(1)) {
     if (meta.address.host != config.metas.front().address.host) continue;
     ASSIGN_OR_RETURN(const std::filesystem::path copy_path, FindDatabasePath(meta));

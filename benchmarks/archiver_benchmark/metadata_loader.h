@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/units.h"
+#include "benchmarks/archiver_benchmark/stub_nodes.h"
 #include "config/cluster_config.h"
 
 namespace stripeline::benchmarks {
@@ -16,10 +18,20 @@ inline constexpr uint32_t kBlocksPerColdObject = 100;
 
 std::string GetColdObjectKey(uint64_t object_index);
 
-// Writes the stub nodes, both buckets and `block_count` cold blocks with their objects and indexes
-// into the databases of the first metadata member and of the others on its machine. The rest catch
-// up when they start. All members must have been started once and stopped. `block_count` is a
-// multiple of kBlocksPerColdObject.
-absl::Status LoadMetadata(const ClusterConfig& config, uint32_t node_count, uint32_t block_count);
+struct LoadOptions {
+  StubRacks racks;
+  uint32_t block_count = 1'500'000;  // Cold and replicated. A multiple of kBlocksPerColdObject.
+  // They have no objects. Each has its first rack's pieces in r1, so that a small load makes a
+  // large loss.
+  uint32_t stripe_count = 0;
+  // The pieces in each rack of a stripe. A last single piece is in a slow rack, if there are any.
+  std::vector<uint32_t> layout = {3, 3, 3, 3, 2};
+  bool fills_first_node = false;  // Gives r0n0 as many pieces as a node of r1.
+};
+
+// Writes the stub nodes, both buckets, the blocks and the stripes with their indexes into the
+// databases of the first metadata member and of the others on its machine. The rest catch up when
+// they start. All members must have been started once and stopped.
+absl::Status LoadMetadata(const ClusterConfig& config, const LoadOptions& options);
 
 }  // namespace stripeline::benchmarks

@@ -29,19 +29,18 @@ namespace {
 constexpr uint16_t kStubPort = 7000;
 constexpr int kHostsPerSubnet = 250;
 constexpr uint64_t kCapacityBytes = 100'000 * kGiB;
-// The metadata is loaded with incarnation 1, and each stub registers once.
-constexpr uint64_t kIncarnation = 2;
-constexpr int kNodesPerRack = 40;
 constexpr double kNodeRate = 25'000 * kBytesPerMegabit;
-constexpr double kUplinkRate = 40'000 * kBytesPerMegabit;
-// Each stub needs up to ten file descriptors.
-constexpr int kProcessCount = 6;
+constexpr double kSlowRate = 1000 * kBytesPerMegabit;
 constexpr uint32_t kCopiesPerPage = 1000;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kViewPollInterval = 500ms;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kLeaseInterval = 500ms;
 constexpr int kConcurrentRegistrations = 64;
+
+std::string GetStubName(NodeId node) {
+  return absl::StrFormat("r%dn%d", node / kStubsPerRack, node % kStubsPerRack);
+}
 
 template <typename Copy>
 void FillReport(const Copy& copy, proto::CopyReport& report) {
@@ -51,9 +50,10 @@ void FillReport(const Copy& copy, proto::CopyReport& report) {
 }
 
 // Answers the scrubber.
-Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(proto::VerifyCopiesRequest request) {
+Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(uint64_t incarnation,
+                                                               proto::VerifyCopiesRequest request) {
   proto::VerifyCopiesResponse response;
-  response.set_incarnation(kIncarnation);
+  response.set_incarnation(incarnation);
   for (const proto::SourceCopy& copy : request.copies()) {
     FillReport(copy, *response.add_results()->mutable_report());
   }
@@ -78,11 +78,13 @@ class StubProcess {
     return CreateMutualTls(identity, authority_.certificate);
   }
 
-  absl::Status StartServer(const proto::NodeDeclaration& stub, const TlsContext& tls) {
+  absl::Status StartServer(const proto::NodeDeclaration& stub, uint64_t incarnation,
+                           const TlsContext& tls) {
     RpcServer& server = servers_.emplace_back(executor_, tls);
-    server.Register<proto::RunTaskRequest>(std::bind_front(&StubProcess::RunTask, this));
+    server.Register<proto::RunTaskRequest>(
+        std::bind_front(&StubProcess::RunTask, this, incarnation));
     server.Register<proto::AwaitTaskRequest>(std::bind_front(&StubProcess::AwaitTask, this));
-    server.Register<proto::VerifyCopiesRequest>(VerifyCopies);
+    server.Register<proto::VerifyCopiesRequest>(std::bind_front(VerifyCopies, incarnation));
     server.Register<proto::SetRatesRequest>(
         [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
           flows_.SetRates(request);
@@ -102,17 +104,18 @@ class StubProcess {
     if (!options_.is_restart) permit = co_await registration_slots_.Acquire();
     const auto meta =
         options_.is_restart ? std::make_shared<MetaClient>(executor_, tls_, config_) : shared_meta_;
+    proto::GetNodeRequest query;
+    query.set_name(GetStubName(node));
+    CO_ASSIGN_OR_RETURN(const proto::NodeRecord loaded, co_await shared_meta_->Call(query, 1min));
     proto::RegisterNodeRequest registration;
-    *registration.mutable_declaration() = DeclareStub(config_, node);
-    CO_ASSIGN_OR_RETURN(const TlsContext stub_tls, CreateStubTls(registration.declaration()));
-    CO_RETURN_IF_ERROR(StartServer(registration.declaration(), stub_tls));
+    *registration.mutable_declaration() = loaded.declaration();
+    CO_ASSIGN_OR_RETURN(const TlsContext stub_tls, CreateStubTls(loaded.declaration()));
     CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
-    if (registered.node().node_id() != node || registered.node().incarnation() != kIncarnation) {
-      co_return absl::FailedPreconditionError("the benchmark needs freshly loaded metadata");
-    }
-    Spawn(executor_, SendHeartbeats(meta, node));
-    while (!(co_await Reconcile(*meta, node)).ok()) co_await Sleep(kRetryDelay);
-    Spawn(executor_, RenewLeases(node, stub_tls));
+    const uint64_t incarnation = registered.node().incarnation();
+    CO_RETURN_IF_ERROR(StartServer(loaded.declaration(), incarnation, stub_tls));
+    Spawn(executor_, SendHeartbeats(meta, node, incarnation));
+    while (!(co_await Reconcile(*meta, node, incarnation)).ok()) co_await Sleep(kRetryDelay);
+    Spawn(executor_, RenewLeases(node, incarnation, stub_tls));
     co_return absl::OkStatus();
   }
 
@@ -123,7 +126,7 @@ class StubProcess {
         [](Request) -> Task<absl::StatusOr<Response>> { co_return Response(); });
   }
 
-  Task<absl::Status> Reconcile(MetaClient& meta, NodeId node) const {
+  Task<absl::Status> Reconcile(MetaClient& meta, NodeId node, uint64_t incarnation) const {
     if (options_.is_restart) {
       proto::ListNodeCopiesRequest listing;
       listing.set_node_id(node);
@@ -132,16 +135,17 @@ class StubProcess {
     }
     proto::ReconcileNodeRequest report;
     report.set_node_id(node);
-    report.set_incarnation(kIncarnation);
+    report.set_incarnation(incarnation);
     report.set_finished(true);
     co_return (co_await meta.Call(report)).status();
   }
 
   // A task that writes a copy takes a second call, as it does on a node.
-  Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(proto::RunTaskRequest request) {
+  Task<absl::StatusOr<proto::RunTaskResponse>> RunTask(uint64_t incarnation,
+                                                       proto::RunTaskRequest request) {
     const proto::NodeTask& task = request.task();
     proto::RunTaskResponse response;
-    response.set_incarnation(kIncarnation);
+    response.set_incarnation(incarnation);
     for (const proto::OutputCopy& output : task.outputs())
       FillReport(output, *response.add_reports());
     for (const uint32_t index : task.verified_source_indexes()) {
@@ -166,10 +170,10 @@ class StubProcess {
     co_return response;
   }
 
-  Task<void> SendHeartbeats(std::shared_ptr<MetaClient> meta, NodeId node) {
+  Task<void> SendHeartbeats(std::shared_ptr<MetaClient> meta, NodeId node, uint64_t incarnation) {
     proto::NodeHeartbeatRequest request;
     request.set_node_id(node);
-    request.set_incarnation(kIncarnation);
+    request.set_incarnation(incarnation);
     request.mutable_load()->set_free_bytes(kCapacityBytes / 2);
     while (true) {
       const TimePoint start = Clock::now();
@@ -182,11 +186,11 @@ class StubProcess {
     }
   }
 
-  Task<void> RenewLeases(NodeId node, TlsContext tls) {
+  Task<void> RenewLeases(NodeId node, uint64_t incarnation, TlsContext tls) {
     RpcClient client(executor_, tls);
     proto::RenewLeaseRequest request;
     request.set_node_id(node);
-    request.set_incarnation(kIncarnation);
+    request.set_incarnation(incarnation);
     while (true) {
       const TimePoint start = Clock::now();
       if (leader_.port != 0) {
@@ -229,7 +233,7 @@ Task<absl::Status> RunStubProcess(const ClusterConfig& config, StubOptions optio
                       options);
   std::vector<Task<absl::Status>> starts;
   for (NodeId node = options.begin_node + process_index; node < options.end_node;
-       node += kProcessCount) {
+       node += options.process_count) {
     starts.push_back(process.StartStub(node));
   }
   for (const absl::Status& status : co_await WhenAll(std::move(starts))) {
@@ -242,16 +246,19 @@ Task<absl::Status> RunStubProcess(const ClusterConfig& config, StubOptions optio
 
 std::string GetStubFingerprint() { return std::string(kFingerprintBytes, '\0'); }
 
-proto::NodeDeclaration DeclareStub(const ClusterConfig& config, NodeId node) {
+proto::NodeDeclaration DeclareStub(const ClusterConfig& config, const StubRacks& racks,
+                                   NodeId node) {
   proto::NodeDeclaration declaration;
-  const NodeId rack = node / kNodesPerRack;
-  declaration.set_name(absl::StrFormat("r%dn%d", rack, node % kNodesPerRack));
+  const NodeId rack = node / kStubsPerRack;
+  declaration.set_name(GetStubName(node));
   declaration.set_rack_name(absl::StrFormat("r%d", rack));
   declaration.set_host(
       absl::StrFormat("127.200.%d.%d", node / kHostsPerSubnet, 1 + (node % kHostsPerSubnet)));
   declaration.set_port(kStubPort);
-  declaration.set_link_bytes_per_second(kNodeRate);
-  declaration.set_uplink_bytes_per_second(kUplinkRate);
+  const bool is_slow = racks.slow_rack_count > 0 && rack >= racks.GetFastRackCount();
+  declaration.set_link_bytes_per_second(is_slow ? kSlowRate : kNodeRate);
+  declaration.set_uplink_bytes_per_second(is_slow ? kSlowRate
+                                                  : racks.uplink_mbit_s * kBytesPerMegabit);
   declaration.set_link_share(config.link_share);
   declaration.set_capacity_bytes(kCapacityBytes);
   declaration.set_placement_weight(1);
@@ -259,7 +266,7 @@ proto::NodeDeclaration DeclareStub(const ClusterConfig& config, NodeId node) {
 }
 
 absl::Status StartStubNodes(const ClusterConfig& config, const StubOptions& options) {
-  for (int index = 0; index < kProcessCount; ++index) {
+  for (int index = 0; index < options.process_count; ++index) {
     const pid_t child = fork();
     if (child < 0) return MakeErrnoStatus("fork");
     if (child > 0) continue;
@@ -271,10 +278,7 @@ absl::Status StartStubNodes(const ClusterConfig& config, const StubOptions& opti
 }
 
 Task<absl::Status> WaitForStubNodes(ClusterViewWatcher& watcher, StubOptions options) {
-  const auto is_up = [&](NodeId node) {
-    return watcher.topology().node_state(node).alive &&
-           watcher.node(node).incarnation() == kIncarnation;
-  };
+  const auto is_up = [&](NodeId node) { return watcher.topology().node_state(node).alive; };
   do {
     co_await Sleep(kViewPollInterval);
     CO_RETURN_IF_ERROR(co_await watcher.Refresh());
