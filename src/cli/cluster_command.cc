@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/local_topology.h"
 #include "cli/process_control.h"
+#include "config/files.h"
 #include "net/async.h"
 
 namespace stripeline {
@@ -50,6 +51,13 @@ absl::StatusOr<ClusterConfig> LoadOrCreateCluster(const ClusterOptions& options)
       std::cerr << "Note: " << options.directory << " holds a cluster, which keeps its shape.\n";
     }
     ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(options.GetConfigPath()));
+    if (options.shape.meta_group_count > config.GetMetaGroupCount()) {
+      ASSIGN_OR_RETURN(const std::string text, ReadTextFile(config.path, kMaxTomlFileBytes));
+      ASSIGN_OR_RETURN(const std::string tables,
+                       CreateAdditionalMetaGroups(config, options.shape.meta_group_count));
+      std::cerr << "Note: the new metadata groups own no keys.\n";
+      return InitializeCluster(text + tables, config.path, options.directory);
+    }
     // A directory from `cluster export` has no CA key.
     if (fs::exists(config.GetPrivateKeyPath("ca"))) RETURN_IF_ERROR(WriteCertificates(config));
     return config;
@@ -124,9 +132,13 @@ void DefineCluster(CLI::App& root) {
       up->add_option("--racks", shape.rack_count, "Rack count")->check(CLI::Range(1, 1000)),
       up->add_option("--nodes-per-rack", shape.nodes_per_rack, "Node count of each rack")
           ->check(CLI::Range(1, 1000)),
+      up->add_option("--gateways", shape.gateway_count, "Gateway count")
+          ->check(CLI::Range(1, 1000)),
       up->add_option("--placement", shape.placement, "Replica placement policy"),
       up->add_option("--node-link", shape.node_link, "Declared rate of each node link"),
       up->add_option("--uplink", shape.uplink, "Declared rate of each uplink")};
+  up->add_option("--meta-groups", shape.meta_group_count, "Metadata groups, of five voters each")
+      ->check(CLI::Range(1U, kMaxGroupCount));
   up->add_option("--timeout", options->timeout, "Time to wait for readiness; 0s does not wait");
 
   CLI::App* down = AddSubcommand(*cluster, "down", "Stop every role", options, StopCluster);

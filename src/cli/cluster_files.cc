@@ -96,6 +96,7 @@ nlohmann::json DescribeProcess(const ProcessConfig& process) {
                                 {"port", process.address.port},
                                 {"data_directory", process.data_directory.string()}};
   if (process.role == Role::kNode) description["rack"] = process.rack;
+  if (process.role == Role::kMeta) description["group"] = process.group;
   for (const fs::path& disk : process.disks) description["disks"].push_back(disk.string());
   if (const auto pid = FindKnownProcess(process)) description["pid"] = *pid;
   return description;

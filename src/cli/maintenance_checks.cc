@@ -54,12 +54,13 @@ bool IsStoppedWithNodes(const ProcessConfig& meta, const ClusterViewWatcher& clu
 }
 
 // Returns the voters that follow a writer with a quorum, and so can acknowledge writes.
-Task<std::set<std::string>> ListServingVoters(const ClientContext& context) {
+Task<std::set<std::string>> ListServingVoters(const ClientContext& context,
+                                              const ClusterConfig& group_config) {
   RpcClient client(context.executor, context.tls);
-  const auto voters = co_await metalog::ProbeVoters(context.config, client);
+  const auto voters = co_await metalog::ProbeVoters(group_config, client);
   std::set<std::string> names;
   for (const auto& voter :
-       metalog::SelectEligibleVoters(voters, metalog::FormatVoterSet(context.config))) {
+       metalog::SelectEligibleVoters(voters, metalog::FormatVoterSet(group_config))) {
     if (voter.is_generation_serving()) names.insert(voter.name());
   }
   co_return names;
@@ -67,16 +68,17 @@ Task<std::set<std::string>> ListServingVoters(const ClientContext& context) {
 
 Task<absl::Status> CheckVotersRemain(const ClientContext& context,
                                      const ClusterViewWatcher& cluster,
-                                     std::set<NodeId> stopped_nodes) {
+                                     std::set<NodeId> stopped_nodes, GroupId group) {
+  const ClusterConfig group_config = context.config.SelectMetaGroup(group);
   std::vector<std::string> stopped_names;
   std::vector<std::string> other_names;
-  for (const ProcessConfig& meta : context.config.metas) {
+  for (const ProcessConfig& meta : group_config.metas) {
     if (!meta.is_voter) continue;
     (IsStoppedWithNodes(meta, cluster, stopped_nodes) ? stopped_names : other_names)
         .push_back(meta.name);
   }
   if (context.config.is_test_stand_in || stopped_names.empty()) co_return absl::OkStatus();
-  const std::set<std::string> serving_names = co_await ListServingVoters(context);
+  const std::set<std::string> serving_names = co_await ListServingVoters(context, group_config);
   std::erase_if(other_names, [&](const std::string& name) { return serving_names.contains(name); });
   const size_t missing_count = stopped_names.size() + other_names.size();
   if (missing_count <= kMetaVoterCount / 2) co_return absl::OkStatus();
@@ -131,7 +133,10 @@ Task<absl::Status> CheckMaintenanceIsSafe(const ClientContext& context, MetaConn
                                           std::set<NodeId> nodes) {
   CO_RETURN_IF_ERROR(co_await WaitUntilLivenessIsKnown(connection.cluster));
   const std::set<NodeId> stopped_nodes = AddNodesInMaintenance(connection.cluster, nodes);
-  CO_RETURN_IF_ERROR(co_await CheckVotersRemain(context, connection.cluster, stopped_nodes));
+  for (GroupId group = 0; group < context.config.GetMetaGroupCount(); ++group) {
+    CO_RETURN_IF_ERROR(
+        co_await CheckVotersRemain(context, connection.cluster, stopped_nodes, group));
+  }
   co_return co_await CheckDataStaysReadable(connection, std::move(nodes), stopped_nodes);
 }
 

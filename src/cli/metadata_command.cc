@@ -1,12 +1,16 @@
 // `stripeline metadata`: the state, backup and recovery of the metadata replicas.
 
 #include <algorithm>
+#include <deque>
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <optional>
 
 #include "cli/command.h"
 #include "client/meta_client.h"
+#include "config/files.h"
 #include "metalog/backup.h"
 #include "metalog/identity.h"
 #include "metalog/recovery_quorum.h"
@@ -15,9 +19,11 @@
 namespace stripeline {
 namespace {
 
+namespace fs = std::filesystem;
 namespace pb = metalog::pb;
 
 constexpr Duration kForceRecoveryTimeout = 60s;
+constexpr Duration kGroupStatusTimeout = 5s;
 
 std::string GetVoterState(const pb::MemberStatus& voter,
                           const std::vector<pb::MemberStatus>& voters,
@@ -29,12 +35,34 @@ std::string GetVoterState(const pb::MemberStatus& voter,
   return voter.has_joined() ? "waiting" : "empty";
 }
 
-Task<absl::Status> ShowStatus(ClientContext& context) {
-  RpcClient client(context.executor, context.tls);
-  const auto voters = co_await metalog::ProbeVoters(context.config, client);
-  const std::string voter_set = metalog::FormatVoterSet(context.config);
-  nlohmann::json rows = nlohmann::json::array();
-  for (const ProcessConfig& meta : context.config.metas) {
+// Returns the groups that --group selects: all by default.
+absl::StatusOr<std::vector<GroupId>> SelectGroups(const ClusterConfig& config,
+                                                  std::optional<GroupId> group) {
+  const GroupId group_count = config.GetMetaGroupCount();
+  if (group && *group >= group_count) {
+    return absl::NotFoundError(
+        absl::StrCat("the configuration has no [[metas]] with group = ", *group));
+  }
+  std::vector<GroupId> groups(group ? 1 : group_count);
+  std::iota(groups.begin(), groups.end(), group.value_or(kRootGroup));
+  return groups;
+}
+
+// Names `group` in an error, if there are several.
+absl::Status AddGroupContext(const absl::Status& status, const ClusterConfig& config,
+                             GroupId group) {
+  return config.GetMetaGroupCount() == 1 ? status
+                                         : AddContext(status, absl::StrCat("group ", group));
+}
+
+void ReportVoters(const ClientContext& context, GroupId group,
+                  const std::vector<pb::MemberStatus>& voters, nlohmann::json& rows) {
+  const ClusterConfig config = context.config.SelectMetaGroup(group);
+  const std::string voter_set = metalog::FormatVoterSet(config);
+  if (!context.is_json && context.config.GetMetaGroupCount() > 1) {
+    std::cout << "Group " << group << (group == kRootGroup ? " (root)" : "") << '\n';
+  }
+  for (const ProcessConfig& meta : config.metas) {
     if (!meta.is_voter) continue;
     const auto voter = std::ranges::find(voters, meta.name, &pb::MemberStatus::name);
     const bool is_reachable = voter != voters.end();
@@ -42,6 +70,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
         is_reachable ? GetVoterState(*voter, voters, voter_set) : "unreachable";
     const pb::Position position = is_reachable ? voter->position() : pb::Position();
     rows.push_back({{"name", meta.name},
+                    {"group", group},
                     {"state", state},
                     {"generation", position.generation()},
                     {"index", position.index()}});
@@ -50,27 +79,69 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
                                    is_reachable ? metalog::FormatPosition(position) : "");
     }
   }
-  const bool has_writer = std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
-  if (context.is_json) PrintJson({{"has_writer", has_writer}, {"voters", rows}});
-  CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
+}
+
+bool HasWriter(const std::vector<pb::MemberStatus>& voters) {
+  return std::ranges::any_of(voters, &pb::MemberStatus::has_local_writer);
+}
+
+absl::Status CheckVoters(const ClusterConfig& config, const std::vector<pb::MemberStatus>& voters) {
+  const std::string voter_set = metalog::FormatVoterSet(config);
+  ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(config));
   absl::Status quorum = metalog::CheckRecoveryQuorum(
       metalog::SelectEligibleVoters(voters, voter_set), metalog::GetModeAfterTimeout(options));
   for (const pb::MemberStatus& voter : voters) {
     const absl::Status eligibility = metalog::CheckVoterEligibility(voter, voters, voter_set);
     // Different configurations need a restart, not the forced recovery that `quorum` suggests.
-    if (absl::IsFailedPrecondition(eligibility)) co_return eligibility;
+    if (absl::IsFailedPrecondition(eligibility)) return eligibility;
     if (!eligibility.ok()) quorum = AddContext(quorum, ToStd(eligibility.message()));
   }
-  CO_RETURN_IF_ERROR(quorum);
-  if (has_writer) co_return absl::OkStatus();
-  co_return absl::UnavailableError("no metadata writer yet; the voters can recover by themselves");
+  RETURN_IF_ERROR(quorum);
+  if (HasWriter(voters)) return absl::OkStatus();
+  return absl::UnavailableError("no metadata writer yet; the voters can recover by themselves");
 }
 
-Task<absl::Status> ForceRecovery(ClientContext& context) {
+Task<absl::Status> ShowStatus(ClientContext& context, std::optional<GroupId> selected_group) {
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups,
+                      SelectGroups(context.config, selected_group));
   RpcClient client(context.executor, context.tls);
-  const auto voters =
-      metalog::SelectEligibleVoters(co_await metalog::ProbeVoters(context.config, client),
-                                    metalog::FormatVoterSet(context.config));
+  std::deque<ClusterConfig> configs;
+  std::vector<Task<std::vector<pb::MemberStatus>>> probes;
+  probes.reserve(groups.size());
+  for (const GroupId group : groups) {
+    probes.push_back(
+        metalog::ProbeVoters(configs.emplace_back(context.config.SelectMetaGroup(group)), client));
+  }
+  const auto voters = co_await WhenAll(std::move(probes));
+  nlohmann::json rows = nlohmann::json::array();
+  absl::Status status;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    ReportVoters(context, groups[index], voters[index], rows);
+    status.Update(
+        AddGroupContext(CheckVoters(configs[index], voters[index]), context.config, groups[index]));
+  }
+  if (context.is_json)
+    PrintJson({{"has_writer", std::ranges::all_of(voters, HasWriter)}, {"voters", rows}});
+  CO_RETURN_IF_ERROR(status);
+  // A group with a writer serves only if the root has admitted it.
+  for (const GroupId group : groups) {
+    if (group == kRootGroup) continue;
+    MetaClient meta(context.executor, context.tls, context.config, group);
+    const auto answer = co_await meta.Call(proto::GetGroupStatusRequest(), kGroupStatusTimeout);
+    CO_RETURN_IF_ERROR(AddGroupContext(answer.status(), context.config, group));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ForceRecovery(ClientContext& context, std::optional<GroupId> selected_group) {
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups,
+                      SelectGroups(context.config, selected_group));
+  if (groups.size() > 1)
+    co_return absl::InvalidArgumentError("--group is required with several groups");
+  const ClusterConfig config = context.config.SelectMetaGroup(groups.front());
+  RpcClient client(context.executor, context.tls);
+  const auto voters = metalog::SelectEligibleVoters(co_await metalog::ProbeVoters(config, client),
+                                                    metalog::FormatVoterSet(config));
   CO_RETURN_IF_ERROR(metalog::CheckRecoveryQuorum(voters, metalog::RecoveryMode::kForced));
   CO_ASSIGN_OR_RETURN(const pb::Generation generation,
                       co_await client.Call<pb::Generation>(
@@ -81,12 +152,14 @@ Task<absl::Status> ForceRecovery(ClientContext& context) {
                {"source", generation.source()},
                {"index", generation.base().index()}});
   } else {
-    std::cout << absl::StrFormat(
-        "Resuming from %s at %s.\n"
-        "S3 and archival are suspended: repeat each `key revoke` and `archive set-share` that may "
-        "be lost, then run `stripeline metadata confirm`.\n"
-        "Deletes are frozen until `stripeline fsck` passes.\n",
-        generation.source(), metalog::FormatPosition(generation.base()));
+    std::cout << absl::StrFormat("Resuming from %s at %s.\n", generation.source(),
+                                 metalog::FormatPosition(generation.base()));
+    if (groups.front() == kRootGroup) {
+      std::cout
+          << "S3 and archival are suspended: repeat each `key revoke` and `archive set-share` that "
+             "may be lost, then run `stripeline metadata confirm`.\n";
+    }
+    std::cout << "Deletes are frozen until `stripeline fsck` passes.\n";
   }
   co_return absl::OkStatus();
 }
@@ -105,27 +178,53 @@ Task<absl::Status> ConfirmPolicy(ClientContext& context) {
   co_return absl::OkStatus();
 }
 
-void PrintBackup(const pb::BackupRecord& backup, const std::string& summary, bool is_json) {
+nlohmann::json DescribeBackup(const pb::BackupRecord& backup) {
   uint64_t size_bytes = 0;
   for (const pb::CheckpointFile& file : backup.files()) size_bytes += file.size_bytes();
-  if (is_json) {
-    PrintJson({{"cluster_id", backup.cluster_id()},
-               {"generation", backup.position().generation()},
-               {"index", backup.position().index()},
-               {"size_bytes", size_bytes}});
-  } else {
-    std::cout << absl::StrFormat("%s: cluster_id=%s position=%s size_bytes=%d\n", summary,
-                                 backup.cluster_id(), metalog::FormatPosition(backup.position()),
-                                 size_bytes);
-  }
+  return {{"cluster_id", backup.cluster_id()},
+          {"generation", backup.position().generation()},
+          {"index", backup.position().index()},
+          {"size_bytes", size_bytes}};
 }
 
-Task<absl::Status> CreateBackup(ClientContext& context, std::string directory) {
+void PrintBackup(const pb::BackupRecord& backup, const std::string& summary) {
+  std::cout << absl::StrFormat("%s: cluster_id=%s position=%s size_bytes=%d\n", summary,
+                               backup.cluster_id(), metalog::FormatPosition(backup.position()),
+                               DescribeBackup(backup).at("size_bytes").get<uint64_t>());
+}
+
+// A backup of several groups has one directory for each.
+fs::path GetGroupDirectory(const fs::path& directory, GroupId group) {
+  return directory / absl::StrCat("group", group);
+}
+
+Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory,
+                                std::optional<GroupId> selected_group) {
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups,
+                      SelectGroups(context.config, selected_group));
+  const bool has_several = groups.size() > 1;
+  if (has_several) {
+    if (fs::exists(directory)) co_return absl::AlreadyExistsError(directory.string() + " exists");
+    CO_RETURN_IF_ERROR(CreateDirectories(directory));
+  }
   RpcClient client(context.executor, context.tls);
-  CO_ASSIGN_OR_RETURN(const pb::BackupRecord backup,
-                      co_await metalog::CreateBackup(context.config, client, directory));
-  PrintBackup(backup, "Wrote " + directory, context.is_json);
-  co_return absl::OkStatus();
+  nlohmann::json report;
+  absl::Status status;
+  // A group that is down must not keep the others from their backups.
+  for (const GroupId group : groups) {
+    const ClusterConfig config = context.config.SelectMetaGroup(group);
+    const fs::path output = has_several ? GetGroupDirectory(directory, group) : directory;
+    const absl::StatusOr<pb::BackupRecord> backup =
+        co_await metalog::CreateBackup(config, client, output);
+    status.Update(AddGroupContext(backup.status(), context.config, group));
+    if (!backup.ok()) continue;
+    if (!context.is_json) PrintBackup(*backup, "Wrote " + output.string());
+    nlohmann::json& entry = has_several ? report["groups"].emplace_back() : report;
+    entry = DescribeBackup(*backup);
+    entry["group"] = group;
+  }
+  if (context.is_json && status.ok()) PrintJson(report);
+  co_return status;
 }
 
 // Runs on the voter's machine, which does not have the admin key.
@@ -135,26 +234,39 @@ absl::Status RestoreBackup(const ClusterConfig& config, const std::string& direc
   if (process == nullptr || process->role != Role::kMeta || !process->is_voter) {
     return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
   }
-  ASSIGN_OR_RETURN(const pb::BackupRecord backup,
-                   metalog::RestoreBackup(directory, config, *process));
-  PrintBackup(backup,
-              "Restored; start the voters and run `stripeline metadata force-recover`, then "
-              "`stripeline metadata confirm`",
-              is_json);
+  const GroupId group = process->group;
+  const fs::path group_directory = GetGroupDirectory(directory, group);
+  ASSIGN_OR_RETURN(
+      const pb::BackupRecord backup,
+      metalog::RestoreBackup(fs::exists(group_directory) ? group_directory : fs::path(directory),
+                             config.SelectMetaGroup(group), *process));
+  if (is_json) {
+    PrintJson(DescribeBackup(backup));
+  } else {
+    PrintBackup(
+        backup,
+        absl::StrCat("Restored; start the voters and run `stripeline metadata force-recover",
+                     config.GetMetaGroupCount() > 1 ? absl::StrCat(" --group ", group) : "", "`",
+                     group == kRootGroup ? ", then `stripeline metadata confirm`" : ""));
+  }
   return absl::OkStatus();
 }
 
 void DefineMetadata(CLI::App& root) {
   CLI::App* group = root.add_subcommand("metadata", "Inspect, back up and recover the metadata");
   group->require_subcommand(1);
-  SetClientAction(*group->add_subcommand("status", "Show each voter's state and log position"),
-                  ShowStatus);
+  const auto selected_group = std::make_shared<std::optional<GroupId>>();
+  CLI::App* status = group->add_subcommand("status", "Show each voter's state and log position");
+  SetClientAction(*status, [selected_group](ClientContext& context) {
+    return ShowStatus(context, *selected_group);
+  });
 
   const auto directory = std::make_shared<std::string>();
   CLI::App* backup = group->add_subcommand("backup", "Copy the metadata of the running cluster");
   backup->add_option("--output", *directory, "A directory that does not exist yet")->required();
-  SetClientAction(
-      *backup, [directory](ClientContext& context) { return CreateBackup(context, *directory); });
+  SetClientAction(*backup, [directory, selected_group](ClientContext& context) {
+    return CreateBackup(context, *directory, *selected_group);
+  });
 
   const auto name = std::make_shared<std::string>();
   CLI::App* restore = group->add_subcommand("restore", "Copy a backup into a stopped, empty voter");
@@ -168,7 +280,12 @@ void DefineMetadata(CLI::App& root) {
   CLI::App* force = group->add_subcommand(
       "force-recover", "Resume from the most recent reachable voter, and freeze deletes");
   force->add_flag("--accept-data-loss")->description("Acknowledged writes may be lost")->required();
-  SetClientAction(*force, ForceRecovery);
+  SetClientAction(*force, [selected_group](ClientContext& context) {
+    return ForceRecovery(context, *selected_group);
+  });
+  for (CLI::App* command : {status, backup, force}) {
+    command->add_option("--group", *selected_group, "Only this metadata group; 0 is the root");
+  }
 
   SetClientAction(
       *group->add_subcommand(

@@ -293,6 +293,12 @@ std::vector<ProcessConfig> ClusterConfig::ListMetas(GroupId group) const {
   return members;
 }
 
+ClusterConfig ClusterConfig::SelectMetaGroup(GroupId group) const {
+  ClusterConfig config = *this;
+  config.metas = ListMetas(group);
+  return config;
+}
+
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path, kMaxTomlFileBytes));
   return ParseClusterConfig(text, path);

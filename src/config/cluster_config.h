@@ -99,6 +99,8 @@ struct ClusterConfig {
   // Metadata groups are numbered from 0, without gaps.
   GroupId GetMetaGroupCount() const;
   std::vector<ProcessConfig> ListMetas(GroupId group) const;
+  // Returns the configuration without the other groups' metas, as src/metalog expects it.
+  ClusterConfig SelectMetaGroup(GroupId group) const;
 
   std::filesystem::path GetCaCertificatePath() const { return directory / "certs/ca.crt"; }
   // `name` is a process name or kAdminIdentity. Certificates are valid for the process's host.

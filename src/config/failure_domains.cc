@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <map>
-#include <utility>
+#include <tuple>
 
 namespace stripeline {
 
@@ -13,11 +13,12 @@ bool NeedsOwnMachine(const ClusterConfig& config, const ProcessConfig& process) 
 }
 
 absl::Status CheckFailureDomains(const ClusterConfig& config) {
-  std::map<std::pair<Role, std::string>, std::string> names_by_host;
+  std::map<std::tuple<Role, GroupId, std::string>, std::string> names_by_host;
   for (const ProcessConfig* process : config.ListProcesses()) {
     if (!NeedsOwnMachine(config, *process)) continue;
     const auto [entry, is_new] = names_by_host.try_emplace(
-        {process->role, absl::AsciiStrToLower(process->address.host)}, process->name);
+        {process->role, process->group, absl::AsciiStrToLower(process->address.host)},
+        process->name);
     if (!is_new) return MakeSharedMachineError(*process, entry->second);
   }
   return absl::OkStatus();
@@ -28,7 +29,7 @@ absl::Status MakeSharedMachineError(const ProcessConfig& process, const std::str
       absl::StrCat(process.name, " shares the machine host=", process.address.host, " with ", other,
                    ", so the loss of two machines could lose data. ",
                    process.role == Role::kNode ? "Run one node per machine and list its `disks`"
-                                               : "Run one metadata voter per machine",
+                                               : "Run one metadata voter per machine and group",
                    ", or set `[cluster] test_stand_in = true` in a test cluster"));
 }
 

@@ -29,10 +29,10 @@ Task<std::optional<int64_t>> MeasureOffsetMs(RpcClient& client, Address voter) {
   co_return std::nullopt;
 }
 
-Task<void> PollClocks(RpcClient& client, const ClusterConfig& config) {
+Task<void> PollClocks(RpcClient& client, const std::vector<ProcessConfig>& metas) {
   const TimePoint start_time = Clock::now();
   std::vector<Task<std::optional<int64_t>>> calls;
-  for (const ProcessConfig& meta : config.metas) {
+  for (const ProcessConfig& meta : metas) {
     if (meta.is_voter) calls.push_back(MeasureOffsetMs(client, meta.address));
   }
   std::vector<int64_t> offsets_ms;
@@ -44,11 +44,15 @@ Task<void> PollClocks(RpcClient& client, const ClusterConfig& config) {
                          start_time);
 }
 
-Task<void> PollClocksForever(RoleContext& context) {
+Task<void> PollClocksForever(RoleContext& context, std::vector<ProcessConfig> root_metas) {
   RpcClient client(context.executor, context.tls);
   bool was_skewed = false;
   while (true) {
-    co_await PollClocks(client, context.config);
+    co_await PollClocks(client, root_metas);
+    // A member that starts while the root is down must serve too.
+    if (!IsClusterTimeSynchronized() && context.process.group != kRootGroup) {
+      co_await PollClocks(client, context.config.metas);
+    }
     const int64_t skew_ms = ReadWallClockUnixMs() - GetUnixMilliseconds();
     const bool is_skewed = std::abs(skew_ms) > kMaxUnreportedSkewMs;
     if (!std::exchange(was_skewed, is_skewed) && is_skewed) {
@@ -60,14 +64,15 @@ Task<void> PollClocksForever(RoleContext& context) {
 
 }  // namespace
 
-void StartClockPoller(RoleContext& context, RpcServer& server) {
+void StartClockPoller(RoleContext& context, RpcServer& server,
+                      std::vector<ProcessConfig> root_metas) {
   server.Register<proto::ReadWallClockRequest>(
       [](proto::ReadWallClockRequest) -> Task<absl::StatusOr<proto::ReadWallClockResponse>> {
         proto::ReadWallClockResponse response;
         response.set_unix_ms(ReadWallClockUnixMs());
         co_return response;
       });
-  Spawn(context.executor, PollClocksForever(context));
+  Spawn(context.executor, PollClocksForever(context, std::move(root_metas)));
 }
 
 }  // namespace stripeline

@@ -6,7 +6,9 @@
 namespace stripeline {
 
 // Answers other members' requests for this machine's wall clock, and starts a task that keeps this
-// process's cluster time at the median of the voters' wall clocks. See journal/cluster-time.md.
-void StartClockPoller(RoleContext& context, RpcServer& server);
+// process's cluster time at the median of the wall clocks of the root's voters. See
+// journal/cluster-time.md.
+void StartClockPoller(RoleContext& context, RpcServer& server,
+                      std::vector<ProcessConfig> root_metas);
 
 }  // namespace stripeline

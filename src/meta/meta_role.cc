@@ -14,6 +14,7 @@
 #include "meta/request_relay.h"
 #include "meta/response_budget.h"
 #include "meta/version_gate.h"
+#include "metadata/root_copy.h"
 #include "metadata/state_machine.h"
 #include "metalog/options.h"
 #include "metalog/replicated_store.h"
@@ -46,9 +47,10 @@ class RequestCounters {
 
 // Exports each space counter as stripeline_space{counter="..."}.
 void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
-  auto& family = MetricFactory(context.metrics, "stripeline_")
-                     .AddGaugeFamily(
-                         "space", "Cluster-wide counts and payload bytes, as known to this member");
+  auto& family =
+      MetricFactory(context.metrics, "stripeline_")
+          .AddGaugeFamily(
+              "space", "Counts and payload bytes of this metadata group, as known to this member");
   context.update_metrics = [&family, &store, update_others = std::move(context.update_metrics)] {
     update_others();
     const auto space = metadata::Reader(*store.GetLocalSnapshot()).GetSpace();
@@ -67,6 +69,7 @@ void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder, M
   server.Register<proto::ForwardToWriterRequest>(
       [&forwarder, &service](proto::ForwardToWriterRequest request,
                              ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
+        CO_RETURN_IF_ERROR(service.groups().CheckAddressee(request.request()));
         const std::optional<MetaMethodKind> kind =
             metadata::FindMethodKind(request.request().method());
         if (kind && IsReadOnly(*kind)) {
@@ -89,15 +92,24 @@ void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder, M
 }  // namespace
 
 Task<absl::Status> RunMeta(RoleContext& context) {
+  const ClusterConfig cluster_config = context.config;
+  const GroupId group = context.process.group;
+  // The log and its services know only the members of their own group.
+  context.config = cluster_config.SelectMetaGroup(group);
+  MetaClient root(context.executor, context.tls, cluster_config);
   RpcServer server(context.executor, context.tls);
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicatedStore> store,
                       co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
+  const GroupOptions groups{
+      .group = group, .group_count = cluster_config.GetMetaGroupCount(), .root = &root};
+  CO_RETURN_IF_ERROR(metadata::CheckStoreGroup(metadata::Reader(*store->GetLocalSnapshot()), group,
+                                               groups.group_count));
   VersionGate version_gate(context, *store, server);
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
   RequestForwarder forwarder(context, *store);
   MetaService service(*store, std::bind_front(&RequestForwarder::QueryWriter, &forwarder),
-                      options.quarantine_duration);
+                      options.quarantine_duration, metadata::kDefaultWriteTimeout, groups);
   // A gateway may be newer than this member's configuration.
   absl::flat_hash_set<std::string> control_names = {std::string(kAdminIdentity)};
   for (const ProcessConfig& archiver : context.config.archivers)
@@ -107,6 +119,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   const auto handle = [&](proto::MetaRequest request,
                           const ServerCall& call) -> Task<absl::StatusOr<proto::MetaResponse>> {
     CO_RETURN_IF_ERROR(version_gate.CheckRelease(*call.peer, request));
+    CO_RETURN_IF_ERROR(service.groups().CheckAddressee(request));
     // Voters without a writer need the gateways' marks.
     if (!gateway_gate.is_open() && store->GetWriter()) {
       CO_RETURN_IF_ERROR(gateway_gate.AdmitPeer(*store->GetLocalSnapshot(), call.peer->name));
@@ -132,18 +145,19 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   server.AllowStorageNodes<proto::MetaRequest>();
   RegisterForwardingMethods(server, forwarder, service, request_counters);
   RequestRelay relay(context, server, forwarder, service);
-  StartClockPoller(context, server);
+  StartClockPoller(context, server, cluster_config.ListMetas(kRootGroup));
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   ExportSpaceMetrics(context, *store);
-  context.check_health = [&store] {
+  context.check_health = [&store, &service] {
     return store->IsReady() && IsClusterTimeSynchronized()
-               ? absl::OkStatus()
+               ? service.groups().CheckReady()
                : absl::UnavailableError("has no quorum or is catching up, or its disk is stalled");
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.MigrateDigestsForever());
   Spawn(context.executor, service.AdvanceTimeForever());
+  Spawn(context.executor, service.groups().RunForever());
   Spawn(context.executor, service.ReportLookupsForever());
   Spawn(context.executor, forwarder.WatchWriterForever());
   Spawn(context.executor, version_gate.RaiseVersionWhenUpgraded());

@@ -57,9 +57,11 @@ proto::MetaRequest MakeOwnRequest() {
 }  // namespace
 
 MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
-                         Duration quarantine_duration, Duration write_timeout)
+                         Duration quarantine_duration, Duration write_timeout,
+                         const GroupOptions& groups)
     : store_(store),
       query_writer_(std::move(query_writer)),
+      groups_(store, groups, std::bind_front(&MetaService::Serve, this), query_writer_),
       views_(
           store, [this] { return UpdateWriterState() ? &health_ : nullptr; }, query_writer_),
       scan_pool_(kScanThreadCount),
@@ -73,10 +75,11 @@ MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_write
   environment_.is_disk_serving = [this](NodeId node_id, DiskIndex disk_index) {
     return health_.IsDiskServing(node_id, disk_index);
   };
+  if (const RootLink* link = groups_.root_link()) link->ProvideHealth(environment_);
 }
 
-Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest request,
-                                                              bool is_from_gateway) {
+Task<absl::StatusOr<proto::MetaResponse>> MetaService::Serve(proto::MetaRequest request,
+                                                             bool is_from_gateway) {
   const std::optional<MetaMethodKind> kind = metadata::FindMethodKind(request.method());
   if (!kind) co_return absl::UnimplementedError("unknown metadata method " + request.method());
   store_.NoteWitnessedMark(request.known_mark());
@@ -101,6 +104,10 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Handle(proto::MetaRequest
   Result result;
   if (IsMethod<proto::NodeHeartbeatRequest>(request)) {
     result = co_await RecordHeartbeat(request);
+  } else if (IsMethod<proto::SyncGroupRequest>(request)) {
+    result = co_await SyncGroup(request);
+  } else if (IsMethod<proto::CatchUpWithRootRequest>(request)) {
+    result = proto::MetaAck().SerializeAsString();
   } else if (IsMethod<proto::ReportReadsRequest>(request)) {
     result = co_await RecordReads(std::move(request));
   } else if (IsMethod<proto::GetReadRatesRequest>(request)) {
@@ -122,6 +129,10 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
   if (auto response = TryAnswerHeartbeat(node_name, request, /*is_relayed=*/false))
     co_return *std::move(response);
   CO_RETURN_IF_ERROR(FilterNodeRequest(request));
+  // A reconcile must come after every commit that an earlier record of the node has allowed.
+  if (groups_.root_link() != nullptr && !IsMethod<proto::GetLeaseRequest>(request)) {
+    CO_RETURN_IF_ERROR(co_await groups_.CatchUpWithRoot());
+  }
   if (!IsMarkAuthentic(*store_.GetLocalSnapshot(), node_name, request.known_mark())) {
     request.clear_known_mark();
   }
@@ -151,7 +162,7 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::HandleFromNode(std::strin
 
 std::optional<proto::MetaResponse> MetaService::TryAnswerHeartbeat(
     const std::string& node_name, const proto::MetaRequest& envelope, bool is_relayed) {
-  if (!IsMethod<proto::NodeHeartbeatRequest>(envelope) ||
+  if (!IsMethod<proto::NodeHeartbeatRequest>(envelope) || groups_.root_link() != nullptr ||
       envelope.body().size() > kMaxShortHeartbeatBytes || !IsClusterTimeSynchronized() ||
       !UpdateWriterState()) {
     return std::nullopt;
@@ -248,14 +259,28 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   // The record of a random object is on the disk, which the event loop must not wait for.
   if (is_bulk || is_upload || IsMethod<proto::DeleteObjectsRequest>(request)) {
     dry_run = [call](KeyValueTransaction& transaction) {
-      return metadata::RunTransaction(transaction, {.now_unix_ms = GetUnixMilliseconds()},
-                                      call->request)
+      return metadata::RunTransaction(
+                 transaction,
+                 {.now_unix_ms = GetUnixMilliseconds(), .group_id = call->request.group_id()},
+                 call->request)
           .status();
     };
   }
   CO_RETURN_IF_ERROR(
       co_await store_.Execute(run, {.dry_run = std::move(dry_run), .is_bulk = is_bulk}));
   co_return std::move(call->response);
+}
+
+Task<MetaService::Result> MetaService::SyncGroup(const proto::MetaRequest& envelope) {
+  CO_ASSIGN_OR_RETURN(const auto request,
+                      metadata::ParseRequestBody<proto::SyncGroupRequest>(envelope));
+  // The health is older than the records, so a node that has restarted is never taken for one that
+  // is alive and reconciled.
+  const std::string liveness = liveness_.Publish(
+      health_, metadata::ReadClusterStatus(*store_.GetLocalSnapshot()).node_count(),
+      request.liveness_version(), Clock::now());
+  CO_ASSIGN_OR_RETURN(const std::string response, co_await RunTransaction(envelope));
+  co_return response + liveness;
 }
 
 Task<MetaService::Result> MetaService::RecordHeartbeat(const proto::MetaRequest& envelope) {
@@ -289,7 +314,10 @@ Task<void> MetaService::CollectGarbageForever() {
   while (true) {
     proto::CollectGarbageResponse response;
     response.set_finished(true);
-    if (IsClusterTimeSynchronized() && UpdateWriterState()) {
+    // A group that the root has not confirmed may have been rolled back, or lack a freeze.
+    const RootLink* link = groups_.root_link();
+    if (IsClusterTimeSynchronized() && UpdateWriterState() && groups_.CheckReady().ok() &&
+        (link == nullptr || link->IsCurrent())) {
       const proto::MetaRequest request = MakeOwnRequest<proto::CollectGarbageRequest>();
       if (const Result result = co_await RunTransaction(request); result.ok()) {
         STRIPELINE_CHECK(response.ParseFromString(*result));

@@ -3,7 +3,9 @@
 #include <string>
 
 #include "meta/batching_executor.h"
+#include "meta/group_gate.h"
 #include "meta/heartbeat_responder.h"
+#include "meta/liveness_publisher.h"
 #include "meta/node_credentials.h"
 #include "meta/node_health.h"
 #include "meta/read_tracker.h"
@@ -20,12 +22,15 @@ namespace stripeline {
 class MetaService {
  public:
   MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
-              Duration quarantine_duration,
-              Duration write_timeout = metadata::kDefaultWriteTimeout);
+              Duration quarantine_duration, Duration write_timeout = metadata::kDefaultWriteTimeout,
+              const GroupOptions& groups = {});
 
   // The blocks that a gateway looks up count as read.
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request,
-                                                   bool is_from_gateway = false);
+                                                   bool is_from_gateway = false) {
+    return groups_.is_partitioned() ? groups_.Handle(std::move(request), is_from_gateway)
+                                    : Serve(std::move(request), is_from_gateway);
+  }
   // As Handle, for a peer that has only the certificate of the storage node `node_name`.
   Task<absl::StatusOr<proto::MetaResponse>> HandleFromNode(std::string node_name,
                                                            proto::MetaRequest request);
@@ -36,6 +41,9 @@ class MetaService {
     return TryAnswerHeartbeat(node_name, envelope, /*is_relayed=*/true);
   }
 
+  // Its owner must run GroupGate::RunForever.
+  GroupGate& groups() { return groups_; }
+
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
   Task<void> AdvanceTimeForever();
@@ -44,6 +52,8 @@ class MetaService {
 
  private:
   using Result = absl::StatusOr<std::string>;  // A serialized response.
+
+  Task<absl::StatusOr<proto::MetaResponse>> Serve(proto::MetaRequest request, bool is_from_gateway);
 
   // Returns whether this replica is the writer and, if so, brings its soft state up to date.
   bool UpdateWriterState();
@@ -58,6 +68,7 @@ class MetaService {
   Task<Result> RecordReads(proto::MetaRequest request);
   Task<Result> CallWriter(proto::MetaRequest request);
   Task<Result> RunTransaction(const proto::MetaRequest& request);
+  Task<Result> SyncGroup(const proto::MetaRequest& envelope);
   Task<Result> RecordHeartbeat(const proto::MetaRequest& envelope);
 
   ReplicatedStore& store_;
@@ -66,6 +77,8 @@ class MetaService {
   NodeCredentialCache credentials_;
   NodeHealthTable health_;
   WriterQueryFunction query_writer_;
+  GroupGate groups_;
+  LivenessPublisher liveness_;
   ViewService views_;
   ReadTracker reads_{std::bind_front(&MetaService::CallWriter, this)};
   const metadata::LookupObserver lookup_observer_ =

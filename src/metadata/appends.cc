@@ -32,9 +32,9 @@ using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block I
 absl::Status CheckHolders(Transaction& state, const proto::WrittenBlock& block) {
   for (const proto::SyncedCopy& copy : block.copies()) {
     ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
-    RETURN_IF_ERROR(CheckCopyHolder(*node, GetCopyHolder(copy)));
-    RETURN_IF_ERROR(
-        CheckHolderIsServing(state.environment().get_node_status(copy.node_id()), copy));
+    RETURN_IF_ERROR(state.ConfirmNodeError(CheckCopyHolder(*node, GetCopyHolder(copy))));
+    RETURN_IF_ERROR(state.ConfirmNodeError(
+        CheckHolderIsServing(state.environment().get_node_status(copy.node_id()), copy)));
   }
   return absl::OkStatus();
 }

@@ -129,7 +129,7 @@ absl::Status MakeStaleBlocksError(const proto::AttemptResult& result) {
 
 absl::Status CheckReportingNode(Transaction& state, const proto::VerifiedCopy& copy) {
   ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(copy.node_id()));
-  RETURN_IF_ERROR(CheckCopyHolder(*node, GetCopyHolder(copy)));
+  RETURN_IF_ERROR(state.ConfirmNodeError(CheckCopyHolder(*node, GetCopyHolder(copy))));
   if (node->reconciled()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("node ", node->declaration().name(), " restarted and has not reconciled"));

@@ -52,6 +52,12 @@ inline proto::DiskMode GetDiskMode(const proto::NodeRecord& node, DiskIndex inde
   return node.disks(static_cast<int>(index)).mode();
 }
 
+// See DiskRecord.awaits_comparison.
+inline bool AwaitsComparison(const proto::NodeRecord& node, DiskIndex index) {
+  return std::cmp_less(index, node.disks_size()) &&
+         node.disks(static_cast<int>(index)).awaits_comparison();
+}
+
 // Returns whether the disk, or its whole node, is recorded as holding no copy.
 inline bool IsDrained(const proto::NodeRecord& node, DiskIndex index) {
   return node.mode() == proto::NODE_DRAINED || GetDiskMode(node, index) == proto::DISK_DRAINED;

@@ -9,9 +9,11 @@
 #include "metadata/block_copies.h"
 #include "metadata/copy_holder.h"
 #include "metadata/disk_state.h"
+#include "metadata/groups.h"
 #include "metadata/handlers.h"
 #include "metadata/node_declarations.h"
 #include "metadata/recovery.h"
+#include "metadata/root_copy.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -24,6 +26,7 @@ bool IsAncestorPath(const std::string& ancestor, const std::string& path) {
 void RetireDisk(proto::DiskRecord& disk) {
   if (disk.mode() != proto::DISK_RETIRED) disk.set_awaits_reconcile(true);
   disk.set_mode(proto::DISK_RETIRED);
+  disk.clear_drain_proposal();
 }
 
 class DiskMatcher {
@@ -377,7 +380,12 @@ absl::Status SetDiskMode(Transaction& state, proto::NodeRecord& node, DiskIndex 
   if (mode == proto::DISK_DRAINED && HoldsBlocks(state, node.node_id(), index)) {
     return absl::FailedPreconditionError(name + " still holds blocks");
   }
+  if (mode == proto::DISK_DRAINED && disk.mode() != mode) {
+    disk.set_drain_proposal(ProposeEndOfDrain(state, node.node_id(), disk.drain_proposal()));
+    if (disk.drain_proposal() != 0) return absl::OkStatus();
+  }
   if (mode != proto::DISK_RETIRED) {
+    disk.clear_drain_proposal();
     disk.set_mode(mode);
     return absl::OkStatus();
   }
@@ -422,6 +430,7 @@ bool HoldsBlocks(const Reader& state, NodeId node_id, DiskIndex disk_index) {
 }
 
 void StoreNode(Transaction& state, proto::ClusterRecord cluster, const proto::NodeRecord& node) {
+  NoteNodeChange(state, node);
   cluster.set_topology_version(cluster.topology_version() + 1);
   state.Put(kClusterKey, cluster);
   state.Put(MakeKey(Table::kNode, node.node_id()), node);

@@ -36,9 +36,16 @@ bool AbortAttemptsOfOlderEpochs(Transaction& state) {
   const uint64_t epoch = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey).epoch();
   proto::CursorRecord& cursors = state.GetCursors();
   size_t work_count = 0;
-  for (const std::string& key :
-       state.ListKeys(MakeKey(Table::kOpenAttempt, cursors.first_open_epoch()),
-                      MakeKey(Table::kOpenAttempt, epoch), kMaxCollectedKeys)) {
+  std::vector<std::string> keys =
+      state.ListKeys(MakeKey(Table::kOpenAttempt, cursors.first_open_epoch()),
+                     MakeKey(Table::kOpenAttempt, epoch), kMaxCollectedKeys);
+  // A group takes the epoch of a restored root, which may be lower than its attempts'.
+  for (std::string& key :
+       state.ListKeys(MakeKey(Table::kOpenAttempt, epoch + 1),
+                      GetPrefixEnd(MakeKey(Table::kOpenAttempt)), kMaxCollectedKeys)) {
+    keys.push_back(std::move(key));
+  }
+  for (const std::string& key : keys) {
     proto::OperationRecord attempt = GetIndexedOperation(state, key);
     AbortOrphanedOperation(state, attempt);
     work_count += 1 + attempt.copy_count();

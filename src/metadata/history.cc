@@ -81,8 +81,11 @@ bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::History
 
 void UpdateKnownMark(const proto::HistoryMark& sent, const proto::MetaResponse& response,
                      proto::HistoryMark& known) {
-  if (!response.has_mark()) return;
-  const proto::HistoryMark& received = response.mark();
+  if (response.has_mark()) UpdateKnownMark(sent, response.mark(), known);
+}
+
+void UpdateKnownMark(const proto::HistoryMark& sent, const proto::HistoryMark& received,
+                     proto::HistoryMark& known) {
   const bool is_newer =
       received.branch_id() == known.branch_id()
           ? received.index() > known.index()

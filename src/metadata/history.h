@@ -50,5 +50,7 @@ bool RecordLoss(KeyValueTransaction& state, uint64_t index, const proto::History
 // given up only for a later one of its branch, or after `meta` has checked it.
 void UpdateKnownMark(const proto::HistoryMark& sent, const proto::MetaResponse& response,
                      proto::HistoryMark& known);
+void UpdateKnownMark(const proto::HistoryMark& sent, const proto::HistoryMark& received,
+                     proto::HistoryMark& known);
 
 }  // namespace stripeline

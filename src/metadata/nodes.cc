@@ -10,6 +10,7 @@
 #include "metadata/deletion_rule.h"
 #include "metadata/disk_state.h"
 #include "metadata/disks.h"
+#include "metadata/groups.h"
 #include "metadata/handlers.h"
 #include "metadata/node_declarations.h"
 #include "metadata/operations.h"
@@ -68,7 +69,10 @@ absl::Status CheckRackChange(const Reader& state, const proto::NodeRecord& previ
                              const proto::RegisterNodeResponse& response) {
   const proto::NodeRecord& node = response.node();
   std::string last_rack_name = previous.declaration().rack_name();
-  bool may_hold_unrecorded_blocks = false;
+  // Only the end of a drain tells the root that no other group has blocks on the node.
+  bool may_hold_unrecorded_blocks =
+      previous.mode() != proto::NODE_DRAINED && !previous.is_placeholder() &&
+      last_rack_name != request.declaration().rack_name() && !ListDataGroups(state).empty();
   if (state.AreDeletesFrozen() && !request.disks().empty()) {
     const proto::FoundDisk* latest = nullptr;
     int empty_count = 0;
@@ -166,6 +170,7 @@ absl::StatusOr<proto::RegisterNodeResponse> RegisterNode(
   if (known_id) {
     ASSIGN_OR_RETURN(node, state.GetNode(node_id));
   } else {
+    RETURN_IF_ERROR(CheckNodeIdsAreKnown(state));
     std::string encoded_id;
     AppendKeyPart(encoded_id, node_id);
     state.PutBytes(name_key, encoded_id);
@@ -223,6 +228,11 @@ absl::StatusOr<proto::MetaAck> ReconcileNode(Transaction& state,
     RETURN_IF_ERROR(CheckDiskIndex(node, index));
     node.mutable_disks(static_cast<int>(index))->clear_awaits_reconcile();
   }
+  for (const proto::DiskGeneration& compared : request.compared_disks()) {
+    RETURN_IF_ERROR(CheckDiskIndex(node, compared.disk_index()));
+    proto::DiskRecord& disk = *node.mutable_disks(static_cast<int>(compared.disk_index()));
+    if (compared.generation() >= disk.generation()) disk.clear_awaits_comparison();
+  }
   if (request.finished()) node.set_reconciled(true);
   if (node.SerializeAsString() != previous_record) {
     StoreNode(state, state.Get<proto::ClusterRecord>(kClusterKey), node);
@@ -242,8 +252,11 @@ absl::StatusOr<proto::MetaAck> SetNodeMode(Transaction& state,
         absl::StrCat("node ", node.declaration().name(), " is active or still holds blocks"));
   }
   const auto cluster = state.Get<proto::ClusterRecord>(kClusterKey);
-  node.set_mode(request.mode());
-  if (node.mode() == proto::NODE_DRAINING) {
+  const bool ends_drain = request.mode() == proto::NODE_DRAINED && node.mode() != request.mode();
+  node.set_drain_proposal(
+      ends_drain ? ProposeEndOfDrain(state, node.node_id(), node.drain_proposal()) : 0);
+  if (node.drain_proposal() == 0) node.set_mode(request.mode());
+  if (request.mode() == proto::NODE_DRAINING) {
     node.set_drain_recovery_number(GetRecoveryNumber(cluster));
     const proto::NodeStatus status = state.environment().get_node_status(node.node_id());
     node.set_was_running_at_drain(status.reported() && status.alive());

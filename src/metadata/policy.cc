@@ -15,6 +15,8 @@ constexpr size_t kMaxAccessKeyBytes = 8192;
 
 void SuspendPolicy(KeyValueTransaction& store) { store.Put(std::string(kSuspensionKey), ""); }
 
+void ResumePolicy(KeyValueTransaction& store) { store.Delete(std::string(kSuspensionKey)); }
+
 bool IsPolicySuspended(const Reader& state) { return state.Contains(kSuspensionKey); }
 
 bool IsPolicyConfirmedAfter(const Reader& state, int64_t unix_ms) {
@@ -24,9 +26,12 @@ bool IsPolicyConfirmedAfter(const Reader& state, int64_t unix_ms) {
 
 bool IsSignerRefused(const Reader& state, const std::string& signer_access_key) {
   if (signer_access_key.empty()) return false;
-  return IsPolicySuspended(state) ||
-         state.GetOrDefault<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey, signer_access_key))
-             .revoked();
+  if (IsPolicySuspended(state)) {
+    state.RequireCurrentRoot();
+    return true;
+  }
+  return state.GetOrDefault<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey, signer_access_key))
+      .revoked();
 }
 
 absl::StatusOr<proto::MetaAck> ConfirmPolicy(Transaction& state,
@@ -34,7 +39,7 @@ absl::StatusOr<proto::MetaAck> ConfirmPolicy(Transaction& state,
   auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
   cluster.set_policy_confirmed_at_unix_ms(state.now_unix_ms());
   state.Put(kClusterKey, cluster);
-  state.Delete(std::string(kSuspensionKey));
+  ResumePolicy(state.mutable_store());
   return proto::MetaAck();
 }
 

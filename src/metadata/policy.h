@@ -13,6 +13,7 @@
 namespace stripeline::metadata {
 
 void SuspendPolicy(KeyValueTransaction& store);
+void ResumePolicy(KeyValueTransaction& store);
 
 bool IsPolicySuspended(const Reader& state);
 

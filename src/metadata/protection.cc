@@ -14,13 +14,14 @@ bool AreNodeCopiesConfirmed(Transaction& state, NodeId node_id) {
   const proto::NodeRecord& node = **state.GetCachedNode(node_id);
   if (node.mode() == proto::NODE_DRAINED) return true;
   const proto::NodeStatus status = state.environment().get_node_status(node_id);
-  if (!status.alive() || !status.reported() || !node.reconciled()) {
+  if (!state.environment().is_node_alive(node_id) || !node.reconciled()) {
     return !HoldsBlocks(state, node_id);
   }
   // The copies of one disk could be counted only by a scan of the node's whole index.
   for (int index = 0; index < node.disks_size(); ++index) {
     if (MayHoldLiveCopies(node.disks(index)) &&
-        GetDiskState(status.load(), index) != proto::DISK_SERVING) {
+        (AwaitsComparison(node, index) ||
+         GetDiskState(status.load(), index) != proto::DISK_SERVING)) {
       return false;
     }
   }

@@ -73,13 +73,8 @@ proto::StripeDetail Reader::GetStripeDetail(proto::StripeRecord stripe) const {
 
 proto::SpaceCounters Reader::GetSpace() const {
   proto::SpaceCounters space;
-  const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
   for (uint8_t shard_index = 0; shard_index < kSpaceShardCount; ++shard_index) {
-    const auto shard = GetOrDefault<proto::SpaceCounters>(MakeSpaceKey(shard_index));
-    for (int index = 0; index < type.field_count(); ++index) {
-      AddToSpaceCounter(space, type.field(index)->number(),
-                        proto::SpaceCounters::GetReflection()->GetInt64(shard, type.field(index)));
-    }
+    AddSpaceCounters(space, GetOrDefault<proto::SpaceCounters>(MakeSpaceKey(shard_index)));
   }
   return space;
 }
@@ -102,6 +97,14 @@ void AddToSpaceCounter(proto::SpaceCounters& space, int field_number, int64_t de
   const google::protobuf::Reflection& reflection = *proto::SpaceCounters::GetReflection();
   const auto* field = proto::SpaceCounters::descriptor()->FindFieldByNumber(field_number);
   reflection.SetInt64(&space, field, reflection.GetInt64(space, field) + delta);
+}
+
+void AddSpaceCounters(proto::SpaceCounters& space, const proto::SpaceCounters& addition) {
+  const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
+  for (int index = 0; index < type.field_count(); ++index) {
+    AddToSpaceCounter(space, type.field(index)->number(),
+                      proto::SpaceCounters::GetReflection()->GetInt64(addition, type.field(index)));
+  }
 }
 
 uint32_t ClampPageLimit(uint32_t limit) {

@@ -141,6 +141,11 @@ class Reader {
   // and keeps its result after the second. Neither has any effect in the root.
   void RequireCurrentRoot() const { root_need_ = RootNeed::kRequired; }
   void PreferCurrentRoot() const { root_need_ = std::max(root_need_, RootNeed::kPreferred); }
+  // Returns `status`, a check of a node's record or health, and prefers the root if it has failed.
+  absl::Status ConfirmNodeError(absl::Status status) const {
+    if (!status.ok()) PreferCurrentRoot();
+    return status;
+  }
   RootNeed root_need() const { return root_need_; }
 
   // Returns InvalidArgument for an unknown node.
@@ -163,6 +168,7 @@ void AddImplicitDisk(proto::NodeRecord& node);
 
 // Adds `delta` to a field of `space`, such as kObjectCountFieldNumber.
 void AddToSpaceCounter(proto::SpaceCounters& space, int field_number, int64_t delta);
+void AddSpaceCounters(proto::SpaceCounters& space, const proto::SpaceCounters& addition);
 
 // Returns `limit`, or kMaxPageEntries if it is 0 or larger.
 uint32_t ClampPageLimit(uint32_t limit);

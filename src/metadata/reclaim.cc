@@ -10,6 +10,7 @@
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
 #include "metadata/protection.h"
+#include "metadata/recovery.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -149,12 +150,7 @@ absl::StatusOr<proto::MetaAck> PurgeCopies(Transaction& state,
 absl::StatusOr<proto::MetaAck> UnfreezeDeletes(Transaction& state,
                                                const proto::UnfreezeDeletesRequest& request) {
   if (state.store().Get(kDeletesFrozenKey) == request.freeze_id()) {
-    state.Delete(std::string(kDeletesFrozenKey));
-    // The nodes must repeat the reports of unknown files that the freeze has ignored.
-    auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
-    cluster.set_unfreeze_count(cluster.unfreeze_count() + 1);
-    cluster.set_unfrozen_at_unix_ms(state.now_unix_ms());
-    state.Put(kClusterKey, cluster);
+    EndFreeze(state.mutable_store(), state.now_unix_ms());
   }
   return proto::MetaAck();
 }

@@ -31,6 +31,15 @@ void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id, int
   state.Put(std::string(metadata::kLeaseKey), lease.SerializeAsString());
 }
 
+void EndFreeze(KeyValueTransaction& state, int64_t now_unix_ms) {
+  state.Delete(std::string(kDeletesFrozenKey));
+  // The nodes must repeat the reports of unknown files that the freeze has ignored.
+  auto cluster = metadata::Reader(state).GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
+  cluster.set_unfreeze_count(cluster.unfreeze_count() + 1);
+  cluster.set_unfrozen_at_unix_ms(now_unix_ms);
+  state.Put(std::string(metadata::kClusterKey), cluster.SerializeAsString());
+}
+
 void DeposeLeader(proto::LeaseRecord& lease, uint64_t step) {
   lease.set_epoch(lease.epoch() + step);
   lease.set_revision(lease.revision() + step);

@@ -21,6 +21,8 @@ namespace stripeline {
 void BeginRecovery(KeyValueTransaction& state, const std::string& freeze_id,
                    int64_t lost_unix_ms = INT64_MAX);
 
+void EndFreeze(KeyValueTransaction& state, int64_t now_unix_ms);
+
 // Advances the epoch by `step`. The lease is not released, so a successor still waits until the
 // leader's grants have expired.
 void DeposeLeader(proto::LeaseRecord& lease, uint64_t step);

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/version.h"
+#include "metadata/groups.h"
 #include "metadata/handlers.h"
+#include "metadata/ownership.h"
 #include "metadata/policy.h"
 
 namespace stripeline::metadata {
@@ -30,6 +32,8 @@ Method DefineMethod() {
       [](StateAccess<kKind> state,
          const proto::MetaRequest& envelope) -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const Request request, ParseRequestBody<Request>(envelope));
+    if (envelope.is_partitioned())
+      RETURN_IF_ERROR(CheckOwnership(state, envelope.group_id(), request));
     if constexpr (kNeedsSignerCheck<Request>) {
       if (IsSignerRefused(state, request.signer_access_key())) {
         MetaResponseOf<Request> refusal;
@@ -59,6 +63,20 @@ const Method* FindMethod(std::string_view name) {
 #undef STRIPELINE_SOFT_STATE_METHOD
   const auto entry = kMethods->find(ToAbsl(name));
   return entry == kMethods->end() ? nullptr : &entry->second;
+}
+
+constexpr const char* kStaleRootCopyMessage = "the copy of the root's tables may be stale";
+
+// Returns an error if the handler's result cannot be used. See Reader::RequireCurrentRoot.
+absl::Status CheckRootNeed(const Reader& state, const proto::MetaRequest& request) {
+  if (request.root_copy() == proto::ROOT_COPY_CURRENT || state.root_need() == RootNeed::kNone) {
+    return absl::OkStatus();
+  }
+  if (request.root_copy() == proto::ROOT_COPY_UNCHECKED)
+    return absl::AbortedError(kStaleRootCopyMessage);
+  if (state.root_need() == RootNeed::kPreferred) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat(request.method(), " needs the root, which does not answer"));
 }
 
 // The time cursors lie in the future only after cluster time has gone back. Without this they would
@@ -110,7 +128,9 @@ absl::StatusOr<std::string> RunQuery(const KeyValueReader& store, const proto::M
                                      const LookupObserver* observer) {
   const Method* method = FindMethod(request.method());
   STRIPELINE_CHECK(method != nullptr && method->query != nullptr);
-  absl::StatusOr<std::string> result = method->query(Reader(store, observer), request);
+  const Reader state(store, observer);
+  absl::StatusOr<std::string> result = method->query(state, request);
+  RETURN_IF_ERROR(CheckRootNeed(state, request));
   if (!result.ok()) return AddContext(result.status(), request.method());
   return result;
 }
@@ -123,9 +143,14 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
   Transaction state(store, environment, request.request_id());
   state.set_partitioned(request.is_partitioned());
   absl::StatusOr<std::string> result = RunMethod(state, *method, request);
+  RETURN_IF_ERROR(CheckRootNeed(state, request));
   if (!result.ok()) return AddContext(result.status(), request.method());
   state.Finish();
   return result;
+}
+
+bool IsStaleRootCopyError(const absl::Status& status) {
+  return absl::IsAborted(status) && status.message() == kStaleRootCopyMessage;
 }
 
 absl::Status CheckFormatVersion(const KeyValueReader& store) {
@@ -136,17 +161,24 @@ absl::Status CheckFormatVersion(const KeyValueReader& store) {
                    ", but this build reads at most ", kProtocolVersion));
 }
 
+proto::ClusterRecord ReadClusterStatus(const KeyValueReader& store) {
+  const Reader state(store);
+  auto cluster = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
+  if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
+    cluster.set_deletes_frozen(true);
+    cluster.set_delete_freeze_id(*freeze_id);
+  }
+  cluster.set_is_policy_suspended(IsPolicySuspended(state));
+  return cluster;
+}
+
 proto::ClusterView ReadClusterView(const KeyValueReader& store, uint64_t known_topology_version) {
   const Reader state(store);
   proto::ClusterView view;
-  *view.mutable_cluster() = state.GetOrDefault<proto::ClusterRecord>(kClusterKey);
-  if (const std::optional<std::string> freeze_id = store.Get(kDeletesFrozenKey)) {
-    view.mutable_cluster()->set_deletes_frozen(true);
-    view.mutable_cluster()->set_delete_freeze_id(*freeze_id);
-  }
-  view.mutable_cluster()->set_is_policy_suspended(IsPolicySuspended(state));
+  *view.mutable_cluster() = ReadClusterStatus(store);
   *view.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
   *view.mutable_space() = state.GetSpace();
+  AddGroupSpace(state, *view.mutable_space());
   if (view.cluster().topology_version() == known_topology_version) return view;
   for (auto& rack : state.List<proto::RackRecord>(MakeKey(Table::kRack))) {
     *view.add_racks() = std::move(rack);

@@ -27,6 +27,13 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
                                            const Environment& environment,
                                            const proto::MetaRequest& request);
 
+// Whether a request with ROOT_COPY_UNCHECKED had no effect, and must run again once the group has
+// caught up with the root.
+bool IsStaleRootCopyError(const absl::Status& status);
+
+// Returns the ClusterRecord with the fields that only a view has.
+proto::ClusterRecord ReadClusterStatus(const KeyValueReader& store);
+
 // Returns FailedPrecondition if `store` was written in a later format than this build's.
 absl::Status CheckFormatVersion(const KeyValueReader& store);
 

@@ -5,6 +5,7 @@
 #include "metadata/disk_state.h"
 #include "metadata/maintenance.h"
 #include "metadata/object_version.h"
+#include "metadata/root_changes.h"
 
 namespace stripeline::metadata {
 
@@ -15,7 +16,12 @@ proto::CursorRecord& Transaction::GetCursors() {
 
 proto::JobCounters& Transaction::GetJobCounters(const std::string& job_id) {
   const auto [entry, is_new] = job_counters_.try_emplace(MakeKey(Table::kJobCounters, job_id));
-  if (is_new) entry->second = GetOrDefault<proto::JobCounters>(entry->first);
+  if (!is_new) return entry->second;
+  if (auto counters = Find<proto::JobCounters>(entry->first)) {
+    entry->second = *std::move(counters);
+  } else if (!job_id.empty()) {
+    PreferCurrentRoot();
+  }
   return entry->second;
 }
 
@@ -36,10 +42,16 @@ bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
   return node.ok() && (*node)->reconciled() && environment_.is_node_alive(node_id) &&
          GetMaintenanceRemainingMs(**node, now_unix_ms()) == 0 &&
          GetDiskMode(**node, copy.disk_index()) != proto::DISK_RETIRED &&
+         !AwaitsComparison(**node, copy.disk_index()) &&
          environment_.is_disk_serving(node_id, copy.disk_index());
 }
 
+void Transaction::FinishRootChange() {
+  if (!shared_keys_.empty()) RecordRootChange(*this, std::exchange(shared_keys_, {}));
+}
+
 void Transaction::Finish() {
+  FinishRootChange();
   if (cursors_ && cursors_->SerializeAsString() != store_.Get(kCursorKey).value_or("")) {
     Put(kCursorKey, *cursors_);
   }

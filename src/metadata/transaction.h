@@ -105,6 +105,8 @@ class Transaction : public Reader {
   // The tombstones that it has made and not handed out. See metadata/deletion_rule.h.
   std::vector<proto::CopyRecord>& new_tombstones() { return new_tombstones_; }
 
+  // Numbers the writes to shared tables so far as one change. See metadata/root_changes.h.
+  void FinishRootChange();
   void Finish();
 
  private:

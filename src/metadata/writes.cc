@@ -54,9 +54,10 @@ absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
   ASSIGN_OR_RETURN(const proto::NodeRecord* node, state.GetCachedNode(synced.node_id()));
   const absl::Status status = CheckCopyHolder(*node, GetCopyHolder(synced));
   if (status.ok() || IsCopyConfirmed(*node, *copy, synced.disk_index(), length)) {
-    return CheckHolderIsServing(state.environment().get_node_status(synced.node_id()), synced);
+    return state.ConfirmNodeError(
+        CheckHolderIsServing(state.environment().get_node_status(synced.node_id()), synced));
   }
-  return AddContext(status, "copy_id=" + EncodeHex(synced.copy_id()));
+  return state.ConfirmNodeError(AddContext(status, "copy_id=" + EncodeHex(synced.copy_id())));
 }
 
 absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequest& request) {

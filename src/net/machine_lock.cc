@@ -65,8 +65,9 @@ absl::StatusOr<std::vector<FileDescriptor>> LockMachine(const ClusterConfig& con
   if (!NeedsOwnMachine(config, process)) return locks;
   ASSIGN_OR_RETURN(const std::string ca_certificate,
                    ReadWholeFile(config.GetCaCertificatePath(), kMaxPemFileBytes));
-  const std::string lock_name =
+  std::string lock_name =
       absl::StrFormat("stripeline-%08x-%s", ComputeHash(ca_certificate), GetRoleName(process.role));
+  if (process.group != kRootGroup) absl::StrAppend(&lock_name, "-", process.group);
   ASSIGN_OR_RETURN(locks.emplace_back(), LockNetworkNamespace(lock_name, process));
   // Containers usually share at least one of these two with their machine.
   for (const char* path : {"/proc/self/ns/user", "/proc/self/ns/time"}) {

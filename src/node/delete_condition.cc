@@ -11,8 +11,11 @@ namespace stripeline {
 
 Task<DeleteDecision> EvaluateDeleteCondition(NodeContext& context, IoClass io_class, CopyId copy_id,
                                              proto::DeleteCondition condition) {
-  const auto is_certain = [&, start_unix_ms = context.heartbeats.GetContactStartUnixMs(
-                                  Clock::now())](uint64_t file_length) {
+  // Heartbeats check only the root's history.
+  const int64_t start_unix_ms = copy_id.GetOwnerGroup() == kRootGroup
+                                    ? context.heartbeats.GetContactStartUnixMs(Clock::now())
+                                    : HeartbeatHistory::kNoContact;
+  const auto is_certain = [&](uint64_t file_length) {
     return metadata::IsTombstoneCertain(condition, start_unix_ms, file_length);
   };
   if (is_certain(UINT64_MAX)) co_return DeleteDecision::kDelete;

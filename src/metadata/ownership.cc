@@ -1,0 +1,123 @@
+#include "metadata/ownership.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "metadata/methods.h"
+#include "metadata/slots.h"
+
+namespace stripeline::metadata {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+constexpr SlotIndex kSlotsPerByte = 8;
+
+// Clients probe any member for the lease, each group has its own counters of a job, and gateways
+// read the keys from any group while the root is down.
+template <typename Request>
+constexpr bool kIsRootOnly =
+    std::same_as<Request, proto::DeleteBucketRequest> ||
+    (RootRequest<Request> &&
+     !OneOf<Request, proto::GetLeaseRequest, proto::ListJobsRequest, proto::ListAccessKeysRequest>);
+
+bool IsOwnedIdField(const FieldDescriptor& field) {
+  constexpr std::array kSuffixes = {"block_id", "copy_id", "stripe_id", "write_id", "attempt_id"};
+  std::string_view name = field.name();
+  if (name.ends_with('s')) name.remove_suffix(1);
+  return field.type() == FieldDescriptor::TYPE_BYTES &&
+         std::ranges::any_of(kSuffixes, [&](const char* suffix) { return name.ends_with(suffix); });
+}
+
+absl::Status CheckIdOwner(const FieldDescriptor& field, const std::string& id, GroupId group) {
+  // The handler refuses a malformed ID.
+  if (id.size() != kIdSizeBytes || GetOwnerGroup(id) == group) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat("%s=%s belongs to group %d, not to group %d",
+                                                       field.name(), EncodeHex(id),
+                                                       GetOwnerGroup(id), group));
+}
+
+}  // namespace
+
+std::string EncodeOwnedSlots(const proto::SlotMap& map, GroupId group) {
+  std::string bits(kSlotCount / kSlotsPerByte, '\0');
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    char& byte = bits[slot / kSlotsPerByte];
+    if (GetSlotGroup(map, slot) == group)
+      byte = static_cast<char>(byte | (1 << (slot % kSlotsPerByte)));
+  }
+  return bits;
+}
+
+uint32_t CountOwnedSlots(const Reader& state) {
+  const std::optional<std::string> bits = state.store().Get(kOwnedSlotsKey);
+  if (!bits) return kSlotCount;
+  uint32_t slot_count = 0;
+  for (const char byte : *bits) slot_count += std::popcount(static_cast<unsigned char>(byte));
+  return slot_count;
+}
+
+absl::Status SlotChecker::CheckKey(std::string_view bucket, std::string_view key) const {
+  const SlotIndex slot = GetKeySlot(bucket, key);
+  const bool is_owned =
+      owned_slots_.empty()
+          ? group_ == kRootGroup
+          : ((owned_slots_[slot / kSlotsPerByte] >> (slot % kSlotsPerByte)) & 1) != 0;
+  if (is_owned) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the key has slot=%d, which group %d does not own", slot, group_));
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): no request type contains itself.
+IdChecker::IdChecker(const google::protobuf::Descriptor& type) {
+  for (int index = 0; index < type.field_count(); ++index) {
+    const FieldDescriptor* field = type.field(index);
+    if (IsOwnedIdField(*field)) id_fields_.push_back(field);
+    if (field->message_type() == nullptr) continue;
+    IdChecker checker(*field->message_type());
+    if (checker.id_fields_.empty() && checker.nested_fields_.empty()) continue;
+    nested_fields_.push_back({.field = field, .checker = std::move(checker)});
+  }
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): as above.
+absl::Status IdChecker::CheckIds(const google::protobuf::Message& message, GroupId group) const {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::string scratch;
+  for (const FieldDescriptor* field : id_fields_) {
+    const int count = field->is_repeated() ? reflection.FieldSize(message, field) : 1;
+    for (int index = 0; index < count; ++index) {
+      const std::string& id =
+          field->is_repeated()
+              ? reflection.GetRepeatedStringReference(message, field, index, &scratch)
+              : reflection.GetStringReference(message, field, &scratch);
+      RETURN_IF_ERROR(CheckIdOwner(*field, id, group));
+    }
+  }
+  for (const auto& [field, checker] : nested_fields_) {
+    const int count = field->is_repeated() ? reflection.FieldSize(message, field) : 1;
+    for (int index = 0; index < count; ++index) {
+      RETURN_IF_ERROR(checker.CheckIds(field->is_repeated()
+                                           ? reflection.GetRepeatedMessage(message, field, index)
+                                           : reflection.GetMessage(message, field),
+                                       group));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool IsRootOnlyMethod(std::string_view method) {
+#define STRIPELINE_METHOD_SCOPE(name, response, kind) \
+  {#name "Request", kIsRootOnly<proto::name##Request>},
+  static const auto* const kMethods = new absl::flat_hash_map<std::string, bool>{
+      STRIPELINE_META_STATE_METHODS(STRIPELINE_METHOD_SCOPE)
+          STRIPELINE_META_SOFT_STATE_METHODS(STRIPELINE_METHOD_SCOPE)};
+#undef STRIPELINE_METHOD_SCOPE
+  const auto entry = kMethods->find(ToAbsl(method));
+  return entry != kMethods->end() && entry->second;
+}
+
+}  // namespace stripeline::metadata
