@@ -60,9 +60,10 @@ Reclaiming a spare reads and writes the same keys as before. It was not timed.
 
 ## With several groups
 
-The rule reads one store: that group's branch, freeze, recovery number and quarantine. What remains to do:
+The rule reads one store: that group's branch, freeze, recovery number and quarantine. [metadata-groups.md](metadata-groups.md) has what was built around it:
 
-- A node reports each group's directory to that group, with `owner_group_id`. Any other group refuses the report, and its absence means group 0.
-- A node keeps one `HeartbeatHistory` and one latest epoch for each group. A group that does not check the node's mark itself gets no contact, so its conditional files are quarantined.
+- A file's ID names its group, and any other group refuses a request with that ID.
+- The root witnesses the groups' marks, and the nodes only the root's. So a node has no contact with another group, and quarantines that group's conditional files.
+- The cluster keeps one freeze and one epoch.
 - A release from another group is repeated if the sender is restored, which is why `ReleaseRange` is idempotent (447b906), and lost if the receiver is, which only leaks.
 - "All blocks are intact" holds for one group, which is enough while stripes do not span groups.

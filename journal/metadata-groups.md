@@ -1,6 +1,6 @@
 # Metadata groups: the protocol
 
-Status: designed and model-checked. The product still has one group.
+Status: a fixed number of groups is [built](#a-fixed-number-of-groups). Moving a slot is designed and model-checked.
 
 ## Problem
 
@@ -19,6 +19,61 @@ A stored cluster opens as the root and group 0 in one log, which owns every slot
 | Separate layers for names and blocks | Two commits a PUT and two lookups a GET, and every delete and restore spans groups |
 | Independent cells behind a router | Listings and keys still span cells, a rebuild uses one cell's links, and a split copies the data |
 | An existing store | FoundationDB and TiKV are not packaged for Debian; the others lost a write after a disk rollback ([metadata-log.md](metadata-log.md)) |
+
+## A fixed number of groups
+
+### The owner of a file
+
+Only a file's owner may call it unknown, so a node must know the owner without asking. A directory per group would have changed the disk layout and every node request. Instead, a new
+ID of another group than the root has a 48-bit marker and the group's number in its low word, and keeps 72 random bits. The high word, which selects subdirectories and digests, stays random.
+The root's new IDs never have the marker, so only IDs of earlier releases can have it by chance. The odds are computed, with 64 MiB blocks and five IDs for each:
+
+| Marker and random bits | A stored ID of 40 PB has the marker | Two block IDs collide: 40 PB, 8 groups | 1 EB, 64 groups |
+|---|---|---|---|
+| 40 and 80 | 3 in 1,000 | 4 in 100 million | 3 in a million |
+| **48 and 72** | 1 in 100,000 | 1 in 100,000 | 7 in 10,000 |
+| 56 and 64 | 4 in 100 million | 2 in 1,000 | 0.16 |
+
+An exabyte of earlier IDs would make the first 3 in 10,000. A false marker is harmless while the cluster has one group, because nothing reads it then. A split should scan for one first. A collision fails the second commit.
+
+### What the groups know of the root
+
+Each group's writer copies the root's tables into its own log (`metadata/root_copy.h`), so every transaction still reads one store, and no handler knows of groups. The root lists the keys of each numbered change;
+a new group, one that is 100,000 changes behind, and all of them after a recovery of the root make a paged full copy.
+
+| How a request sees a change of the root | Why not, or why |
+|---|---|
+| Every client sends the highest change number that it has seen | One change just before the root fails would block all of that client's requests. And a bucket that another gateway created would still be missed. |
+| The root waits for all groups at each change | A group that is down would stop bucket creation and the start of nodes |
+| Groups serve under a lease of the root | An outage of the root would stop everything |
+| **A group catches up before it refuses** | A missing bucket, node or job, or another epoch, discards the result; the writer syncs, and the request runs again. A successful request costs nothing. |
+
+That covers changes which permit something. Each of those which forbid something has its own rule:
+
+- A **revocation** and the start of a maintenance wait until every group has applied them.
+- A **node's restart** matters only to its reconcile, so a group catches up before each request of a node. `reconciled` is each group's own, and so is a flag for each disk.
+- The **end of a drain** is a proposal. A group without blocks there marks the node drained in its own copy, which refuses later commits; any other sends a notice. Asking the groups first and then
+  committing at the root would miss a write between the two. The root cannot tell that an undrained node is empty, so a change of rack now needs a drain even then.
+- An **old leader** can commit to a group for 250 ms longer. Its commits are verified as before, and nodes refuse its deletes.
+
+Liveness is the list of nodes that are not alive with all disks serving. The root builds it once for all groups, at most every 10 µs times the node count, and sends it only after a change. Two seconds after
+its last sync, a group counts no node as alive, so it reclaims nothing, and it collects no garbage. But it takes a node's word that a write is synced.
+
+### Rollbacks
+
+| Who witnesses a group's marks | Cost |
+|---|---|
+| Each node, by a heartbeat to each group | 640,000 calls a second and 3 million connections at 10,000 nodes and 64 groups |
+| Each node, through the root's heartbeats | Nodes times groups marks a second on the root's writer |
+| **The root, in its log; the nodes witness the root** | Four transactions a second for each group |
+
+If both are rolled back, as when they share machines, the nodes reveal the root's loss, and every group follows the root's recovery. The price is that a node cannot rule out a rollback of another group,
+so the files of that group's crashed writes stay for the quarantine.
+
+The design had a freeze and an epoch for each group. They are one for the cluster instead: the root's rules for disks and racks must know that *any* group is restored, and one epoch revokes the tombstones
+in flight with no change to the nodes. The cost is that a restore of one group stops the freeing of space in all until `fsck` has passed. A group freezes itself first, and serves nothing until the root has followed.
+
+A restored root could give a forgotten node's ID to another node, and hide the objects of a forgotten bucket. So groups offer both back, and a new node waits for that.
 
 ## Moving a slot (`models/slot_move.pml`)
 
