@@ -44,19 +44,28 @@ groups:
         annotations:
           summary: Data has lacked redundancy for six hours. See `stripeline status`.
       - alert: StripelineMetadataVoterMissing
-        expr: max(stripeline_metadata_members) < 5 or sum(stripeline_metadata_voter_ready) < 5
+        expr: max by (group) (stripeline_metadata_members) < 5 or sum by (group) (stripeline_metadata_voter_ready) < 5
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: Fewer than five metadata voters are ready. See `stripeline metadata status`.
       - alert: StripelineNoMetadataWriter
-        expr: absent(stripeline_metadata_is_writer == 1)
+        expr: >
+          absent(stripeline_metadata_is_writer == 1)
+          or max by (group) (stripeline_metadata_is_writer) == 0
+          or max by (group) (up{job="stripeline", role="meta"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The metadata service has no writer, so writes and archival fail.
+          summary: A metadata group has no writer, so its writes and archival fail.
+      - alert: StripelineMetadataRootUnreachable
+        expr: stripeline_metadata_root_unreachable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot catch up with the root, so its group frees no space. See its log."
       - alert: StripelineDamagedCopies
-        expr: max(stripeline_space{counter="damaged_copy_count"}) > 0
+        expr: sum(max by (group) (stripeline_space{counter="damaged_copy_count"})) > 0
         for: 1h
         labels: {severity: critical}
         annotations:

@@ -148,7 +148,6 @@ Task<absl::Status> GroupGate::CatchUpWithRoot() {
 Task<absl::Status> GroupGate::AskWriterToCatchUp() {
   proto::MetaRequest request;
   request.set_method(proto::CatchUpWithRootRequest::descriptor()->name());
-  request.set_group_id(options_.group);
   co_return (co_await query_writer_(std::move(request))).status();
 }
 

@@ -63,6 +63,16 @@ void ExportSpaceMetrics(RoleContext& context, ReplicatedStore& store) {
   };
 }
 
+void ExportRootLinkMetrics(RoleContext& context, const RootLink* link) {
+  auto& gauge = MetricFactory(context.metrics, "stripeline_")
+                    .AddGauge("metadata_root_unreachable",
+                              "1 on the writer of a group that cannot catch up with the root");
+  context.update_metrics = [&gauge, link, update_others = std::move(context.update_metrics)] {
+    update_others();
+    gauge.Set(link != nullptr && link->HasTriedInThisTerm() && !link->status().ok() ? 1 : 0);
+  };
+}
+
 // Serves proto/meta_forwarding.proto. The writer authorizes a forwarded request as a direct one.
 void RegisterForwardingMethods(RpcServer& server, RequestForwarder& forwarder, MetaService& service,
                                RequestCounters& request_counters) {
@@ -108,8 +118,13 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   VersionGate version_gate(context, *store, server);
   CO_ASSIGN_OR_RETURN(const MetalogOptions options, ParseMetalogOptions(context.config));
   RequestForwarder forwarder(context, *store);
-  MetaService service(*store, std::bind_front(&RequestForwarder::QueryWriter, &forwarder),
-                      options.quarantine_duration, metadata::kDefaultWriteTimeout, groups);
+  const auto query_writer = [&](proto::MetaRequest request) {
+    request.set_group_id(group);
+    request.set_group_count(groups.group_count);
+    return forwarder.QueryWriter(std::move(request));
+  };
+  MetaService service(*store, query_writer, options.quarantine_duration,
+                      metadata::kDefaultWriteTimeout, groups);
   // A gateway may be newer than this member's configuration.
   absl::flat_hash_set<std::string> control_names = {std::string(kAdminIdentity)};
   for (const ProcessConfig& archiver : context.config.archivers)
@@ -149,6 +164,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   ExportSpaceMetrics(context, *store);
+  ExportRootLinkMetrics(context, service.groups().root_link());
   context.check_health = [&store, &service] {
     return store->IsReady() && IsClusterTimeSynchronized()
                ? service.groups().CheckReady()
