@@ -23,6 +23,10 @@ constexpr Duration kMaxBatchTime = 20ms;
 constexpr double kPollsPerFrame = 4;
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 2ms;
+// A longer wait for an acknowledgement is polled at this fraction of its duration.
+constexpr int kPollsPerWait = 4;
+// Under kCatchUpTime, so that a flow makes up for a poll that came late.
+constexpr Duration kMaxPeerWindowPollInterval = 40ms;
 
 // The part of kPacingSlack that yielding leaves for a late timer.
 constexpr Duration kYieldMargin = 3ms;
@@ -108,12 +112,14 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
       static_cast<double>(sample.unacknowledged_bytes + frame_bytes) - GetBaseWindowBytes(sample);
   is_window_limited_ = excess_bytes > window_extension_;
   const uint64_t bytes = is_window_limited_ ? 0 : ClipToPeerWindow(sample, frame_bytes);
+  max_peer_window_bytes_ = std::max(max_peer_window_bytes_, sample.peer_window_bytes);
+  if (bytes == 0 && !is_window_limited_) return {.retry_at = now + AdaptPeerWindowPollInterval()};
   const double price = GetWireBytes(sample, bytes > 0 ? bytes : frame_bytes);
   if (price > GetMaxBalance()) {
     // The frame cannot be paid for until an acknowledgement is seen. Look for it before the balance
     // stops growing.
     const Duration time_to_limit = FromSeconds((GetMaxBalance() - forward_balance_) / rate_);
-    return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval()),
+    return {.retry_at = now + std::max(time_to_limit / 2, GetPollInterval(now)),
             .awaits_acknowledgement = true};
   }
   const double wait_s =
@@ -121,7 +127,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
                (-kReverseHandshakeBytes - reverse_balance_) / (rate_ * cost_.reverse_ratio));
   if (wait_s > 0) return {.retry_at = now + FromSeconds(wait_s) + kTimerMargin};
   return {.write_bytes = bytes,
-          .retry_at = now + GetPollInterval(),
+          .retry_at = now + GetPollInterval(now),
           .exceeds_base_window = excess_bytes > 0,
           .awaits_acknowledgement = is_window_limited_};
 }
@@ -131,6 +137,7 @@ void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
   forward_balance_ -= price;
   forward_charged_ += price;
   written_ += price;
+  written_at_ = updated_at_;
   in_flight_ += price;
   if (has_min_rate_) UpdateQueuedMode();
 }
@@ -157,7 +164,22 @@ TimePoint FlowPacer::GetCatchUpEndTime(TimePoint now) {
   return now + FromSeconds(std::min(-forward_balance_ / rate_, ToSeconds(kCatchUpTime)));
 }
 
-Duration FlowPacer::GetPollInterval() const {
+Duration FlowPacer::GetPollInterval(TimePoint now) const {
+  return std::clamp((now - written_at_) / kPollsPerWait, GetMinPollInterval(), kPacingSlack);
+}
+
+// Aims at one poll for each half of the peer's buffer, so that the peer never runs out of bytes.
+Duration FlowPacer::AdaptPeerWindowPollInterval() {
+  const double elapsed_s = ToSeconds(updated_at_ - std::exchange(peer_blocked_at_, updated_at_));
+  const double written = written_ - std::exchange(peer_blocked_written_, written_);
+  const double target_bytes = static_cast<double>(max_peer_window_bytes_) / 2;
+  const double interval_s = std::min(2 * ToSeconds(peer_window_poll_interval_),
+                                     elapsed_s * (target_bytes + 1) / (written + 1));
+  return peer_window_poll_interval_ =
+             std::clamp(FromSeconds(interval_s), GetMinPollInterval(), kMaxPeerWindowPollInterval);
+}
+
+Duration FlowPacer::GetMinPollInterval() const {
   const double frame_s = cost_.frame_segments * kSegmentWireBytes / std::max(rate_, 1.0);
   return std::clamp(FromSeconds(frame_s / kPollsPerFrame), kMinPollInterval, kMaxPollInterval);
 }

@@ -52,7 +52,11 @@ class FlowPacer {
 
   // Starts with a rate of zero.
   FlowPacer(const FlowCost& cost, TimePoint now)
-      : cost_(cost), updated_at_(now), period_start_(now), window_floors_{{.time = now}} {}
+      : cost_(cost),
+        updated_at_(now),
+        written_at_(now),
+        period_start_(now),
+        window_floors_{{.time = now}} {}
 
   // The minimum rate, as a fraction of the granted one. At most 0.5.
   static constexpr double kMinRateFraction = 0.5;
@@ -96,8 +100,9 @@ class FlowPacer {
   // Returns when the current rate will cover the bytes sent ahead. The grant must last until then.
   TimePoint GetCatchUpEndTime(TimePoint now);
 
-  // Returns how long to wait between samples while bytes are unacknowledged.
-  Duration GetPollInterval() const;
+  // Returns how long to wait for the next sample while bytes are unacknowledged. It grows with the
+  // time since the last write, so that a blocked flow costs little CPU time.
+  Duration GetPollInterval(TimePoint now) const;
 
  private:
   // A window that starts at `time` holds as long as balance + forfeited bytes stays above `bytes`.
@@ -112,6 +117,9 @@ class FlowPacer {
   // What may be in flight beyond the allowance.
   double GetQueuedBytes() const { return is_queued() ? earned_rate() * ToSeconds(kCapWindow) : 0; }
   void UpdateQueuedMode();
+  Duration GetMinPollInterval() const;
+  // Returns how long to wait for the peer's closed window. The kernel reports no such event.
+  Duration AdaptPeerWindowPollInterval();
   double GetMaxBalance() const;
   void RecordWindowFloor();
   double GetMaxCatchUpBytes() const;
@@ -123,6 +131,7 @@ class FlowPacer {
   bool has_min_rate_ = false;
   double rate_ = 0;
   TimePoint updated_at_;
+  TimePoint written_at_;
   TimePoint queued_until_;
   // The period over which the rate is compared with the minimum, and `written_` at its start.
   TimePoint period_start_;
@@ -137,6 +146,11 @@ class FlowPacer {
   double in_flight_ = 0;  // As of the last sample or write, so never below the true value.
   double window_extension_ = 0;
   bool is_window_limited_ = false;  // As of the last decision.
+  uint64_t max_peer_window_bytes_ = 0;
+  // When the peer's window was last found closed, and `written_` at that time.
+  TimePoint peer_blocked_at_;
+  double peer_blocked_written_ = 0;
+  Duration peer_window_poll_interval_{};
   // Back to the last one before the current window. Between two, the floor rises with the rate.
   std::deque<WindowFloor> window_floors_;
 };
