@@ -11,6 +11,8 @@ namespace stripeline {
 namespace {
 
 constexpr uint64_t kMinRunBytes = 128 * kKiB;
+// A job costs two wakeups, so it continues with further runs for this long.
+constexpr Duration kMinJobTime = 2ms;
 
 }  // namespace
 
@@ -43,12 +45,17 @@ absl::StatusOr<ScannedCopy> ScannedCopy::Create(const DiskSet& disks, JobPriorit
 Task<absl::StatusOr<proto::CopyReport>> ReportCopy(ScannedCopy copy) {
   Disk& disk = *copy.disk.disk;
   PieceScanner& scanner = *copy.scanner;
-  const auto digest_run = [&] {
-    const uint64_t remaining_bytes = scanner.info().length - scanner.digests().length();
-    return scanner.DigestMore(*disk.ReserveRun(remaining_bytes, kMinRunBytes));
+  const auto digest_runs = [&]() -> absl::StatusOr<bool> {
+    const TimePoint deadline = Clock::now() + kMinJobTime;
+    while (true) {
+      const uint64_t remaining_bytes = scanner.info().length - scanner.digests().length();
+      ASSIGN_OR_RETURN(const bool is_complete,
+                       scanner.DigestMore(*disk.ReserveRun(remaining_bytes, kMinRunBytes)));
+      if (is_complete || Clock::now() >= deadline) return is_complete;
+    }
   };
   for (bool is_complete = false; !is_complete;) {
-    CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.priority, digest_run));
+    CO_ASSIGN_OR_RETURN(is_complete, co_await disk.Run(copy.priority, digest_runs));
   }
   proto::CopyReport report;
   report.set_copy_id(scanner.info().copy_id.ToBytes());

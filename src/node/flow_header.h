@@ -21,13 +21,16 @@ inline constexpr char kFlowMarker = 'F';
 // version 2 finds no such flow, and resets the connection.
 inline constexpr uint32_t kResumedFlowBit = uint32_t{1} << 31;
 
+inline constexpr uint64_t kFrameSizeUnitBytes = 4096;
+
 // Every bit pattern is valid; the receiver accepts only a flow that its own task lists.
 struct FlowHeader {
   boost::endian::little_uint64_buf_t task_id;
   boost::endian::little_uint32_buf_t flow_index;
   boost::endian::little_uint64_buf_t payload_bytes;
   // Non-zero if a frame has several segments, which the receiver's kernel acknowledges by itself.
-  boost::endian::little_uint8_buf_t has_long_frames;
+  // A frame is then shorter than this many kFrameSizeUnitBytes. Protocol version 2 sends 1.
+  boost::endian::little_uint8_buf_t long_frame_size;
 };
 
 struct FlowResumption {

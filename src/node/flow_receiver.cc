@@ -17,6 +17,8 @@ constexpr uint64_t kTlsMemoryBytes = 144 * kKiB;
 // after this long, the predecessor was corrupted.
 constexpr Duration kGapTimeout = 5s;
 
+constexpr uint64_t kMinLargeFrameBytes = 64 * kKiB;
+
 absl::Status MakeAbortedError() { return absl::AbortedError("the flow was aborted"); }
 
 Task<absl::Status> ReadExactly(TlsSocket& socket, void* data, size_t size) {
@@ -73,10 +75,7 @@ FlowReceiver::FlowReceiver(std::string sender_name, uint64_t payload_bytes, uint
     : sender_name_(std::move(sender_name)),
       payload_bytes_(payload_bytes),
       queue_bytes_(queue_bytes),
-      received_bytes_counter_(received_bytes) {
-  // With twice the limit, the queue moves each byte at most once to make room.
-  plaintext_.reserve(std::min(payload_bytes, 2 * queue_bytes + kMaxTlsRecordBytes));
-}
+      received_bytes_counter_(received_bytes) {}
 
 uint64_t FlowReceiver::EstimateMemoryBytes(uint64_t payload_bytes, uint64_t queue_bytes) {
   return kTlsMemoryBytes + std::min(payload_bytes, 2 * queue_bytes);
@@ -97,6 +96,11 @@ absl::Status FlowReceiver::Attach(IncomingFlow& flow) {
   for (auto& [earlier_index, earlier] : connections_) {
     std::ignore = earlier.socket->socket().cancel(ignored);
   }
+  reads_on_demand_ =
+      flow.header.long_frame_size.value() * kFrameSizeUnitBytes > kMinLargeFrameBytes;
+  // With twice the limit, the queue moves each byte at most once to make room.
+  const uint64_t limit_bytes = reads_on_demand_ ? kMaxTlsRecordBytes : queue_bytes_;
+  plaintext_.reserve(std::min(payload_bytes_, (2 * limit_bytes) + kMaxTlsRecordBytes));
   connections_[index] = std::move(flow);
   readable_.NotifyAll();
   return absl::OkStatus();
@@ -106,8 +110,14 @@ Task<absl::StatusOr<IncomingFlow>> FlowReceiver::Run() {
   const uint64_t record_bytes = ChooseRecordBytes(payload_bytes_);
   while (!is_complete()) {
     if (is_aborted_) co_return MakeAbortedError();
-    if (connections_.empty() || plaintext_.size() >= queue_bytes_) {
+    if (connections_.empty() || is_queue_full()) {
+      // This also makes the kernel buffer and acknowledge that much.
+      if (reads_on_demand_ && !connections_.empty()) {
+        connections_.rbegin()->second.socket->DeferWakeup(2 * queue_bytes_);
+      }
+      is_run_paused_ = true;
       co_await readable_.Wait();
+      is_run_paused_ = false;
       continue;
     }
     IncomingFlow* flow = SelectConnection();
@@ -120,7 +130,7 @@ Task<absl::StatusOr<IncomingFlow>> FlowReceiver::Run() {
     if (!count.ok()) {
       RemoveFirstConnection();
     } else if (*count == 0) {
-      if (flow->header.has_long_frames.value() != 0) {
+      if (flow->header.long_frame_size.value() != 0) {
         flow->socket->DeferWakeup(std::min(payload_bytes_ - flow->payload_offset, record_bytes));
       }
       co_await flow->socket->WaitForInput();
@@ -169,7 +179,19 @@ void FlowReceiver::Abort() {
   bytes_queued_.NotifyAll();
 }
 
+bool FlowReceiver::TryQueueBytes(size_t size) {
+  while (plaintext_.size() < size) {
+    // Run handles a resumed flow, and finds an error again.
+    if (!is_run_paused_ || connections_.size() != 1) return false;
+    IncomingFlow& flow = connections_.begin()->second;
+    if (flow.payload_offset != received_bytes_ || ReadRecord(flow).value_or(0) == 0) return false;
+    if (is_complete()) readable_.NotifyAll();
+  }
+  return true;
+}
+
 Task<absl::Status> FlowReceiver::WaitForBytes(size_t size) {
+  readable_.NotifyAll();
   wait_start_time_ = Clock::now();
   while (plaintext_.size() < size && !is_aborted_) co_await bytes_queued_.Wait();
   wait_time_ = GetWaitTime();
@@ -179,7 +201,7 @@ Task<absl::Status> FlowReceiver::WaitForBytes(size_t size) {
 
 void FlowReceiver::Consume(size_t size) {
   plaintext_.consume(size);
-  readable_.NotifyAll();
+  if (!reads_on_demand_) readable_.NotifyAll();
 }
 
 Duration FlowReceiver::GetWaitTime() const {

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/wire_cost.h"
 #include "net/async.h"
 #include "net/tls_socket.h"
 #include "node/flow_header.h"
@@ -35,7 +36,8 @@ Task<absl::Status> FinishFlow(IncomingFlow& flow);
 
 // The receiving end of a flow: a bounded queue that Run fills from the flow's connections. It reads
 // even while the consumer waits for another input, because only a read acknowledges a short frame.
-// Used from one event loop.
+// Large frames stay in the socket until the consumer needs them, and so are decrypted into the
+// cache. Used from one event loop.
 class FlowReceiver {
  public:
   // Run stops reading while `queue_bytes` are queued. An empty `sender_name` accepts any peer.
@@ -58,7 +60,9 @@ class FlowReceiver {
 
   bool is_complete() const { return received_bytes_ == payload_bytes_; }
 
-  // Waits until `size` bytes, at most `queue_bytes`, are queued.
+  // Returns whether `size` bytes, at most one record, are queued, after reading what has arrived.
+  bool TryQueueBytes(size_t size);
+  // Waits until they are.
   Task<absl::Status> WaitForBytes(size_t size);
   std::string_view queued_bytes() const { return ViewBytes(plaintext_); }
   void Consume(size_t size);
@@ -70,6 +74,9 @@ class FlowReceiver {
   // connections before it.
   IncomingFlow* SelectConnection();
   void RemoveFirstConnection();
+  bool is_queue_full() const {
+    return plaintext_.size() >= (reads_on_demand_ ? kMaxTlsRecordBytes : queue_bytes_);
+  }
   // Returns the number of bytes that it has read, whether or not they were new.
   absl::StatusOr<size_t> ReadRecord(IncomingFlow& flow);
 
@@ -79,6 +86,8 @@ class FlowReceiver {
   prometheus::Counter& received_bytes_counter_;
   uint64_t received_bytes_ = 0;
   bool is_aborted_ = false;
+  bool reads_on_demand_ = false;
+  bool is_run_paused_ = false;  // Run waits for `readable_`, and so uses no connection.
   Duration wait_time_{};
   std::optional<TimePoint> wait_start_time_;
 

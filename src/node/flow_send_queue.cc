@@ -21,21 +21,39 @@ FlowSendQueue::FlowSendQueue(uint64_t payload_bytes)
 void FlowSendQueue::Append(std::string_view bytes) {
   STRIPELINE_CHECK(bytes.size() <= payload_bytes_ - appended_bytes_);
   while (!bytes.empty()) {
-    const uint64_t offset = appended_bytes_ % record_bytes_;
-    if (offset == 0) {
-      if (unused_space_.empty()) {
-        unused_space_ =
-            ByteBuffer::Allocate(std::min(kAllocationBytes, payload_bytes_ - appended_bytes_));
-      }
-      records_.push_back({.bytes = unused_space_.Slice(0, record_bytes_)});
-      unused_space_ =
-          unused_space_.size() > record_bytes_ ? unused_space_.Slice(record_bytes_) : ByteBuffer();
+    if (unused_space_.empty()) {
+      buffer_ = std::make_shared<ByteBuffer>(
+          ByteBuffer::Allocate(std::min(kAllocationBytes, payload_bytes_ - appended_bytes_)));
+      unused_space_ = buffer_->span();
     }
-    const ByteBuffer& record = records_.back().bytes;
-    const size_t count = bytes.copy(record.data() + offset, record.size() - offset);
+    const uint64_t offset = appended_bytes_ % record_bytes_;
+    const uint64_t size = std::min<uint64_t>(record_bytes_ - offset, unused_space_.size());
+    if (offset == 0) records_.push_back({.bytes = {unused_space_.data(), size}, .owner = buffer_});
+    const size_t count = bytes.copy(unused_space_.data(), size);
+    unused_space_ = unused_space_.subspan(count);
     bytes.remove_prefix(count);
     appended_bytes_ += count;
   }
+}
+
+void FlowSendQueue::AppendShared(std::string_view bytes, const std::shared_ptr<const void>& owner) {
+  STRIPELINE_CHECK(bytes.size() <= payload_bytes_ - appended_bytes_ &&
+                   appended_bytes_ % record_bytes_ == 0);
+  appended_bytes_ += bytes.size();
+  for (uint64_t offset = 0; offset < bytes.size(); offset += record_bytes_) {
+    records_.push_back({.bytes = bytes.substr(offset, record_bytes_), .owner = owner});
+  }
+}
+
+uint64_t FlowSendQueue::GetReadyCiphertextBytes(uint64_t min_bytes) const {
+  constexpr auto kOverheadBytes = static_cast<uint64_t>(kTlsRecordOverheadBytes);
+  const uint64_t incomplete_bytes =
+      appended_bytes_ == payload_bytes_ ? 0 : appended_bytes_ % record_bytes_;
+  const uint64_t ready_bytes = queued_bytes() - incomplete_bytes;
+  const uint64_t record_count =
+      std::min((ready_bytes + record_bytes_ - 1) / record_bytes_,
+               (min_bytes + record_bytes_ + kOverheadBytes - 1) / (record_bytes_ + kOverheadBytes));
+  return std::min(ready_bytes, record_count * record_bytes_) + (record_count * kOverheadBytes);
 }
 
 std::string_view FlowSendQueue::GetNextRecord() const {

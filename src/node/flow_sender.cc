@@ -85,6 +85,11 @@ void FlowSender::Append(std::string_view bytes) {
   if (!queue_.GetNextRecord().empty()) record_ready_.NotifyAll();
 }
 
+void FlowSender::AppendShared(std::string_view bytes, const std::shared_ptr<const void>& owner) {
+  queue_.AppendShared(bytes, owner);
+  record_ready_.NotifyAll();
+}
+
 Task<absl::Status> FlowSender::SendWithRetries() {
   // Without progress. Each failure follows kFlowUserTimeout without an answer.
   constexpr int64_t kMaxConsecutiveFailures = kMaxStallDuration / kFlowUserTimeout;
@@ -126,7 +131,9 @@ Task<absl::Status> FlowSender::OpenFlow(bool may_reuse_connection) {
   if (is_reused) pacer_.ExcludeEarlierTraffic(sample);
   CO_RETURN_IF_ERROR(connection_->SetKeepAlive(kKeepAliveInterval));
   FlowHeader header = options_.header;
-  header.has_long_frames = pacer_.GetAlignedFrameBytes(sample) > sample.segment_bytes;
+  const uint64_t frame_bytes = pacer_.GetAlignedFrameBytes(sample);
+  header.long_frame_size =
+      frame_bytes > sample.segment_bytes ? 1 + (frame_bytes / kFrameSizeUnitBytes) : 0;
   // The header shares a packet with the last handshake message.
   const uint32_t connection_index = connection_count_++;
   if (connection_index == 0) co_return connection_->tls.Encrypt(ViewRecord(header));
@@ -150,7 +157,8 @@ Task<absl::Status> FlowSender::OpenConnection() {
     CO_ASSIGN_OR_RETURN(const bool is_finished, connection.AdvanceHandshake());
     if (is_finished) co_return connection.CheckPeerName(options_.destination);
     while (connection.ciphertext().size() > 0) {
-      CO_ASSIGN_OR_RETURN(const std::optional<Pause> pause, SendFrame());
+      CO_ASSIGN_OR_RETURN(const std::optional<Pause> pause,
+                          SendFrame(connection.ciphertext().size()));
       if (pause) co_await WaitOut({.end = pause->end});
     }
     co_await connection.WaitForInput();
@@ -160,10 +168,12 @@ Task<absl::Status> FlowSender::OpenConnection() {
 Task<absl::Status> FlowSender::SendPayload() {
   while (true) {
     CO_RETURN_IF_ERROR(CheckNotAborted());
-    CO_RETURN_IF_ERROR(EncryptRecords());
-    if (connection_->tls.ciphertext().size() > 0) {
-      CO_ASSIGN_OR_RETURN(const std::optional<Pause> pause, SendFrame());
-      if (pause) co_await WaitOut(*pause);
+    if (const uint64_t pending_bytes = GetPendingBytes(); pending_bytes > 0) {
+      CO_ASSIGN_OR_RETURN(const std::optional<Pause> pause, SendFrame(pending_bytes));
+      if (!pause) continue;
+      // The next flow that writes then gets this buffer while it is in the cache.
+      connection_->tls.ciphertext().shrink_to_fit();
+      co_await WaitOut(*pause);
     } else if (!queue_.is_all_taken()) {
       co_await record_ready_.Wait();
     } else {
@@ -179,7 +189,7 @@ Task<absl::Status> FlowSender::WaitForAcknowledgement() {
     if (sample.unacknowledged_bytes == 0) co_return absl::OkStatus();
     if (sample.is_closed) co_return MakeClosedError();
     co_await WaitOut({.end = Clock::now() + interval, .total = &wait_times_.network});
-    interval = std::min(2 * interval, pacer_.GetPollInterval());
+    interval = std::min(2 * interval, pacer_.GetPollInterval(Clock::now()));
   }
 }
 
@@ -206,12 +216,21 @@ absl::Status FlowSender::CheckNotAborted() const {
   return is_aborted_ ? absl::AbortedError("the flow was aborted") : absl::OkStatus();
 }
 
-// Keeps one write's worth of ciphertext ready.
-absl::Status FlowSender::EncryptRecords() {
+uint64_t FlowSender::GetPendingBytes() {
   const uint64_t target_bytes =
       std::min(pacer_.GetBatchBytes(queue_.record_bytes()), options_.queue_bytes);
+  const uint64_t encrypted_bytes = connection_->tls.ciphertext().size();
+  return encrypted_bytes +
+         queue_.GetReadyCiphertextBytes(SubtractSaturating(target_bytes, encrypted_bytes));
+}
+
+// Encrypts just before a write, so that the kernel copies the ciphertext from the cache.
+absl::Status FlowSender::EncryptRecords(uint64_t min_bytes) {
   TlsSocket& tls = connection_->tls;
-  while (tls.ciphertext().size() < target_bytes) {
+  if (tls.ciphertext().size() >= min_bytes) return absl::OkStatus();
+  tls.ciphertext().reserve(std::min(pacer_.GetFrameBytes(), options_.queue_bytes) +
+                           (2 * kMaxTlsRecordBytes));
+  while (tls.ciphertext().size() < min_bytes) {
     const std::string_view record = queue_.GetNextRecord();
     if (record.empty()) break;
     RETURN_IF_ERROR(tls.Encrypt(record));
@@ -221,13 +240,12 @@ absl::Status FlowSender::EncryptRecords() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::optional<FlowSender::Pause>> FlowSender::SendFrame() {
+absl::StatusOr<std::optional<FlowSender::Pause>> FlowSender::SendFrame(uint64_t pending_bytes) {
   ASSIGN_OR_RETURN(const TransportSample sample, Sample());
   if (sample.is_closed) return MakeClosedError();
   const TimePoint now = Clock::now();
   if (!options_.holds_lease(now)) return Pause{.end = now + kLeasePollInterval};
-  const FlowPacer::Decision decision =
-      pacer_.Decide(sample, connection_->tls.ciphertext().size(), now);
+  const FlowPacer::Decision decision = pacer_.Decide(sample, pending_bytes, now);
   if (decision.write_bytes == 0) {
     return Pause{.end = decision.retry_at,
                  .total = decision.awaits_acknowledgement ? &wait_times_.network : nullptr};
@@ -241,6 +259,8 @@ absl::StatusOr<std::optional<FlowSender::Pause>> FlowSender::SendFrame() {
       return Pause{.end = std::min(drain_time, deadline), .total = &wait_times_.reads};
     }
   }
+  // FlowConnection::SendFrame leaves one byte corked if two more follow.
+  RETURN_IF_ERROR(EncryptRecords(std::min(decision.write_bytes + 2, pending_bytes)));
   ASSIGN_OR_RETURN(const size_t count, connection_->SendFrame(decision.write_bytes, sample));
   pacer_.RecordWrite(sample, count);
   has_bytes_in_flight_ = true;

@@ -71,6 +71,8 @@ class FlowSender {
   bool has_capacity() const { return queue_.queued_bytes() < options_.queue_bytes; }
   Task<absl::Status> WaitForCapacity();
   void Append(std::string_view bytes);
+  // See FlowSendQueue::AppendShared.
+  void AppendShared(std::string_view bytes, const std::shared_ptr<const void>& owner);
 
  private:
   // A wait of the sender until `end`. Its duration counts toward `total`, unless that is null.
@@ -89,9 +91,11 @@ class FlowSender {
   void DropConnection();
 
   absl::Status CheckNotAborted() const;
-  absl::Status EncryptRecords();
-  // Writes at most one frame. If it writes none, returns how long to wait.
-  absl::StatusOr<std::optional<Pause>> SendFrame();
+  // Returns the ciphertext of the next write, including that of records yet to be encrypted.
+  uint64_t GetPendingBytes();
+  absl::Status EncryptRecords(uint64_t min_bytes);
+  // Writes at most one frame of `pending_bytes`. If it writes none, returns how long to wait.
+  absl::StatusOr<std::optional<Pause>> SendFrame(uint64_t pending_bytes);
   absl::StatusOr<TransportSample> Sample();
 
   Options options_;

@@ -12,6 +12,7 @@ SourceStream::SourceStream(Executor executor, ScannedCopy copy, uint64_t offset,
     : executor_(std::move(executor)),
       copy_(std::move(copy)),
       weighted_reader_(std::move(weighted_reader)),
+      length_(length),
       next_offset_(offset),
       end_offset_(offset + length),
       segment_bytes_(segment_bytes) {

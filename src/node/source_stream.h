@@ -19,9 +19,13 @@ class SourceStream {
                uint64_t segment_bytes,
                std::shared_ptr<const WeightedReader> weighted_reader = nullptr);
 
+  uint64_t length() const { return length_; }
+
   // Returns the next segment, verified, until the next call. It is short or empty at the end of the
   // range. Errors name the copy.
   Task<absl::StatusOr<std::string_view>> ReadSegment();
+  // Keeps that segment, and its part of the disk's buffers, beyond the next call.
+  std::shared_ptr<const void> GetSegmentOwner() const { return current_; }
 
  private:
   struct Run {
@@ -38,6 +42,7 @@ class SourceStream {
   Executor executor_;
   ScannedCopy copy_;
   std::shared_ptr<const WeightedReader> weighted_reader_;
+  uint64_t length_;
   uint64_t next_offset_;
   uint64_t end_offset_;
   uint64_t segment_bytes_;

@@ -70,6 +70,7 @@ uint64_t StepRunner::EstimateMemoryBytes(const proto::TaskStep& step, uint64_t s
 }
 
 Task<absl::Status> StepRunner::Run() {
+  if (IsFeed()) co_return co_await RunFeed();
   for (uint64_t position = 0; position < step_.length(); position += segment_bytes_) {
     CO_RETURN_IF_ERROR(ports_.status);
     const uint64_t size = ClipRangeLength(position, segment_bytes_, step_.length());
@@ -79,6 +80,31 @@ Task<absl::Status> StepRunner::Run() {
       const TimePoint start_time = Clock::now();
       CO_RETURN_IF_ERROR(co_await output.stream.FinishSegment());
       disk_wait_time_ += Clock::now() - start_time;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+bool StepRunner::IsFeed() const {
+  if (step_.inputs_size() != 1 || source_inputs_.empty() || source_inputs_[0].encoder ||
+      !file_outputs_.empty()) {
+    return false;
+  }
+  return source_inputs_[0].source->length() == step_.length() &&
+         std::ranges::all_of(flow_outputs_, [this](const proto::StepOutput* output) {
+           return output->flow().row_length() == step_.length();
+         });
+}
+
+Task<absl::Status> StepRunner::RunFeed() {
+  const Input& input = source_inputs_[0];
+  for (uint64_t position = 0; position < step_.length(); position += segment_bytes_) {
+    CO_RETURN_IF_ERROR(ports_.status);
+    CO_RETURN_IF_ERROR(co_await ReadSources());
+    for (const proto::StepOutput* output : flow_outputs_) {
+      FlowSender& sender = ports_.senders.at(output->flow().index());
+      CO_RETURN_IF_ERROR(co_await sender.WaitForCapacity());
+      sender.AppendShared(input.segment, input.source->GetSegmentOwner());
     }
   }
   co_return absl::OkStatus();
@@ -111,7 +137,7 @@ Task<absl::Status> StepRunner::ExchangeColumns(uint64_t position, uint64_t size)
       const uint64_t bytes =
           flow.row_count() * ClipRangeLength(column, kColumnBytes, flow.row_length());
       if (bytes == 0) continue;
-      if (receiver.queued_bytes().size() < bytes) {
+      if (!receiver.TryQueueBytes(bytes)) {
         CO_RETURN_IF_ERROR(co_await receiver.WaitForBytes(bytes));
       }
       AddToRows(input, receiver.queued_bytes().substr(0, bytes), flow.row_count());

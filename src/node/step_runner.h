@@ -36,7 +36,8 @@ struct TaskPorts {
 // its own connection, and the flows of a plan form no cycle, so steps cannot deadlock.
 class StepRunner {
  public:
-  // `segment_bytes`, at least 16 KiB, is shared by the rows. The arguments must outlive the runner.
+  // `segment_bytes`, a multiple of 16 KiB, is shared by the rows. The arguments must outlive the
+  // runner.
   StepRunner(const Executor& executor, const proto::TaskStep& step, TaskPorts& ports,
              uint64_t segment_bytes);
 
@@ -62,6 +63,10 @@ class StepRunner {
     uint32_t row;
     OutputStream stream;
   };
+
+  // Returns whether the step only sends one copy's bytes as they are.
+  bool IsFeed() const;
+  Task<absl::Status> RunFeed();
 
   // Positions are relative to the step's offset.
   Task<absl::Status> ReadSources();
