@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -38,6 +39,12 @@ Duration GetCpuWait() {
   if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) return {};
   const char* second_field = std::strchr(text.data(), ' ');
   return std::chrono::nanoseconds(second_field ? std::strtoll(second_field, nullptr, 10) : 0);
+}
+
+int64_t CountVoluntarySwitches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
 }
 
 }  // namespace
@@ -136,7 +143,10 @@ absl::Status DiskQueue::RunRequest(DiskRequest request, absl::FunctionRef<absl::
   // Background threads have a low CPU priority.
   const bool may_wait = IsBackground(current_class) && !is_lookup;
   const Duration earlier_cpu_wait = may_wait ? GetCpuWait() : Duration::zero();
+  const bool is_measured = request.operation == DiskOperation::kUncachedRead;
+  const int64_t earlier_switch_count = is_measured ? CountVoluntarySwitches() : 0;
   absl::Status status = call();
+  if (is_measured) request.has_slept = CountVoluntarySwitches() != earlier_switch_count;
   if (may_wait) request.cpu_wait = GetCpuWait() - earlier_cpu_wait;
   current_queue->FinishRequest(request, status);
   return status;

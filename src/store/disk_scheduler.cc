@@ -16,6 +16,9 @@ constexpr Duration kShareWindow = 5s;
 // A disk that has had no customer read for this long needs no backoff.
 constexpr Duration kReadIdleTime = 5s;
 
+// The longest access to a device for which no thread sleeps.
+constexpr Duration kMemoryAccessTime = 10us;
+
 // The floor: a class is overdue after this many times the length of its request. By IoClass.
 constexpr std::array<int, kIoClassCount> kMaxWaitFactors = {0, 0, 2, 4, 10, 20};
 
@@ -128,10 +131,11 @@ void DiskScheduler::Finish(const DiskRequest& request, bool has_succeeded, TimeP
   if (request.io_class == IoClass::kArchival) ChargeArchival(request, time, now);
   if (!has_succeeded || request.operation >= DiskOperation::kWrite) return;
   const bool is_uncached = request.operation == DiskOperation::kUncachedRead;
-  if (is_uncached && speed().bytes_per_s > 0) {
+  if (is_uncached && request.has_slept && speed().bytes_per_s > 0) {
     backoff_.RecordRead(speed().EstimateTime(request.bytes, /*is_sequential=*/false), time, now);
   }
   if (request.started_on_idle_disk) {
+    if (!request.has_slept && !request.is_sequential) time = std::min(time, kMemoryAccessTime);
     meter_.RecordRead(request.bytes, request.is_sequential, is_uncached, time);
   }
 }

@@ -46,6 +46,9 @@ struct DiskRequest {
   bool starts_job = false;  // Only lookups have preceded it in its job.
   // How long the thread waited for a CPU between Start and Finish, which is not the disk's time.
   Duration cpu_wait{};
+  // False if the thread never slept in that time. Copies, page faults and a hypervisor's pauses
+  // then account for all of it.
+  bool has_slept = true;
 
   // Set by the scheduler.
   TimePoint arrival_time;

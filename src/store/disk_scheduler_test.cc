@@ -171,7 +171,8 @@ TEST(DiskSchedulerTest, ReportsTheWaitOfAReadAndAStall) {
 }
 
 // Returns how long a background read waits after one that stalled and one that did not.
-Duration GetWaitAfterStall(Duration cpu_wait, Duration pause, bool has_customer_read) {
+Duration GetWaitAfterStall(Duration cpu_wait, Duration pause, bool has_customer_read,
+                           bool has_slept = true) {
   DiskScheduler scheduler(kFlash, 1);
   TimePoint now = TimePoint() + 1h;
   const DiskRequest read{.io_class = IoClass::kArchival,
@@ -186,6 +187,7 @@ Duration GetWaitAfterStall(Duration cpu_wait, Duration pause, bool has_customer_
   };
   DiskRequest stalled = read;
   stalled.cpu_wait = cpu_wait;
+  stalled.has_slept = has_slept;
   run_request(stalled, 200ms);
   now += pause;
   if (has_customer_read) {
@@ -202,6 +204,30 @@ TEST(DiskSchedulerTest, BacksOffOnlyAfterARecentStallOfADiskThatCustomersRead) {
   EXPECT_EQ(GetWaitAfterStall(0s, 0s, false), 0s);
   EXPECT_EQ(GetWaitAfterStall(199ms, 0s, true), 0s);
   EXPECT_EQ(GetWaitAfterStall(0s, 5min, true), 0s);
+  EXPECT_EQ(GetWaitAfterStall(0s, 0s, true, /*has_slept=*/false), 0s);
+}
+
+TEST(DiskSchedulerTest, PageFaultsDoNotLengthenTheRunsOfADeviceInMemory) {
+  const auto measure_run_bytes = [](bool has_slept) {
+    DiskScheduler scheduler(std::nullopt, 1);
+    TimePoint now;
+    for (int index = 0; index < 10; ++index) {
+      const bool is_first = index % 2 == 0;
+      DiskRequest request{.io_class = IoClass::kArchival,
+                          .operation = DiskOperation::kUncachedRead,
+                          .descriptor = index / 2,
+                          .offset = is_first ? 0 : 16 * kKiB,
+                          .bytes = is_first ? 16 * kKiB : 512 * kKiB,
+                          .has_slept = has_slept};
+      scheduler.Add(request, now);
+      scheduler.Start(request, now);
+      scheduler.Finish(request, /*has_succeeded=*/true, now += 300us);
+    }
+    EXPECT_TRUE(scheduler.speed().is_flash());
+    return scheduler.speed().GetRunBytes();
+  };
+  EXPECT_EQ(measure_run_bytes(/*has_slept=*/false), 512 * kKiB);
+  EXPECT_GT(measure_run_bytes(/*has_slept=*/true), 3 * kMiB);
 }
 
 TEST(DiskSpeedMeterTest, MeasuresUncachedReadsAndIgnoresOutliers) {
