@@ -21,6 +21,9 @@ constexpr double kMinRegroupingLagFraction = 0.3;
 constexpr double kMinGroupingRateFraction = 0.1;
 // An attempt without a useful hedge is examined again after this long.
 constexpr Duration kHedgeRetryInterval = 500ms;
+// A busy cluster has idle machines once its attempts have fallen to this part, plus this many.
+constexpr double kIdleAttemptFraction = 0.25;
+constexpr double kIdleAttemptCount = 4;
 
 template <typename Ledger>
 Ledger& SetCustomerLoads(std::span<const double> rates, const Topology& topology, Ledger& ledger) {
@@ -296,6 +299,7 @@ std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
 }
 
 void BatchEngine::ApplySlowdowns() {
+  transfers_.SetClusterSlowdown(slowdowns_.GetClusterSlowdown());
   for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
     const double slowdown = slowdowns_.GetRackSlowdown(rack);
     transfers_.SetSlowdown(GetUplinkOut(rack), slowdown);
@@ -309,9 +313,24 @@ void BatchEngine::ApplySlowdowns() {
   }
 }
 
+bool BatchEngine::AreMachinesBusy(TimePoint now) const {
+  if (static_cast<double>(attempts_.size()) <=
+      (kIdleAttemptFraction * static_cast<double>(full_attempt_count_)) + kIdleAttemptCount) {
+    return false;
+  }
+  // The estimate exists only once attempts have ended.
+  const size_t late_count = std::ranges::count_if(attempts_, [&](const auto& entry) {
+    return transfers_.Find(entry.first) != nullptr &&
+           transfers_.GetProgress(entry.first).GetRemainingFraction(now) < 0;
+  });
+  return slowdowns_.GetClusterSlowdown() > 1 || 2 * late_count > attempts_.size();
+}
+
 void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_ids) {
   if (!UsesPrices(options_.batch.strategy) || CountWaitingStripes() >= CountRunningStripes())
     return;
+  if (CountWaitingStripes() > 0 || !admitted_ids.empty()) full_attempt_count_ = attempts_.size();
+  if (AreMachinesBusy(now)) return;
   std::vector<AttemptId> ids;
   for (const auto& [id, attempt] : attempts_) {
     if (attempt.stripe != kNoStripe && !attempt.rival && now >= attempt.next_hedge_time)

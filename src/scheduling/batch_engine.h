@@ -136,6 +136,8 @@ class BatchEngine {
   void RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids);
   size_t CountRunningStripes() const { return attempts_.size() - extra_attempt_count_; }
   void ApplySlowdowns();
+  // Returns whether a hedge would only take the machines' time from other attempts.
+  bool AreMachinesBusy(TimePoint now) const;
   void StartHedges(TimePoint now, std::vector<AttemptId>& admitted_ids);
   void RegroupIfUnbalanced();
   // Returns none unless a budget has changed since the last call.
@@ -156,6 +158,7 @@ class BatchEngine {
   CandidatePool pool_;
   absl::flat_hash_map<AttemptId, Attempt> attempts_;
   size_t extra_attempt_count_ = 0;         // The superseded ones, and one of each two rivals.
+  size_t full_attempt_count_ = 0;          // When the last stripe was admitted.
   std::vector<AttemptId> superseded_ids_;  // Since the last Poll().
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.

@@ -86,6 +86,7 @@ class EngineDriver {
   std::vector<Admission> admissions;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
+  double max_stripes_per_s = kUnlimitedRate;  // Of all attempts together.
   // Of an attempt's granted rates.
   std::function<double(const Admission&)> get_delivered_fraction = [](const Admission&) {
     return 1.0;
@@ -189,10 +190,12 @@ class EngineDriver {
   }
 
   void AdvanceAttempts() {
+    double total_speed = 0;
+    for (const auto& [id, running] : running_) total_speed += GetSpeed(running.admission);
+    const double step_s = ToSeconds(kStep) * std::min(1.0, max_stripes_per_s / total_speed);
     for (auto& [id, running] : running_) {
       auto& [admission, remaining_fraction] = running;
-      remaining_fraction -=
-          get_delivered_fraction(admission) * GetSpeed(admission) * ToSeconds(kStep);
+      remaining_fraction -= get_delivered_fraction(admission) * GetSpeed(admission) * step_s;
       if (remaining_fraction > 0) continue;
       if (should_fail(admission)) {
         engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
@@ -507,6 +510,25 @@ TEST(BatchEngineTest, MovesWorkOffASlowRackUntilItRecovers) {
   EXPECT_EQ(driver.engine->slowdowns().GetRackSlowdown(1), 1);
   is_slow = false;
   EXPECT_NEAR(measure_crossing_ratio(), 1, 0.2);
+  EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+TEST(BatchEngineTest, AdmitsByTheAchievedRateAndStartsNoHedgesWhileMachinesLimitTheBatch) {
+  constexpr size_t kStripeCount = 3000;
+  constexpr double kMaxStripesPerSecond = 100;
+  EngineDriver driver(10 * kStripeCount);
+  driver.topology =
+      *BuildTopology({{.count = 8, .nodes_per_rack = 5, .node_rate = 1e9, .uplink_rate = 80e6}});
+  driver.engine = *BatchEngine::Create(
+      driver.topology, {driver.engine->blocks().begin(), driver.engine->blocks().end()}, {});
+  driver.max_stripes_per_s = kMaxStripesPerSecond;
+  driver.RunFor(15s);
+  EXPECT_GT(driver.engine->slowdowns().GetClusterSlowdown(), 2);
+  // By its links alone, the cluster would run over 400.
+  EXPECT_LT(driver.engine->GetProgress().stripes_in_flight, 2 * kMaxStripesPerSecond);
+  driver.RunFor(1h);
+  EXPECT_LT(ToSeconds(driver.now - TimePoint()), 1.1 * kStripeCount / kMaxStripesPerSecond);
+  EXPECT_LT(driver.admissions.size(), kStripeCount + 10);
   EXPECT_LE(driver.peak_cap_ratio, 1);
 }
 

@@ -22,10 +22,11 @@ std::vector<NodeId> ListActiveNodes(const Transfer& transfer) {
   return nodes;
 }
 
+// Includes the cluster's.
 double GetMaxSlowdown(const SlowdownEstimator& slowdowns, std::span<const NodeId> nodes) {
   double slowdown = 1;
   for (const NodeId node : nodes) slowdown = std::max(slowdown, slowdowns.GetNodeSlowdown(node));
-  return slowdown;
+  return slowdown * slowdowns.GetClusterSlowdown();
 }
 
 // Returns the speed at which `transfer` would take most of the unreserved rate of its busiest link.
@@ -50,10 +51,11 @@ std::unique_ptr<Candidate> PlanHedge(const BatchContext& context, CandidatePool&
   // The spare replicas of a stalled node cannot be deleted before it is back either.
   if (active_nodes.empty() || progress.plans_per_s == 0) return nullptr;
 
-  // In multiples of its granted time. A late transfer is expected to need its delay once more.
+  // In multiples of its granted time. A transfer that is later than the cluster's median is
+  // expected to need that delay once more.
   const double used_time = 1 - progress.GetRemainingFraction(now);
-  const double total_time =
-      std::max(GetMaxSlowdown(*context.slowdowns, active_nodes), (2 * used_time) - 1);
+  const double total_time = std::max(GetMaxSlowdown(*context.slowdowns, active_nodes),
+                                     (2 * used_time) - context.slowdowns->GetClusterSlowdown());
   const double max_duration_s =
       ((total_time - used_time) / progress.plans_per_s) - ToSeconds(kMinSavedTime);
   if (max_duration_s < context.pricer->reference_backlog_s()) return nullptr;

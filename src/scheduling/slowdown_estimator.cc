@@ -21,7 +21,11 @@ constexpr Duration kEstimateInterval = 250ms;
 constexpr float kMinSlowdown = 1.2;
 constexpr float kMaxSlowdown = 8;
 constexpr float kMinChangeFactor = 1.1;
-constexpr double kMedianStepFactor = 1.005;
+// The first samples move the median furthest.
+constexpr double kMinMedianStep = 0.005;
+constexpr double kMedianStepDecay = 0.97;
+// Latency alone makes a transfer take up to this multiple of its granted time.
+constexpr double kMaxIdleRatio = 1.25;
 
 bool UsesUplink(const Topology& topology, std::span<const Flow> flows, RackId rack) {
   return std::ranges::any_of(flows,
@@ -66,7 +70,11 @@ bool SlowdownEstimator::Update(TimePoint now) {
   if (now < next_estimate_time_) return false;
   next_estimate_time_ = now + kEstimateInterval;
 
-  bool has_changed = false;
+  const double cluster_slowdown = std::clamp<double>(
+      std::min(median_ratio_, 1 + (2 * (median_ratio_ - kMaxIdleRatio))), 1, kMaxSlowdown);
+  const auto [low, high] = std::minmax(cluster_slowdown, cluster_slowdown_);
+  bool has_changed = high > low && (high >= kMinChangeFactor * low || cluster_slowdown == 1);
+  if (has_changed) cluster_slowdown_ = cluster_slowdown;
   for (History& rack : racks_)
     has_changed |= Estimate(rack, kRackSampleRank, kMaxRackSampleAge, now);
   for (History& node : nodes_)
@@ -98,7 +106,8 @@ double SlowdownEstimator::GetSenderSlowdown(std::span<const Flow> flows) const {
 void SlowdownEstimator::AddSample(const FlowEnd& end, TimePoint now) {
   const double ratio = 1 - end.progress.GetRemainingFraction(now);
   if (end.is_rack) {
-    median_ratio_ *= ratio > median_ratio_ ? kMedianStepFactor : 1 / kMedianStepFactor;
+    median_step_ = std::max(kMinMedianStep, kMedianStepDecay * median_step_);
+    median_ratio_ *= ratio > median_ratio_ ? 1 + median_step_ : 1 / (1 + median_step_);
     median_ratio_ = std::max(median_ratio_, 1.0);
   }
   const auto sample = static_cast<float>(ratio / median_ratio_);

@@ -28,6 +28,8 @@ class SlowdownEstimator {
   // Returns whether an estimate has changed, which happens at most a few times a second.
   bool Update(TimePoint now);
 
+  // The median itself, if it is clearly above 1: then the machines, not the links, limit the batch.
+  double GetClusterSlowdown() const { return cluster_slowdown_; }
   double GetRackSlowdown(RackId rack) const {
     return rack < racks_.size() ? racks_[rack].slowdown : 1;
   }
@@ -64,6 +66,8 @@ class SlowdownEstimator {
   std::vector<History> nodes_;      // By NodeId.
   std::vector<float> node_slowdowns_;
   double median_ratio_ = 1;  // Of real to granted time, over all racks.
+  double median_step_ = 0.04;
+  double cluster_slowdown_ = 1;
   TimePoint next_estimate_time_;
 };
 

@@ -107,6 +107,10 @@ void TransferScheduler::SetBudgetFraction(LinkId link, double fraction) {
   ++budget_revision_;
 }
 
+void TransferScheduler::SetClusterSlowdown(double slowdown) {
+  if (std::exchange(cluster_slowdown_, slowdown) != slowdown) ++budget_revision_;
+}
+
 Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
   Transfer transfer{.flows = ListFlows(plan)};
   transfer.grant = ledger_.CreateGrant(transfer.flows);
@@ -129,8 +133,10 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
 }
 
 double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
-  double plans_per_s = 1 / std::max(ToSeconds(kMinTargetDuration),
-                                    kMinTargetDurationInLatencies * control_latency_s_);
+  // Idle grants cost nothing where the links have much slack, so latency then counts less.
+  const double latency_s = control_latency_s_ / std::max(1.0, cluster_slowdown_ - 1);
+  double plans_per_s = cluster_slowdown_ / std::max(ToSeconds(kMinTargetDuration),
+                                                    kMinTargetDurationInLatencies * latency_s);
   for (const LinkDemand& entry : transfer.demand) {
     const double budget = ledger_.GetBudget(entry.link);
     if (GetLinkKind(entry.link) == LinkKind::kDisk) {

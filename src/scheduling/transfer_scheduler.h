@@ -36,9 +36,12 @@ class TransferScheduler {
   void RefreshBudgets();
   void SetCustomerLoad(LinkId link, double rate);
   void SetBudgetFraction(LinkId link, double fraction);
-  // Above zero, and raised by the calls above.
+  // Above zero, and raised by the calls above and by SetClusterSlowdown().
   uint64_t budget_revision() const { return budget_revision_; }
   void SetSlowdown(LinkId link, double slowdown) { ledger_.SetSlowdown(link, slowdown); }
+  // For a cluster whose transfers take `slowdown` times as long as their rates imply. Each then
+  // reserves a larger part of its links, so that only as many run as the machines can serve.
+  void SetClusterSlowdown(double slowdown);
 
   Transfer CreateTransfer(const Plan& plan);
   // Returns the speed at which `transfer` takes a fair part of its busiest link, or zero if a
@@ -147,6 +150,7 @@ class TransferScheduler {
   LinkLedger ledger_;
   SpeedSolver solver_;
   int concurrency_factor_;
+  double cluster_slowdown_ = 1;
   absl::btree_map<TransferId, std::unique_ptr<Entry>> entries_;
   TransferId next_id_ = 1;
   std::vector<PendingIncrease> pending_increases_;
