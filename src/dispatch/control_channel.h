@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "dispatch/disk_backlog.h"
 #include "dispatch/node_directory.h"
 #include "net/async.h"
 #include "net/threaded_rpc_client.h"
@@ -77,6 +78,7 @@ class ControlChannel {
   void Disconnect(NodeId node);
 
   NodeDirectory& directory() { return directory_; }
+  DiskBacklog& disk_backlog() { return disk_backlog_; }
   const Executor& executor() const { return executor_; }
   // Totals over all requests, for metrics.
   uint64_t request_count() const { return request_count_; }
@@ -111,6 +113,7 @@ class ControlChannel {
   ThreadedRpcClient client_;
   LinkLedger ledger_;  // Only for its control reserves.
   ControlPacer pacer_;
+  DiskBacklog disk_backlog_;
   absl::node_hash_map<std::pair<RackId, ControlPriority>, std::deque<WaitingRequest>> rack_queues_;
   absl::flat_hash_map<NodeId, std::shared_ptr<RateBatch>> unsent_rates_;
   std::vector<bool> is_handshake_charged_;  // By NodeId.

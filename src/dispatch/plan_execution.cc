@@ -102,6 +102,7 @@ Task<void> PlanExecution::RunTasks() {
   for (TaskState& state : tasks_) StartTask(state);
   // A change of rates moves the deadline, which is therefore read again after kBaseTimeout.
   while (!co_await all_tasks_ended_.WaitUntil(std::min(deadline_, Clock::now() + kBaseTimeout))) {
+    ExtendDeadlineBehindDisks();
     if (Clock::now() < deadline_) continue;
     const auto slowest = std::ranges::find_if(
         tasks_, [](const TaskState& state) { return state.phase != Phase::kEnded; });
@@ -296,7 +297,12 @@ void PlanExecution::EndTask(TaskState& state, const absl::Status& status) {
   TimePoint idle_at = Clock::now() + kCatchUpTime;
   if (status.ok()) {
     auto failure = CollectTaskResponse(state.node, state.request.task(), state.response, result_);
-    if (failure) RecordFailure(*std::move(failure));
+    if (failure) {
+      RecordFailure(*std::move(failure));
+    } else {
+      const std::chrono::milliseconds disk_time(state.response.waits().disk_ms());
+      channel_.disk_backlog().RecordTaskEnd(state.node, state.sent_at, disk_time, Clock::now());
+    }
   } else if (IsRefusal(status) &&
              (state.request.repetition() == 0 || state.is_cancelled || state.has_released_flows)) {
     RecordFailure(MakeRefusalFailure(state.node, status));
@@ -393,6 +399,16 @@ void PlanExecution::ResetDeadline() {
   }
   timeout_ = FromSeconds(timeout_factor_.value_or(1) * (ToSeconds(kBaseTimeout) + timeout_s));
   deadline_ = now + FromSeconds(remaining_fraction * ToSeconds(timeout_));
+}
+
+void PlanExecution::ExtendDeadlineBehindDisks() {
+  static_assert(kBaseTimeout <= DiskBacklog::kRetentionTime);
+  for (const TaskState& state : tasks_) {
+    if (state.phase != Phase::kSending && state.phase != Phase::kReporting) continue;
+    deadline_ =
+        std::max(deadline_,
+                 channel_.disk_backlog().GetAdvanceTime(state.node, state.sent_at) + kBaseTimeout);
+  }
 }
 
 std::vector<FlowTimes> PlanExecution::CollectFlowTimes() const {

@@ -32,7 +32,8 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
                 std::vector<GrantedFlow> flows, FlowCallback on_flow_end);
 
   // Returns when every flow has ended. For a node that does not answer, that is when its lease and
-  // its sockets have expired. Fails by itself if it takes many times longer than its rates imply.
+  // its sockets have expired. Fails by itself if it takes many times longer than its rates imply,
+  // unless it is advancing in the queue of a disk.
   Task<PlanResult> Run();
 
   // For repair, whose flows have a minimum rate. Multiplies the timeout by `factor`, and keeps a
@@ -106,6 +107,7 @@ class PlanExecution : public std::enable_shared_from_this<PlanExecution> {
   // Ends the session of a node that did not acknowledge a request, and with it the node's task.
   void AbandonNode(const TaskState& state);
   void ResetDeadline();
+  void ExtendDeadlineBehindDisks();
   std::vector<FlowTimes> CollectFlowTimes() const;
 
   ControlChannel& channel_;

@@ -136,7 +136,6 @@ def test_report_names_the_node_with_a_slow_disk(
     cluster = create_cluster(
         rack_count=7, nodes_per_rack=2, pack_objects=False, node_disks={"r3n1": [disk.mount_point]}
     )
-    # All stripes run at once. With ten, their accesses to this disk outlast the task timeout.
     upload_blocks(cluster, [BLOCK_SIZE] * 30)
     disk.set_delayed(True)
 
