@@ -159,9 +159,16 @@ Task<absl::StatusOr<proto::SetShareResponse>> Leader::SetShare(proto::SetShareRe
 
 absl::Status Leader::BeginShareChange(ShareChange change) {
   // A lower share takes effect here, and a higher one only once it is durable.
+  const Topology before = directory_.topology();
   RETURN_IF_ERROR(directory_.AddPendingShare(change.request));
   spdlog::info("Share set: {}", change.request.ShortDebugString());
-  if (services_.on_share_change) services_.on_share_change(std::move(change.lease_limit));
+  // Unless a cap falls, a node that is slow to confirm its rates keeps its session.
+  const bool is_lower = std::ranges::any_of(before.links(), [&](LinkId link) {
+    return directory_.topology().link_cap(link) < before.link_cap(link);
+  });
+  if (is_lower && services_.on_share_change) {
+    services_.on_share_change(std::move(change.lease_limit));
+  }
   return absl::OkStatus();
 }
 
